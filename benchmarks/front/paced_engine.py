@@ -1,4 +1,4 @@
-"""An engine that computes nothing, and gives each stream a token every 1.25 s."""
+"""An engine that computes nothing, and gives each stream a token every 1.25 s, by default."""
 
 import asyncio
 import itertools
@@ -11,9 +11,9 @@ from shoal.model.text.tokenizer import Text
 from shoal.wire.chat_messages import Load, Start, Started, Stop, ToEngine, Token, Watch
 from shoal.wire.peers import Link, serve
 
-GAP_S = 1.25
+GAP_S = float(os.environ.get("FRONT_ENGINE_GAP_S", "1.25"))
 ROOM = int(os.environ.get("FRONT_ENGINE_ROOM", "1000000"))  # It is reported once to each front.
-TURNS = 1250  # One a millisecond, so that few tokens share a frame.
+TURNS = round(1000 * GAP_S)  # One a millisecond, so that few tokens share a frame.
 
 
 async def main(role: Role) -> None:

@@ -10,7 +10,7 @@ import psutil
 
 from shoal.cluster.local import LocalCoordinator, plan_cluster, wait_until_ready
 from shoal.cluster.publishing import publish
-from shoal.cluster.secrets import new_secret
+from shoal.cluster.secrets import admin_key, new_secret
 from shoal.cluster.site.certificates import make_authority, make_certificate
 from shoal.durable import write_private
 from shoal.model.toy import make_toy
@@ -30,7 +30,7 @@ def _tls_settings(folder: Path) -> dict[str, object]:
 
 
 @contextlib.asynccontextmanager
-async def three_fronts(tls: bool) -> AsyncIterator[list[LocalCoordinator]]:
+async def three_fronts(tls: bool, **settings: object) -> AsyncIterator[list[LocalCoordinator]]:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with tempfile.TemporaryDirectory() as scratch:
         folder, secret = Path(scratch), new_secret()
@@ -41,6 +41,7 @@ async def three_fronts(tls: bool) -> AsyncIterator[list[LocalCoordinator]]:
             "modules": {"engine": "benchmarks.front.paced_engine"},
             "store_cache_gb": 0.25,
             **(_tls_settings(folder) if tls else {}),
+            **settings,
         }
         coordinators = [LocalCoordinator(each, secret) for each in plan_cluster(folder, [overrides] * 3)]
         try:
@@ -48,7 +49,13 @@ async def three_fronts(tls: bool) -> AsyncIterator[list[LocalCoordinator]]:
                 coordinator.bootstrap()
             await wait_until_ready(coordinators)
             first = coordinators[0]
-            await publish(folder / "model", first.url, ca=first.settings.ca_file, until_serving=True)
+            await publish(
+                folder / "model",
+                first.url,
+                admin_key(first.settings),
+                ca=first.settings.ca_file,
+                until_serving=True,
+            )
             yield coordinators
         finally:
             for coordinator in coordinators:

@@ -2,30 +2,20 @@
 
 import asyncio
 import contextlib
-import time
 from collections.abc import AsyncIterator, Callable
 
 STEPS = 10
 
 
 class _Countdown:
-    def __init__(
-        self,
-        timeout: asyncio.Timeout,
-        step_s: float,
-        progress: Callable[[], int],
-        excused_s: Callable[[], float],
-    ) -> None:
-        self._timeout, self._step_s, self._progress, self._excused_s = timeout, step_s, progress, excused_s
-        self._left, self._seen = float(STEPS), progress()
-        self._began_s, self._before_s = time.monotonic(), excused_s()
+    def __init__(self, timeout: asyncio.Timeout, step_s: float, progress: Callable[[], int]) -> None:
+        self._timeout, self._step_s, self._progress = timeout, step_s, progress
+        self._left, self._seen = STEPS, progress()
         self.timer = asyncio.get_running_loop().call_later(step_s, self._step)
 
     def _step(self) -> None:
-        loop, now_s, total_s = asyncio.get_running_loop(), time.monotonic(), self._excused_s()
-        share = min((total_s - self._before_s) / max(now_s - self._began_s, self._step_s), 1.0)
-        self._left = self._left - 1 + share if self._progress() == self._seen else STEPS
-        self._seen, self._began_s, self._before_s = self._progress(), now_s, total_s
+        loop, before, self._seen = asyncio.get_running_loop(), self._seen, self._progress()
+        self._left = self._left - 1 if self._seen == before else STEPS
         if self._left > 0:
             self.timer = loop.call_later(self._step_s, self._step)
         else:
@@ -33,16 +23,13 @@ class _Countdown:
 
 
 @contextlib.asynccontextmanager
-async def patience(
-    limit_s: float, progress: Callable[[], int], excused_s: Callable[[], float] = float
-) -> AsyncIterator[None]:
+async def patience(limit_s: float, progress: Callable[[], int] = int) -> AsyncIterator[None]:
     """Raises `TimeoutError` after `limit_s` in which `progress`, a count of those served ahead, stood still.
 
     It counts steps and not seconds, so a process that was paused or busy has lost only one of them.
-    Of each step, the share by which `excused_s` rose is left out.
     """
     async with asyncio.timeout(None) as timeout:
-        countdown = _Countdown(timeout, limit_s / STEPS, progress, excused_s)
+        countdown = _Countdown(timeout, limit_s / STEPS, progress)
         try:
             yield
         finally:

@@ -14,14 +14,13 @@ import pytest
 import uvloop
 from aiohttp import web
 
-from shoal.cluster import hello, public_port, relay, strangers
+from shoal.cluster import hello, pacer, public_port, relay, strangers
 from shoal.cluster.bans import Bans
-from shoal.cluster.crowded_time import crowded_time
+from shoal.cluster.fair_queue import has_room
 from shoal.cluster.forwarding import Forwarding
 from shoal.cluster.origin import slice_routes
-from shoal.cluster.ports import reserve_ports
-from shoal.cluster.strangers import Visit, has_room
-from shoal.cluster.turnstile import Turnstile
+from shoal.cluster.ports import bind, reserve_ports
+from shoal.cluster.strangers import Visit
 from shoal.wire import messages
 from shoal.wire.credentials import Credentials
 from shoal.worker.network import relay_url
@@ -71,7 +70,7 @@ async def served(tmp_path):
     runner = web.AppRunner(app, shutdown_timeout=0.1)
     await runner.setup()
     served.dial, served.get = dial, get
-    async with port.listening(runner, "127.0.0.1", served.port, None):
+    async with port.listening(runner, bind("127.0.0.1", served.port)):
         yield served
     for writer in writers:
         writer.close()
@@ -90,7 +89,8 @@ async def test_a_flood_gets_its_share_of_the_core_and_waits_alone(served, path):
     assert await served.get(OTHER) == await served.get(GREEDY, Key="k") == 200
     assert served.burnt_s < 0.5  # They did not wait for the flood.
     assert set(await flood) == {200}
-    assert served.burnt_s <= strangers.CORE_SHARE * (time.monotonic() - began_s + strangers.BURST_S)
+    ahead_s = pacer.BURST_S + strangers.A_TURN_OWED_S
+    assert served.burnt_s <= pacer.CORE_SHARE * (time.monotonic() - began_s + ahead_s)
 
 
 async def test_unfinished_requests_hold_few_bytes_and_the_small_ones_beside_them_stay(served):
@@ -150,7 +150,7 @@ async def test_handshakes_that_fail_or_hang_leave_no_place_taken(monkeypatch):
     port, number = public_port.PublicPort(Forwarding([], None), lambda request: False), reserve_ports(1)
     runner = web.AppRunner(web.Application())
     await runner.setup()
-    async with port.listening(runner, "127.0.0.1", number, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)):
+    async with port.listening(runner, bind("127.0.0.1", number), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)):
         for data in b"", b"GET / HTTP/1.1\r\n\r\n":
             reader, writer = await asyncio.open_connection("127.0.0.1", number)
             writer.write(data)
@@ -172,7 +172,7 @@ def client_hello(records):
 @pytest.mark.parametrize("records", [1, 2, hello.MAX_RECORDS])
 def test_a_hello_is_partial_until_its_last_byte(records):
     data = client_hello(records)
-    assert [size for size in range(1, len(data) + 1) if not hello.is_partial(data[:size])] == [len(data)]
+    assert [size for size in range(1, len(data) + 1) if hello.whole_hello(data[:size])] == [len(data)]
 
 
 @pytest.mark.parametrize("records", [0, 1, 2], ids=["silent", "in a record", "in a second record"])
@@ -205,7 +205,7 @@ def test_handshakes_that_come_together_are_spread_over_turns_however_slow(record
         monkeypatch.setattr(public_port, "MeteredTls", Slow)
         counting = asyncio.create_task(count_turns())
         await runner.setup()
-        async with port.listening(runner, "127.0.0.1", number, tls):
+        async with port.listening(runner, bind("127.0.0.1", number), tls):
             with contextlib.ExitStack() as stack:
                 dialled = [
                     stack.enter_context(socket.create_connection(("127.0.0.1", number))) for _ in range(60)
@@ -220,7 +220,7 @@ def test_handshakes_that_come_together_are_spread_over_turns_however_slow(record
         await runner.cleanup()
 
     uvloop.run(greet_all())
-    assert max(Counter(turns).values()) <= 2 * strangers.HANDSHAKES_A_TURN
+    assert max(Counter(turns).values()) <= public_port.HANDSHAKES_A_TURN
 
 
 async def handshakes_before_anothers(monkeypatch, herd: list[str]) -> int:
@@ -242,7 +242,7 @@ async def handshakes_before_anothers(monkeypatch, herd: list[str]) -> int:
 
     monkeypatch.setattr(public_port, "METER", SimpleNamespace(set=greet))
     await runner.setup()
-    async with port.listening(runner, "127.0.0.1", number, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)):
+    async with port.listening(runner, bind("127.0.0.1", number), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)):
         with dialled:
             for source in herd:
                 dial(source)
@@ -251,53 +251,10 @@ async def handshakes_before_anothers(monkeypatch, herd: list[str]) -> int:
     return greeted.index(OTHER) - 50
 
 
-async def test_another_addresss_handshake_passes_a_herds(monkeypatch):
-    assert await handshakes_before_anothers(monkeypatch, [GREEDY] * 120) < 3 * strangers.HANDSHAKES_A_TURN
-
-
-async def test_it_waits_for_only_one_of_each_address_of_a_herd(monkeypatch):
-    addresses = [f"127.0.1.{number}" for number in range(1, 41)]
-    assert await handshakes_before_anothers(monkeypatch, addresses * 8) < 2 * len(addresses)
-
-
-async def handshakes_in_each_turn(monkeypatch, other_work_s: float) -> list[int]:
-    """Of a herd's. The process's time passes only as they and the other work take it."""
-    cpu_s, counts = 0.0, [0]
-    monkeypatch.setattr(time, "thread_time", lambda: cpu_s)
-    turnstile = public_port.PublicPort(Forwarding([], None), lambda request: False)._handshakes
-
-    def shake_hands():
-        nonlocal cpu_s
-        cpu_s += public_port.HANDSHAKE_CPU_S
-        counts[-1] += 1
-
-    for _ in range(200):
-        turnstile.let(shake_hands)
-    while sum(counts) < 200:
-        cpu_s += other_work_s
-        counts.append(0)
-        await asyncio.sleep(0)
-    return counts
-
-
-async def test_a_herds_handshakes_keep_turns_short_since_a_new_request_needs_a_dozen(monkeypatch):
-    assert max(await handshakes_in_each_turn(monkeypatch, other_work_s=0.002)) == 1
-
-
-@pytest.mark.parametrize("other_work_s", [0.01, 0.03, 0.15])
-async def test_they_keep_their_share_when_other_work_makes_turns_long(monkeypatch, other_work_s):
-    counts = (await handshakes_in_each_turn(monkeypatch, other_work_s))[5:-1]
-    own_s = min(counts) * public_port.HANDSHAKE_CPU_S
-    assert own_s / (own_s + other_work_s) >= public_port.HANDSHAKES_SHARE
-
-
-async def test_a_few_handshakes_that_wait_are_no_crowd():
-    """Or ordinary traffic would keep a front from ever saying that its store is away."""
-    port, passed = public_port.PublicPort(Forwarding([], None), lambda request: False), []
-    for _ in range(3):
-        port._handshakes.let(lambda: passed.append(port.is_crowded))
-    await eventually(lambda: len(passed) == 3)
-    assert not any(passed) and not crowded_time().total_s()
+@pytest.mark.parametrize(("addresses", "each"), [(1, 120), (40, 8), (254, 1)])
+async def test_another_addresss_handshake_passes_a_herds(monkeypatch, addresses, each):
+    herd = [f"127.0.1.{1 + number}" for number in range(addresses)] * each
+    assert await handshakes_before_anothers(monkeypatch, herd) < 8
 
 
 @pytest.mark.cluster
@@ -345,8 +302,8 @@ async def test_a_burst_with_keys_loses_no_request_however_long_a_turn_takes(serv
 async def test_the_wait_for_a_handshake_is_not_idling(monkeypatch):
     monkeypatch.setattr(strangers, "MAX_IDLE_CONNECTIONS", 0)
     monkeypatch.setattr(strangers, "IDLE_S", 20)
-    stranger = strangers.Stranger()
-    visit = Visit(asyncio.Protocol(), ip_address(GREEDY), 0.0, Turnstile(1), Turnstile(1))
+    stranger = strangers.Stranger(pacer.Pacer(1))
+    visit = Visit(asyncio.Protocol(), ip_address(GREEDY), 0.0, pacer.Pacer(1))
     visit.count_for(stranger)
     visit.active_s -= 100
     visit.connection_made(SimpleNamespace(abort=lambda: None))
@@ -359,7 +316,7 @@ async def test_the_wait_for_a_handshake_is_not_idling(monkeypatch):
 async def test_requests_and_hang_ups_of_many_addresses_are_spread_over_turns(served, monkeypatch):
     herd = [
         socket.create_connection(("127.0.0.1", served.port), source_address=(f"127.0.1.{1 + index % 200}", 0))
-        for index in range(3 * public_port.VISITS_A_TURN)
+        for index in range(12 * public_port.STEPS_A_TURN)
     ]
     await served.get(OTHER)
     for step, name in (
@@ -371,5 +328,5 @@ async def test_requests_and_hang_ups_of_many_addresses_are_spread_over_turns(ser
             for connection in herd:
                 step(connection)
             await eventually(lambda turns=turns: turns.calls.total() >= len(herd))
-        assert turns.most <= 2 * public_port.VISITS_A_TURN
+        assert turns.most <= 2 * public_port.STEPS_A_TURN
     await eventually(lambda: len(served.met) == len(herd) + 1)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import random
 import socket
 import ssl
 import struct
@@ -13,19 +14,23 @@ import pytest
 import uvloop
 from aiohttp import web
 from aiohttp.http import StreamWriter
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from shoal.cluster import public_port, strangers
+from shoal.cluster import hello, pacer, public_port, strangers, tls
 from shoal.cluster.bans import Bans
 from shoal.cluster.forwarding import Forwarding
+from shoal.cluster.local import plan_coordinator
 from shoal.cluster.metered_tls import METER
 from shoal.cluster.origin import slice_routes
-from shoal.cluster.ports import reserve_ports
+from shoal.cluster.ports import bind, reserve_ports
 from shoal.cluster.site.certificates import make_authority, make_certificate
+from shoal.durable import write_private
 from tests.cluster.test_strangers import GREEDY, OTHER, client_hello
 from tests.clusters import eventually
 from tests.turns import Turns, counting_turns
 
-KEY_SHARE = 51
+KEY_SHARE, P384, X25519 = 51, 24, 29
 
 
 @pytest.fixture
@@ -36,10 +41,12 @@ async def served(tmp_path):
 
 @contextlib.asynccontextmanager
 async def serving(tmp_path):
-    (authority, key), server_tls = make_authority(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    (authority, key), own, ca = make_authority(), tmp_path / "own.pem", tmp_path / "ca.pem"
     served = SimpleNamespace(port=reserve_ports(1), trust=ssl.create_default_context(cadata=authority))
-    (tmp_path / "own.pem").write_text(make_certificate("own", ["127.0.0.1"], authority, key))
-    server_tls.load_cert_chain(tmp_path / "own.pem")
+    write_private(own, make_certificate("own", ["127.0.0.1"], authority, key))
+    ca.write_text(authority)
+    settings = plan_coordinator(tmp_path, "c", {"tls": True, "ca_file": str(ca), "cert_file": str(own)})
+    contexts = tls.public_tls(settings), tls.x25519_tls(settings)
     (tmp_path / "slice").write_bytes(bytes(8 << 20))
 
     async def take(request):
@@ -62,7 +69,7 @@ async def serving(tmp_path):
     served.dial = dial
     served.greet = lambda source: served.trust.wrap_socket(dial(source), server_hostname="127.0.0.1")
     with contextlib.ExitStack() as stack:
-        async with port.listening(runner, "127.0.0.1", served.port, server_tls):
+        async with port.listening(runner, bind("127.0.0.1", served.port), *contexts):
             yield served
     await runner.cleanup()
 
@@ -96,7 +103,7 @@ async def test_only_a_keyless_upload_in_tiny_records_is_dropped(
 
 @pytest.mark.parametrize("run", [uvloop.run, asyncio.run], ids=["uvloop", "asyncio"])
 def test_keyless_uploads_that_come_together_are_decrypted_over_many_turns(tmp_path, monkeypatch, run):
-    monkeypatch.setattr(public_port, "RECORDS_A_TURN", 4)
+    monkeypatch.setattr(public_port, "STEPS_A_TURN", 4)
     monkeypatch.setattr(strangers, "MAX_WASTED_S", 1000)
     count, size_bytes, records = 20, 3 << 14, Turns()
     head = b"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n" % (2 * size_bytes)
@@ -120,7 +127,7 @@ def test_keyless_uploads_that_come_together_are_decrypted_over_many_turns(tmp_pa
                     assert await asyncio.to_thread(is_answered, connection, bytes(size_bytes))
 
     run(upload())
-    assert records.most <= count + 2 * public_port.RECORDS_A_TURN
+    assert records.most <= count + 2 * public_port.STEPS_A_TURN
 
 
 async def test_clients_that_gave_up_in_line_cost_no_handshake(served, monkeypatch):
@@ -128,7 +135,7 @@ async def test_clients_that_gave_up_in_line_cost_no_handshake(served, monkeypatc
     monkeypatch.setattr(
         public_port, "METER", SimpleNamespace(set=lambda visit: greeted.append(METER.set(visit)))
     )
-    monkeypatch.setattr(strangers.Stranger, "charge", lambda stranger, cpu_s: charged.append(cpu_s))
+    monkeypatch.setattr(strangers.Stranger, "charge", lambda stranger, cpu_s, now_s: charged.append(cpu_s))
     for _ in range(50):
         with served.dial(GREEDY) as connection:
             connection.sendall(client_hello(1))
@@ -137,8 +144,8 @@ async def test_clients_that_gave_up_in_line_cost_no_handshake(served, monkeypatc
     assert len(greeted) == charged.count(public_port.HANDSHAKE_CPU_S) == 1
 
 
-def two_hellos(trust):
-    """The first offers no key, so that the server asks for the second."""
+def two_hellos(trust, key=b""):
+    """The first offers no key, or this one, so that the server asks for the second."""
     sent = ssl.MemoryBIO()
     with contextlib.suppress(ssl.SSLWantReadError):
         trust.wrap_bio(ssl.MemoryBIO(), sent, server_hostname="a").do_handshake()
@@ -148,16 +155,18 @@ def two_hellos(trust):
     kept, rest = b"", second[at + 2 :]
     while rest:
         kind, size = struct.unpack_from(">HH", rest)
-        kept += struct.pack(">HHH", kind, 2, 0) if kind == KEY_SHARE else rest[: 4 + size]
+        kept += (
+            struct.pack(">HHH", kind, 2 + len(key), len(key)) + key if kind == KEY_SHARE else rest[: 4 + size]
+        )
         rest = rest[4 + size :]
     body = second[9:at] + len(kept).to_bytes(2) + kept
     return second[:3] + (len(body) + 4).to_bytes(2) + b"\1" + len(body).to_bytes(3) + body, second
 
 
 async def test_second_hellos_that_are_lined_up_are_refused_past_an_addresss_share(served, monkeypatch):
-    monkeypatch.setattr(strangers, "BURST_S", 0.0)
-    monkeypatch.setattr(strangers, "CORE_SHARE", 1e-6)  # One second hello is all of it.
-    monkeypatch.setattr(strangers.Stranger, "owed_s", 0.0)
+    monkeypatch.setattr(pacer, "BURST_S", 0.0)
+    monkeypatch.setattr(pacer, "CORE_SHARE", 1e-6)  # One second hello is all of it.
+    monkeypatch.setattr(strangers.Stranger, "charge", lambda stranger, cpu_s, now_s: None)
     first, second = two_hellos(served.trust)
     connections = [served.dial(source) for source in [GREEDY] * 20 + [OTHER]]
 
@@ -176,6 +185,41 @@ async def test_second_hellos_that_are_lined_up_are_refused_past_an_addresss_shar
     assert sum(greedy) == 1 and other
 
 
+def p384_key():
+    key = ec.generate_private_key(ec.SECP384R1()).public_key()
+    point = key.public_bytes(Encoding.X962, PublicFormat.UncompressedPoint)
+    return struct.pack(">HH", P384, len(point)) + point
+
+
+async def test_those_who_offer_p384_are_asked_for_x25519_but_only_so_many_at_once(served, monkeypatch):
+    monkeypatch.setattr(public_port, "MAX_ASKED_FOR_X25519", 3)
+    first, _ = two_hellos(served.trust, p384_key())
+
+    def is_asked(source):
+        (connection := served.dial(source)).sendall(first)
+        return struct.pack(">HHH", KEY_SHARE, 2, X25519) in connection.recv(10_000)
+
+    asked = [await asyncio.to_thread(is_asked, source) for source in [GREEDY] * 4 + [OTHER]]
+    assert asked == [True, True, True, False, True]
+
+
+@pytest.mark.parametrize("curve", ["secp384r1", "secp521r1", "prime256v1", "X25519", "TLS 1.2"])
+async def test_a_client_that_has_one_curve_or_an_older_tls_is_served(served, curve):
+    if curve == "TLS 1.2":
+        served.trust.maximum_version = ssl.TLSVersion.TLSv1_2
+    else:
+        served.trust.set_ecdh_curve(curve)
+    head = b"POST / HTTP/1.1\r\nHost: a\r\n\r\n"
+    assert await asyncio.to_thread(lambda: is_answered(served.greet(OTHER), head))
+
+
+def test_a_hello_that_is_cut_or_spoiled_is_left_to_tls():
+    whole, rng = hello.whole_hello(two_hellos(ssl.create_default_context(), p384_key())[0]), random.Random(0)
+    spoiled = [whole[:at] + rng.randbytes(2) + whole[at + 2 :] for at in range(len(whole))]
+    cut = [whole[:at] for at in range(len(whole))]
+    assert set(map(hello.gains_by_x25519, spoiled + cut)) == {False, True}
+
+
 @pytest.mark.parametrize("has_company", [False, True])
 async def test_a_download_counts_against_its_address_unless_that_is_alone(served, monkeypatch, has_company):
     def download():
@@ -192,7 +236,7 @@ async def test_a_download_counts_against_its_address_unless_that_is_alone(served
     charged = []
     monkeypatch.setattr("aiohttp.web_fileresponse.NOSENDFILE", True)  # As under uvloop.
     monkeypatch.setattr(StreamWriter, "write", write)
-    monkeypatch.setattr(strangers.Stranger, "charge", lambda stranger, cpu_s: charged.append(cpu_s))
+    monkeypatch.setattr(strangers.Stranger, "charge", lambda stranger, cpu_s, now_s: charged.append(cpu_s))
     if has_company:
         served.dial(OTHER).sendall(b"\x16")
     assert await asyncio.to_thread(download) > 8 << 20

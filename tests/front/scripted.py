@@ -16,6 +16,8 @@ import aiohttp
 from shoal.cluster import secrets
 from shoal.cluster.bans import Bans
 from shoal.cluster.local import plan_coordinator
+from shoal.cluster.ports import bind
+from shoal.cluster.shared_counts import SharedCounts
 from shoal.durable import write_private
 from shoal.front.accounts.keys import ANONYMOUS
 from shoal.front.ids.records import CONFIRMING_REVISION, request_key
@@ -312,9 +314,13 @@ class Rig:
         role = SimpleNamespace(
             name=f"{name}/front-0",
             settings=settings,
+            index=0,
             security=SECURITY,
             public_port=settings.port,
+            public_socket=lambda: bind(settings.listen, settings.port),
             public_tls=None,
+            x25519_tls=None,
+            counts=SharedCounts(),
             map=None,
             uncovered=[],
             confirmed_at=-math.inf,

@@ -61,7 +61,7 @@ def id_binding():
 
 
 def deadline():
-    exchange.Exchange.in_time = lambda self, endings: contextlib.nullcontext(lambda: None)
+    exchange.Exchange.in_time = lambda self: contextlib.nullcontext()
 
 
 def waiting():

@@ -14,7 +14,7 @@ class Meter(Protocol):
     def may_decrypt(self) -> bool: ...
     def on_decrypted(self, cpu_s: float, size_bytes: int) -> None: ...
     def before_second_flight(self) -> None: ...
-    def on_second_hello(self, cpu_s: float) -> None: ...
+    def on_flight(self, cpu_s: float, is_second_hello: bool) -> None: ...
 
 
 METER: ContextVar[Meter] = ContextVar("meter")  # Of the connection that the current task opens.
@@ -31,16 +31,15 @@ class MeteredTls(ssl.SSLObject):
 
     def do_handshake(self) -> None:
         self._steps += 1
-        if self._steps <= FIRST_FLIGHT_STEPS:
-            super().do_handshake()
-            return
-        self._meter.before_second_flight()
+        # An ordinary client's second flight ends the handshake.
+        if is_second_hello := self._steps > FIRST_FLIGHT_STEPS:
+            self._meter.before_second_flight()
         began_s = time.thread_time()
         try:
             super().do_handshake()
-        except ssl.SSLError:  # An ordinary client's second flight ends the handshake.
-            self._meter.on_second_hello(time.thread_time() - began_s)
-            raise
+            is_second_hello = False
+        finally:
+            self._meter.on_flight(time.thread_time() - began_s, is_second_hello)
 
     def read(self, most: int = 1024, buffer: Any = None, /) -> Any:
         if not self._meter.may_decrypt():

@@ -51,13 +51,23 @@ def releasing_ports() -> Iterator[None]:
             _reservations.pop().close()
 
 
+def bind(host: str, port: int) -> socket.socket:
+    """A TCP socket that does not listen yet."""
+    bound = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
+    try:
+        bound.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        if host == EVERY_ADDRESS:
+            bound.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
+        bound.bind((host, port))
+    except OSError:
+        bound.close()
+        raise
+    return bound
+
+
 def check_free(host: str, ports: Iterable[int]) -> None:
     for port in ports:
-        with socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET) as probe:
-            probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            if host == EVERY_ADDRESS:
-                probe.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
-            try:
-                probe.bind((host, port))
-            except OSError as error:
-                raise BadInput(f"cannot listen on port {port} of {host}: {error.strerror}") from None
+        try:
+            bind(host, port).close()
+        except OSError as error:
+            raise BadInput(f"cannot listen on port {port} of {host}: {error.strerror}") from None

@@ -13,83 +13,72 @@ from http import HTTPStatus
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from shoal.addresses import EVERY_ADDRESS, Address, block_of, forwarded_for
+from shoal.addresses import Address, block_of, forwarded_for
 from shoal.cluster.arrival import check_open, dialled_s
 from shoal.cluster.forwarding import Forwarding
-from shoal.cluster.hello import until_hello
+from shoal.cluster.hello import gains_by_x25519, until_hello
 from shoal.cluster.metered_tls import METER, MeteredTls
+from shoal.cluster.pacer import Pacer
 from shoal.cluster.strangers import MAX_CONNECTIONS, ORDINARY_REQUEST_BYTES, Stranger, Visit
-from shoal.cluster.turnstile import Turnstile
 
 log = logging.getLogger(__name__)
 
-BACKLOG, ACCEPTS_A_TURN = 4096, 256
+BACKLOG = 4096
+ACCEPTS_A_TURN = 32  # Few, so that a herd is shared among the processes of a port.
 HANDSHAKE_S = 10.0
 IDLE_CONNECTION_S = 75.0
 UNREAD_S = 60.0  # The kernel ends a connection whose peer takes nothing for this long.
 SWEEP_S = 1.0
-VISITS_A_TURN, HANDSHAKES_A_TURN = (
-    128,
-    16,
-)  # Of all addresses together. A visit's step is a request or a hang-up.
+# Slots in a turn of the loop, for all addresses together. A step reads a request, tells of a hang-up,
+# decrypts one TLS record of a stranger's large message, or runs a stranger's handler until it next waits.
+STEPS_A_TURN, HANDSHAKES_A_TURN = 32, 8
 # What the process spends outside the code that is timed.
-HANDSHAKE_CPU_S, CONNECTION_CPU_S, RESPONSE_CPU_S = 0.003, 0.00005, 0.00005
-HANDSHAKES_SHARE = 1 / 5  # The least of the process's time that waiting handshakes get.
-RECORDS_A_TURN = 64  # Of TLS, in strangers' large messages. Each has up to 16 KiB.
+HANDSHAKE_CPU_S, CONNECTION_CPU_S, RESPONSE_CPU_S = 0.0003, 0.00005, 0.00005
+WRONG_KEY_CPU_S = 0.003
+MAX_ASKED_FOR_X25519 = 512  # Of one address at a time, since their second hellos could all come in one turn.
 
 
 class PublicPort:
     def __init__(self, forwarding: Forwarding, has_key: Callable[[web.Request], bool]) -> None:
         """`has_key` must be cheap, and may err: a request that then gets 401 is charged after all."""
+        self.should_accept: Callable[[], bool] = lambda: True
         self._forwarding, self._has_key = forwarding, has_key
         self._strangers: dict[Address, Stranger] = {}
         self._keyed = Counter[Address]()  # Requests with a key that are being answered, by block.
         self._greetings: set[asyncio.Task[None]] = set()
-        self._opening_cpu_s = CONNECTION_CPU_S
-        self._visits = Turnstile(VISITS_A_TURN)
-        self._records = Turnstile(RECORDS_A_TURN)
-        self._handshakes = Turnstile(HANDSHAKES_A_TURN, HANDSHAKE_CPU_S / HANDSHAKES_SHARE)
-
-    @property
-    def is_crowded(self) -> bool:
-        return self._visits.is_crowded or self._handshakes.is_crowded
-
-    @property
-    def full_turns(self) -> int:
-        return self._visits.full_turns + self._handshakes.full_turns
+        self._steps, self._handshakes = Pacer(STEPS_A_TURN), Pacer(HANDSHAKES_A_TURN)
+        self._tls: ssl.SSLContext | None = None
+        self._x25519_tls: ssl.SSLContext | None = None
 
     @web.middleware
     async def pace(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """The app's first middleware."""
         visit = Visit.of(request)
-        was_new = visit.is_new
         visit.begin_request()
         try:
-            return await self._pace(request, handler, visit, was_new)
+            return await self._pace(request, handler, visit)
         finally:
             visit.end_request(request.content.is_eof())
 
-    async def _pace(
-        self, request: web.Request, handler: Handler, visit: Visit, was_new: bool
-    ) -> web.StreamResponse:
+    async def _pace(self, request: web.Request, handler: Handler, visit: Visit) -> web.StreamResponse:
         forwarded = forwarded_for(request.headers.items())
         visit.address = self._forwarding.observe(request.remote or "", forwarded)
-        stranger = self._stranger(visit.address)
         if self._has_key(request):
+            visit.pay_for_opening(-visit.opening_cpu_s)
             visit.count_for(None)
-            stranger.charge(-self._opening_cpu_s * was_new)
             with self._counting_keyed(block_of(visit.address)):
                 response = await handler(request)
             if response.status == HTTPStatus.UNAUTHORIZED:
                 stranger = self._stranger(visit.address)
-                stranger.charge(HANDSHAKE_CPU_S)
+                stranger.charge(WRONG_KEY_CPU_S, time.monotonic())
                 Visit.of(request).count_for(stranger)
                 await stranger.turn()
             return response
+        stranger, visit.opening_cpu_s = self._stranger(visit.address), 0.0
         if visit.stranger is not stranger:
             visit.count_for(stranger)
         visit.active_s = time.monotonic()
-        stranger.charge(RESPONSE_CPU_S)
+        stranger.charge(RESPONSE_CPU_S, visit.active_s)
         try:
             return await stranger.paced(handler(request))
         finally:
@@ -107,19 +96,22 @@ class PublicPort:
 
     @contextlib.asynccontextmanager
     async def listening(
-        self, runner: web.AppRunner, host: str, port: int, tls: ssl.SSLContext | None
+        self,
+        runner: web.AppRunner,
+        listener: socket.socket,
+        tls: ssl.SSLContext | None = None,
+        x25519_tls: ssl.SSLContext | None = None,
     ) -> AsyncIterator[None]:
-        loop, family = asyncio.get_running_loop(), socket.AF_INET6 if ":" in host else socket.AF_INET
-        self._opening_cpu_s = HANDSHAKE_CPU_S if tls else CONNECTION_CPU_S
-        if tls:
-            tls.sslobject_class = MeteredTls
-        with socket.create_server(
-            (host, port), family=family, backlog=BACKLOG, dualstack_ipv6=host == EVERY_ADDRESS
-        ) as listener:
+        """`listener` is bound. Other processes may accept from it too."""
+        loop, self._tls, self._x25519_tls = asyncio.get_running_loop(), tls, x25519_tls
+        for context in filter(None, (tls, x25519_tls)):
+            context.sslobject_class = MeteredTls
+        with listener:
             listener.setblocking(False)
             if hasattr(socket, "TCP_USER_TIMEOUT"):
                 listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(UNREAD_S * 1000))
-            tending = asyncio.create_task(self._tend(listener, lambda: self._accept(listener, runner, tls)))
+            listener.listen(BACKLOG)
+            tending = asyncio.create_task(self._tend(listener, lambda: self._accept(listener, runner)))
             try:
                 yield
             finally:
@@ -136,9 +128,12 @@ class PublicPort:
                 if not stranger.visits and stranger.owed_s <= 0:
                     del self._strangers[block]
 
-    def _accept(self, listener: socket.socket, runner: web.AppRunner, tls: ssl.SSLContext | None) -> None:
+    def _accept(self, listener: socket.socket, runner: web.AppRunner) -> None:
         """By hand, since asyncio's servers name a peer only after its TLS handshake."""
         assert runner.server
+        if not self.should_accept():
+            asyncio.get_running_loop().remove_reader(listener.fileno())  # Until the next sweep.
+            return
         for _ in range(ACCEPTS_A_TURN):
             try:
                 accepted, (peer, *_) = listener.accept()
@@ -153,36 +148,55 @@ class PublicPort:
             if stranger and len(stranger.visits) >= MAX_CONNECTIONS:
                 accepted.close()
                 continue
-            visit = Visit(runner.server(), address, dialled_s(accepted), self._visits, self._records)
+            visit = Visit(runner.server(), address, dialled_s(accepted), self._steps)
             visit.count_for(stranger)
-            greeting = asyncio.create_task(self._greet(accepted, visit, tls))
+            greeting = asyncio.create_task(self._greet(accepted, visit))
             self._greetings.add(greeting)
             greeting.add_done_callback(self._greetings.discard)
 
-    async def _greet(self, accepted: socket.socket, visit: Visit, tls: ssl.SSLContext | None) -> None:
+    async def _greet(self, accepted: socket.socket, visit: Visit) -> None:
         try:
-            if tls:
-                async with asyncio.timeout(HANDSHAKE_S):
-                    await until_hello(accepted)  # Or handshakes that began in turn could all come at once.
-                if visit.stranger:
-                    await visit.stranger.pay_for_handshake(accepted, HANDSHAKE_CPU_S, self._handshakes)
-                else:
-                    await self._handshakes.wait(visit)  # A proxy's may each be another client's.
-                check_open(accepted)  # Or a line that is longer than its clients wait would serve nobody.
-                METER.set(visit)
-            elif visit.stranger:
-                visit.stranger.charge(CONNECTION_CPU_S)
-            await asyncio.get_running_loop().connect_accepted_socket(
-                lambda: visit, accepted, ssl=tls, ssl_handshake_timeout=HANDSHAKE_S if tls else None
-            )
+            if self._tls:
+                await self._shake_hands(accepted, visit)
+            else:
+                visit.pay_for_opening(CONNECTION_CPU_S)
+                await asyncio.get_running_loop().connect_accepted_socket(lambda: visit, accepted)
         except OSError:
             visit.count_for(None)
             accepted.close()
+
+    async def _shake_hands(self, accepted: socket.socket, visit: Visit) -> None:
+        async with asyncio.timeout(HANDSHAKE_S):
+            hello = await until_hello(accepted)  # Or handshakes that began in turn could all come at once.
+        await self._handshakes.wait(visit.stranger or visit)  # A proxy's may each be another client's.
+        check_open(accepted)  # Or a line that is longer than its clients wait would serve nobody.
+        visit.pay_for_opening(HANDSHAKE_CPU_S)
+        METER.set(visit)
+        with self._context_for(hello, visit) as tls:
+            await asyncio.get_running_loop().connect_accepted_socket(
+                lambda: visit, accepted, ssl=tls, ssl_handshake_timeout=HANDSHAKE_S
+            )
+
+    @contextlib.contextmanager
+    def _context_for(self, hello: bytes, visit: Visit) -> Iterator[ssl.SSLContext | None]:
+        """A key of P-384 costs over ten times what one of X25519 does, which is worth a round trip."""
+        stranger = visit.stranger or Stranger(self._steps)
+        if not (
+            self._x25519_tls and stranger.asked_for_x25519 < MAX_ASKED_FOR_X25519 and gains_by_x25519(hello)
+        ):
+            yield self._tls
+            return
+        visit.is_asked_for_x25519 = True
+        stranger.asked_for_x25519 += 1
+        try:
+            yield self._x25519_tls
+        finally:
+            stranger.asked_for_x25519 -= 1
 
     def _stranger(self, address: Address) -> Stranger:
         block = block_of(address)
         if block not in self._strangers:
             self._strangers[block] = Stranger(
-                lambda: len(self._strangers) > 1 or len(self._keyed) > (block in self._keyed)
+                self._steps, lambda: len(self._strangers) > 1 or len(self._keyed) > (block in self._keyed)
             )
         return self._strangers[block]

@@ -24,13 +24,15 @@ from shoal.cluster import secrets, tls
 from shoal.cluster.admin_keys import note_replaced_forever
 from shoal.cluster.bans import Bans, read_bans
 from shoal.cluster.library import Library
-from shoal.cluster.process import handover
+from shoal.cluster.ports import bind
+from shoal.cluster.process import handover, siblings
 from shoal.cluster.process.fitness import cluster_obstacle
 from shoal.cluster.process.logs import start_logging
 from shoal.cluster.process.steward_link import News, StewardLink
 from shoal.cluster.process.versions import Versions
 from shoal.cluster.process.vigil import pulse_forever
 from shoal.cluster.settings import Kind, Settings
+from shoal.cluster.shared_counts import SharedCounts
 from shoal.cluster.state import STATE_KEY, Banned, Confirmed, Follow, Metrics, State, Uncovered, View
 from shoal.cluster.stores import open_guarded
 from shoal.cores import pin_to
@@ -89,6 +91,22 @@ class Role:
     @cached_property
     def public_tls(self) -> ssl.SSLContext | None:
         return tls.public_tls(self.settings)
+
+    @cached_property
+    def x25519_tls(self) -> ssl.SSLContext | None:
+        return tls.x25519_tls(self.settings)
+
+    def public_socket(self) -> socket.socket:
+        """Bound to `public_port`. A front shares it with its siblings."""
+        if self.kind == "front":
+            return socket.socket(fileno=siblings.borrowed().port)
+        return bind(self.settings.listen, self.public_port)
+
+    @cached_property
+    def counts(self) -> SharedCounts:
+        """A front's."""
+        fronts = self.settings.count("front")
+        return SharedCounts(siblings.borrowed().counts, self.index, fronts, self.secret("counts"))
 
     def secret(self, purpose: str) -> bytes:
         """The same on every coordinator. A rotation changes it, but for `secrets.LASTING_PURPOSES`."""

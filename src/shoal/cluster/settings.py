@@ -31,6 +31,7 @@ Positive = Annotated[float, Meta(gt=0, le=1e9)]
 # public ports are one range. The dispatchers' and the engines' peer ports come last.
 MONGOD, GATE, STEWARD, ORIGIN_PEERS, ORIGIN = range(5)
 STORE_MEMBERS = 3
+MOST_DEFAULT_FRONTS = 8  # Each has a link to every engine of the cluster.
 KV_CACHE_SHARE, MIN_KV_CACHE_BYTES = 1 / 3, 2 * 10**9
 
 
@@ -50,6 +51,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
     cores: Count = usable_cores()
     roles: tuple[Literal["front", "engine", "dispatcher"], ...] = ("front", "engine", "dispatcher")
+    fronts: Annotated[int, Meta(ge=1, le=64)] | None = None
     engines: Count | None = None
     dispatchers: Count | None = None
     modules: dict[Kind, str] = {}
@@ -186,7 +188,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         if kind not in self.roles:
             return 0
         return {
-            "front": 1,
+            "front": self.fronts or min(max(1, self.cores // 4), MOST_DEFAULT_FRONTS),
             "engine": self.engines or max(1, self.cores // 4),
             "dispatcher": self.dispatchers or max(1, self.cores // 2),
         }[kind]

@@ -6,8 +6,6 @@ share of the core an address waits. Past its share of memory it loses the connec
 
 import asyncio
 import math
-import random
-import socket
 import time
 import types
 from collections.abc import Awaitable, Callable, Generator
@@ -15,16 +13,14 @@ from typing import Any, TypeVar, cast
 
 from aiohttp import web
 
-from shoal.addresses import Address
-from shoal.cluster.arrival import check_open, sent_s
-from shoal.cluster.turnstile import Turnstile
+from shoal.addresses import Address, block_of
+from shoal.cluster.arrival import sent_s
+from shoal.cluster.pacer import Debtor, Pacer
 
-CORE_SHARE, BURST_S = 1 / 3, 0.06
 MOST_STRETCH = 8  # On a shared core a step holds the loop for longer than its CPU time. A pause is no step's.
-RETRY_SPREAD_S = 0.0005  # For each that waits, so that waking them costs little.
+A_TURN_OWED_S = 0.009
 MAX_OWED_S, DEAR_READ_S = 1.0, 0.001  # An address that far behind loses a connection for one such read.
 MAX_CONNECTIONS, MAX_IDLE_CONNECTIONS, IDLE_S = 4096, 512, 5.0
-HANDSHAKES_A_TURN = 8
 MAX_SECOND_HELLOS_S = 0.1  # Owed for those alone. They can't be made to wait, so past it they are refused.
 FAIR_CPU_S_PER_BYTE, MAX_WASTED_S = 20e-9, 0.003  # In decrypting. Tiny or empty records cost far more.
 FIRST_REQUEST_S = 30.0
@@ -35,49 +31,27 @@ TURNS_TO_SHOW_A_KEY = 4  # Of the event loop. A request reaches its middleware t
 T = TypeVar("T")
 
 
-class Debt:
-    """The time for which an address must rest, so that it has had no more than its share of the core."""
+class Stranger(Debtor):
+    """All connections of one block of addresses that have shown no key."""
 
-    def __init__(self) -> None:
-        self._paid_at = 0.0
+    def __init__(self, steps: Pacer, has_company: Callable[[], bool] = lambda: True) -> None:
+        super().__init__()
+        self.has_company = has_company  # Whether another address is using the port.
+        self.second_hellos = Debtor()
+        self.asked_for_x25519 = 0  # Of its handshakes that are under way.
+        self.visits: set[Visit] = set()
+        self.unfinished_bytes = 0
+        self._steps = steps
+        self._trimming: asyncio.Task[None] | None = None
 
     @property
     def owed_s(self) -> float:
-        return self._paid_at - time.monotonic()
-
-    def charge(self, cpu_s: float) -> None:
-        self._paid_at = max(self._paid_at, time.monotonic() - BURST_S) + cpu_s / CORE_SHARE
-
-
-class Stranger(Debt):
-    """All connections of one block of addresses that have shown no key."""
-
-    def __init__(self, has_company: Callable[[], bool] = lambda: True) -> None:
-        super().__init__()
-        self.has_company = has_company  # Whether another address is using the port.
-        self.second_hellos = Debt()
-        self.visits: set[Visit] = set()
-        self.unfinished_bytes = 0
-        self._greeting = asyncio.Semaphore(HANDSHAKES_A_TURN)
-        self._waiting = 0
-        self._trimming: asyncio.Task[None] | None = None
+        return self.due_s - time.monotonic()
 
     async def turn(self) -> None:
-        self._waiting += 1
-        try:
-            while (owed_s := self.owed_s) > 0:
-                await asyncio.sleep(owed_s + random.random() * self._waiting * RETRY_SPREAD_S)
-        finally:
-            self._waiting -= 1
-
-    async def pay_for_handshake(self, connection: socket.socket, cpu_s: float, turnstile: Turnstile) -> None:
-        """On a crowded core the time that a turn takes would pay for ever more of them."""
-        async with self._greeting:
-            check_open(connection)
-            await self.turn()
-            self.charge(cpu_s)
-            await asyncio.sleep(0)
-            await turnstile.wait(self)
+        await self._steps.wait(self)
+        while self.owed_s > A_TURN_OWED_S:  # Those that were let through with it have been dear.
+            await self._steps.wait(self)
 
     @types.coroutine
     def paced(self, work: Awaitable[T], counts: Callable[[], bool] = lambda: True) -> Generator[Any, None, T]:
@@ -97,9 +71,9 @@ class Stranger(Debt):
             except StopIteration as stop:
                 return cast(T, stop.value)
             finally:
-                cpu_s = time.thread_time() - began_cpu_s
+                cpu_s, now_s = time.thread_time() - began_cpu_s, time.monotonic()
                 if counts():
-                    self.charge(min(time.monotonic() - began_s, MOST_STRETCH * cpu_s))
+                    self.charge(min(now_s - began_s, MOST_STRETCH * cpu_s), now_s)
 
     def hold(self, size_bytes: int) -> None:
         self.unfinished_bytes += size_bytes
@@ -138,24 +112,20 @@ class Stranger(Debt):
 class Visit(asyncio.Protocol):
     """One connection. It stands before aiohttp's protocol, to count and to pace what that is given."""
 
-    def __init__(
-        self,
-        inner: asyncio.Protocol,
-        address: Address,
-        dialled_s: float,
-        turnstile: Turnstile,
-        records: Turnstile,
-    ) -> None:
+    def __init__(self, inner: asyncio.Protocol, address: Address, dialled_s: float, steps: Pacer) -> None:
         self.address = address  # Behind a proxy, that of its last request.
         self.stranger: Stranger | None = None  # None for one with a key, and for a proxy before its request.
         self.unfinished_bytes = 0  # Read, and not known to be dealt with.
         self.active_s = time.monotonic()
         self.is_new = True
         self.asked_s = self._opened_s = dialled_s  # When its client began to wait for its last request.
-        self._inner, self._turnstile, self._records = inner, turnstile, records
+        self.opening_cpu_s = 0.0  # What its address has paid for it, and gets back if it shows a key.
+        self.is_asked_for_x25519 = False  # Then its second hello is cheap, and none of its own doing.
+        self._inner, self._steps = inner, steps
+        self._block = block_of(address)  # Its party for reads, which owes nothing, as they may show a key.
         self._decrypted_bytes = 0  # Since its last whole message.
-        self._has_record = self._awaits_record = False  # A place at that turnstile.
-        self._held: bytes | None = None  # Read between requests, and waiting at the turnstile.
+        self._has_record = self._awaits_record = False  # A slot for decrypting one.
+        self._held: bytes | None = None  # Read between requests, and waiting for a slot.
         self._is_answering = self._is_paused = False
         self._is_between = True  # The next bytes are a request's first.
         self._first_sent_s: float | None = None
@@ -203,7 +173,7 @@ class Visit(asyncio.Protocol):
         if not self.stranger or self._decrypted_bytes <= ORDINARY_REQUEST_BYTES:
             return True
         if not (self._has_record or self._awaits_record):
-            self._awaits_record = not self._records.let(self._decrypt_on, self.stranger)
+            self._awaits_record = not self._steps.let(self._decrypt_on, (self.stranger, "records"))
         may, self._has_record = self._has_record, False
         return may
 
@@ -217,7 +187,7 @@ class Visit(asyncio.Protocol):
     def on_decrypted(self, cpu_s: float, size_bytes: int) -> None:
         self._decrypted_bytes += size_bytes
         if self.stranger:
-            self.stranger.charge(cpu_s)
+            self.stranger.charge(cpu_s, time.monotonic())
             # One dear read may only have met a collection.
             wasted_s = min(cpu_s, DEAR_READ_S) - FAIR_CPU_S_PER_BYTE * size_bytes
             self._wasted_s = max(self._wasted_s + wasted_s, 0.0)
@@ -225,13 +195,19 @@ class Visit(asyncio.Protocol):
                 raise ConnectionAbortedError
 
     def before_second_flight(self) -> None:
-        if self.stranger and self.stranger.second_hellos.owed_s > MAX_SECOND_HELLOS_S:
+        due_s = self.stranger.second_hellos.due_s if self.stranger else 0.0
+        if due_s - time.monotonic() > MAX_SECOND_HELLOS_S and not self.is_asked_for_x25519:
             raise ConnectionAbortedError
 
-    def on_second_hello(self, cpu_s: float) -> None:
+    def on_flight(self, cpu_s: float, is_second_hello: bool) -> None:
+        self.pay_for_opening(cpu_s)
+        if self.stranger and is_second_hello and not self.is_asked_for_x25519:
+            self.stranger.second_hellos.charge(cpu_s, time.monotonic())
+
+    def pay_for_opening(self, cpu_s: float) -> None:
         if self.stranger:
-            self.stranger.charge(cpu_s)
-            self.stranger.second_hellos.charge(cpu_s)
+            self.opening_cpu_s += cpu_s
+            self.stranger.charge(cpu_s, time.monotonic())
 
     def drop(self) -> None:
         if self._transport:  # One that is still in its TLS handshake has a timeout of its own.
@@ -246,7 +222,7 @@ class Visit(asyncio.Protocol):
         if self._is_between and not data.isspace():
             self._is_between, self._first_sent_s = False, self._last_sent_s()
         self._held = data
-        if not self._turnstile.let(self._release) and self._transport:
+        if not self._steps.let(self._release, self._block) and self._transport:
             self._transport.pause_reading()
             self._is_paused = True
 
@@ -271,7 +247,7 @@ class Visit(asyncio.Protocol):
         stranger.hold(len(data))
         began_s = time.thread_time()
         self._inner.data_received(data)
-        stranger.charge(cpu_s := time.thread_time() - began_s)
+        stranger.charge(cpu_s := time.thread_time() - began_s, time.monotonic())
         if cpu_s > DEAR_READ_S and stranger.owed_s > MAX_OWED_S:
             self.drop()
 
@@ -285,7 +261,7 @@ class Visit(asyncio.Protocol):
         self._transport = None
         # Under TLS, aiohttp's timers have this visit in their context, which would be a cycle.
         inner, self._inner = self._inner, asyncio.Protocol()
-        self._turnstile.let(lambda: inner.connection_lost(exc))
+        self._steps.let(lambda: inner.connection_lost(exc), self._block)
 
     def eof_received(self) -> bool | None:
         self._release()
@@ -297,8 +273,3 @@ class Visit(asyncio.Protocol):
     def resume_writing(self) -> None:
         self.active_s = time.monotonic()
         self._inner.resume_writing()
-
-
-def has_room(own: int, taken: int, most: int) -> bool:
-    """Of `most` places, one address may hold as many as it leaves free. So the next always finds some."""
-    return own < most - taken

@@ -20,6 +20,7 @@ from shoal.cluster.library import Library
 from shoal.cluster.ports import check_free
 from shoal.cluster.process import certificates, handover
 from shoal.cluster.process.logs import start_logging
+from shoal.cluster.process.siblings import Siblings
 from shoal.cluster.process.vigil import until_hung
 from shoal.cluster.process.watchdog import pulse_to_systemd
 from shoal.cluster.settings import Kind, Settings, load_settings
@@ -59,8 +60,10 @@ ENVIRONMENT = {
 
 
 class Child:
-    def __init__(self, config: Path, settings: Settings, kind: Kind, index: int, briefing: bytes) -> None:
-        self.kind, self._briefing = kind, briefing
+    def __init__(
+        self, config: Path, settings: Settings, kind: Kind, index: int, briefing: bytes, siblings: Siblings
+    ) -> None:
+        self.kind, self._index, self._briefing, self._siblings = kind, index, briefing, siblings
         self._name = settings.process_name(kind, index)
         self._command = [
             sys.executable,
@@ -108,10 +111,14 @@ class Child:
     async def _run_once(self) -> str:
         """The role is briefed over its standard input, sends its pulse there, and exits when that closes."""
         ours, theirs = socket.socketpair()
-        with ours, theirs:
+        lending = self._siblings.lending(self._index) if self.kind == "front" else contextlib.nullcontext()
+        with ours, theirs, lending as lent:
             ours.sendall(self._briefing)
             self._process = await asyncio.create_subprocess_exec(
-                *self._command, stdin=theirs.fileno(), env=os.environ | ENVIRONMENT
+                *self._command,
+                stdin=theirs.fileno(),
+                pass_fds=lent or (),
+                env={**os.environ, **ENVIRONMENT, **(lent.environment if lent else {})},
             )
             vigil = asyncio.create_task(self._kill_when_hung(self._process, ours))
             try:
@@ -161,8 +168,9 @@ async def _run(config: Path, settings: Settings, briefing: bytes, copies: list[c
     asked_to_stop = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, asked_to_stop.set)
+    siblings = Siblings(settings)
     children = [
-        Child(config, settings, kind, index, briefing)
+        Child(config, settings, kind, index, briefing, siblings)
         for kind in MODULES
         for index in range(settings.count(kind))
     ]

@@ -1,5 +1,6 @@
 """A coordinator's TLS contexts, and the expiry of its certificates."""
 
+import contextlib
 import ssl
 import time
 from functools import lru_cache
@@ -38,6 +39,23 @@ def public_tls(settings: Settings) -> ssl.SSLContext | None:
         None if settings.public_cert_file else settings.ca_file,
         settings.public_host,
     )
+
+
+def x25519_tls(settings: Settings) -> ssl.SSLContext | None:
+    """A second public context, which asks clients for X25519. None if this machine's OpenSSL forbids that."""
+    if (server := public_tls(settings)) is None:
+        return None
+    client, up, down = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.MemoryBIO(), ssl.MemoryBIO()
+    client.check_hostname, client.verify_mode = False, ssl.CERT_NONE  # It dials only `server`, in memory.
+    try:
+        client.set_ecdh_curve("X25519")
+        for end in client.wrap_bio(down, up), server.wrap_bio(up, down, server_side=True):
+            with contextlib.suppress(ssl.SSLWantReadError):
+                end.do_handshake()
+        server.set_ecdh_curve("X25519")
+    except (ssl.SSLError, ValueError):
+        return None
+    return server
 
 
 def first_expiry(settings: Settings) -> tuple[float, Path] | None:

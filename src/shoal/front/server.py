@@ -33,8 +33,7 @@ from shoal.front.ids.checkpoints import Checkpoints
 from shoal.front.ids.records import Records
 from shoal.front.jobs.replies import Replies
 from shoal.front.jobs.service import Jobs
-from shoal.front.queue.intake import Intake
-from shoal.front.queue.store_queue import QueuedStore
+from shoal.front.queue.line import Line
 from shoal.front.requests.admission import Admission
 from shoal.front.requests.completions import Completions
 from shoal.front.requests.prompts import Prompts
@@ -47,6 +46,7 @@ from shoal.wire.cluster_map import ClusterMap
 log = logging.getLogger(__name__)
 
 TICK_S = 1.0
+READY_KEPT_S = 2.5
 SWEEP_PERIOD_S = 60.0
 STOPPING_S = 3.0  # Of `drain_s`, kept for telling the clients and for the last writes.
 LAST_WRITES_S = 1.0
@@ -58,27 +58,27 @@ SWITCH_S = 1e-5
 class Front:
     def __init__(self, role: Role) -> None:
         self._role = role
-        self._store = store = QueuedStore(role.open_store())
+        self._store = store = role.open_store()
         self._traffic = traffic = Traffic()
         self._engines = engines = Engines(role.settings.name, role.security)
-        self._bulletins = Bulletins(role.settings.name, engines)
+        self._bulletins = Bulletins(role.name, engines)
         unsaved_dir = role.settings.dir / "unsaved"
         self._answers = answers = Answers(store, unsaved_dir, self._bulletins.heirs)
         self._bulletins.on_bequest = answers.inherit
-        self._checkpoints = checkpoints = Checkpoints(store, role.settings.name)
+        self._checkpoints = checkpoints = Checkpoints(store, role.name)
         accounts = Accounts(store, role.settings.api_keys, role.secret("api keys"), lambda: role.bans)
         self._records = Records(store, unsaved_dir)
-        self._usage = Usage(store, role.settings.name)
+        self._usage = Usage(store, role.name)
         prompts = Prompts(role.library, engines)
         role.load_versions(prompts.load)
-        quotas = Quotas(self._usage.add)
+        quotas = Quotas(self._usage.add, role.counts)
         around = ChatSurroundings(engines, self._bulletins, traffic, Chores())
         self._isolation = isolation = Isolation(role, engines, store)
         admission = Admission(role, around, self._records, answers, checkpoints, prompts, quotas, isolation)
         self._old_versions = admission.old_versions
-        intake = self._intake = Intake(lambda: self._port.is_crowded, lambda: self._port.full_turns)
+        line = self._line = Line()
         self._completions = Completions(
-            role, around, accounts, admission, answers, checkpoints, quotas, intake, isolation
+            role, around, accounts, admission, answers, checkpoints, quotas, line, isolation
         )
         running = self._completions.unattended
         replies = Replies(role, accounts, quotas, prompts, admission, answers, checkpoints, running)
@@ -89,13 +89,13 @@ class Front:
 
         self._accounts = accounts
         self._port = PublicPort(Forwarding(role.settings.trusted_proxies, None), self._has_key)
+        self._port.should_accept, self._is_ready = self._should_accept, False
         app = web.Application(middlewares=[self._port.pace, http.openai_errors])
         app[http.SITES] = self._sites = Sites(role.settings)
         app.on_response_prepare.extend([http.add_common_headers, self._close_if_draining])
         self._replying = set(app.add_routes([*self._completions.routes(), *self._jobs.routes()]))
-        app.add_routes(
-            ReadRoutes(role, around, accounts, prompts, self._completions, self._obstacle).routes()
-        )
+        self._reports = ReadRoutes(role, around, accounts, prompts, self._completions, self._obstacle)
+        app.add_routes(self._reports.routes())
         app.add_routes(credits.routes())
         app.add_routes(self._deeds.routes())
         app.add_routes(AdminRoutes(store, accounts, self._usage, lambda: admin_key(role.settings)).routes())
@@ -119,7 +119,7 @@ class Front:
         role.busy_versions = self._completions.busy_versions
         self._answers.resume()
         await self._runner.setup()
-        listen = role.settings.listen, role.public_port, role.public_tls
+        listen = role.public_socket(), role.public_tls, role.x25519_tls
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(self._stop)
             await stack.enter_async_context(self._port.listening(self._runner, *listen))
@@ -145,6 +145,14 @@ class Front:
     def _obstacle(self) -> str | None:
         return self._role.obstacle() or self._engines.obstacle or self._isolation.obstacle
 
+    def _should_accept(self) -> bool:
+        """One that can't serve, as after a restart, leaves new connections to a sibling that can."""
+        if self._is_ready:
+            return True
+        return all(
+            at_s < time.monotonic() - READY_KEPT_S for at_s in self._role.counts.held.values("ready at")
+        )
+
     def _has_key(self, request: web.Request) -> bool:
         """Such a request has its account's limits instead of its address's."""
         return request.match_info.route in self._replying and self._accounts.may_know(
@@ -167,6 +175,10 @@ class Front:
         self._traffic.tick(self._engines.work_tokens)
         self._bulletins.tick(self._traffic.window(), time.monotonic())
         self._completions.tick(time.monotonic())
+        self._line.tick(time.monotonic())
+        self._reports.tick()
+        self._is_ready = not self._obstacle()
+        self._role.counts.held.set("ready at", time.monotonic() if self._is_ready else 0)
         self._jobs.tick()
 
     async def _sweep_forever(self) -> None:
@@ -176,7 +188,7 @@ class Front:
             elapsed_s, swept_s = min(time.monotonic() - swept_s, 2 * SWEEP_PERIOD_S), time.monotonic()
             steady_s = min(time.time(), offset_s + swept_s)  # It follows no jump ahead.
             fronts = [each.name for each in self._role.map.coordinators if each.url] if self._role.map else []
-            if min(fronts, default=None) == self._role.settings.name:
+            if min(fronts, default=None) == self._role.settings.name and self._role.index == 0:
                 with contextlib.suppress(StoreAway, ApiError):
                     await self._answers.sweep(time.time(), elapsed_s)
                     await self._checkpoints.sweep(steady_s)

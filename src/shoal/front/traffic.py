@@ -41,6 +41,7 @@ class RecentTraffic(msgspec.Struct, frozen=True):
     gap_counts: list[int]
     first_token_counts: list[int]
     stuck: dict[str, int] = {}  # By slice, the chats that wait for it to have a holder.
+    outcomes: list[str] = []  # The names of all that it has had.
 
 
 class _Totals(NamedTuple):
@@ -73,6 +74,7 @@ class Traffic:
             _since(self.gaps.counts, then.gap_counts),
             _since(self.first_tokens.counts, then.first_token_counts),
             dict(self.stuck),
+            list(self.outcomes),
         )
 
 

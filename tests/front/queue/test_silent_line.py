@@ -6,7 +6,7 @@ import time
 import pytest
 
 from shoal.client import EARLY_HEADER, PATIENCE_S, Attempt, Client
-from shoal.front.queue import store_queue
+from shoal.cluster.fair_queue import FairQueue
 from shoal.front.requests import exchange
 from shoal.front.requests.events import KEEP_ALIVE_TICKS
 from shoal.front.server import TICK_S
@@ -14,10 +14,18 @@ from tests.front.scripted import Rig, chat, until
 
 
 @pytest.fixture
-def line(monkeypatch):
-    """It stands still until it is undone."""
-    monkeypatch.setattr(store_queue.StoreQueue, "is_full", True)
+def line(rig: Rig, monkeypatch):
+    stop_line(rig)
     return monkeypatch
+
+
+def stop_line(rig: Rig) -> None:
+    rig.fronts[0]._line._queue = FairQueue(0)
+
+
+def move_line(rig: Rig) -> None:
+    rig.fronts[0]._line._queue._slots = 8
+    rig.fronts[0]._line.tick(time.monotonic())
 
 
 async def heard_in_line(rig: Rig, body) -> tuple[Attempt, asyncio.Task[None]]:
@@ -26,11 +34,6 @@ async def heard_in_line(rig: Rig, body) -> tuple[Attempt, asyncio.Task[None]]:
     await until(lambda: attempt.note or asking.done())
     assert (attempt.note, attempt.accepted_s) == ("waiting in line", None)
     return attempt, asking
-
-
-@pytest.fixture(autouse=True)
-def patient_line(monkeypatch):
-    monkeypatch.setattr("shoal.front.queue.intake.MAX_WAIT_S", 600)
 
 
 def test_a_client_in_line_hears_within_its_patience():
@@ -48,14 +51,14 @@ async def test_it_goes_on_hearing_for_as_long_as_it_is_in_line(rig: Rig, line):
             tick(time.monotonic())
         await until(lambda: attempt.note or asking.done())
         assert attempt.note == "waiting in line"
-    line.setattr(store_queue.StoreQueue, "is_full", False)
+    move_line(rig)
     await asking
     assert attempt.error is None
 
 
 async def test_a_client_hears_that_it_is_in_line_and_then_gets_its_reply(rig: Rig, line):
     attempt, asking = await heard_in_line(rig, chat(seed=-7))
-    line.setattr(store_queue.StoreQueue, "is_full", False)
+    move_line(rig)
     await asking
     _, whole = await rig.ask(chat(seed=-7), "id")
     assert (attempt.error, attempt.seed, attempt.text) == (
@@ -71,7 +74,7 @@ async def test_a_refusal_after_the_line_is_still_a_refusal(rig: Rig, line, more,
     rig.script(room=0)
     await rig.until_metric("room", 0)
     attempt, asking = await heard_in_line(rig, chat(**more))
-    line.setattr(store_queue.StoreQueue, "is_full", False)
+    move_line(rig)
     await asking
     assert (attempt.error.status, attempt.error.retry_after_s) == (status, retry_after_s)
     assert attempt.accepted_s is None
@@ -79,7 +82,7 @@ async def test_a_refusal_after_the_line_is_still_a_refusal(rig: Rig, line, more,
 
 async def test_other_clients_get_a_refusals_own_status(rig: Rig, line):
     line.setattr(exchange, "LINE_SILENT_S", 0)
-    line.setattr("shoal.front.queue.intake.HERD", 1)
+    line.setattr("shoal.front.queue.line.HERD", 0)
     assert (await rig.ask(chat(stream=True), X_Deadline_Seconds="5"))[0] == 429
 
 

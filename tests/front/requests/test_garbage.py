@@ -15,9 +15,10 @@ import uvloop
 from shoal.client import EARLY_HEADER
 from shoal.front.accounts.keys import Account
 from shoal.front.ids import records
-from shoal.front.queue import intake, store_queue
+from shoal.front.queue import line
 from shoal.front.requests import exchange
 from shoal.wire.chat_messages import Failed
+from tests.front.queue.test_silent_line import stop_line
 from tests.front.scripted import Rig, chat, until
 
 HURRIED = {"X-Deadline-Seconds": "1"}
@@ -136,10 +137,10 @@ async def store_away(caller: Caller):
 
 
 async def refused_in_line(caller: Caller):
-    caller.patch.setattr(store_queue.StoreQueue, "is_full", True)
+    stop_line(caller.rig)
     caller.patch.setattr(exchange, "LINE_SILENT_S", 0)
-    caller.patch.setattr(intake, "MAX_WAIT_S", 0.05)
-    caller.patch.setattr(intake, "HERD", 1)
+    caller.patch.setattr(line, "MAX_WAIT_S", 0.05)
+    caller.patch.setattr(line, "HERD", 0)
     for headers in {EARLY_HEADER: "1"}, {}:
         assert b"come at once" in await caller.ask(headers)
 

@@ -72,7 +72,8 @@ async def main(role: Role) -> None:
         if role.settings.on_loopback and not role.settings.api_keys:
             await stack.enter_async_context(local_key.offering(uploads.local_key, role.settings.publish_url))
         runner = await _set_up(public, stack)
-        await stack.enter_async_context(port.listening(runner, listen, role.public_port, role.public_tls))
+        listening = port.listening(runner, role.public_socket(), role.public_tls, role.x25519_tls)
+        await stack.enter_async_context(listening)
         private = _file_server(role, None, require_key(lambda: [peer_key], "the cluster's secret"))
         private.add_routes(keeper.retired_keys.routes() + keeper.key_maker.routes())
         runner, tls = await _set_up(private, stack), role.security.server_tls

@@ -1,13 +1,16 @@
-"""Each account's limits, as counted by this front. No I/O."""
+"""Each account's limits, which hold for all of a coordinator's fronts together. No I/O."""
 
 import asyncio
 import contextlib
+import hashlib
 import math
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from functools import partial
 
+from shoal.cluster.shared_counts import Counts, SharedCounts
 from shoal.front import errors
 from shoal.front.accounts.keys import ANONYMOUS, Account
 from shoal.front.accounts.shares import party_of
@@ -16,76 +19,66 @@ from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
 
 LOADS_AT_ONCE, READS_AT_ONCE = 2, 64
 CACHED_KNOWN_S = 2.0  # How long a request may wait to hear whether earlier ones have really overdrawn.
+SURE_POLL_S = 0.02
 
 
-@dataclass
 class _Debt:
-    """What is not yet paid off. A minute's worth may come at once."""
+    """What an account has used and time has not yet paid off. A minute's worth may come at once.
 
-    units: float = 0.0
-    counted_s: float = 0.0
+    It is all that was used, plus the allowance that went unused, less the allowance of all time. The first is
+    a sum over the fronts and the second their greatest, so neither needs a lock. A new limit counts afresh.
+    """
 
-    def add(self, units: float, per_minute: int, now_s: float) -> None:
-        left = max(0.0, self.units - (now_s - self.counted_s) * per_minute / 60)
-        self.units, self.counted_s = max(0.0, left + units), now_s
+    def __init__(self, counts: Counts, account: Account, what: str, per_minute: int) -> None:
+        self._counts, self._per_minute = counts, per_minute
+        self._used, self._unused = (
+            f"{each} {what} {per_minute} {account.name}" for each in ("used", "unused")
+        )
 
-    def excess(self, per_minute: int, now_s: float) -> float:
+    def add(self, units: int, now_s: float) -> None:
+        if (spare := self._spare(now_s)) > self._unused_units():
+            self._counts.set(self._unused, spare)
+        self._counts.add(self._used, units)
+
+    def excess(self, now_s: float) -> float:
         """With one more unit."""
-        self.add(0, per_minute, now_s)
-        return self.units + 1 - per_minute
+        return round(max(self._unused_units() - self._spare(now_s), 0.0), 3) + 1 - self._per_minute
 
-    def check(self, per_minute: int, now_s: float, refusal: str) -> None:
+    def check(self, now_s: float, refusal: str) -> None:
         """Raises unless there is room for one more unit."""
-        if (excess := self.excess(per_minute, now_s)) > 0:
-            raise ApiError(
-                429, "rate_limit_exceeded", refusal, retry_after_s=math.ceil(excess * 60 / per_minute)
-            )
+        if (excess := self.excess(now_s)) > 0:
+            retry_after_s = math.ceil(excess * 60 / self._per_minute)
+            raise ApiError(429, "rate_limit_exceeded", refusal, retry_after_s=retry_after_s)
 
+    def _spare(self, now_s: float) -> float:
+        return now_s * self._per_minute / 60 - self._counts.total(self._used)
 
-@dataclass
-class _Use:
-    requests: _Debt = field(default_factory=_Debt)
-    tokens: _Debt = field(default_factory=_Debt)
-    open_keys: Counter[str] = field(default_factory=Counter)
-    running_keys: Counter[str] = field(default_factory=Counter)  # Those that have passed the token limit,
-    last_key: str = ""  # and the last that did, which may be what overdrew it.
-    unsure: set["Bill"] = field(default_factory=set)  # Charged in full, though they may be cached.
-    is_surer: asyncio.Event = field(default_factory=asyncio.Event)
-    extra_lanes: int = 0
-    held_bytes: int = 0
-    loading: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(LOADS_AT_ONCE))
-    reading: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(READS_AT_ONCE))
-
-    @property
-    def chats(self) -> int:
-        return len(self.open_keys) + self.extra_lanes
-
-    def lets_pass(self, key: str) -> bool:
-        return key in self.running_keys or key == self.last_key
-
-    def know(self, bill: "Bill") -> None:
-        if bill.unstarted <= 0:
-            self.unsure.discard(bill)
-        self.is_surer.set()
+    def _unused_units(self) -> float:
+        return max(self._counts.values(self._unused), default=0.0)
 
 
 class Lanes:
     """Those of one request. The first is the chat that the request itself counts as."""
 
-    def __init__(self, use: _Use, count: int) -> None:
-        self._use, self.count = use, count
-        use.extra_lanes += count - 1
+    def __init__(self, count_chats: Callable[[int], object], count: int) -> None:
+        self._count_chats, self.count = count_chats, count
+        if count > 1:
+            count_chats(count - 1)
 
     def close_one(self) -> None:
         if self.count > 1:
             self.count -= 1
-            self._use.extra_lanes -= 1
+            self._count_chats(-1)
 
 
-def _count_down(counts: Counter[str], key: str) -> None:
-    counts[key] -= 1
-    if not counts[key]:
-        del counts[key]
+def _too_many_chats(account: Account) -> ApiError:
+    message = f"The account '{account.name}' may run {account.chats} chats at once."
+    return ApiError(429, "too_many_chats", message)
+
+
+def _number(key: str) -> int:
+    """It stands for a request's key in the counts, whose values hold 53 bits."""
+    return 1 + (int.from_bytes(hashlib.blake2s(key.encode(), digest_size=7).digest()) >> 4)
 
 
 @dataclass(eq=False)
@@ -95,48 +88,72 @@ class Bill:
     account: Account
     key: str
     tokens: int = 0
-    has_passed: bool = False
-    unstarted: int = 0  # Of its prompts.
+    has_passed: bool = False  # Its account's limit of tokens, if that has one.
+    unstarted: int = 0  # Of its prompts. Each is charged in full, though it may be cached.
 
 
 class Quotas:
-    def __init__(self, count_use: Callable[..., None] = lambda account, **amounts: None) -> None:
-        self._count_use = count_use
-        self._uses: defaultdict[str, _Use] = defaultdict(_Use)
-        self._held_bytes = 0
+    def __init__(
+        self,
+        count_use: Callable[..., None] = lambda account, **amounts: None,
+        counts: SharedCounts | None = None,
+    ) -> None:
+        counts = counts or SharedCounts()
+        self._count_use, self._held, self._lasting = count_use, counts.held, counts.lasting
+        self._loading = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(LOADS_AT_ONCE))
+        self._reading = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(READS_AT_ONCE))
 
     def enter(self, account: Account, key: str, now_s: float) -> None:
-        """Count a request, or refuse it. Attempts at the same request count as one chat."""
-        if key not in self._uses[account.name].open_keys and not self.may_chat(account):
-            message = f"The account '{account.name}' may run {account.chats} chats at once."
-            raise ApiError(429, "too_many_chats", message)
-        self.count_request(account, now_s)
+        """Count a request, or refuse it. A further attempt at an open request needs no chat of its own."""
+        is_limited = account.chats and not self._attempts(key)
+        if is_limited and not self.may_chat(account):
+            raise _too_many_chats(account)
         self.open_chat(account, key)
+        try:
+            if is_limited and self._chats(account) > account.chats:  # A sibling has just let one in too.
+                raise _too_many_chats(account)
+            self.count_request(account, now_s)
+        except ApiError:
+            self.leave(account, key)
+            raise
 
     def may_chat(self, account: Account) -> bool:
-        return not account.chats or self._uses[account.name].chats < account.chats
+        return not account.chats or self._chats(account) < account.chats
 
     def open_chat(self, account: Account, key: str) -> None:
-        self._uses[account.name].open_keys[key] += 1
-
-    def count_request(self, account: Account, now_s: float) -> None:
-        use = self._uses[account.name]
-        if limit := account.requests_per_minute:
-            use.requests.check(
-                limit, now_s, f"The account '{account.name}' may send {limit} requests a minute."
-            )
-            use.requests.add(1, limit, now_s)
-        self._count(account, requests=1)
+        number = _number(key)
+        if self._held.add(f"attempts {number}", 1) == 1:
+            self._held.add(f"chats {account.name}", 1)
+            if account.chats and self._attempts(key) > 1:
+                self._held.append(f"retried {account.name}", number)
 
     def leave(self, account: Account, key: str) -> None:
-        _count_down(self._uses[account.name].open_keys, key)
+        number = _number(key)
+        if self._held.add(f"attempts {number}", -1) <= 0:
+            self._held.discard(f"retried {account.name}", number)
+            self._held.add(f"chats {account.name}", -1)
+
+    def count_request(self, account: Account, now_s: float) -> None:
+        if limit := account.requests_per_minute:
+            requests = _Debt(self._lasting, account, "requests", limit)
+            requests.check(now_s, f"The account '{account.name}' may send {limit} requests a minute.")
+            requests.add(1, now_s)
+        self._count(account, requests=1)
+
+    def _attempts(self, key: str) -> float:
+        return self._held.total(f"attempts {_number(key)}")
+
+    def _chats(self, account: Account) -> int:
+        """Attempts at the same request count as one chat, though each front that has one has counted it."""
+        retried = set(self._held.values(f"retried {account.name}"))
+        twice = sum(len(self._held.values(f"attempts {int(number)}")[1:]) for number in retried)
+        return int(self._held.total(f"chats {account.name}")) - twice
 
     @contextlib.contextmanager
     def lanes(self, account: Account, wanted: int) -> Iterator[Lanes]:
         """How many of a request's choices may run at once. Each counts as a chat."""
-        use = self._uses[account.name]
-        free = account.chats - use.chats if account.chats else wanted
-        lanes = Lanes(use, 1 + max(min(wanted - 1, free), 0))
+        free = account.chats - self._chats(account) if account.chats and wanted > 1 else wanted
+        lanes = Lanes(partial(self._held.add, f"chats {account.name}"), 1 + max(min(wanted - 1, free), 0))
         try:
             yield lanes
         finally:
@@ -146,80 +163,93 @@ class Quotas:
     @contextlib.contextmanager
     def holding(self, account: Account, key: str, weight: Weight) -> Iterator[None]:
         """Further attempts at an open request count as no chat, so all of their bytes count."""
-        is_further = self._uses[account.name].open_keys[key] > 1
-        size_bytes = weight.extra_bytes + weight.ordinary_bytes * is_further
-        use = self._uses[party_of(account.name) or account.name]
-        if size_bytes and use.held_bytes + size_bytes > MAX_ACCOUNT_BYTES:
+        if not (size_bytes := weight.extra_bytes + weight.ordinary_bytes * (self._attempts(key) > 1)):
+            yield
+            return
+        names = own, everyones = f"bytes {party_of(account.name) or account.name}", "bytes"
+        if self._held.total(own) + size_bytes > MAX_ACCOUNT_BYTES:
             message = f"An account may have {MAX_ACCOUNT_BYTES >> 20} MiB of large replies open at once."
             raise ApiError(429, "rate_limit_exceeded", message)
-        if size_bytes and self._held_bytes + size_bytes > MAX_FRONT_BYTES:
+        if self._held.total(everyones) + size_bytes > MAX_FRONT_BYTES:
             raise errors.overloaded(cause="This front holds as many large replies as it can")
-        use.held_bytes += size_bytes
-        self._held_bytes += size_bytes
+        for name in names:
+            self._held.add(name, size_bytes)
         try:
             yield
         finally:
-            use.held_bytes -= size_bytes
-            self._held_bytes -= size_bytes
-
-    def reading(self, account: Account) -> contextlib.AbstractAsyncContextManager[None]:
-        """Held while a body is read that counts as no chat yet."""
-        return self._uses[account.name].reading if account.chats else contextlib.nullcontext()
+            for name in names:
+                self._held.add(name, -size_bytes)
 
     def loading(self, account: Account) -> asyncio.Semaphore:
         """Held while an answer that may be large is read, since its size is known only afterwards."""
-        return self._uses[account.name].loading
+        return self._loading[account.name]
+
+    def reading(self, account: Account) -> contextlib.AbstractAsyncContextManager[None]:
+        """Held while a body is read that counts as no chat yet."""
+        return self._reading[account.name] if account.chats else contextlib.nullcontext()
 
     def check_tokens(self, account: Account, now_s: float) -> None:
         """A request may overdraw the limit, since its length is not known yet. The next one then waits."""
         if limit := account.tokens_per_minute:
             refusal = f"The account '{account.name}' may use {limit} tokens a minute."
-            self._uses[account.name].tokens.check(limit, now_s, refusal)
+            self._tokens(account).check(now_s, refusal)
 
     def check_bill(self, bill: Bill, now_s: float) -> None:
-        """A retry waits too, unless its request still runs, or was the last to be let in."""
-        if not self._uses[bill.account.name].lets_pass(bill.key):
+        if not self._lets_pass(bill):
             self.check_tokens(bill.account, now_s)
+
+    def _lets_pass(self, bill: Bill) -> bool:
+        """A retry waits too, unless its request still runs, or was the last to be let in."""
+        if not bill.account.tokens_per_minute or self._held.total(f"passed {bill.key}"):
+            return True
+        times_s, numbers = (
+            self._lasting.values(f"last {each} {bill.account.name}") for each in ("at", "key")
+        )
+        return max(zip(times_s, numbers, strict=False), default=(0, 0))[1] == _number(bill.key)
 
     async def until_sure(self, bill: Bill) -> None:
         """Waits a little if the account seems overdrawn, while engines have yet to say what was cached."""
-        use, limit = self._uses[bill.account.name], bill.account.tokens_per_minute
-        if not limit or use.lets_pass(bill.key):
+        if self._lets_pass(bill):
             return
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(CACHED_KNOWN_S):
-                while use.unsure and use.tokens.excess(limit, time.monotonic()) > 0:
-                    use.is_surer.clear()
-                    await use.is_surer.wait()
+        tokens, until_s = self._tokens(bill.account), time.monotonic() + CACHED_KNOWN_S
+        while (now_s := time.monotonic()) < until_s and tokens.excess(now_s) > 0:
+            if not self._held.total(f"unstarted {bill.account.name}"):
+                break
+            await asyncio.sleep(SURE_POLL_S)
 
     def reserve(self, bill: Bill, prompt_tokens: int, now_s: float, prompts: int = 1) -> None:
         """Checks and charges in one step, or any number of prompts could pass the limit together."""
         self.check_bill(bill, now_s)
-        use = self._uses[bill.account.name]
-        use.running_keys[bill.key] += not bill.has_passed
-        use.last_key, bill.has_passed = bill.key, True
-        self.charge(bill.account, prompt_tokens - bill.tokens, now_s)
-        bill.tokens, bill.unstarted = prompt_tokens, prompts
-        use.unsure.add(bill)
+        self._change(bill, prompt_tokens, prompts, now_s)
+        if bill.account.tokens_per_minute:
+            self._held.add(f"passed {bill.key}", not bill.has_passed)
+            self._lasting.set(f"last key {bill.account.name}", _number(bill.key))
+            self._lasting.set(f"last at {bill.account.name}", now_s)
+            bill.has_passed = True
 
     def refund(self, bill: Bill, free_tokens: int) -> None:
         """As soon as its engine has said that so much of a prompt need not be read."""
-        tokens = min(free_tokens, bill.tokens)
-        self.charge(bill.account, -tokens, time.monotonic())
-        bill.tokens, bill.unstarted = bill.tokens - tokens, bill.unstarted - 1
-        self._uses[bill.account.name].know(bill)
+        self._change(bill, max(bill.tokens - free_tokens, 0), max(bill.unstarted - 1, 0), time.monotonic())
 
     def settle(self, bill: Bill, used_tokens: int, now_s: float) -> None:
         if bill.has_passed:
-            _count_down(self._uses[bill.account.name].running_keys, bill.key)
-        self.charge(bill.account, used_tokens - bill.tokens, now_s)
-        bill.tokens, bill.has_passed, bill.unstarted = used_tokens, False, 0
-        self._uses[bill.account.name].know(bill)
+            self._held.add(f"passed {bill.key}", -1)
+            bill.has_passed = False
+        self._change(bill, used_tokens, 0, now_s)
+
+    def _change(self, bill: Bill, tokens: int, unstarted: int, now_s: float) -> None:
+        self.charge(bill.account, tokens - bill.tokens, now_s)
+        if bill.account.tokens_per_minute:
+            self._held.add(f"unstarted {bill.account.name}", unstarted - bill.unstarted)
+        bill.tokens, bill.unstarted = tokens, unstarted
 
     def charge(self, account: Account, tokens: int, now_s: float) -> None:
         self._count(account, tokens=tokens)
-        if limit := account.tokens_per_minute:
-            self._uses[account.name].tokens.add(tokens, limit, now_s)
+        if account.tokens_per_minute:
+            self._tokens(account).add(tokens, now_s)
+
+    def _tokens(self, account: Account) -> _Debt:
+        return _Debt(self._lasting, account, "tokens", account.tokens_per_minute)
 
     def _count(self, account: Account, **amounts: int) -> None:
         if account is not ANONYMOUS:

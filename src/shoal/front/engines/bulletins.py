@@ -43,10 +43,14 @@ class _News(msgspec.Struct):
     jobs: bytes = b""
 
 
+def _coordinator(front: str) -> str:
+    return front.partition("/")[0]
+
+
 class Bulletins:
     def __init__(self, front: str, engines: Engines) -> None:
         self._front, self._engines = front, engines
-        self.revisions: dict[str, int | None] = {front: REVISION}  # Of each front, when it was last heard.
+        self.revisions: dict[str, int | None] = {_coordinator(front): REVISION}  # As last heard.
         self._homes, self._orphans = Homes(), Orphans()
         self._untold: list[Placed] = []
         self._windows: dict[str, tuple[float, RecentTraffic]] = {}  # Each with its expiry.
@@ -85,13 +89,15 @@ class Bulletins:
         return orphan
 
     def heirs(self) -> Iterator[Heir]:
-        """The other fronts, each once. The next is always the one that was heard last."""
-        left = {name for name in self._windows if self.revisions[name]}  # Older ones take no bequest.
-        while left:
+        """A front of each other coordinator. The next is always the one that was heard last."""
+        left = {
+            name for name in self._windows if self.revisions[_coordinator(name)]
+        }  # Older ones take no bequest.
+        name = self._front  # Siblings share a disk, and a fate.
+        while left := {each for each in left if _coordinator(each) != _coordinator(name)}:
             name = max(left, key=lambda each: self._windows[each][0])
             if self._windows[name][0] < time.monotonic():
                 return
-            left.remove(name)
             yield partial(self._bequeath, name)
 
     async def _bequeath(self, heir: str, unsaved: bytes, patience_s: float) -> bool:
@@ -121,7 +127,7 @@ class Bulletins:
     def _tell(self, news: _News) -> None:
         """A bequest goes by its heir's own engine, so that no third coordinator's freeze can lose it."""
         if ranked := self._engines.ranked(self._front.encode()):
-            news.revision, heir = REVISION, news.bequest and news.bequest.heir
+            news.revision, heir = REVISION, news.bequest and _coordinator(news.bequest.heir)
             engine = next((each for each in ranked if each.coordinator == heir), ranked[0])
             engine.send(Bulletin(msgspec.msgpack.encode(news)))
 
@@ -129,7 +135,7 @@ class Bulletins:
         news, now_s = msgspec.msgpack.decode(data, type=_News), time.monotonic()
         if news.front == self._front:
             return
-        self.revisions[news.front] = news.revision
+        self.revisions[_coordinator(news.front)] = news.revision
         for placed in news.placed:
             self._homes.note(placed, now_s)
         if news.orphaned:

@@ -15,10 +15,8 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from shoal.cluster.crowded_time import crowded_time
 from shoal.front import errors
 from shoal.front.ids.unwanted import Unwanted
-from shoal.front.queue.store_queue import store_queue
 from shoal.model.text.body import REVISION, Defaults
 from shoal.patience import patience
 from shoal.store.base import Store, StoreAway
@@ -80,25 +78,14 @@ def request_key(account: str, request_id: str) -> str:
 
 
 async def patiently(call: Callable[[], Awaitable[T]]) -> T:
-    """Repeat an idempotent call for a few seconds, which rides out most of a store's failover.
-
-    Its wait in a queue that moves does not count, until the store has failed this very call. Nor does
-    the time in which a crowd that comes in makes the loop's turns long, since one call can need a hundred.
-    """
-    queue = store_queue()
-    at_failure: list[int] = []
-
-    def progress() -> int:
-        return at_failure[0] if at_failure else queue.served
-
+    """Repeat an idempotent call for a few seconds, which rides out most of a store's failover."""
     try:
-        async with patience(STORE_PATIENCE_S, progress, crowded_time().total_s):
+        async with patience(STORE_PATIENCE_S):
             while True:
                 try:
                     return await call()
                 except StoreAway as failure:
                     drop_locals(failure)
-                    at_failure.append(queue.served)
                 await asyncio.sleep(STORE_RETRY_S)
     except TimeoutError as failure:
         drop_locals(failure)

@@ -17,17 +17,16 @@ from shoal.front.accounts.quotas import Bill, Quotas
 from shoal.front.accounts.shares import party_of
 from shoal.front.engines.chat import ChatSurroundings, RemoteChat
 from shoal.front.engines.isolation import Isolation
-from shoal.front.errors import ApiError
 from shoal.front.http import as_api_error, bearer_key, read_body
 from shoal.front.ids.answers import Answers
 from shoal.front.ids.checkpoints import Checkpoints
 from shoal.front.ids.orphans import Orphan, likeness
 from shoal.front.ids.records import request_key
-from shoal.front.queue.endings import Endings
-from shoal.front.queue.intake import Intake
+from shoal.front.queue.deadlines import Deadlines
+from shoal.front.queue.line import Line
 from shoal.front.requests.admission import Admission, Admitted, Asked
 from shoal.front.requests.background import without_background
-from shoal.front.requests.exchange import Exchange
+from shoal.front.requests.exchange import Exchange, Stage
 from shoal.model.text.body import Kind, Request, parse_as_before, parse_request
 from shoal.model.text.fields import RequestError
 from shoal.tracebacks import drop_locals
@@ -62,7 +61,7 @@ class Completions:
         answers: Answers,
         checkpoints: Checkpoints,
         quotas: Quotas,
-        intake: Intake,
+        line: Line,
         isolation: Isolation,
     ) -> None:
         self.open: set[Exchange] = set()
@@ -73,7 +72,7 @@ class Completions:
         self._role, self._accounts, self._admission = role, accounts, admission
         self._engines, self._bulletins, self._traffic, _ = around
         self._answers, self._checkpoints, self._quotas = answers, checkpoints, quotas
-        self._intake, self._isolation, self._endings = intake, isolation, Endings()
+        self._line, self._isolation, self._deadlines = line, isolation, Deadlines()
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -136,7 +135,7 @@ class Completions:
             chat.try_all_again()
 
     async def _handle(self, request: web.Request, kind: Kind) -> web.StreamResponse:
-        exchange = Exchange(request, self._checkpoints, self._intake)
+        exchange = Exchange(request, self._checkpoints, self._line, self._deadlines)
         try:
             response = await self._answer_in_time(exchange, kind)
             exchange.outcome = exchange.outcome or ("completed" if exchange.computed else "replayed")
@@ -160,41 +159,31 @@ class Completions:
             raise errors.unavailable("it is stopping")
         if len(self.open) >= MAX_OPEN_REQUESTS:
             raise errors.overloaded()
-        self._intake.refuse_alike(bearer_key(exchange.request), exchange.deadline_s)
         self.open.add(exchange)
         try:
-            async with exchange.in_time(self._endings) as book_end:
-                return await self._answer(exchange, kind, book_end)
-        except ApiError as error:
-            if exchange.is_in_line and error.code == "overloaded":
-                self._intake.note_refusal(bearer_key(exchange.request), exchange.deadline_s)
-            raise
+            async with exchange.in_time():
+                return await self._answer(exchange, kind)
         finally:
             self.open.remove(exchange)
 
-    async def _answer(
-        self, exchange: Exchange, kind: Kind, book_end: Callable[[], None]
-    ) -> web.StreamResponse | JobView:
+    async def _answer(self, exchange: Exchange, kind: Kind) -> web.StreamResponse | JobView:
         account = await self._accounts.authenticate(bearer_key(exchange.request))
-        exchange.is_authenticated = True
-        await self._intake.arrivals.wait()
+        party, exchange.stage = party_of(account.name) or account.name, Stage.LINE
+        await self._line.arrivals.wait(party)
+        exchange.stage = Stage.BODY
         key, body = request_key(account.name, exchange.request_id), None
-        party = party_of(account.name) or account.name
         if kind == "response":  # Only its body says whether it is a job, which may wait for a free chat.
             async with self._quotas.reading(account):
                 body = await read_body(exchange.request)
             if job_body := without_background(body):
                 self._quotas.count_request(account, time.monotonic())
                 await exchange.wait_in_line(party, len(body))
-                exchange.is_in_line = False
                 view, exchange.outcome = await self.accept_job(exchange, account, job_body), "accepted"
                 return view
         self._quotas.enter(account, key, time.monotonic())
         try:
             body = body or await read_body(exchange.request)
             await exchange.wait_in_line(party, len(body))
-            book_end()
-            exchange.is_in_line = False
             may_be_retry = exchange.given_id is not None
             parsed, refusal = _read(body, kind, may_be_retry)
             if EARLY_HEADER in exchange.request.headers and not parsed.stream:

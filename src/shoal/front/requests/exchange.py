@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import enum
 import math
 import re
 import time
@@ -17,11 +18,11 @@ from shoal.front import errors
 from shoal.front.accounts.quotas import Lanes
 from shoal.front.engines.chat import OnPiece, RemoteChat
 from shoal.front.errors import ApiError
-from shoal.front.http import bearer_key, json_response
+from shoal.front.http import json_response
 from shoal.front.ids.checkpoints import Checkpoints
 from shoal.front.ids.sealing import Seal
-from shoal.front.queue.endings import Endings, too_many_at_once
-from shoal.front.queue.intake import Intake, no_turn
+from shoal.front.queue.deadlines import Deadlines
+from shoal.front.queue.line import Line, Place
 from shoal.front.requests.admission import Admitted
 from shoal.front.requests.events import EventStream, OpenResponse, PaddedJson
 from shoal.model.text.completion import Completion, Heading
@@ -46,6 +47,16 @@ SAVE_S = 0.25  # The least that the store gets for an answer, and what the disk 
 Keep = Callable[[list[ChoiceAnswer], float], Awaitable[None]]
 
 _REQUEST_ID = re.compile(r"[ -~]{1,255}")
+
+
+class Stage(enum.Enum):
+    """What a request waits for, in order. Each value ends the sentence "Its deadline passed ..."."""
+
+    KEY = "while its API key was looked up"
+    BODY = "while its body was arriving"
+    LINE = "in this coordinator's line"
+    START = "while its prompt was prepared, its id bound and an engine found"
+    REPLY = "while it was answered"
 
 
 def _deadline_s(request: web.Request) -> float:
@@ -128,7 +139,9 @@ class _Streamer:
 
 
 class Exchange:
-    def __init__(self, request: web.Request, checkpoints: Checkpoints, intake: Intake) -> None:
+    def __init__(
+        self, request: web.Request, checkpoints: Checkpoints, line: Line, deadlines: Deadlines
+    ) -> None:
         self.request = request
         self.deadline_s = _deadline_s(request)
         self.given_id = _given_id(request)
@@ -136,26 +149,41 @@ class Exchange:
         self.running: list[RemoteChat] = []
         self.computed: list[ChoiceAnswer] = []
         self.outlet: OpenResponse | None = None
-        self.is_authenticated = self.is_in_line = False
+        self.stage = Stage.KEY
         self.is_cut_off = False  # Then its front can't know which slices have holders.
         self.uncovered: Container[str] = ()  # The slices that have none, by the leader's word.
-        self.has_begun = False  # It no longer waits to hear whether an engine takes it.
         self.keeps_id = False  # Once it has begun, however it ends.
         self.version: str | None = None  # While it has chats to run.
         self.outcome: str | None = None
         self._early: EventStream | None = None  # The outlet, if it was opened in line.
-        self._checkpoints, self._intake = checkpoints, intake
+        self._checkpoints, self._line, self._deadlines = checkpoints, line, deadlines
+        self._booking = contextlib.ExitStack()  # Of the time to end it, once it has left the line.
+        self._place: Place | None = None  # In the line, and then in one of its slots until the reply begins.
         self._format: Format | None = None
         self._is_large = False
         self._asked_s, self._read_s = Visit.of(request).asked_s, time.monotonic()
-        self._ends_s = self._asked_s + allowed_s(self.deadline_s)
+        self.ends_s = self._asked_s + allowed_s(self.deadline_s)
         # Without a deadline of the client's, the default one begins anew whenever a chat makes progress.
         self._progressed_s = math.inf if "X-Deadline-Seconds" in request.headers else self._asked_s
         self.end: Callable[[ApiError], None] = lambda error: None  # At once, whatever it waits for.
 
     @property
     def left_s(self) -> float:
-        return self._ends_s - time.monotonic()
+        return self.ends_s - time.monotonic()
+
+    @property
+    def has_begun(self) -> bool:
+        """It no longer waits to hear whether an engine takes it."""
+        return self.stage is Stage.REPLY
+
+    def begin(self) -> None:
+        self.stage = Stage.REPLY
+        self._leave_line()
+
+    def _leave_line(self) -> None:
+        if self._place:
+            self._line.leave(self._place, time.monotonic())
+            self._place = None
 
     @property
     def waiting_for(self) -> str | None:
@@ -183,11 +211,8 @@ class Exchange:
                 self.outlet.send([self._format.sign_of_life()])
 
     @contextlib.asynccontextmanager
-    async def in_time(self, endings: Endings) -> AsyncIterator[Callable[[], None]]:
-        """Yields what books its end. Those in line need no moment, since they leave it before their deadline.
-
-        An open response gets its error from a timer, since its tasks take several turns to stop.
-        """
+    async def in_time(self) -> AsyncIterator[None]:
+        """An open response gets its error from a timer, since its tasks take several turns to stop."""
         if self.left_s <= 0:
             raise self._passed("before this coordinator could read it")
         error: ApiError | None = None
@@ -201,25 +226,18 @@ class Exchange:
             if self.outlet:
                 self.fail(error)
 
-        def strike(is_early: bool) -> None:
-            end(too_many_at_once() if is_early else self._overdue())
-
-        def book_end() -> None:
-            if error:
-                raise error
-            spare_s = self.deadline_s - allowed_s(self.deadline_s)
-            booking.enter_context(endings.booked(bearer_key(self.request), self._ends_s, spare_s, strike))
-            timeout.reschedule(None)
-
+        timer = asyncio.get_running_loop().call_later(self.left_s, lambda: end(self._overdue()))
         try:
-            async with asyncio.timeout(self.left_s) as timeout:
+            async with asyncio.timeout(None) as timeout:
                 self.end = end
-                with contextlib.ExitStack() as booking:
-                    yield book_end
+                yield
         except TimeoutError:
             raise error or self._overdue() from None
         finally:
+            timer.cancel()
+            self._booking.close()
             self.end = lambda error: None
+            self._leave_line()
 
     def fail(self, error: ApiError) -> web.StreamResponse:
         """Once the headers are out, the error has to go into the body."""
@@ -233,12 +251,16 @@ class Exchange:
 
     async def wait_in_line(self, party: str, size_bytes: int) -> None:
         """A client that leaves a silent front would lose its place, so it may ask to hear from it."""
-        self.is_in_line = True
+        self.stage = Stage.LINE
+        self._place = self._line.join(party, size_bytes, self.ends_s, time.monotonic())
         opening = None
         if EARLY_HEADER in self.request.headers:
             opening = asyncio.create_task(self._open_early())
         try:
-            await self._intake.enter(party, size_bytes, self.left_s)
+            await self._line.wait(self._place)
+            due_s = self._asked_s + self.deadline_s
+            self._booking.enter_context(self._deadlines.booked(party, self.ends_s, due_s))
+            self.stage = Stage.START
         finally:
             if opening:
                 opening.cancel()
@@ -267,7 +289,7 @@ class Exchange:
             if admitted.chats:
                 self.version = binding.version
                 await _until_taken(admitted.chats.open(0), min(self.deadline_s, MAX_QUEUED_S))
-            self.has_begun = True
+            self.begin()
             return await send(self._format, headers, admitted, lanes)
         finally:
             if admitted.chats:
@@ -370,12 +392,12 @@ class Exchange:
         return answer
 
     def _overdue(self) -> ApiError:
-        if not self.is_authenticated:
-            if self._read_s - self._asked_s > self._ends_s - self._read_s:
+        if self.stage is Stage.KEY:
+            if self._read_s - self._asked_s > self.ends_s - self._read_s:
                 return self._passed("mostly before this coordinator could read it")
             return errors.unavailable("the API key could not be looked up in time")
-        if self.is_in_line:
-            return no_turn() if self._intake.has_herd else self._passed("in this coordinator's line")
+        if self.stage is not Stage.REPLY:
+            return self._passed(self.stage.value)
         if self.waiting_for:
             return errors.cut_off() if self.is_cut_off else errors.uncovered(self.waiting_for)
         if self._is_stuck:
@@ -387,7 +409,7 @@ class Exchange:
         return ApiError(504, "deadline", f"The request's deadline of {self.deadline_s:g} s passed {where}.")
 
     def _note(self) -> str:
-        if self.is_in_line:
+        if self.stage is Stage.LINE:
             return "waiting in line"
         if self.waiting_for and not self.is_cut_off:
             return f"waiting for a device to hold {self.waiting_for}"

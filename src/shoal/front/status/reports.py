@@ -20,6 +20,7 @@ from shoal.front.requests.prompts import Prompts
 from shoal.front.status.figures import Figures
 from shoal.front.status.metrics import Sample
 from shoal.front.status.overview import survey
+from shoal.front.status.totals import Totals
 from shoal.front.traffic import GAP_BOUNDS_S
 from shoal.store.base import StoreAway
 from shoal.wire.messages import Directory
@@ -42,6 +43,17 @@ class ReadRoutes:
         self._engines, self._bulletins, self._traffic, _ = around
         self._obstacle = obstacle
         self._statuses: Cache[bytes] = Cache(STATUS_FRESH_S)
+        self._totals = Totals(self._traffic, role.counts)
+
+    def tick(self) -> None:
+        """Once a second."""
+        self._totals.tick(self._engines.work_tokens)
+        self._count_open()
+
+    def _count_open(self) -> int:
+        """Of the whole coordinator."""
+        self._role.counts.held.set("open requests", len(self._completions.open))
+        return int(self._role.counts.held.total("open requests"))
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -87,8 +99,9 @@ class ReadRoutes:
         return json_response({"chats": self._overview(), **leaders})
 
     async def _recent_traffic(self, request: web.Request) -> web.Response:
-        about = {"chats": len(self._completions.open), "needs_key": self._role.settings.api_keys}
-        window = self._traffic.window()
+        about = {"chats": self._count_open(), "needs_key": self._role.settings.api_keys}
+        self._totals.refresh()
+        window = self._totals.window()
         gaps = {"gap_bounds_s": GAP_BOUNDS_S, "gap_counts": window.gap_counts}
         name = self._role.settings.name
         return json_response({"coordinator": name, **about, "tokens_per_s": window.tokens_per_s, **gaps})
@@ -104,7 +117,8 @@ class ReadRoutes:
         status: dict[str, Any] = {}
         with contextlib.suppress(StoreAway):
             status = msgspec.json.decode(await self._statuses.get(self._role.status))
-        text = generate_latest(Sample(await self._role.metrics(), status, self._traffic, self._overview()))
+        self._totals.refresh(*(name for each in self._bulletins.others_windows for name in each.outcomes))
+        text = generate_latest(Sample(await self._role.metrics(), status, self._totals, self._overview()))
         return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def _alive(self, request: web.Request) -> web.Response:

@@ -1,0 +1,123 @@
+"""Limits and totals hold for all of a coordinator's fronts together."""
+
+import os
+import random
+from collections import Counter
+
+import pytest
+
+from shoal.cluster.local import plan_coordinator
+from shoal.cluster.process.siblings import Siblings
+from shoal.cluster.shared_counts import SharedCounts
+from shoal.front.accounts.keys import Account
+from shoal.front.accounts.quotas import Bill, Quotas
+from shoal.front.errors import ApiError
+from shoal.front.status.totals import Totals
+from shoal.front.traffic import Traffic
+from shoal.front.weights import MAX_ACCOUNT_BYTES, Weight
+
+FRONTS = 3
+
+
+@pytest.fixture
+def siblings(tmp_path):
+    return Siblings(plan_coordinator(tmp_path, "c", {"fronts": FRONTS}))
+
+
+@pytest.fixture
+def counts(siblings):
+    with siblings.lending(0) as lent:
+        return [SharedCounts(lent.counts, index, FRONTS, b"secret") for index in range(FRONTS)]
+
+
+@pytest.fixture
+def fronts(counts):
+    return [Quotas(counts=each) for each in counts]
+
+
+def verdict(call, *arguments):
+    try:
+        call(*arguments)
+    except ApiError as error:
+        return error.code, error.headers()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_they_decide_as_one_front_would(fronts, seed):
+    rng, alone, attempts, seen = random.Random(seed), Quotas(), [], Counter()
+    ada = Account("ada", chats=3, requests_per_minute=20, tokens_per_minute=540)
+    for now_s in range(100, 2100):
+        if attempts and rng.random() < 0.4:
+            front, bills = attempts.pop(rng.randrange(len(attempts)))
+            used_tokens = rng.randrange(60)
+            for each, bill in zip((front, alone), bills, strict=True):
+                each.settle(bill, used_tokens, now_s)
+                each.leave(ada, bill.key)
+            continue
+        front, key = rng.choice(fronts), str(rng.randrange(6))
+        refusal = verdict(alone.enter, ada, key, now_s)
+        assert verdict(front.enter, ada, key, now_s) == refusal
+        if not refusal:
+            attempts.append((front, bills := [Bill(ada, key), Bill(ada, key)]))
+            overdrawn = verdict(alone.reserve, bills[1], 30, now_s)
+            assert verdict(front.reserve, bills[0], 30, now_s) == overdrawn
+            seen["overdrawn" if overdrawn else "passed"] += 1
+        else:
+            seen[refusal[0]] += 1
+    assert len(seen) == 4
+
+
+def test_large_replies_and_choices_count_at_every_front(fronts):
+    ada, large = Account("ada", chats=4), Weight(0, MAX_ACCOUNT_BYTES)
+    fronts[0].enter(ada, "a", 1)
+    with fronts[0].holding(ada, "a", large), fronts[0].lanes(ada, 16):
+        assert verdict(fronts[1].enter, ada, "b", 1)[0] == "too_many_chats"
+        assert verdict(fronts[1].holding(ada, "b", large).__enter__)[0] == "rate_limit_exceeded"
+    fronts[1].enter(ada, "b", 1)
+
+
+def test_a_front_that_ends_frees_its_chats_and_forgives_no_debt(siblings, fronts):
+    ada = Account("ada", chats=1, requests_per_minute=2)
+    with siblings.lending(1):
+        fronts[1].enter(ada, "a", 100)
+        assert verdict(fronts[0].enter, ada, "b", 100)[0] == "too_many_chats"
+    fronts[0].enter(ada, "b", 100)
+    assert verdict(fronts[1].enter, ada, "b", 100)[0] == "rate_limit_exceeded"
+
+
+def test_processes_that_race_never_pass_a_limit_together(fronts, counts):
+    ada, pids = Account("ada", chats=1, requests_per_minute=0), []
+    for front, own in zip(fronts, counts, strict=True):
+        if pid := os.fork():
+            pids.append(pid)
+            continue
+        try:
+            for number in range(3000):
+                if not verdict(front.enter, ada, key := f"{len(pids)} {number}", 1):
+                    own.held.add("inside", 1)
+                    own.lasting.add("together" if own.held.total("inside") > 1 else "alone", 1)
+                    own.held.add("inside", -1)
+                    front.leave(ada, key)
+        finally:
+            os._exit(0)
+    for pid in pids:
+        os.waitpid(pid, 0)
+    assert counts[0].lasting.total("alone") > 10 and not counts[0].lasting.total("together")
+
+
+def test_as_many_names_as_a_front_can_have_open_are_all_kept(counts):
+    for number in range(40_000):
+        counts[0].held.add(str(number), number + 1)
+    assert all(counts[1].held.total(str(number)) == number + 1 for number in range(40_000))
+
+
+def test_totals_add_up_and_outlast_a_restart(counts):
+    for index in 0, 1, 1:
+        totals = Totals(own := Traffic(), counts[index])
+        own.outcomes["completed"] += 1
+        own.gaps.add(0.5)
+        totals.tick(0)
+    newcomer = Totals(Traffic(), counts[2])
+    newcomer.refresh("completed", "had by another coordinator")
+    assert (newcomer.outcomes, sum(newcomer.gaps.counts), newcomer.gaps.sum_s) == ({"completed": 3}, 3, 1.5)
+    assert not sum(newcomer.window().gap_counts)
