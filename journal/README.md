@@ -6,6 +6,8 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 
 - [A constraint that leaves valid calls alone](valid-calls.md)
 - [A constraint never changes a value](values-are-the-models.md)
+- [Values that are written twice](values-written-twice.md)
+- [The default length, and a budget for thinking](lengths-and-thinking.md)
 - [A device's identity, and the ids that were hashes of secrets](device-identity.md)
 - [A CPU trunk near the processor's limit](cpu-trunk.md)
 - [A GPU trunk that is not in the product](gpu-trunk.md)

@@ -114,13 +114,10 @@ Six more of the 360 replies ended with an error for the `days` of the weather to
 | Prose beyond `maxLength` | 2 | No |
 | Prose that fitted in both tries of a call, but was reworded | 1 | Yes |
 
-None was removed, and the last would only take 3.6% to 3.4%. To accept the second wording would also let `Ann` become `Bob`. The right fix is to dictate the fields that fitted in the second try, which is not built.
+None was removed, and the last would only take 3.6% to 3.4%. To accept the second wording would also let `Ann` become `Bob`. The right fix is to dictate the fields that fitted in the second try.
 
-### What is still open
+### What followed
 
-[Known issues](../docs/known-issues.md) lists these, which only a scripted model has shown. A number that is pushed into or out of its quotes is written again, and can't be compared with the first:
-tokens that were taken back are unknown to an engine that takes over. A bare quote before a comma looks like a string's end. A `[` at a reply's start may begin prose or a tag, and so is pushed.
-
-A template that shows no system message, or only a later one, also hides a `response_format` schema from the model. The schema still holds, but errors may be more common.
+[Values that are written twice](values-written-twice.md) closes the changes that this left, and lowers the rate of errors.
 
 **Tests.** `tests/model/test_facts.py`, `tests/front/requests/test_refused_values.py`, and that of a refusal in `tests/engine/test_doubts.py`.

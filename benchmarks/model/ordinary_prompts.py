@@ -34,7 +34,7 @@ _OTHER_TOOLS = [
 ]
 
 
-def _asked(kind, text, action, /, **fields):
+def asked(kind, text, action, /, **fields):
     """As an extraction, as a call, and as a call among other tools. A field is a fact and its schema."""
     facts = {key: fact for key, (fact, _) in fields.items() if fact is not ANY}
     properties = {key: schema for key, (_, schema) in fields.items()}
@@ -57,15 +57,15 @@ _MAIL = "Hi team, the supplier is two weeks late, so the launch moves to June. P
 
 # The prompt's wording was chosen on these.
 _TUNED = [
-    _asked("dates", "Book the dentist for 14 March 2026.", "book_visit", date=("2026-03-14", DATE)),
-    _asked(
+    asked("dates", "Book the dentist for 14 March 2026.", "book_visit", date=("2026-03-14", DATE)),
+    asked(
         "dates",
         "Nora Lind was born on July 3rd, 1988.",
         "add_person",
         name=("Nora Lind", TEXT),
         born=("1988-07-03", DATE),
     ),
-    _asked(
+    asked(
         "dates",
         "I need a room from 2 to 6 October 2026, for 2 guests.",
         "book_room",
@@ -73,24 +73,24 @@ _TUNED = [
         check_out=("2026-10-06", DATE),
         guests=(2, within(1, 8)),
     ),
-    _asked(
+    asked(
         "dates",
         "Schedule the review for 9 May 2026 at 2:30 pm UTC.",
         "add_event",
         title=(ANY, prose(80)),
         start=(ANY, MOMENT),
     ),
-    _asked("dates", "Lunch with Omar is on 21 January 2026 at noon.", "add_event", start=(ANY, MOMENT)),
-    _asked("dates", "Wake me at 6:45 in the morning.", "set_alarm", time=("06:45", like(r"\d{2}:\d{2}"))),
-    _asked(
+    asked("dates", "Lunch with Omar is on 21 January 2026 at noon.", "add_event", start=(ANY, MOMENT)),
+    asked("dates", "Wake me at 6:45 in the morning.", "set_alarm", time=("06:45", like(r"\d{2}:\d{2}"))),
+    asked(
         "patterns",
         "Ship it to 12 Elm Street, Austin, TX 78701.",
         "set_address",
         state=("TX", like("[A-Z]{2}")),
         zip=("78701", like(r"\d{5}")),
     ),
-    _asked("patterns", "Where is my order ORD-48213?", "track_order", id=("ORD-48213", like(r"ORD-\d{5}"))),
-    _asked(
+    asked("patterns", "Where is my order ORD-48213?", "track_order", id=("ORD-48213", like(r"ORD-\d{5}"))),
+    asked(
         "patterns",
         "Change 250 euros into Japanese yen.",
         "convert_money",
@@ -98,64 +98,62 @@ _TUNED = [
         source=("EUR", like("[A-Z]{3}")),
         target=("JPY", like("[A-Z]{3}")),
     ),
-    _asked("patterns", "Make the header #1A73E8.", "set_colour", colour=("#1A73E8", like("#[0-9A-Fa-f]{6}"))),
-    _asked(
+    asked("patterns", "Make the header #1A73E8.", "set_colour", colour=("#1A73E8", like("#[0-9A-Fa-f]{6}"))),
+    asked(
         "patterns",
         "Add Li Wei, li.wei@example.org, phone +14155550132.",
         "add_contact",
         email=("li.wei@example.org", EMAIL),
         phone=("+14155550132", like(r"\+\d{8,15}")),
     ),
-    _asked(
+    asked(
         "patterns",
         "Save https://example.com/docs?page=2 for later.",
         "add_bookmark",
         url=("https://example.com/docs?page=2", URI),
     ),
-    _asked("prose", f"Summarize this review: {_REVIEW}", "save_summary", summary=(ANY, prose(200))),
-    _asked(
+    asked("prose", f"Summarize this review: {_REVIEW}", "save_summary", summary=(ANY, prose(200))),
+    asked(
         "prose",
         f"Write a headline and a summary: {_NEWS}",
         "save_article",
         headline=(ANY, prose(80)),
         summary=(ANY, prose(300)),
     ),
-    _asked("prose", f"File a bug: {_BUG}", "file_bug", title=(ANY, prose(60)), details=(ANY, prose(500))),
-    _asked("prose", "Write a post that announces our new bakery.", "send_post", text=(ANY, prose(280))),
-    _asked(
-        "prose", "Describe a steel water bottle for our shop.", "save_text", description=(ANY, prose(160))
-    ),
-    _asked("prose", "Text Ana that I will be ten minutes late.", "send_text", message=(ANY, prose(160))),
-    _asked(
+    asked("prose", f"File a bug: {_BUG}", "file_bug", title=(ANY, prose(60)), details=(ANY, prose(500))),
+    asked("prose", "Write a post that announces our new bakery.", "send_post", text=(ANY, prose(280))),
+    asked("prose", "Describe a steel water bottle for our shop.", "save_text", description=(ANY, prose(160))),
+    asked("prose", "Text Ana that I will be ten minutes late.", "send_text", message=(ANY, prose(160))),
+    asked(
         "numbers", "Set the thermostat to 21.5 degrees.", "set_heat", degrees=(21.5, within(5, 30, NUMBER))
     ),
-    _asked(
+    asked(
         "numbers",
         "The laptop costs $1,299.00, and we want 3.",
         "add_item",
         price=(1299, PRICE),
         quantity=(3, within(1, 99)),
     ),
-    _asked(
+    asked(
         "numbers",
         f"Rate this review: {_REVIEW}",
         "save_rating",
         stars=(ANY, within(1, 5)),
         confidence=(ANY, within(0, 1, NUMBER)),
     ),
-    _asked(
+    asked(
         "numbers",
         "The train leaves at 09:05.",
         "add_train",
         hour=(9, within(0, 23)),
         minute=(5, within(0, 59)),
     ),
-    _asked("numbers", "It was minus 12 degrees in Oulu.", "add_reading", celsius=(-12, within(-90, 60))),
-    _asked(
+    asked("numbers", "It was minus 12 degrees in Oulu.", "add_reading", celsius=(-12, within(-90, 60))),
+    asked(
         "lists", f"Give keywords for this: {_NEWS}", "save_keywords", keywords=(ANY, some(prose(40), 1, 5))
     ),
-    _asked("lists", "Suggest three names for a grey cat.", "save_names", names=(ANY, some(TEXT, 3, 3))),
-    _asked(
+    asked("lists", "Suggest three names for a grey cat.", "save_names", names=(ANY, some(TEXT, 3, 3))),
+    asked(
         "lists",
         "Order 2 lattes and 1 bagel.",
         "place_order",
@@ -164,129 +162,129 @@ _TUNED = [
 ]
 # These were first run after that.
 _HELD_OUT = [
-    _asked(
+    asked(
         "dates",
         "Invoice 5512 is due on the 30th of November 2026.",
         "add_invoice",
         number=(5512, WHOLE),
         due=("2026-11-30", DATE),
     ),
-    _asked("dates", "Mein Urlaub beginnt am 8. August 2026.", "add_leave", first_day=("2026-08-08", DATE)),
-    _asked("dates", "My passport expires on 04/27/2031.", "add_passport", expires=("2031-04-27", DATE)),
-    _asked("dates", "The server went down on Feb 11, 2026 at 03:12 UTC.", "log_outage", began=(ANY, MOMENT)),
-    _asked(
+    asked("dates", "Mein Urlaub beginnt am 8. August 2026.", "add_leave", first_day=("2026-08-08", DATE)),
+    asked("dates", "My passport expires on 04/27/2031.", "add_passport", expires=("2031-04-27", DATE)),
+    asked("dates", "The server went down on Feb 11, 2026 at 03:12 UTC.", "log_outage", began=(ANY, MOMENT)),
+    asked(
         "dates",
         "Remind me to call the bank on 5 June 2026 at 10 am.",
         "add_reminder",
         text=(ANY, prose(100)),
         when=(ANY, MOMENT),
     ),
-    _asked(
+    asked(
         "dates",
         "Show the sales report for April 2026.",
         "get_report",
         month=("2026-04", like(r"\d{4}-\d{2}")),
     ),
-    _asked(
+    asked(
         "patterns",
         "Is flight BA117 from LHR on time?",
         "get_flight",
         flight=("BA117", like(r"[A-Z]{2}\d{1,4}")),
         airport=("LHR", like("[A-Z]{3}")),
     ),
-    _asked(
+    asked(
         "patterns",
         "Block 192.0.2.44 on port 22.",
         "block_host",
         address=("192.0.2.44", TEXT | {"format": "ipv4"}),
         port=(22, within(1, 65535)),
     ),
-    _asked(
+    asked(
         "patterns",
         "Deploy version 2.14.1 to staging.",
         "deploy",
         version=("2.14.1", like(r"\d+\.\d+\.\d+")),
         stage=("staging", {"enum": ["staging", "production"]}),
     ),
-    _asked("patterns", "Close ticket PAY-392.", "close_ticket", key=("PAY-392", like(r"[A-Z]+-\d+"))),
-    _asked(
+    asked("patterns", "Close ticket PAY-392.", "close_ticket", key=("PAY-392", like(r"[A-Z]+-\d+"))),
+    asked(
         "patterns",
         "Create the user tom_k with the address tom@example.net.",
         "add_user",
         username=("tom_k", like("[a-z0-9_]{3,16}")),
         email=("tom@example.net", EMAIL),
     ),
-    _asked(
+    asked(
         "patterns",
         "Cancel job 3f2b8c1e-9a4d-4e7b-b1c6-0d5e8f7a2c93.",
         "cancel_job",
         id=("3f2b8c1e-9a4d-4e7b-b1c6-0d5e8f7a2c93", TEXT | {"format": "uuid"}),
     ),
-    _asked(
+    asked(
         "prose",
         f"Give this mail a subject and a summary: {_MAIL}",
         "file_mail",
         subject=(ANY, prose(70)),
         summary=(ANY, prose(200)),
     ),
-    _asked(
+    asked(
         "prose",
         "Write a commit message: I fixed a crash on empty passwords.",
         "commit",
         message=(ANY, prose(72)),
     ),
-    _asked(
+    asked(
         "prose",
         "Write a short bio for Eva, a nurse from Porto who runs marathons.",
         "set_bio",
         bio=(ANY, prose(250)),
     ),
-    _asked(
+    asked(
         "prose",
         "Is this spam, and why? 'You won a cruise! Send your card number.'",
         "flag_mail",
         is_spam=(True, FLAG),
         reason=(ANY, prose(200)),
     ),
-    _asked("prose", "Explain why the sky is blue.", "save_answer", answer=(ANY, prose(500))),
-    _asked("prose", "Think of a slogan for a bicycle repair shop.", "save_slogan", slogan=(ANY, prose(60))),
-    _asked(
+    asked("prose", "Explain why the sky is blue.", "save_answer", answer=(ANY, prose(500))),
+    asked("prose", "Think of a slogan for a bicycle repair shop.", "save_slogan", slogan=(ANY, prose(60))),
+    asked(
         "numbers",
         "Send 2,400 dollars of rent to Mr Ito.",
         "pay",
         payee=(ANY, prose(50)),
         amount=(2400, PRICE | {"multipleOf": 0.01}),
     ),
-    _asked(
+    asked(
         "numbers",
         "Drop a pin at 33.87 S, 151.21 E.",
         "drop_pin",
         latitude=(-33.87, within(-90, 90, NUMBER)),
         longitude=(151.21, within(-180, 180, NUMBER)),
     ),
-    _asked("numbers", "Turn the volume to 35%.", "set_volume", percent=(35, within(0, 100))),
-    _asked(
+    asked("numbers", "Turn the volume to 35%.", "set_volume", percent=(35, within(0, 100))),
+    asked(
         "numbers",
         "Show page 3, with 50 rows a page.",
         "list_rows",
         page=(3, WHOLE | {"minimum": 1}),
         size=(50, WHOLE | {"enum": [10, 25, 50, 100]}),
     ),
-    _asked("numbers", "Set a timer for an hour and a half.", "set_timer", minutes=(90, within(1, 1440))),
-    _asked(
+    asked("numbers", "Set a timer for an hour and a half.", "set_timer", minutes=(90, within(1, 1440))),
+    asked(
         "lists",
         "Invite amy@example.com and raj@example.com.",
         "invite",
         guests=(["amy@example.com", "raj@example.com"], some(EMAIL, 1, 20)),
     ),
-    _asked(
+    asked(
         "lists",
         f"List the pros and cons: {_REVIEW}",
         "save_points",
         pros=(ANY, some(prose(80), 1, 3)),
         cons=(ANY, some(prose(80), 1, 3)),
     ),
-    _asked(
+    asked(
         "lists",
         "Set the lamp to red 255, green 128, blue 0.",
         "set_lamp",
@@ -295,36 +293,36 @@ _HELD_OUT = [
 ]
 # A second tester wrote these.
 _FRESH = [
-    _asked("dates", "The lease ends on 31 January 2028.", "add_lease", end=("2028-01-31", DATE)),
-    _asked("dates", "La boda es el 12 de junio de 2027.", "add_wedding", day=("2027-06-12", DATE)),
-    _asked("dates", "It was shipped on Sept. 9, 2026.", "log_parcel", sent=("2026-09-09", DATE)),
-    _asked("dates", "The webinar is on 2 April 2027 at 16:00.", "add_webinar", at=(ANY, MOMENT)),
-    _asked("dates", "We close at 5:30 pm.", "set_hours", closes=("17:30", like(r"\d\d:\d\d"))),
-    _asked("dates", "My card is valid until 08/29.", "add_card", expiry=("08/29", like(r"\d\d/\d\d"))),
-    _asked("patterns", "Find ISBN 9780141036144.", "find_book", isbn=("9780141036144", like(r"\d{13}"))),
-    _asked("patterns", "How is NVDA trading?", "get_quote", ticker=("NVDA", like("[A-Z]{1,5}"))),
-    _asked("patterns", "I would like seat 23C.", "pick_seat", seat=("23C", like(r"\d{1,2}[A-F]"))),
-    _asked("patterns", "My code is 048213.", "verify", code=("048213", like(r"\d{6}"))),
-    _asked("patterns", "Restock SKU TX-9041.", "restock", sku=("TX-9041", like(r"[A-Z]{2}-\d{4}"))),
-    _asked("patterns", "Unsubscribe k.roy@example.com.", "drop_reader", email=("k.roy@example.com", EMAIL)),
-    _asked("prose", "Apologize for a late parcel.", "send_reply", reply=(ANY, prose(300))),
-    _asked("prose", "Give a talk on urban bees a title.", "add_talk", title=(ANY, prose(80))),
-    _asked("prose", "Write alt text for a dog on a beach.", "set_alt_text", text=(ANY, prose(125))),
-    _asked("prose", "What is compound interest?", "add_term", definition=(ANY, prose(400))),
-    _asked("prose", "Tell users that dark mode is here.", "notify", body=(ANY, prose(140))),
-    _asked("prose", "Sum up the plot of Hamlet.", "save_plot", plot=(ANY, prose(255))),
-    _asked("numbers", "Heat the oven to 180 degrees.", "set_oven", degrees=(180, within(50, 300))),
-    _asked("numbers", "The flat costs 325,000 euros.", "list_flat", price=(325000, PRICE)),
-    _asked("numbers", "The pool's pH is 7.4.", "log_water", ph=(7.4, within(0, 14, NUMBER))),
-    _asked("numbers", "Buy two dozen eggs.", "buy_eggs", count=(24, within(1, 100))),
-    _asked("numbers", "I walked 12,340 steps.", "log_walk", steps=(12340, within(0, 100000))),
-    _asked("lists", "I rolled 4, 6 and 1.", "log_dice", rolls=([4, 6, 1], some(within(1, 6), 1, 6))),
-    _asked("lists", "Tag a recipe for vegan chili.", "set_tags", tags=(ANY, some(prose(30), 1, 5))),
-    _asked("lists", "Make a poll: tea, coffee or juice?", "add_poll", options=(ANY, some(TEXT, 2, 4))),
+    asked("dates", "The lease ends on 31 January 2028.", "add_lease", end=("2028-01-31", DATE)),
+    asked("dates", "La boda es el 12 de junio de 2027.", "add_wedding", day=("2027-06-12", DATE)),
+    asked("dates", "It was shipped on Sept. 9, 2026.", "log_parcel", sent=("2026-09-09", DATE)),
+    asked("dates", "The webinar is on 2 April 2027 at 16:00.", "add_webinar", at=(ANY, MOMENT)),
+    asked("dates", "We close at 5:30 pm.", "set_hours", closes=("17:30", like(r"\d\d:\d\d"))),
+    asked("dates", "My card is valid until 08/29.", "add_card", expiry=("08/29", like(r"\d\d/\d\d"))),
+    asked("patterns", "Find ISBN 9780141036144.", "find_book", isbn=("9780141036144", like(r"\d{13}"))),
+    asked("patterns", "How is NVDA trading?", "get_quote", ticker=("NVDA", like("[A-Z]{1,5}"))),
+    asked("patterns", "I would like seat 23C.", "pick_seat", seat=("23C", like(r"\d{1,2}[A-F]"))),
+    asked("patterns", "My code is 048213.", "verify", code=("048213", like(r"\d{6}"))),
+    asked("patterns", "Restock SKU TX-9041.", "restock", sku=("TX-9041", like(r"[A-Z]{2}-\d{4}"))),
+    asked("patterns", "Unsubscribe k.roy@example.com.", "drop_reader", email=("k.roy@example.com", EMAIL)),
+    asked("prose", "Apologize for a late parcel.", "send_reply", reply=(ANY, prose(300))),
+    asked("prose", "Give a talk on urban bees a title.", "add_talk", title=(ANY, prose(80))),
+    asked("prose", "Write alt text for a dog on a beach.", "set_alt_text", text=(ANY, prose(125))),
+    asked("prose", "What is compound interest?", "add_term", definition=(ANY, prose(400))),
+    asked("prose", "Tell users that dark mode is here.", "notify", body=(ANY, prose(140))),
+    asked("prose", "Sum up the plot of Hamlet.", "save_plot", plot=(ANY, prose(255))),
+    asked("numbers", "Heat the oven to 180 degrees.", "set_oven", degrees=(180, within(50, 300))),
+    asked("numbers", "The flat costs 325,000 euros.", "list_flat", price=(325000, PRICE)),
+    asked("numbers", "The pool's pH is 7.4.", "log_water", ph=(7.4, within(0, 14, NUMBER))),
+    asked("numbers", "Buy two dozen eggs.", "buy_eggs", count=(24, within(1, 100))),
+    asked("numbers", "I walked 12,340 steps.", "log_walk", steps=(12340, within(0, 100000))),
+    asked("lists", "I rolled 4, 6 and 1.", "log_dice", rolls=([4, 6, 1], some(within(1, 6), 1, 6))),
+    asked("lists", "Tag a recipe for vegan chili.", "set_tags", tags=(ANY, some(prose(30), 1, 5))),
+    asked("lists", "Make a poll: tea, coffee or juice?", "add_poll", options=(ANY, some(TEXT, 2, 4))),
 ]
 # Each text has a fitting label, though often not the word that a model would use by itself.
 _LABELS = [
-    _asked("labels", text, f"save_{key}", **{key: (right, TEXT | {"enum": sorted([right, *others.split()])})})
+    asked("labels", text, f"save_{key}", **{key: (right, TEXT | {"enum": sorted([right, *others.split()])})})
     for text, key, right, others in [
         (f"Classify: {_REVIEW}", "sentiment", "neutral", "positive negative"),
         ("Classify: It is all right, I suppose.", "sentiment", "positive", "negative"),
@@ -392,7 +390,7 @@ _LABELS = [
 ]
 # Each text lacks a fact that its schema requires. These are not ordinary: an error is the right end.
 _GAPS = [
-    _asked("gaps", text, action, **{key: (ANY, schema) for key, schema in fields.items()})
+    asked("gaps", text, action, **{key: (ANY, schema) for key, schema in fields.items()})
     for text, action, fields in [
         ("Bob Ray has no middle name.", "add_person", {"first": TEXT, "middle": TEXT}),
         ("Ann called, and left no number.", "log_call", {"caller": TEXT, "phone": TEXT}),
@@ -404,13 +402,4 @@ _GAPS = [
         ("Ship it to Lagos, Nigeria.", "ship", {"country": {"enum": ["Niger", "Mali"]}}),
     ]
 ]
-PROMPTS = {
-    name: [prompt for group in groups for prompt in group]
-    for name, groups in (
-        ("tuned", _TUNED),
-        ("held-out", _HELD_OUT),
-        ("fresh", _FRESH),
-        ("labels", _LABELS),
-        ("gaps", _GAPS),
-    )
-}
+SETS = {"tuned": _TUNED, "held-out": _HELD_OUT, "fresh": _FRESH, "labels": _LABELS, "gaps": _GAPS}

@@ -16,7 +16,7 @@ from tests.engine.fleet import Fleet
 from tests.engine.test_memory import pages_bytes
 from tests.model.grammars import script, spelled, steer_with
 from tests.model.test_doubts import CALL, NO_CALLS, ONE_KEY
-from tests.model.test_facts import DOSE, NUMBER, closed, held_to
+from tests.model.test_facts import DOSE, INTEGERS, NUMBER, TEXT, closed, held_to
 from tests.promises.toys import TEMPERATURE, TOP_P, Reply, reference, toy
 
 ROWS = held_to({"type": "array", "items": closed(a=NUMBER), "minItems": 60})
@@ -122,8 +122,15 @@ def test_chats_that_take_turns_in_memory_take_back_the_same(monkeypatch, seed):
         (ONE_KEY, {'{"a":1, "b":2}': 160, '{"a":1}': 140}, '{"a":1}'),
         (ONE_KEY, {'{"a":"1"}': 160, '{"a":1}': 140}, '{"a":1}'),
         (ONE_KEY, {"[1,2]": 160}, "[1,2]"),
+        (ONE_KEY, {'{"a":"650"}': 160, '{"a":650,"b":1}': 140, '{"a":650}': 120}, '{"a":650}'),
+        (
+            held_to(closed(a=TEXT)),
+            {'{"a":65}': 160, '{"a":"65","b":1}': 140, '{"a":"65"}': 120},
+            '{"a":"65"}',
+        ),
+        (held_to(closed(a=INTEGERS)), {"[1,2]": 160, '{"a":[1,2]}': 140}, '{"a":[1,2]}'),
     ],
-    ids=range(7),
+    ids=range(10),
 )
 def test_a_reply_is_the_same_after_whichever_token_it_moves(
     monkeypatch, prompt_tokens, options, wishes, expected
@@ -134,6 +141,25 @@ def test_a_reply_is_the_same_after_whichever_token_it_moves(
     assert first.right.text.strip() == expected
     for count in range(1, len(first.tokens)):
         moved = Held(options, prompt=first.prompt)
+        moved.tokens, moved.digest = first.tokens[:count], first.digests[count - 1]
+        finish(Fleet(), moved)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_unlucky_draws_go_the_same_after_whichever_token_a_reply_moves(monkeypatch, taken_back, seed):
+    def steer(sampler, logits, tokens, reply):
+        wanted = np.full_like(logits, -100)
+        wanted[spelled("ab") if 0 < len(reply) < 7 else spelled('""')] = 0.1, 0
+        wanted[sampler._end_tokens] = 100 if len(reply) > 7 else -100
+        return wanted
+
+    steer_with(monkeypatch, steer)
+    options = held_to(TEXT | {"pattern": "^(aaaa..|.{7})$"})
+    first = Held(options, seed=seed)
+    finish(Fleet(seed, lies=0.1, lie=2**54, most_unchecked_tokens=2), first)
+    assert taken_back and first.right.text.startswith('"aaaa')
+    for count in range(1, len(first.tokens)):
+        moved = Held(options, seed=seed, prompt=first.prompt)
         moved.tokens, moved.digest = first.tokens[:count], first.digests[count - 1]
         finish(Fleet(), moved)
 
@@ -185,6 +211,8 @@ def test_an_engine_that_cannot_hold_the_whole_reply_keeps_back_what_is_in_doubt(
         ({"type": "boolean"}, '"unknown"', ""),
         ({"type": "boolean"}, "null", ""),
         ({"type": "string"}, "null", ""),
+        (TEXT, '"f(",")"', '"f("'),
+        (DOSE, '"450"', ""),  # Outside the quotes, this model writes noise.
         ({"const": [1, 2]}, "[1, 3]", "[1, "),
     ],
 )

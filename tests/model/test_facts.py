@@ -90,6 +90,7 @@ def refusal(options):
         *((closed(x=DOSE), wish, "an object") for wish in ("null", '[{"x": 1}, {"x": 2}]')),
         ({"anyOf": [TEXT, INTEGERS]}, "null", "a string or a list"),
         (INTEGERS, "null", "a list"),
+        (TEXT, '"a\x1bb"', "a valid string"),
         (NUMBER, "5;6", "a decimal number"),
         *(
             ({"enum": ["Australia", "Niger", "Guinea-Bissau"]}, wish, 'one of ["Australia"')
@@ -170,6 +171,7 @@ def test_the_error_has_the_path_through_references_and_choices(monkeypatch):
         (closed(a=TEXT | {"maxLength": 4}), '{"a": 8004}', '{"a": "8004"}'),
         (closed(a=TEXT | {"maxLength": 4}), '{"a": "8004", "b": 1}', '{"a": "8004"}'),
         (closed(a=TEXT | {"maxLength": 4}), '{"a": "b\nc"}', r'{"a": "b\nc"}'),
+        (closed(a=TEXT), '{"a": "b\rc"}', r'{"a": "b\rc"}'),
         (closed(a=TEXT), '{"a": "b', '{"a": "b"}'),
         (closed(a={"enum": ["no"], "maxLength": 9}), '{"a": "hardly"}', '{"a": "no"}'),
         (closed(a=INTEGERS | {"maxItems": 2}), '{"a": [1, 2], "b": 1}', '{"a": [1, 2]}'),
@@ -217,7 +219,7 @@ def test_a_calls_arguments_are_values_too(monkeypatch, dialect, wish):
         (DOSE, '"-62"', 62),
         ({"type": "boolean"}, "null", "false"),
         ({"type": "boolean"}, '"unknown"', "false"),
-        ({"type": "boolean"}, '"true"', "false"),
+        *((NUMBER, f'"{text}"', number) for text, number in [("-3 kg", -3), ("2 million", 2), ("1,5", 15)]),
         (TEXT, "null", '"Bob"'),
         (TEXT, '["x", "y"]', '"x"'),
         ({"enum": ["x"]}, "null", '"x"'),
@@ -243,7 +245,7 @@ def test_a_second_try_may_not_put_another_number_in_quotes(monkeypatch):
     assert "a string" in refusal(calling(LISTED, give=closed(a=TEXT), note=closed()))
 
 
-@pytest.mark.parametrize(("first", "second"), [("30", "30"), ("$1,250.50", "1250.5"), ("-3 kg", "-3")])
+@pytest.mark.parametrize(("first", "second"), [("30", "30"), ("$1,250.50", "1250.5"), ("-3", "-3")])
 def test_a_second_try_may_take_a_number_out_of_its_quotes(monkeypatch, first, second):
     start = f'<tool_call>[{{"arguments": {{"a": "{first}"}}, "name": "give"'
     mended = f'{start}, "arguments": {{"a": {second}}}}}]'
@@ -251,7 +253,7 @@ def test_a_second_try_may_take_a_number_out_of_its_quotes(monkeypatch, first, se
     assert generate(calling(LISTED, give=closed(a=NUMBER), note=closed()), 300).text == mended
 
 
-PIECES = ['",', '"]', '"],', '"}', ' "-', " -", "007", "250", " /", " //", "neutral", "null", "Nora"]
+PIECES = ['",', '"]', '"],', '"}', ' "-', " -", "007", "250", " /", " //", "neutral", "null", "Nora", "nine"]
 
 
 @functools.cache
@@ -275,6 +277,7 @@ def merging():
         ({"enum": ["negative", "positive"]}, ['"neutral"}', '"positive"}'], "positive"),
         (TEXT, ["null}", '"Bob"}'], None),
         (TEXT, ["Nora}", '"Nora"}'], "Nora"),
+        ({"type": ["integer", "null"]}, ["nine}", "5}"], None),
         (NUMBER, ["007}", "1}"], None),
         (NUMBER, ["1,250}", "1}"], None),
         (NUMBER, ["9 / 4}", "9}"], None),

@@ -76,6 +76,29 @@ def test_a_system_message_that_the_template_drops_is_refused(ask):
         ask(only_first.replace("loop.first", "false"), messages=[SYSTEM, USER])
 
 
+@pytest.mark.parametrize(
+    ("template", "messages"),
+    [
+        (without("system"), [USER]),
+        ("{{ raise_exception('no') if messages[0].role == 'system' }}" + TURNS, [USER]),
+        (
+            "{{ messages | selectattr('role', 'eq', 'system') | list | last }}" + without("system"),
+            [USER, SYSTEM],
+        ),
+    ],
+)
+def test_a_schema_is_shown_where_a_system_message_would_not_be(ask, template, messages):
+    form = {"type": "json_schema", "json_schema": {"schema": {"type": "integer", "maximum": 9}}}
+    vocabulary, _, resolved = ask(template, messages=messages, response_format=form)
+    shown = vocabulary.text.show(resolved.prompt)
+    assert all(said in shown for said in ["at most 9", *(message["content"] for message in messages)])
+
+
+def test_tools_are_shown_where_a_system_message_would_not_be(ask):
+    vocabulary, _, resolved = ask(without("system"), tools=TOOLS)
+    assert all(tool["function"]["name"] in vocabulary.text.show(resolved.prompt) for tool in TOOLS)
+
+
 def test_a_system_message_that_a_later_one_would_replace_is_refused(ask):
     only_last = "{{ messages | selectattr('role', 'eq', 'system') | list | last }}" + without("system")
     assert ask(only_last, messages=[USER, SYSTEM])[2].prompt
@@ -88,7 +111,6 @@ def test_a_system_message_that_a_later_one_would_replace_is_refused(ask):
 @pytest.mark.parametrize(
     ("template", "body", "cause"),
     [
-        (without("system"), {"tools": TOOLS}, "shows no tools"),
         (TAGS.replace("{{ tools | tojson }}", ""), {"tools": TOOLS}, "shows no tools"),
         (LISTS.replace(TURNS, without("tool")), {"messages": [USER, CALLED, RESULT]}, "no results"),
     ],
@@ -155,7 +177,7 @@ def test_a_value_that_would_do_nothing_is_refused_by_name(ask, template, body, c
         (ALWAYS_THINKS, {"reasoning_effort": "high"}, "begun", 1),
         (THINKS, switched(enable_thinking=False), "no", 1),
         (THINKS, switched(thinking=False), "no", 4),
-        (TURNS + "{{ '<think>' if enable_thinking }}", {"reasoning_effort": "low"}, "begun", 4),
+        (TURNS + "{{ '<think>' if enable_thinking }}", {"reasoning_effort": "high"}, "begun", 4),
         (TURNS + "{{ '<think>' if reasoning_effort == 'low' }}", {"reasoning_effort": "low"}, "begun", 4),
     ],
 )

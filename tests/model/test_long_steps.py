@@ -8,6 +8,11 @@ from tests.model.test_doubts import generate
 from tests.model.test_facts import NUMBER, calling, closed, held_to, refusal
 
 PRICE, BLOCKS = NUMBER | {"multipleOf": 9.99}, {"type": "integer", "multipleOf": 2**20}
+BY_PATTERN = {
+    "properties": {"n": NUMBER, "pn": NUMBER},
+    "patternProperties": {"^p": PRICE, "^q": NUMBER},
+    "additionalProperties": BLOCKS,
+}
 KINDS = {"oneOf": [closed(kind={"const": "a"}, n=PRICE), closed(kind={"const": "b"}, n=BLOCKS)]}
 
 
@@ -19,6 +24,8 @@ KINDS = {"oneOf": [closed(kind={"const": "a"}, n=PRICE), closed(kind={"const": "
         (BLOCKS | {"nullable": True}, "3145728", "3145729", "x"),
         ({"items": PRICE}, "[19.980, 999]", "[19.98, 20]", "x[1]"),
         ({"patternProperties": {"^p": PRICE}}, '{"p1": 9.99}', '{"p1": 9.98}', "x.p1"),
+        (BY_PATTERN, '{"p": 9.99, "q": 5, "n": 7, "z": 1048576}', '{"q": 5, "z": 9}', "x.z"),
+        (BY_PATTERN, '{"pn": 19.98}', '{"pn": 5}', "x.pn"),
         ({"anyOf": [PRICE, BLOCKS]}, "1048576", "1048577", "x"),
         ({"anyOf": [PRICE, {"maximum": 5}]}, "4", "6", "x"),
         ({"allOf": [PRICE, {"multipleOf": 1.01}]}, "1008.99", "9.99", "x"),

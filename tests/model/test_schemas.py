@@ -89,6 +89,11 @@ def is_valid(schema, text):
         ({"type": "integer", "multipleOf": 5, "maximum": 2**63}, ["-15"], ["16"]),
         ({"items": [TEXT], "additionalItems": False}, ['["a"]'], ['["a", "b"]']),
         ({"propertyNames": {"pattern": "^[a-z]+$"}}, ['{"ab": 1}'], ['{"A": 1}']),
+        *(
+            ({"properties": {"ab": {}, "ABC": {}}, "propertyNames": names}, ['{"ab": 1}'], ['{"ABC": 1}'])
+            for names in ({"pattern": "^[a-z]+$"}, {"maxLength": 2}, {"enum": ["ab", 1]})
+        ),
+        ({"propertyNames": {"enum": [1]}}, ["{}"], ['{"a": 1}']),
         (TREE, ['{"young": [{"young": []}, {}]}'], ['{"young": [{"old": 1}]}']),
         ({"oneOf": [*PETS, TEXT]}, ['{"is": "cod"}', '"a"'], ['{"is": "ray"}']),
         ({"$defs": {"a": {"$anchor": "word", **TEXT}}, "$ref": "#word"}, ['"a"'], ["1"]),

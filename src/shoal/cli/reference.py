@@ -7,7 +7,7 @@ import functools
 import mmap
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -25,7 +25,7 @@ from shoal.model.reference import Reference
 from shoal.model.replaying import Replay, replay_all
 from shoal.model.slice_store import SliceStore
 from shoal.model.sweep import Kernels, Sweeper
-from shoal.model.text.body import Kind, parse_request
+from shoal.model.text.body import Kind, Request, parse_request
 from shoal.model.text.completion import Heading
 from shoal.model.text.facts import ValueRefused
 from shoal.model.text.fields import MAX_BODY_BYTES
@@ -48,8 +48,17 @@ MAX_RECORD_BYTES = 1 << 28
 # mistakes would go unseen. Use them where NumPy would take hours, and check a sample without them.
 @click.option("--c-kernels", is_flag=True, help="With --check: compute in C, not in NumPy.")
 @click.option("--slice-store", metavar="URL", help="With --check: where the slices are, if not in MODEL_DIR.")
+@click.option(
+    "--default-max-tokens", type=click.IntRange(0), default=0, help="The cluster's setting, if it has one."
+)
 def command(
-    model_dir: Path, plain: bool, responses: bool, check: bool, c_kernels: bool, slice_store: str | None
+    model_dir: Path,
+    plain: bool,
+    responses: bool,
+    check: bool,
+    c_kernels: bool,
+    slice_store: str | None,
+    default_max_tokens: int,
 ) -> None:
     """Answer requests on this machine alone.
 
@@ -64,22 +73,28 @@ def command(
         raise click.UsageError("--check takes the replies of chats and of plain prompts")
     if not check and (c_kernels or slice_store):
         raise click.UsageError("--c-kernels and --slice-store go with --check")
+
+    def read(body: bytes) -> Request:
+        return msgspec.structs.replace(parse_request(body, kind), default_max_tokens=default_max_tokens)
+
     if not check:
-        _answer_all(Model.open(model_dir), kind)
-    elif not _check_all(Model.open(model_dir, with_slices=False), kind, c_kernels, slice_store):
+        _answer_all(Model.open(model_dir), read)
+    elif not _check_all(Model.open(model_dir, with_slices=False), read, c_kernels, slice_store):
         sys.exit(1)
 
 
-def _answer_all(model: Model, kind: Kind) -> None:
+def _answer_all(model: Model, read: Callable[[bytes], Request]) -> None:
     reference = Reference(model)
     for number, body in _lines(MAX_BODY_BYTES):
         with _blaming(f"line {number}: "):
-            heading, wanted = _resolve(reference.vocabulary, body, kind, number)
+            heading, wanted = _resolve(reference.vocabulary, read(body), number)
             answers = [reference.generate(resolved).answer for resolved in wanted]
         click.echo(msgspec.json.encode(format_of(heading).whole(answers)))
 
 
-def _check_all(model: Model, kind: Kind, c_kernels: bool, store_url: str | None) -> bool:
+def _check_all(
+    model: Model, read: Callable[[bytes], Request], c_kernels: bool, store_url: str | None
+) -> bool:
     vocabulary, checks = Vocabulary(model), []
     for number, line in _lines(MAX_RECORD_BYTES):
         with _blaming(f"line {number}: "):
@@ -87,7 +102,7 @@ def _check_all(model: Model, kind: Kind, c_kernels: bool, store_url: str | None)
             response = record.response
             if response.system_fingerprint != model.version:
                 raise BadInput(f"the reply is of version {response.system_fingerprint}, not {model.version}")
-            heading, wanted = _resolve(vocabulary, bytes(record.request), kind, number, response.shoal.seed)
+            heading, wanted = _resolve(vocabulary, read(bytes(record.request)), number, response.shoal.seed)
             if len(wanted) != len(response.choices):
                 raise BadInput(
                     f"the request has {len(wanted)} choices, and its reply {len(response.choices)}"
@@ -145,9 +160,9 @@ def _blaming(place: str) -> Iterator[None]:
 
 
 def _resolve(
-    vocabulary: Vocabulary, body: bytes, kind: Kind, number: int, drawn_seed: int | None = None
+    vocabulary: Vocabulary, request: Request, number: int, drawn_seed: int | None = None
 ) -> tuple[Heading, list[Resolved]]:
-    request, model = parse_request(body, kind), vocabulary.model
+    model = vocabulary.model
     seed = drawn_seed if request.seed is None else request.seed
     if seed is None:
         raise BadInput("the reference needs the request's 'seed'")

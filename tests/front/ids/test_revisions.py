@@ -136,10 +136,10 @@ PASSED_OVER = [
     (chat(), {"messages": [{"role": "user", "content": "hello", "prefix": True}]}, 200),
     (chat(), {"n": 1.0, "frequency_penalty": False, "presence_penalty": False, "top_logprobs": 0.0}, 400),
     (chat(), {"messages": [{"role": "user", "content": "hello", "tool_calls": {}}]}, 400),
-    (RESPONSE, {"text": {"verbosity": "low"}}, 400),
+    (RESPONSE, {"text": {"verbosity": "low"}}, 409),
     (RESPONSE, {"text": {"format": TEXT, "more": 1}}, 400),
     (RESPONSE, {"text": {"format": TEXT}, "response_format": {"type": "json_object"}}, 400),
-    (RESPONSE, {"reasoning": {"max_tokens": 5}}, 400),
+    (RESPONSE, {"reasoning": {"max_tokens": 5}}, 409),
     (RESPONSE, {"max_completion_tokens": 3}, 400),
     (RESPONSE | {"max_output_tokens": None, "stop": "e"}, {"max_completion_tokens": 1}, 409),
 ]
@@ -192,7 +192,7 @@ async def test_an_id_of_0_2_1_keeps_its_answer_though_more_of_a_message_is_read(
 
 
 async def test_a_new_id_is_refused_such_a_body_and_stays_free(rig: Rig):
-    assert (await send(rig, RESPONSE | {"text": {"verbosity": "low"}}))[0] == 400
+    assert (await send(rig, RESPONSE | {"text": {"verbosity": "terse"}}))[0] == 400
     assert not await rig.store.real.scan("request/")
 
 

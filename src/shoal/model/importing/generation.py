@@ -10,7 +10,7 @@ from shoal.model.format import ChatTemplate, Index, Size
 from shoal.model.importing.settings import refuse_unread
 from shoal.model.importing.source import read_json
 
-_DEFAULT_MAX_TOKENS = 1024
+_DEFAULT_MAX_TOKENS = 32_768  # Only a reply that runs on should meet it.
 
 Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
 

@@ -22,8 +22,9 @@ from shoal.model.text.chat_types import (
 )
 from shoal.model.text.fields import Json, RequestError, check_fields, decode_body
 from shoal.model.text.options import PLAIN, Options
-from shoal.model.text.response_request import as_chat_body, as_sent, has_chat_names, heeded_before
+from shoal.model.text.response_request import as_chat_body, as_sent, echoed, has_chat_names, heeded_before
 from shoal.model.text.template import variables_taken
+from shoal.model.text.thinking import BudgetTokens, with_plain_names
 
 # Rises with any change to what a request comes to. `request.lowest_revision` says which requests it touches.
 REVISION = 5
@@ -37,6 +38,7 @@ MAX_BIASES = 1024
 MAX_LOGPROBS = 20
 
 Kind = Literal["chat", "completion", "response"]
+Verbosity = Literal["low", "medium", "high"]
 
 _Count = Annotated[int, Meta(ge=1, le=2**31)]
 _Share = Annotated[float, Meta(ge=0, le=1)]
@@ -87,6 +89,8 @@ _CHAT_TYPES: dict[str, Any] = {
     "tool_choice": ToolChoice,
     "parallel_tool_calls": Any,
     "reasoning_effort": Annotated[str, Meta(max_length=16)],
+    "thinking_token_budget": BudgetTokens,
+    "verbosity": Verbosity,
     "chat_template_kwargs": Json,
     "continue_final_message": bool,
     "add_generation_prompt": bool,
@@ -117,6 +121,8 @@ class Extras(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     schema: Json | None = None
     variables: Json | None = None  # For the chat template.
     continues: bool = False  # The reply goes on from the last message.
+    thinking_tokens: int | None = None
+    verbosity: Verbosity | None = None  # Never "medium", which asks for nothing.
 
     @property
     def may_call(self) -> bool:
@@ -130,12 +136,15 @@ class Defaults(msgspec.Struct, frozen=True, omit_defaults=True):
     can_skip_thinking: bool = False
     has_thinking_switch: bool = False  # Its template has DeepSeek's `thinking`, which is off by default.
     revision: int = 0
+    max_tokens: int = 0  # The cluster's `default_max_tokens`. 0 stands for the model's.
 
     @classmethod
-    def of(cls, manifest: Manifest, revision: int = REVISION) -> Self:
+    def of(cls, manifest: Manifest, revision: int = REVISION, max_tokens: int = 0) -> Self:
         template = manifest.chat.template
         has_switch = "thinking" in variables_taken(template)
-        return cls(manifest.sampling_defaults, "enable_thinking" in template, has_switch, revision)
+        return cls(
+            manifest.sampling_defaults, "enable_thinking" in template, has_switch, revision, max_tokens
+        )
 
 
 class Request(msgspec.Struct, frozen=True, kw_only=True):
@@ -157,11 +166,17 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     has_prefix: bool  # DeepSeek's way to ask for what `extras.continues` does.
     has_chat_names: bool = False  # A response that names a parameter as a chat does.
     has_messages_read_anew: bool = False  # Releases before revision 4 passed over a part of them.
+    default_max_tokens: int = 0  # As in `Defaults`.
+    echoed: Json = {}  # What a response repeats of its request. The answer does not depend on it.
     revision: int = 0
 
     @property
     def has_used_tools(self) -> bool:
         return any("tool_calls" in each or each["role"] == "tool" for each in self.messages)
+
+    @property
+    def has_clusters_length(self) -> bool:
+        return self.max_tokens is None and self.default_max_tokens > 0
 
     @property
     def pinned_version(self) -> str | None:
@@ -179,7 +194,8 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
         top_p = float(missing.pop("top_p", self.top_p))
         extras = replace(self.extras, options=_with_options(self.extras.options, missing))
         extras = replace(extras, variables=self._switched(defaults) | (extras.variables or {}) or None)
-        return replace(self, temperature=temperature, top_p=top_p, extras=extras, revision=defaults.revision)
+        filled = replace(self, temperature=temperature, top_p=top_p, extras=extras)
+        return replace(filled, revision=defaults.revision, default_max_tokens=defaults.max_tokens)
 
     def _switched(self, defaults: Defaults) -> Json:
         """Either way of asking for thinking, as ids hash it. `switches` says what the template gets."""
@@ -211,6 +227,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
             self.seed,
             *extras,
             *[{"effort": self.effort}] * bool(self.effort and self.revision >= 4),
+            *[{"default_max_tokens": self.default_max_tokens}] * self.has_clusters_length,
             *[self.revision] * bool(self.revision),
         ]
 
@@ -233,7 +250,9 @@ def parse_request(body: bytes, kind: Kind) -> Request:
     if kind != "response":
         return _parse(given, kind)
     try:
-        return replace(_parse(as_chat_body(given), kind), has_chat_names=has_chat_names(given))
+        return replace(
+            _parse(as_chat_body(given), kind), has_chat_names=has_chat_names(given), echoed=echoed(given)
+        )
     except RequestError as error:
         raise as_sent(error, given) from None
 
@@ -263,6 +282,7 @@ def _continued_thought(fields: Json, kind: Kind) -> int | None:
 
 
 def _parse(given: Json, kind: Kind, is_strict: bool = True) -> Request:
+    given = given if kind == "completion" else with_plain_names(given)
     fields = check_fields(given, _COMPLETION_TYPES if kind == "completion" else _CHAT_TYPES)
     if is_strict:
         check_places(given)
@@ -334,6 +354,8 @@ def _extras(fields: Json) -> Extras:
         schema=fields.get("response_format", ResponseFormat("text")).schema(),
         variables=dict(sorted(fields.get("chat_template_kwargs", {}).items())) or None,
         continues=fields.get("continue_final_message", False),
+        thinking_tokens=fields.get("thinking_token_budget"),
+        verbosity=None if fields.get("verbosity") == "medium" else fields.get("verbosity"),
     )
 
 

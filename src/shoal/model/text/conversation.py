@@ -1,5 +1,6 @@
 """A conversation's tokens. What the template can't say of tools is put into the messages' content."""
 
+import contextlib
 import itertools
 import json
 
@@ -17,6 +18,8 @@ from shoal.model.text.tokenizer import Shielded, Text
 MAX_SHOWN_SCHEMA = 20_000  # Characters. A larger one could crowd the conversation out of the context.
 MAX_SHOWN_LIMITS = 64  # Fields of one schema.
 
+_VERBOSITY = {"low": "Keep your answer short.", "high": "Give a long and detailed answer."}
+_PROBE = "probe_instructions"
 _EXAMPLE = "NAME", '{"PARAMETER": "VALUE"}'
 _NO_CALLS = "No tool can be called now. Answer the user in plain words."  # Or it claims to have acted.
 
@@ -36,6 +39,7 @@ def encode_conversation(
         messages = [_with_result_as_content(message, text) for message in messages]
     tools = [{"type": "function", "function": _described(function)} for function in functions]
     instructions = [f"Write these JSON keys in this order: {_to_json(key_order)}"] if key_order else []
+    instructions += [_VERBOSITY[extras.verbosity]] if extras.verbosity else []
     wants_words = tools and not extras.may_call and extras.schema is None
     closing = [_NO_CALLS] if wants_words else _about_schemas(extras)
     if wants_words and dialect is LISTED and not extras.continues:  # Granite heeds it only here.
@@ -53,7 +57,8 @@ def encode_conversation(
     # V3.1's template gathers all system messages, and its tools stand after them.
     systems = [at for at, message in enumerate(messages) if message["role"] == "system"]
     at = systems[-1] if systems and dialect is BARE else 0
-    messages = [*messages[:at], *_with_instructions(messages[at:], instructions + closing, text)]
+    if instructions or closing:
+        messages = _with_instructions(messages, at, instructions + closing, text, variables)
     if extras.continues:
         return encode_continued(text, messages, variables)
     return text.encode_chat(messages, **variables)
@@ -139,12 +144,25 @@ def _how_to_call(dialect: Dialect) -> str:
     return Shielded(f"When you need a tool to answer, respond with {dialect.write([_EXAMPLE], str)}")
 
 
-def _with_instructions(messages: list[Message], instructions: list[str], text: Text) -> list[Message]:
-    if not instructions:
-        return messages
-    own = [messages[0]["content"]] if messages[0]["role"] == "system" else []
-    content = "\n\n".join(map(text.shield, own + instructions))
-    return [{"role": "system", "content": Shielded(content)}, *messages[len(own) :]]
+def _with_instructions(
+    messages: list[Message], at: int, instructions: list[str], text: Text, variables: Json
+) -> list[Message]:
+    """In a system message at this place, or, if the template would not show that, before the user's words."""
+    own = [messages[at]["content"]] if messages[at]["role"] == "system" else []
+
+    def in_system(content: str) -> list[Message]:
+        return [*messages[:at], {"role": "system", "content": content}, *messages[at + len(own) :]]
+
+    with contextlib.suppress(RequestError):
+        if _PROBE in text.render(in_system(_PROBE), variables):
+            return in_system(_paragraphs(own + instructions, text))
+    user = next((index for index, message in enumerate(messages) if message["role"] == "user"), 0)
+    told = messages[user] | {"content": _paragraphs([*instructions, messages[user]["content"]], text)}
+    return [*messages[:user], told, *messages[user + 1 :]]
+
+
+def _paragraphs(parts: list[str], text: Text) -> str:
+    return Shielded("\n\n".join(map(text.shield, parts)))
 
 
 def _with_calls_as_content(message: Message, dialect: Dialect, text: Text) -> Message:

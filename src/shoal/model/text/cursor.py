@@ -13,7 +13,16 @@ class Container(NamedTuple):
     outer: "Container | None"
     is_list: bool
     commas: int = 0
-    key: str = ""  # An object's last.
+    keys: tuple[str, ...] = ()  # An object's, so far.
+
+    @property
+    def key(self) -> str:
+        return self.keys[-1] if self.keys else ""
+
+
+class LastString(NamedTuple):
+    container: Container | None
+    after: str = ""  # All the text since its closing quote.
 
 
 class Cursor:
@@ -25,34 +34,39 @@ class Cursor:
         self.container: Container | None = None  # The innermost that is open.
         self.written = ""  # The last key, string or word, as it is spelled. Empty after any bracket.
         self.gap = ""  # The white space and punctuation since then.
+        self.last_string: LastString | None = None  # Only until another string or word begins as a value.
         self._is_escaped = False
         self.feed(text)
 
     @property
     def path(self) -> Path:
         """Of the value that it is before, in or after."""
-        steps: Path = []
-        container = self.container
-        while container:
-            steps.append(container.commas if container.is_list else container.key)
-            container = container.outer
-        return steps[::-1]
+        return path_in(self.container)
+
+    def pass_over(self, text: str) -> None:
+        """Text that need not be a part of the JSON."""
+        if self.last_string:
+            self.last_string = self.last_string._replace(after=self.last_string.after + text)
 
     def feed(self, text: str) -> None:
         for piece in _PIECE.findall(text):
+            self.pass_over(piece)
             if self.state in ("key", "string"):
                 self._quoted(piece)
             else:
                 self._unquoted(piece)
+            if self.state in ("string", "word"):
+                self.last_string = None
 
     def _quoted(self, piece: str) -> None:
         self.written += piece
         if piece != '"' or self._is_escaped:
             self._is_escaped = piece == "\\" and not self._is_escaped
         elif self.container and self.state == "key":
-            self.state, self.container = "before", self.container._replace(key=json.loads(self.written))
+            keys = *self.container.keys, _key(self.written)
+            self.state, self.container = "before", self.container._replace(keys=keys)
         else:
-            self.state = "after"
+            self.state, self.last_string = "after", LastString(self.container)
 
     def _unquoted(self, piece: str) -> None:
         container = self.container
@@ -74,3 +88,19 @@ class Cursor:
             self.written += piece
         else:
             self.state, self.written, self.gap = "word", piece, ""
+
+
+def path_in(container: Container | None) -> Path:
+    steps: Path = []
+    while container:
+        steps.append(container.commas if container.is_list else container.key)
+        container = container.outer
+    return steps[::-1]
+
+
+def _key(written: str) -> str:
+    """A token may be tried here before its grammar has seen it."""
+    try:
+        return str(json.loads(written))
+    except ValueError:
+        return written

@@ -1,10 +1,11 @@
 """Some tokens are told only by those that follow. Nobody sees them until then, and they may be taken back.
 
-Where no tool may be called, a `<` may begin XML or a call. After an object's last number, a comma may lead to
-a key that the schema lacks, or go on as in 1,250. A refused quote may begin "30", "true" or "unknown".
+Where no tool may be called, a `<` may begin XML or a call. Under a schema, the model may look ahead beyond
+its grammar (see `facts`), and a value that it then writes again is held until it is whole. So is a
+short string with limits, from an unlucky draw on: if it breaks them, that draw goes.
 
-A reply may be taken over after any token, and `max_tokens` may keep any that are held.
-So what is learned by taking tokens back may steer only the one token that replaces them.
+A reply may be taken over after any token, and `max_tokens` may keep any that are held. So what is learned by
+taking tokens back may steer only the one token that replaces them. Of those that follow, it may only refuse.
 """
 
 import bisect
@@ -14,14 +15,17 @@ from collections.abc import Sequence
 import regex
 
 from shoal.model.text.constraints import Constraint
+from shoal.model.text.facts import SHORT_STRING, Place, refusal_at
 from shoal.model.text.grammar import Allowed, Vocabulary
 from shoal.model.text.markup import Splitter
+from shoal.model.text.meant import Rewrite
 from shoal.model.text.options import Options
 
-MOST_TOKENS = 48  # In doubt at once.
+MOST_TOKENS = 48  # Of what may be a call.
 MOST_WASTED = 64  # Tokens, in trying other tags after one `<`. Then that goes too.
 NEAR_TAG = 2.5  # How far a token's logit may be below the best, if the model could mean it.
 
+_OPEN_STRING = regex.compile(rb'"(?:[^"\\]|\\.?)*+', regex.DOTALL)
 # Between a call's tag and its tool's name: JSON, or only punctuation and keywords.
 _TO_NAME = rb"""(?: \W*\{[^<]*?" | \W+ (?:(?:name|function|invoke)\W+)* )"""
 # Arguments that come first may be too long to hold, so they stand for the name.
@@ -42,8 +46,8 @@ _CALL = rb"""<tool[ _-]?calls? %s | (?<=(?:\A|</think>)\s*)(?:
 class TakeBack(Exception):
     """The token at this position, and all after it, go. The new one may not begin with `start`."""
 
-    def __init__(self, position: int, start: bytes, wasted: int) -> None:
-        self.position, self.start, self.wasted = position, start, wasted
+    def __init__(self, position: int, start: bytes, wasted: int, rewrite: Rewrite | None = None) -> None:
+        self.position, self.start, self.wasted, self.rewrite = position, start, wasted, rewrite
         self.kept = 0  # So many tokens were out of doubt by then, and may have been shown.
 
 
@@ -74,12 +78,16 @@ class Doubts:
         self.shown = reply_start  # So many tokens stay, even if going back makes them look doubtful again.
         self._vocabulary, self._reply_start = vocabulary, reply_start
         self._grammar, self._tools = options.grammar, [name.encode() for name in options.uncalled]
-        self._guards_numbers = bool(options.grammar) and vocabulary.means_values
         self._call = self._compiled(_CALL) if self._tools else None
         # No text has this byte, so only a call's beginning matches it, in part.
         self._open_call = self._compiled(rb"(?:%s)\xff" % _CALL) if self._tools else None
         self._ruled_out: dict[int, list[TakeBack]] = {}
         self._wasted: dict[int, int] = {}
+        # Replies whose last token left the grammar. Some may rest on wrong drafts or lies, and never match.
+        self._departures: tuple[tuple[list[int], Place], ...] = ()
+        # Likewise those whose last token was an unlucky draw in a string, with that string so far.
+        self._unlucky: dict[tuple[int, ...], bytes] = {}
+        self.rewrites: dict[int, Rewrite] = {}  # By position. One goes once all its tokens are kept.
 
     def kept(self, tokens: Sequence[int], length: int) -> int:
         """How many of the first `length` tokens will stay, whatever follows."""
@@ -87,13 +95,51 @@ class Doubts:
             return length
         if self._open_call:
             return self._kept(self._tail(tokens, length))
-        if not self._guards_numbers:
-            return length
-        before, last = (self._vocabulary.spell(tokens[at]) for at in (length - 2, length - 1))
-        is_held = last.endswith(b'"') or (last == b"," and before[-1:].isdigit())
-        return length - 1 if is_held else length
+        departure = self.departure(tokens, length)
+        kept = departure[0] if departure else length
+        kept = self.first_unlucky(tokens, kept) or kept
+        for at, rewrite in reversed(self.rewrites.items()):
+            if not rewrite.is_written(self.spell(tokens[at:kept])):
+                kept = min(kept, at)
+        self.rewrites = {at: rewrite for at, rewrite in self.rewrites.items() if at >= kept}
+        for reply in list(self._unlucky):  # A pick may add one meanwhile.
+            if self._reply_start + len(reply) <= kept:
+                del self._unlucky[reply]
+        return kept
+
+    def note_unlucky(self, reply: list[int], string: bytes) -> None:
+        self._unlucky[tuple(reply)] = string
+
+    def first_unlucky(self, tokens: Sequence[int], length: int) -> int | None:
+        """Its position, if the first `length` tokens end amid a short string that has one."""
+        positions = []
+        for reply, string in self._unlucky.copy().items():
+            end = self._reply_start + len(reply)
+            if end <= length and tuple(tokens[self._reply_start : end]) == reply:
+                whole = string + self.spell(tokens[end:length])
+                if len(whole) <= SHORT_STRING + 1 and _OPEN_STRING.fullmatch(whole):
+                    positions.append(end - 1)
+        return min(positions, default=None)
+
+    def depart(self, reply: list[int], place: Place) -> None:
+        self._departures += ((reply, place),)
+
+    def departure(self, tokens: Sequence[int], length: int) -> tuple[int, Place] | None:
+        """The position from which the first `length` tokens are a look ahead."""
+        for reply, place in self._departures:
+            end = self._reply_start + len(reply)
+            if end <= length and list(tokens[self._reply_start : end]) == reply:
+                return end - 1, place
+        return None
+
+    def spell(self, tokens: Sequence[int]) -> bytes:
+        """A token without text, such as the reply's end, reads as a line break."""
+        return b"".join(self._vocabulary.spell(token) or b"\n" for token in tokens)
 
     def take_back(self, taken: TakeBack) -> None:
+        self._departures = ()
+        before = {at: rewrite for at, rewrite in self.rewrites.items() if at < taken.position}
+        self.rewrites = before | ({taken.position: taken.rewrite} if taken.rewrite else {})
         position, earlier, self.shown = taken.position, self._ruled_out, max(self.shown, taken.kept)
         wasted = taken.wasted + sum(count for at, count in self._wasted.items() if at >= position)
         self._wasted = {at: count for at, count in self._wasted.items() if at < position} | {position: wasted}
@@ -117,6 +163,14 @@ class Doubts:
             tail = self._tail(tokens, position)  # It has no other tag in mind, so the `<` goes too.
             if (found := self._open_call.search(tail.text, partial=True)) and found[0]:
                 self._try(tail.taking_back(found.start()), tail)
+
+    def check_rewrites(self, tokens: Sequence[int], position: int, token: int) -> None:
+        for at, rewrite in self.rewrites.items():
+            if (
+                at < position
+                and (path := rewrite.miss(self.spell([*tokens[at:position], token]))) is not None
+            ):
+                raise refusal_at(rewrite.meant.fields, path)
 
     def check(self, tokens: Sequence[int], position: int, token: int) -> None:
         """The model is to write this token."""

@@ -3,24 +3,25 @@
 A number's sign, digits and end are the model's, and so are a string's characters and a list's length.
 If the grammar refuses one of those, the reply ends with `ValueRefused`. If it refuses anything else, such as
 a key, a bracket or the first token of an enum's word, the model is pushed to a token that is allowed.
+
+Where the refused token does not tell which it is, the model looks ahead: it writes on by itself, and that is
+then taken back. A value that it wrote so, or before its call had a name, is `Meant`, and must come again.
 """
 
 import codecs
-import contextlib
 import copy
-import json
 import re
-from decimal import Decimal
-from typing import Any
 
+from shoal.model.text import lookahead
 from shoal.model.text.constraints import Constraint
-from shoal.model.text.cursor import Cursor, Path
+from shoal.model.text.cursor import Cursor, Path, path_in
 from shoal.model.text.grammar import Allowed, Vocabulary
 from shoal.model.text.limits import (
     Fields,
-    boolean_limits,
     digit_limits,
     enum_limits,
+    enum_words,
+    is_scalar,
     key_limits,
     kind_limits,
     list_limits,
@@ -28,22 +29,19 @@ from shoal.model.text.limits import (
     string_limits,
 )
 from shoal.model.text.markup import Splitter
+from shoal.model.text.meant import Meant, Rewrite, Several
 from shoal.model.text.parsing.schemas import Keywords
 from shoal.model.text.steps import Steps
 
-_NUMBER_START = re.compile("[-0-9.\u2212]")
-# A word, an empty string, a bound as in <5, or a part of a character, such as Unicode's minus sign.
-_NO_PLAIN_NUMBER = re.compile('[A-Za-z"<>\ufffd]')
-_NUMBER_IN_TEXT = re.compile(r"-?[0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]{1,3})?")
-_DIGITS = re.compile("[0-9]+")
-_QUOTED_MINUS = re.compile(r"[\"'$(]+-")
-# Null, None, NaN or a list. One value in its place would be made up.
-_NO_SINGLE_VALUE = re.compile(r"(?:n|nil|null|none|nan)\b|\[", re.IGNORECASE)
-_BOOLEAN = re.compile(r"(?:t|true|yes|f|false|no)\b", re.IGNORECASE)
+SHORT_STRING = 100  # Bytes. A longer one is not held, so that it streams.
+
 # What the model may write after a value that it has ended: punctuation, a comment, a fence, a tag or nothing.
 _AFTER_VALUE = re.compile(r"\s*(?:[,}\]`#<]|//|/\*|\n|\Z)")
 # Anything else after a quote shows that it belongs to the string, as in href="#top".
 _AFTER_STRING = re.compile(r"\s*(?:[,}\]\n]|\Z)|\s+(?:#|//|/\*)")
+_NO_VALUE = re.compile(r"\s*(?:[,}\]]|\Z)")
+_JSON_LIST = re.compile(r"\[\s*(?:[-0-9\"'\[{]|\Z)")
+_ESCAPED = "a string whose own quotes are escaped"
 _LONGEST_NAME = 200
 
 
@@ -55,70 +53,109 @@ class Place:
     """The first character that the grammar refuses of a token, and where in the JSON that would stand."""
 
     def __init__(
-        self,
-        fields: Fields,
-        tool: str,
-        cursor: Cursor,
-        wish: str,
-        may_end_number: bool,
-        is_begun: bool = False,
+        self, fields: Fields, start: Cursor, begun: bytes, allowed: bytes, wish: str, may_end_number: bool
     ) -> None:
-        self._fields, self._tool, self._cursor = fields, tool, cursor
-        self._may_end_number = may_end_number
-        # Earlier tokens hold a part of this string. An enum's word would then be chosen by its spelling.
-        self._is_begun = is_begun
+        """Before the token, the reply had got to `start` and to the `begun` bytes of a character."""
+        self._fields, self._start, self._begun = fields, start, begun
+        self._cursor = copy.copy(start)
+        self._cursor.feed((begun + allowed).decode(errors="ignore"))
+        self._may_end_number, self._allowed_bytes = may_end_number, len(allowed)
         self.wish = wish  # From that character on. Empty if the model wants to end its reply.
 
     def refusal(self) -> ValueRefused | None:
-        """None if another token here would change no value."""
+        """None unless it is plain already that another token here would change a value."""
         path = self._cursor.path
         for depth, parts in enumerate(self._fields.along(path)[:-1]):
             if (limits := enum_limits(parts, (list, dict))) and self._changes_member:
-                return _refusal(self._tool, path[:depth], limits)
+                return _refusal(self._fields, path[:depth], limits)
         if self._cursor.container and (limits := self._limits_of_container()):
-            return _refusal(self._tool, path[:-1], limits)
+            return _refusal(self._fields, path[:-1], limits)
         if limits := self._limits_of_value():
-            return _refusal(self._tool, path, limits)
+            return _refusal(self._fields, path, limits)
         return None
 
-    def refusal_of_number(self) -> ValueRefused:
-        return _refusal(self._tool, self._cursor.path, self._number_limits())
+    @property
+    def needs_lookahead(self) -> bool:
+        if self._begins_value or self._is_in_listed_word:
+            return True
+        try:
+            return bool(self.wish and self._goes_on(self.wish, is_over=False))
+        except lookahead.Undecided:
+            return True
 
-    def check_quoted(self, text: str) -> None:
-        """The model wants a quote here, and then this text."""
-        parts = self._parts()
-        is_number = number_limits(parts) and re.match("[-+$.0-9]", text)
-        if not (is_number or (boolean_limits(parts) and _BOOLEAN.match(text))):
-            raise _refusal(self._tool, self._cursor.path, kind_limits(parts))
+    def judge(self, ahead: bytes, is_over: bool) -> Rewrite | None:
+        """The model wrote this, from the refused token on. Raises `ValueRefused` or `Undecided`."""
+        cursor, text = self._cursor, ahead[self._allowed_bytes :].decode(errors="replace")
+        is_item, kind = bool(cursor.container and cursor.container.is_list), Meant
+        if self._is_in_listed_word:
+            text = self._start.written + (self._begun + ahead).decode(errors="replace")
+        elif not self._begins_value:
+            if refusal := self._goes_on(text, is_over):
+                raise refusal
+            return None
+        text = text.lstrip()
+        is_whole_list = not cursor.container and text.startswith("[")
+        if is_whole_list and not _JSON_LIST.match(text):  # It began prose or a tag.
+            return None
+        value = lookahead.value_of(text, is_over, is_item)
+        if is_whole_list and not is_scalar(self._parts()):
+            if isinstance(value, list) and len(value) < 2:  # Nothing is lost if the answer begins anew.
+                return None
+            if value is ... or not self._fields.may_hold_list():
+                raise refusal_at(self._fields, [])
+            kind = Several
+        meant = kind(self._fields, cursor.path, value, may_choose=not self._is_in_listed_word)
+        return Rewrite(meant, self._start, self._begun)
+
+    @property
+    def is_before_value(self) -> bool:
+        cursor = self._cursor
+        lacks_colon = cursor.container and not cursor.container.is_list and ":" not in cursor.gap
+        return cursor.state == "before" and not lacks_colon
 
     @property
     def is_before_number(self) -> bool:
-        return self._is_before_value and bool(number_limits(self._parts()))
+        return self.is_before_value and bool(number_limits(self._parts()))
+
+    @property
+    def is_before_answer(self) -> bool:
+        return self.is_before_value and not self._cursor.container
 
     @property
     def is_in_string(self) -> bool:
         return self._cursor.state == "string"
 
     @property
-    def needs_next_token(self) -> bool:
-        """Only that tells "30" or "true" from "unknown", and whether a number goes on as in 1,250."""
-        if self.wish == '"':
-            return self.is_before_number or (self._is_before_value and bool(boolean_limits(self._parts())))
-        return self.wish == "," and self._cursor.state == "word" and self._cursor.written[-1].isdigit()
+    def is_in_quotes(self) -> bool:
+        return self._cursor.state in ("key", "string")
 
     @property
-    def _is_before_value(self) -> bool:
+    def _begins_value(self) -> bool:
+        if not self.is_before_value or _NO_VALUE.match(self.wish):
+            return False
+        if self._cursor.container or self.wish.lstrip().startswith(("[", "null")):
+            return True
+        starts = r'[-\w."<>]' if self.is_before_number else '[-0-9"]'  # Anything else may begin prose.
+        return is_scalar(self._parts()) and bool(re.match(starts, self.wish.lstrip()))
+
+    @property
+    def _is_begun(self) -> bool:
+        """Earlier tokens hold a part of this string. An enum's word would then be chosen by its spelling."""
+        return self._start.state == "string" and self._start.written != '"'
+
+    @property
+    def _is_in_listed_word(self) -> bool:
+        is_same_string = self.is_in_string and self._start.container is self._cursor.container
+        return self._is_begun and is_same_string and bool(enum_words(self._parts()))
+
+    def _goes_on(self, text: str, is_over: bool) -> ValueRefused | None:
+        """If this text belongs to the last value, which seemed to have ended."""
         cursor = self._cursor
-        lacks_colon = cursor.container and not cursor.container.is_list and ":" not in cursor.gap
-        return cursor.state == "before" and not lacks_colon
-
-    @property
-    def _is_at_joint(self) -> bool:
-        """Of an enum's word that is not whole yet, as if the model wants sci-fi for scifi."""
-        begun = self._cursor.written[1:]
-        return self.wish.startswith(("-", "_", " ")) and not any(
-            begun in (part.enum or []) for part in self._parts()
-        )
+        if cursor.state == "word" and lookahead.continues_number(text, is_over):
+            return _refusal(self._fields, cursor.path, self._number_limits())
+        if cursor.last_string and lookahead.continues_string(cursor.last_string.after + text, is_over):
+            return _refusal(self._fields, path_in(cursor.last_string.container), _ESCAPED)
+        return None
 
     @property
     def _changes_member(self) -> bool:
@@ -128,38 +165,30 @@ class Place:
             return self._is_begun or any(map(str.isdigit, cursor.written + self.wish))
         is_in_list = bool(cursor.container and cursor.container.is_list)
         return bool(self._limits_of_value()) or (
-            (is_in_list or self._is_before_value) and not self.wish.isspace()
+            (is_in_list or self.is_before_value) and not self.wish.isspace()
         )
 
     def _limits_of_value(self) -> str:
         cursor, wish = self._cursor, self.wish
-        is_number = bool(_NUMBER_START.match(cursor.written))
+        is_number = bool(re.match("[-0-9]", cursor.written))
         goes_on = "\n" not in cursor.gap and not _AFTER_VALUE.match(wish)
         match cursor.state:
-            case "before" if self._is_before_value and _NUMBER_START.match(wish):
-                return number_limits(self._parts())
-            case "before" if self._is_before_value and _NO_SINGLE_VALUE.match(wish):
-                parts = self._parts()
-                if cursor.container or (wish == "null" and not self._tool):  # Else it may begin prose.
-                    return kind_limits(parts)
-                return number_limits(parts) or string_limits(parts) or boolean_limits(parts)
-            case "before" if self._is_before_value and _NO_PLAIN_NUMBER.match(word := wish.removeprefix('"')):
-                parts = self._parts()
-                is_other_word = cursor.container and not _BOOLEAN.match(word)
-                return number_limits(parts) or (boolean_limits(parts) if is_other_word else "")
-            case "string" if self._is_begun and not self._is_at_joint:
-                return string_limits(self._parts()) or enum_limits(self._parts(), str)
+            case "string" if self._is_in_listed_word:
+                return "" if wish else enum_limits(self._parts(), str)
             case "string" if wish[:1].isdigit() or cursor.written[-1].isdigit():
                 return string_limits(self._parts()) or digit_limits(self._parts())
             case "string":
-                return string_limits(self._parts())
+                is_chosen = any(part.enum for part in self._parts())
+                return string_limits(self._parts()) or ("" if is_chosen or not wish else "a valid string")
             case "word" if is_number and not self._may_end_number:
                 return self._number_limits()
             case "word" | "after" if is_number and goes_on and not wish.startswith('"'):
                 return self._number_limits()
             case "after" if cursor.written.startswith('"') and not _AFTER_STRING.match(cursor.gap + wish):
                 is_chosen = any(part.enum for part in self._parts())
-                return "" if is_chosen else "a string whose own quotes are escaped"
+                return "" if is_chosen else _ESCAPED
+            case "after" if not (cursor.container or self._fields.tool) and re.match(r"\s*[,{]", wish):
+                return f"a single value: {kind_limits(self._parts())}".removesuffix(": ")
             case "before key" if is_number and cursor.gap == "," and wish[:1].isdigit():
                 return self._number_limits()
         return ""
@@ -206,11 +235,26 @@ class _Reading:
         self.content = ""  # Only if a schema holds it.
         self.names: list[str] = []
         self.arguments: list[str] = []  # One for each name.
+        self._unnamed = "", Cursor()
         self._has_json_content = constraint.content is not None
-        self._decode = codecs.getincrementaldecoder("utf-8")(errors="replace").decode
+        self._decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
+
+    @property
+    def begun(self) -> bytes:
+        """Of a character that is not whole yet."""
+        return self._decoder.getstate()[0]
+
+    def unnamed_cursor(self) -> Cursor:
+        """In arguments that come before their call's name."""
+        text, (fed, cursor) = self.splitter.unnamed_arguments or "", self._unnamed
+        if not text.startswith(fed):
+            fed, cursor = "", Cursor()
+        cursor.feed(text[len(fed) :])
+        self._unnamed = text, cursor
+        return cursor
 
     def feed(self, spelling: bytes, is_last: bool = False) -> None:
-        parts = self.splitter.feed(self._decode(spelling))
+        parts = self.splitter.feed(self._decoder.decode(spelling))
         for kind, text in parts + (self.splitter.finish() if is_last else []):
             if kind == "call":
                 self.cursor = Cursor()
@@ -231,27 +275,52 @@ class Facts:
         self._vocabulary, self._constraint = vocabulary, constraint
         self._reading = _Reading(constraint)
         shapes = constraint.tools | ({"": constraint.content} if constraint.content else {})
-        self._fields = {tool: Fields(shape.schema) for tool, shape in shapes.items()}
+        self._fields = {tool: Fields(shape.schema, tool) for tool, shape in shapes.items()}
+        self._has_limited_strings = bool(re.search('"(?:pattern|format|maxLength)"', constraint.pack()))
+        self._drafts: dict[tuple[str, str], Meant] = {}  # Only the last, by its tool and its text.
 
     def place(self, allowed: Allowed, reply: list[int], refused: int) -> Place | None:
         """None outside the JSON that a schema holds, and for a character that only needs its escape."""
         if not (found := self._json_at_end(reply)):
             return None
-        fields, tool, cursor = found
         spelling, taken = self._vocabulary.spell(refused), self._vocabulary.allowed_bytes(allowed, refused)
-        is_begun = cursor.state == "string" and cursor.written != '"'
-        cursor.feed(spelling[:taken].decode(errors="ignore"))
-        if cursor.state in ("key", "string") and self._vocabulary.can_escape(allowed, reply, refused):
-            return None
+        if found[1].state == "before" and spelling[: taken + 1].strip().isalpha() and spelling[taken:]:
+            taken = 0  # A word is judged whole, though "nine" begins as "null" does.
         wish = spelling[taken:].decode(errors="replace")
         may_end_number = not taken and self._vocabulary.may_end_number(allowed)
-        return Place(fields, tool, cursor, wish, may_end_number, is_begun)
+        place = Place(*found, self._reading.begun, spelling[:taken], wish, may_end_number)
+        return None if place.is_in_quotes and self._vocabulary.can_escape(allowed, reply, refused) else place
+
+    def second_try(self, reply: list[int]) -> Rewrite | None:
+        """If the reply ends amid arguments that had come before their tool's name, and did not suit it."""
+        if not self._constraint.tools:
+            return None
+        reading = self._read(reply)
+        draft = reading.splitter.drafts.get(reading.splitter.calls)
+        if draft is None or not reading.cursor.container:
+            return None
+        tool = reading.names[-1]
+        if (tool, draft) not in self._drafts:
+            self._drafts = {
+                (tool, draft): Meant(self._fields[tool], [], lookahead.value_of(draft, True, False))
+            }
+        return Rewrite(self._drafts[tool, draft], copy.copy(reading.cursor), reading.begun)
+
+    def limited_string(self, reply: list[int]) -> bytes:
+        """From its quote on, if the reply ends amid a string that a short one could break the limits of."""
+        if not (self._has_limited_strings and (found := self._json_at_end(reply))):
+            return b""
+        fields, cursor = found
+        parts = fields.at(cursor.path) if cursor.state == "string" else []
+        if any(part.pattern or part.format or 0 < (part.maxLength or 0) <= SHORT_STRING for part in parts):
+            return cursor.written.encode() + self._reading.begun
+        return b""
 
     def for_push(self, place: Place, allowed: Allowed, plain: Allowed) -> Allowed:
-        """The choices in place of a refused token. They may begin any number, allowed or not."""
+        """The choices in place of a refused token. They may begin a number or a list that is not allowed."""
         vocabulary = self._vocabulary
-        if place.is_before_number and _QUOTED_MINUS.match(place.wish):
-            return vocabulary.number_starts & vocabulary.starting([b"-"])
+        if place.is_before_answer:
+            plain = plain | vocabulary.list_starts
         if place.is_before_number and (allowed & vocabulary.number_starts).any():
             return plain | vocabulary.number_starts
         if (
@@ -262,32 +331,6 @@ class Facts:
             return closing
         return plain
 
-    def check_held(self, reply: list[int], following: int) -> None:
-        """The reply's last token was let through since its place `needs_next_token`."""
-        held, after = map(self._vocabulary.spell, (reply[-1], following))
-        if held != b",":
-            self._place_after(reply).check_quoted(after.decode(errors="replace"))
-        elif after[:1].isdigit():
-            raise self._place_after(reply[:-1]).refusal_of_number()
-
-    def _place_after(self, reply: list[int]) -> Place:
-        found = self._json_at_end(reply)
-        assert found
-        return Place(*found, wish="", may_end_number=True)
-
-    def check_drafts(self, reply: list[int]) -> None:
-        """Arguments that came before their tool's name, and did not suit it, were written again."""
-        if not self._constraint.tools:
-            return
-        reading = self._read(reply)
-        for number, draft in reading.splitter.drafts.items():
-            with contextlib.suppress(RecursionError):
-                first, second = (
-                    json.loads(text, parse_int=Decimal, parse_float=Decimal)
-                    for text in (draft, reading.arguments[number - 1])
-                )
-                self._compare(reading.names[number - 1], [], first, second)
-
     def check_steps(self, reply: list[int]) -> None:
         """Of a whole reply. Calls in an open thought show only once it has ended."""
         reading = _Reading(self._constraint)
@@ -295,50 +338,21 @@ class Facts:
         for tool, text in list(zip(reading.names, reading.arguments, strict=True)) or [("", reading.content)]:
             fields = self._fields.get(tool)
             if fields and (path := Steps(fields.root).first_miss(text)) is not None:
-                raise _refusal(tool, path, number_limits(fields.at(path)) or "simple enough to check")
+                raise _refusal(fields, path, number_limits(fields.at(path)) or "simple enough to check")
 
-    def _compare(self, tool: str, path: Path, first: Any, second: Any) -> None:
-        if first == second:
-            return
-        parts, limits = self._fields[tool].at(path), ""
-        match first, second:
-            case _, list() | dict() if listed := enum_limits(parts, (list, dict)):
-                limits = listed
-            case dict(), dict():
-                for key in filter(second.__contains__, first):
-                    self._compare(tool, [*path, key], first[key], second[key])
-            case list(), list() if len(first) == len(second):
-                for index, pair in enumerate(zip(first, second, strict=True)):
-                    self._compare(tool, [*path, index], *pair)
-            case list(), list():
-                limits = list_limits(parts)
-            case list() | None, _:
-                limits = kind_limits(parts)
-            case Decimal(), Decimal():
-                limits = number_limits(parts)
-            case str(), Decimal() if second not in _numbers_in(first):
-                limits = number_limits(parts)
-            case str(), bool() if first.lower() not in (("true", "yes") if second else ("false", "no")):
-                limits = boolean_limits(parts)
-            case Decimal(), str() if _DIGITS.search(second) and first not in _numbers_in(second):
-                limits = kind_limits(parts)
-            case str() | Decimal(), str() if _DIGITS.findall(str(first)) not in ([], _DIGITS.findall(second)):
-                limits = string_limits(parts) or digit_limits(parts)
-            case str(), str():
-                limits = string_limits(parts)
-        if limits:
-            raise _refusal(tool, path, limits)
-
-    def _json_at_end(self, reply: list[int]) -> tuple[Fields, str, Cursor] | None:
-        """Its schema, its tool's name if it has one, and a cursor that the caller may move."""
+    def _json_at_end(self, reply: list[int]) -> tuple[Fields, Cursor] | None:
+        """Its schema, and a cursor that the caller may keep."""
         reading, tools = self._read(reply), list(self._constraint.tools)
         splitter, tool = reading.splitter, reading.names[-1] if reading.names else ""
         if splitter.unnamed_arguments is not None:  # Among several tools, no schema holds them yet.
-            fields, tool = (self._fields[tools[0]], tools[0]) if len(tools) == 1 else (Fields({}), "")
-            return fields, tool, Cursor(splitter.unnamed_arguments)
-        if splitter.is_thinking or (splitter.has_reached_calls and not tool) or tool not in self._fields:
+            fields = self._fields[tools[0]] if len(tools) == 1 else Fields({})
+            cursor = copy.copy(reading.unnamed_cursor())
+        elif splitter.is_thinking or (splitter.has_reached_calls and not tool) or tool not in self._fields:
             return None
-        return self._fields[tool], tool, copy.copy(reading.cursor)
+        else:
+            fields, cursor = self._fields[tool], copy.copy(reading.cursor)
+        cursor.pass_over(splitter.held)
+        return fields, cursor
 
     def _read(self, reply: list[int]) -> _Reading:
         if reply[: len(self._reading.tokens)] != self._reading.tokens:
@@ -349,11 +363,17 @@ class Facts:
         return self._reading
 
 
-def _numbers_in(text: str) -> list[Decimal]:
-    return [Decimal(number) for number in _NUMBER_IN_TEXT.findall(re.sub("[,$]", "", text))]
+def refusal_at(fields: Fields, path: Path) -> ValueRefused:
+    """For a value that can't be written as the model meant it."""
+    levels = fields.along(path)
+    for depth, parts in enumerate(levels):
+        if listed := enum_limits(parts, (list, dict)):
+            return _refusal(fields, path[:depth], listed)
+    return _refusal(fields, path, list_limits(levels[-1]) or kind_limits(levels[-1]) or "valid JSON")
 
 
-def _refusal(tool: str, path: Path, limits: str) -> ValueRefused:
+def _refusal(fields: Fields, path: Path, limits: str) -> ValueRefused:
+    tool = fields.tool
     name = "".join(f"[{step}]" if isinstance(step, int) else f".{step}" for step in path).removeprefix(".")
     field = f"'{name[-_LONGEST_NAME:]}'" if path else "the arguments" if tool else "the answer"
     call = f" in its call of '{tool}'" if tool else ""

@@ -31,8 +31,8 @@ _BLANK_TOKENS = 3  # In a row: a line break, indentation and a space. More would
 _FIRST_KEY = re.compile(r'\{\s*"\Z')
 _NUMBER_START = re.compile(rb" ?(?:-?[0-9]+|-)")
 _OPEN_ESCAPE = re.compile(r"(?<!\\)(?:\\\\)*\\\Z")
-_UP_TO_UNESCAPED = re.compile(rb'((?:[^"\\\n\t]|\\["\\/bfnrtu])*)(\n|\t|\\(?=[^"\\/bfnrtu]))([^"\\]*)')
-_ESCAPED = {b"\n": rb"\n", b"\t": rb"\t", b"\\": rb"\\"}
+_UP_TO_UNESCAPED = re.compile(rb'((?:[^"\\\n\r\t]|\\["\\/bfnrtu])*)([\n\r\t]|\\(?=[^"\\/bfnrtu]))([^"\\]*)')
+_ESCAPED = {b"\n": rb"\n", b"\r": rb"\r", b"\t": rb"\t", b"\\": rb"\\"}
 
 
 class GrammarFailed(Exception):
@@ -132,6 +132,14 @@ class Vocabulary:
         spellings = map(self.spell, range(len(self._first_bytes)))
         return np.array([bool(_NUMBER_START.fullmatch(spelling)) for spelling in spellings])
 
+    @cached_property
+    def list_starts(self) -> Allowed:
+        return self.starting([b"["])
+
+    @cached_property
+    def single_bytes(self) -> Allowed:
+        return np.array([len(self.spell(token)) == 1 for token in range(len(self._first_bytes))])
+
     def _escaping(self, tail: str, wanted: bytes) -> Allowed:
         """In a string: the longest token that begins to spell a raw line break, tab or backslash as JSON."""
         written = b"\\" if _OPEN_ESCAPE.search(tail) else b""
@@ -210,7 +218,7 @@ class Follower:
             self._lock.release()
 
     def allowed_after(self, reply: list[int]) -> Allowed | None:
-        """None if the reply has left the grammar, as only a wrong draft or a comma in doubt can."""
+        """None if the reply has left the grammar, as only a wrong draft or a look ahead can."""
         if not self._ends.isdisjoint(reply):
             return None
         with self._lock:

@@ -14,7 +14,7 @@ from shoal.model.text.parsing.rules import Rules, TooIntricate
 from shoal.model.text.parsing.schemas import Document, Keywords, Schema, kind_of
 from shoal.model.text.parsing.strings import FORMATS
 
-_CHARACTERS_A_WORD = 10  # English has about 6, and a model overshoots.
+_CHARACTERS_A_WORD = 14  # English has about 6, and a model overshoots.
 _FORMAT_HINTS = {
     "date": "YYYY-MM-DD",
     "time": "hh:mm:ssZ",
@@ -22,13 +22,17 @@ _FORMAT_HINTS = {
     "uri": "a full address, such as https://...",
     "duration": "in ISO 8601, such as PT1H30M",
 }
+# Patterns that a model heeds far better in words (journal/values-are-the-models.md).
+_LETTER_CODE = re.compile(r"\^\[(A-Z|a-z)\]\{([23])\}\$")
+_DIGIT_CODE = re.compile(r"\^(?:\\d|\[0-9\])\{([0-9]+)\}\$")
 _KIND_NAMES = {"string": "a string", "array": "a list", "object": "an object"}
 _LONGEST_LIMIT = 300  # Characters. An enum or a pattern may have far more.
 
 
 class Fields(Document):
-    def __init__(self, root: Json) -> None:
+    def __init__(self, root: Json, tool: str = "") -> None:
         super().__init__(root, False, Rules())
+        self.tool = tool  # Empty for a response's schema.
 
     def at(self, path: Path) -> list[Keywords]:
         """Every part of the schema that may apply to this value, whichever of its choices are taken."""
@@ -40,9 +44,26 @@ class Fields(Document):
         with contextlib.suppress(TooIntricate):
             levels = [self._parts([self.root])]
             for step in path:
-                levels.append(self._parts(inner for part in levels[-1] for inner in within(part, step)))
+                levels.append(self._parts(inner for part in levels[-1] for inner in _within(part, step)))
             return levels
         return [[]]
+
+    def has_numbers(self, path: Path) -> bool:
+        return bool(number_limits(self.at(path)))
+
+    def listed_keys(self, path: Path) -> list[str]:
+        """Those that an object may have, whichever of its choices it takes."""
+        lists = [part.properties for part in self.at(path) if part.properties]
+        return [
+            key
+            for key in (lists[0] if lists else ())
+            if all(each.get(key, False) is not False for each in lists)
+        ]
+
+    def may_hold_list(self) -> bool:
+        """Whether the whole answer, an object, has a place for one."""
+        keys = [key for part in self.at([]) for key in part.properties]
+        return not keys or any(not is_scalar(self.at([key])) for key in keys)
 
     def limits_keys(self, parts: list[Keywords]) -> bool:
         """By a pattern or a length, and not only by listing them."""
@@ -58,7 +79,8 @@ class Fields(Document):
                 name, schema = unseen.popleft()
                 parts = self._parts([schema])
                 numbers = number_limits([part for part in parts if _bounds(part) or part.enum])
-                if limits := " or ".join(filter(None, [numbers, string_limits(parts), list_limits(parts)])):
+                strings = _joined(_code(part) or _string(part) for part in parts if part.enum is None)
+                if limits := " or ".join(filter(None, [numbers, strings, list_limits(parts)])):
                     may_be_null = any("null" in _types(part) for part in parts)
                     hint = next(filter(None, map(_hint, parts)), "")
                     yield f"{name} must be {limits}{hint}{', or null' if may_be_null else ''}."
@@ -80,7 +102,7 @@ class Fields(Document):
         return list(found.values())
 
 
-def within(part: Keywords, step: str | int) -> list[Schema]:
+def _within(part: Keywords, step: str | int) -> list[Schema]:
     if isinstance(step, int):
         return [part.prefixItems[step] if step < len(part.prefixItems) else part.items]
     return [part.properties.get(step, part.additionalProperties), *part.patternProperties.values()]
@@ -106,6 +128,18 @@ def enum_limits(parts: list[Keywords], kind: type | tuple[type, ...] = object) -
     """Of the enums that list a value of this kind."""
     enums = (part.enum for part in parts if any(isinstance(value, kind) for value in part.enum or []))
     return _joined(f"one of {_to_json(enum)}" for enum in enums)
+
+
+def enum_words(parts: list[Keywords]) -> list[str]:
+    """Empty if other strings may do too."""
+    if any(part.enum is None and "string" in _types(part) and not _has_parts(part) for part in parts):
+        return []
+    return [value for part in parts for value in part.enum or [] if isinstance(value, str)]
+
+
+def is_scalar(parts: list[Keywords]) -> bool:
+    kinds = {kind for part in parts for kind in [*_types(part), *map(kind_of, part.enum or [])]}
+    return bool(kinds) and kinds.isdisjoint(("array", "object"))
 
 
 def string_limits(parts: list[Keywords]) -> str:
@@ -157,6 +191,14 @@ def _string(part: Keywords) -> str:
     return " ".join(["a string", *filter(None, words)]) if any(words) else ""
 
 
+def _code(part: Keywords) -> str:
+    if letters := _LETTER_CODE.fullmatch(part.pattern or ""):
+        case = "capitals" if letters[1] == "A-Z" else "lowercase"
+        return f"the standard {letters[2]}-letter abbreviation in {case}, and never a full name"
+    digits = _DIGIT_CODE.fullmatch(part.pattern or "")
+    return f"exactly {digits[1]} digits, and nothing else" if digits else ""
+
+
 def _hint(part: Keywords) -> str:
     """A model can't count characters, and forgets the parts of a format that people leave out."""
     if part.format in _FORMAT_HINTS:
@@ -188,6 +230,10 @@ def _count(least: int, most: int | None, unit: str) -> str:
     if least == most:
         return f"of {most} {unit}"
     return f"of {least} to {most} {unit}" if least else f"of at most {most} {unit}"
+
+
+def _has_parts(part: Keywords) -> bool:
+    return bool(part.ref or part.allOf or part.anyOf or part.oneOf)
 
 
 def _types(part: Keywords) -> list[str]:

@@ -77,7 +77,7 @@ class Splitter:
     @property
     def unnamed_arguments(self) -> str | None:
         """So far, if they are being written before their call's name."""
-        return self._early if self._state is Splitter._early_arguments else None
+        return self._early if self._state in (Splitter._early_arguments, Splitter._late_name) else None
 
     @property
     def is_thinking(self) -> bool:

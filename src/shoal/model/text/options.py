@@ -2,6 +2,8 @@
 
 import msgspec
 
+from shoal.model.text.thinking import ThinkingBudget
+
 
 class Options(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     top_k: int = 0
@@ -15,6 +17,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     logprobs: int | None = None  # How many of the likeliest tokens to score, beside the chosen one.
     dictated: tuple[int, ...] = ()  # They follow the prompt, and are only scored. The reply comes after.
     uncalled: tuple[str, ...] = ()  # The tools that the model knows of, if it may call none.
+    thinking_budget: ThinkingBudget | None = None
 
     def pack(self) -> bytes:
         return b"" if self == PLAIN else msgspec.msgpack.encode(self)

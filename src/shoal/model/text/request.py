@@ -18,6 +18,8 @@ from shoal.model.text.options import PLAIN, Options
 from shoal.model.text.probes import refusal_by_template
 from shoal.model.text.stops import check_stops, is_plain_text
 from shoal.model.text.switches import is_passed_as_sent, template_variables
+from shoal.model.text.template import variables_taken
+from shoal.model.text.thinking import EFFORT_BUDGETS, ThinkingBudget
 from shoal.model.text.tokenizer import Text
 
 __all__ = ["MAX_BODY_BYTES", "Request", "RequestError", "Resolved", "parse_request", "resolve"]
@@ -55,7 +57,7 @@ def resolve(
     if refusal := refusal_by_template(request, text):
         raise refusal
     variables = template_variables(request, text)
-    request = request.with_defaults(Defaults.of(model.manifest))
+    request = request.with_defaults(Defaults.of(model.manifest, max_tokens=request.default_max_tokens))
     request = replace(request, extras=replace(request.extras, variables=variables))
     shape, extras, given = model.manifest.architecture, request.extras, request.prompts[index]
     content, tools = _shapes(extras)
@@ -70,8 +72,15 @@ def resolve(
     check_stops(request.stop, text, markup, [] if extras.options.ignore_eos else model.manifest.stop_tokens)
     if max_tokens is None:
         default = max(model.manifest.default_max_tokens, 0 if markup.thinking == "no" else THINKING_TOKENS)
-        max_tokens = min(default, shape.context - len(prompt))
+        max_tokens = min(request.default_max_tokens or default, shape.context - len(prompt))
     options, echo = extras.options, None
+    if markup.thinking != "no" and (budget := _thinking_tokens(request, text)) is not None:
+        closing = tuple(
+            token for token in text.encode_rendered(f"\n{END_THINK}") if text.spell(token) != b" "
+        )
+        options = replace(
+            options, thinking_budget=ThinkingBudget(budget, markup.thinking == "begun", closing)
+        )
     if content or _watches_calls(request):
         is_parallel, dialect = bool(extras.tools and extras.tools.is_parallel), dialect_of(text.chat_template)
         constraint = Constraint(content, tools, is_parallel, order, dialect, markup)
@@ -117,6 +126,8 @@ def lowest_revision(request: Request, text: Text) -> int:
     has_tools = request.offers_tools or request.has_used_tools or "tool_choice" in request.given
     if has_tools or extras.schema is not None:
         return _REVISION_OF_GRAMMARS
+    if request.has_clusters_length or extras.verbosity or _thinking_tokens(request, text) is not None:
+        return 5
     is_heeded_as_before = is_plain_text(request.stop, text) and is_passed_as_sent(request, text)
     if request.has_messages_read_anew or refusal_by_template(request, text) or not is_heeded_as_before:
         return 4
@@ -135,7 +146,16 @@ def is_as_before(request: Request, text: Text, revision: int) -> bool:
 
 def samples_as_before(options: Options, revision: int) -> bool:
     """Whether an engine here picks the tokens that one of this revision would, after the same prompt."""
-    return (_REVISION_OF_GRAMMARS if options.grammar else 0) <= revision <= REVISION
+    lowest = _REVISION_OF_GRAMMARS if options.grammar else 5 if options.thinking_budget else 0
+    return lowest <= revision <= REVISION
+
+
+def _thinking_tokens(request: Request, text: Text) -> int | None:
+    if request.extras.thinking_tokens is not None:
+        return request.extras.thinking_tokens
+    if text.can_think and "reasoning_effort" not in variables_taken(text.chat_template):
+        return EFFORT_BUDGETS.get(request.effort or "")
+    return None
 
 
 def _shapes(extras: Extras) -> tuple[Shape | None, dict[str, Shape]]:

@@ -177,6 +177,9 @@ class Response:
             "tool_choice": _tool_choice(tools),
             "parallel_tool_calls": tools is None or tools.is_parallel,
             "store": False,
+            "instructions": None,
+            "metadata": {},
+            **heading.request.echoed,
         }
 
 

@@ -72,10 +72,11 @@ def as_chat_body(given: Json) -> Json:
     body["messages"] = [{"role": "system", "content": instructions}] if instructions else []
     body["messages"] += _messages(_take(body, "input", str | list[Json], ""))
     reasoning, text = _take(body, "reasoning", Json, {}), _take(body, "text", Json, {})
-    check_nested("reasoning", reasoning, ("effort", "summary", "generate_summary", "context"))
+    check_nested("reasoning", reasoning, ("effort", "max_tokens", "summary", "generate_summary", "context"))
     check_nested("text", text, ("format", "verbosity"))
     _rename(body, "max_completion_tokens", _take(body, "max_output_tokens", int, None))
     _rename(body, "reasoning_effort", reasoning.get("effort"))
+    body["reasoning"] = {"max_tokens": reasoning.get("max_tokens")}
     _rename(body, "verbosity", text.get("verbosity"))
     body["tools"] = [_nested(tool, "function") for tool in _functions(_take(body, "tools", list[Json], []))]
     if isinstance(choice := body.get("tool_choice"), dict):
@@ -88,6 +89,12 @@ def as_chat_body(given: Json) -> Json:
             _nested(wanted, "json_schema") if wanted.get("type") == "json_schema" else wanted,
         )
     return body
+
+
+def echoed(given: Json) -> Json:
+    """Of a body that is known to be valid."""
+    names = ("instructions", "metadata", "tool_choice")
+    return {name: given[name] for name in names if given.get(name) is not None}
 
 
 def has_chat_names(given: Json) -> bool:

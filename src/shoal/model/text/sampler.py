@@ -15,16 +15,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.model.arithmetic import TABLE_STEPS, Floats
+from shoal.model.text import lookahead
 from shoal.model.text.constraints import Constraint
 from shoal.model.text.doubts import Doubts, TakeBack
-from shoal.model.text.facts import Facts
+from shoal.model.text.facts import Facts, ValueRefused, refusal_at
 from shoal.model.text.grammar import Allowed, Follower, Vocabulary
+from shoal.model.text.meant import Rewrite
 from shoal.model.text.options import Options
 from shoal.model.text.scores import least_of_best, score
 from shoal.model.text.steps import has_long_steps
 from shoal.model.trunk import native
 from shoal.model.trunk.sampling import MIN_TEMPERATURE, chain, sample
 from shoal.model.trunk.softmax import EXP, softmax_levels
+
+_TRIED_TOKENS = 64
 
 
 class Pick(NamedTuple):
@@ -98,57 +102,105 @@ class Sampler:
         if self._is_plain:
             return self._draw(logits, self._seed, position, self._temperature, self._top_p)
         reply = list(tokens[self._reply_start : position])
+        budget = self._options.thinking_budget
+        if budget and (forced := budget.forced(reply, self._vocabulary.spell)) is not None:
+            return forced
         logits = self._steer(logits, tokens, reply)
         token = self._draw_from_best(logits.copy(), self._seed, position)
-        allowed = self._follower.allowed_after(reply) if self._options.grammar else None
-        if allowed is None:
-            self._check_held(logits, reply, position)
+        if not self._options.grammar:
             return token
-        left = self.doubts.left(allowed, position)
-        if not left[token]:
-            token = self._replace(token, left, logits, reply, position)
+        if (allowed := self._follower.allowed_after(reply)) is None:
+            return self._look_ahead(int(logits.argmax()), tokens, position)
+        try:
+            token = self._hold(token, self.doubts.left(allowed, position), logits, tokens, reply)
+        except ValueRefused:
+            if (unlucky := self.doubts.first_unlucky(tokens, position)) is None:
+                raise
+            raise TakeBack(unlucky, b"", position - unlucky) from None
+        self.doubts.check_rewrites(tokens, position, token)
+        return token
+
+    def _hold(
+        self, token: int, left: Allowed, logits: Floats, tokens: Sequence[int], reply: list[int]
+    ) -> int:
+        """To its grammar, and to what the model has meant."""
+        position, likeliest = self._reply_start + len(reply), int(logits.argmax())
+        if self._facts and token != likeliest and left[token] and left[likeliest]:
+            if self.doubts.has_tried(position) and not self._options.uncalled:
+                token = likeliest
+            elif string := self._facts.limited_string(reply):
+                self.doubts.note_unlucky([*reply, token], string + self._vocabulary.spell(token))
+        rewrite = self.doubts.rewrites.get(position)
+        second_try = self._facts.second_try(reply) if self._facts else None
+        if not (left[token] or rewrite or self._changes(token, second_try)):
+            token = self._or_replaced(token, left, logits, reply, position)
             self.doubts.check_push(tokens, position, float(logits.max() - logits[token]))
+        if rewrite or self._changes(token, second_try):
+            token = self._as_meant(token, left, logits, [each for each in (rewrite, second_try) if each])
         self.doubts.check(tokens, position, token)
-        if token in self._end_tokens and self._facts:
-            self._facts.check_drafts(reply)
         if token in self._end_tokens and has_long_steps(self._options.grammar):  # Also for a toy.
             Facts(self._vocabulary, Constraint.unpack(self._options.grammar)).check_steps(reply)
         return token
 
-    def _replace(
-        self, refused: int, allowed: Allowed, logits: Floats, reply: list[int], position: int
+    def _or_replaced(
+        self,
+        token: int,
+        allowed: Allowed,
+        logits: Floats,
+        reply: list[int],
+        position: int,
+        is_pushed: bool = False,
     ) -> int:
         """Only the model's likeliest token ends a reply with an error. An unlucky draw gives way to that."""
+        if allowed[token]:
+            return token
         likeliest = int(logits.argmax())
-        choices = self._vocabulary.plainest(allowed, reply, refused)
-        place = self._facts.place(allowed, reply, refused) if self._facts else None
+        choices = self._vocabulary.plainest(allowed, reply, token)
+        place = self._facts.place(allowed, reply, token) if self._facts else None
         if self._facts and place:
             refusal = place.refusal()
-            if refusal and refused == likeliest:
+            if refusal and token == likeliest:
                 raise refusal
-            if refusal:
-                return (
-                    likeliest
-                    if allowed[likeliest]
-                    else self._replace(likeliest, allowed, logits, reply, position)
-                )
-            if place.needs_next_token and not self.doubts.has_tried(position):
-                return refused
-            choices = self._facts.for_push(place, allowed, choices)
+            is_open = not refusal and not self.doubts.has_tried(position) and place.needs_lookahead
+            if is_open and token == likeliest:
+                self.doubts.depart([*reply, token], place)
+                return token
+            if refusal or is_open:
+                return self._or_replaced(likeliest, allowed, logits, reply, position, is_pushed)
+            if not is_pushed:
+                choices = self._facts.for_push(place, allowed, choices)
         logits = np.where(choices, logits, np.float32(-np.inf))
         drawn = self._draw_from_best(logits.copy(), ~self._seed, position)  # The same seed would bias it.
-        token = drawn if allowed[drawn] else int(logits.argmax())
-        if place and not allowed[token]:
-            raise place.refusal_of_number()
-        return token
+        return self._or_replaced(drawn, allowed, logits, reply, position, is_pushed=True)
 
-    def _check_held(self, logits: Floats, reply: list[int], position: int) -> None:
-        """The reply may have left its grammar by a comma or a quote beside a number, to show what follows."""
-        held = self._vocabulary.spell(reply[-1]) if reply else b""
-        if not (self._facts and (held == b"," or held.endswith(b'"'))):
-            return
-        self._facts.check_held(reply, int(logits.argmax()))
-        raise TakeBack(position - 1, b"", wasted=1)
+    def _look_ahead(self, likeliest: int, tokens: Sequence[int], position: int) -> int:
+        """The reply has left its grammar. The model goes on until it is plain what it means."""
+        if not (departure := self.doubts.departure(tokens, position)):
+            return likeliest
+        start, place = departure
+        is_over = likeliest in self._end_tokens or position - start >= lookahead.MOST_TOKENS
+        ahead = b"".join(map(self._vocabulary.spell, [*tokens[start:position], likeliest]))
+        try:
+            raise TakeBack(start, b"", position - start, place.judge(ahead, is_over))
+        except lookahead.Undecided:
+            return likeliest
+
+    def _changes(self, token: int, rewrite: Rewrite | None) -> bool:
+        return rewrite is not None and rewrite.miss(self.doubts.spell([token])) is not None
+
+    def _as_meant(self, wanted: int, allowed: Allowed, logits: Floats, rewrites: list[Rewrite]) -> int:
+        """The likeliest token that changes no value. Beyond the first few, one byte must do."""
+        first, candidates = rewrites[0], np.flatnonzero(allowed)
+        ranked = candidates[np.argsort(-logits[candidates], kind="stable")]
+        for token in map(int, [*ranked[:_TRIED_TOKENS], *ranked[self._vocabulary.single_bytes[ranked]]]):
+            is_padding = self._vocabulary.spell(token).isspace() and first.cursor.state not in (
+                "key",
+                "string",
+            )
+            if not (is_padding or any(self._changes(token, each) for each in rewrites)):
+                return token
+        path = first.miss(self.doubts.spell([wanted]))
+        raise refusal_at(first.meant.fields, first.meant.path if path is None else path)
 
     def _steer(self, logits: Floats, tokens: Sequence[int], reply: list[int]) -> Floats:
         """Each step is one rounded float32 operation, so every machine gets the same bits."""

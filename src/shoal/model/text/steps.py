@@ -1,5 +1,6 @@
 """Holds finished JSON to each `multipleOf` that has too many remainders for a grammar."""
 
+import functools
 import json
 import re
 from decimal import Decimal
@@ -8,13 +9,14 @@ from typing import Any
 
 from shoal.model.text.cursor import Path
 from shoal.model.text.fields import Json
-from shoal.model.text.limits import within
 from shoal.model.text.parsing.multiples import common_step, is_long
-from shoal.model.text.parsing.rules import Rules, TooIntricate
+from shoal.model.text.parsing.rules import Rules, TooIntricate, Unsupported
 from shoal.model.text.parsing.schemas import Case, Document, Keywords, Schema, constants, kinds
+from shoal.model.text.parsing.strings import Strings
 from shoal.model.text.parsing.values import range_of
 
 _STEP = re.compile(r'"(?:multipleOf|divisibleBy)":([0-9][-+.0-9eE]*)')
+_STEPS_A_MATCH = 30  # It takes about a millisecond.
 _Members = tuple[tuple[str, Any], ...]  # Of an object, which may repeat a key.
 
 
@@ -47,11 +49,20 @@ class Steps(Document):
                     parts = [part for case in cases if self._may_hold(case, value) for part in case]
                     for key, member in reversed(value if isinstance(value, tuple) else [*enumerate(value)]):
                         self._rules.spend(len(parts))
-                        inner = {id(each): each for part in parts for each in within(part, key)}
+                        inner = {id(each): each for part in parts for each in self._within(part, key)}
                         unseen.append((member, list(inner.values()), [*path, key]))
         except (TooIntricate, RecursionError):
             return path
         return None
+
+    def _within(self, part: Keywords, step: str | int) -> list[Schema]:
+        if isinstance(step, int):
+            return [part.prefixItems[step] if step < len(part.prefixItems) else part.items]
+        self._rules.spend(_STEPS_A_MATCH * len(part.patternProperties))
+        matches = {pattern: _matches(pattern, step) for pattern in part.patternProperties}
+        own = [part.patternProperties[pattern] for pattern in matches if matches[pattern]]
+        own += [part.properties[step]] if step in part.properties else []
+        return own if own or None in matches.values() else [part.additionalProperties]
 
     def _cases(self, schema: Schema) -> list[Case]:
         if id(schema) not in self._known:
@@ -74,6 +85,17 @@ class Steps(Document):
             for part in case
             if isinstance(text, str) and key in part.properties
         )
+
+
+@functools.lru_cache(maxsize=256)
+def _matches(pattern: str, key: str) -> bool | None:
+    """As the grammar reads the pattern, which never backtracks. None for one that it passes over."""
+    rules = Rules()
+    strings = Strings(rules)
+    try:
+        return rules.matches_any(rules.both([strings.matching(pattern), strings.literal(key)]))
+    except Unsupported:
+        return None
 
 
 def _may_be(text: str, case: Case) -> bool:

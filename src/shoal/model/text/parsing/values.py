@@ -192,11 +192,12 @@ class Values:
             for terminal in self._unless_unsupported(self._strings.matching, pattern)
         }
         spelling, keys = self._key_spelling(case), {name: self._strings.literal(name) for name in names}
-        listed = {}
+        listed, limits_names = {}, any(each.propertyNames is not UNSET for each in case)
         for name, key in keys.items():
             matched = [pattern for pattern in patterns if regex.search(pattern, name)]
-            if value := self.meeting(_for_key(case, name, matched, patterns)):
-                listed[name] = f"{key} COLON {value}"
+            allowed = self._key_spelling(case, name) if limits_names else key
+            if allowed and (value := self.meeting(_for_key(case, name, matched, patterns))):
+                listed[name] = f"{allowed} COLON {value}"
             elif name in required:
                 return None
         others, is_open = [], not patterns and spelling == self._strings.of_length()
@@ -226,13 +227,13 @@ class Values:
         other = self._rules.rule(f'{other_key} COLON {not_null} | {any_key} COLON "null"')
         return Draft([f"{key} COLON {not_null}" for key in keys], other, between)
 
-    def _key_spelling(self, case: Case) -> str | None:
-        """For keys that the schema does not list."""
+    def _key_spelling(self, case: Case, name: str | None = None) -> str | None:
+        """For this key, or else for any."""
         found = []
         for each in self._document.cases([keywords.propertyNames for keywords in case]):
-            values = constants(each)
-            texts = values and [value for value in values.values() if isinstance(value, str)]
-            if "string" in kinds(each) and values != {}:
+            values = constants(each if name is None else [*each, Keywords(const=name)])
+            texts = [value for value in (values or {}).values() if isinstance(value, str)]
+            if "string" in kinds(each) and (values is None or texts):
                 found.append(self._string(each, texts or None))
         usable = list(filter(None, found))
         return self._rules.either(usable) if len(usable) > 1 else next(iter(usable), None)

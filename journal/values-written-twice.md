@@ -1,0 +1,67 @@
+# Values that are written twice
+
+**Problem.** After [the rule that values are the model's](values-are-the-models.md), a scripted model still showed four silent changes. `"650"` for a number could come back as 65.
+`"split(",")"` ended at its bare quote. A list of answers became its first. And a call's second try could reword `Ann` as `Bob`.
+They had one cause: a push was judged by one token, with a regular expression for each case, and nothing compared what came of it.
+
+**Decision.** One rule. Where the refused token does not tell what the model means, the model writes on by itself until that is plain (`lookahead.py`). Those tokens are taken back.
+A value that it wrote so, or before its call had a name, is `Meant` (`meant.py`), which says of any further text whether it still spells that value.
+This replaced the held quote, the held comma, seven patterns for the starts of values, the rule for an enum's hyphens, and the comparison of a call's two tries.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Refuse every value of the wrong type | `"30"` and `True` are harmless |
+| Keep the tokens, and strip the quotes from the text | The text would not match its scores, and a front would need the schema |
+| Dictate the whole value after a look ahead | An engine may take over amid that value, and knows nothing of tokens that were taken back |
+| Refuse every `[` in place of an object | "List three colours in JSON" begins so, and `{"colours": [...]}` loses nothing |
+
+I had believed, as the earlier page did, that a takeover also forbids the comparison. It forbids only steering. The second value is held until it is whole, and only its first token is steered.
+Whoever takes over after that token draws the same rest, which has passed already. A call's first try stays in the reply, so there every token can be dictated.
+
+An object after a list of several is refused if its first key is one of the first item's, or if its schema has no place for a list. Otherwise it is taken to hold the list, which is not compared.
+
+## What a second reading found
+
+With a scripted model, these were changed in silence too. All are now kept or refused.
+
+| the model wrote | it became |
+| --- | --- |
+| `"New York"` under an enum with `"Newark"`, by the rule for hyphens | `"Newark"` |
+| `"2 million"`, `"1,5"` or `"-3 kg"` in a call's first try | 2, 15, -3 |
+| `"no idea"` or 7 for a boolean; `"yes"` | Either boolean |
+| An object for a string; a string for a list or an object | Anything |
+| `nine` for an integer or null, which begins as `null` does | Any number |
+| A raw carriage return or another control character in a string | Another character |
+
+## Fewer errors
+
+Granite 3.1 1B ended 19 of 468 ordinary replies with an error, when run again for this page. Eight ignored or overran a pattern at any temperature, or wrote too much prose. Four listed too many keywords.
+Five followed an unlucky draw at temperature 1, such as the `6` of `6:45`, which a pattern allows and then can't end. Two were second tries that reworded.
+
+The changes were chosen on 106 replies that are prone to errors: `--prompts prone`, and eleven prompts of the earlier sets. All prompts and right answers are model-written.
+A wrong reply has a wrong fact, most often from calling the wrong tool.
+
+| change | right | wrong | errors |
+| --- | --- | --- | --- |
+| The rule above, alone | 65 | 5 | 36 |
+| A pattern's shape, such as `XX-000` | 69 | 13 | 24 |
+| Each pattern in words, "never more than" for lists, and shorter prose | 71 | 8 | 27 |
+| **A short string's unlucky draws are taken back** | 70 | 5 | 31 |
+| That, shorter prose, each pattern in words, and `[A-Z]{2}` as "the standard abbreviation" | 76 | 8 | 22 |
+| The same without the pattern itself | 77 | 8 | 21 |
+| The same, and the form of a call is explained | 76 | 6 | 24 |
+| The same, in the user's message | 65 | 17 | 24 |
+| Unlucky draws, shorter prose, words only for letter and digit codes, `HH:MM`, and "nothing else" after other patterns | 81 | 10 | 15 |
+
+The lowest count of errors is a trap. Shown a shape, Granite copied it: `XXX` for a currency. `HH:MM` turned 7:20 into `20:20`, and "nothing else" turned `PAY-392` into `PATCH-392`.
+So I kept the last row without those two hints. No wording helped lists. Numbers are never drawn again, since that had invented some.
+
+On 28 replies whose fact breaks its pattern, such as a postcode of four digits, the model itself wrote a fitting value 3 times before and 4 times after. Each was `USD` for `USDT`.
+
+## Costs
+
+A look ahead takes a pass for each token, and in `shoal reference --check` a sweep. A short string with limits may come in one burst, and is written once more for each unlucky draw that has to go.
+
+**Tests.** `tests/model/test_rewrites.py`, and `tests/engine/test_doubts.py` for takeovers.

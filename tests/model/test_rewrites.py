@@ -1,0 +1,141 @@
+"""A value that the model has to write again says the same, or the reply ends with an error."""
+
+import json
+
+import pytest
+
+from shoal.model.text.dialect import BARE, FENCED, LISTED, TAGGED
+from shoal.model.text.request import Resolved
+from tests.model.grammars import script
+from tests.model.test_doubts import generate
+from tests.model.test_facts import INTEGER, INTEGERS, NUMBER, TEXT, calling, closed, held_to, refusal
+from tests.promises.toys import reference, toy
+
+FLAG, TEXTS = {"type": "boolean"}, {"type": "array", "items": TEXT}
+# A schema, what the model writes, how that may be written again, and how it may not.
+SPELLINGS = [
+    (INTEGER, '"650"', "650", "65"),
+    (INTEGER, '"65"', "65", "650"),
+    (NUMBER, '"-$1,250.50"', "-1250.5", "-1"),
+    (NUMBER, ".5", "0.5", "0"),
+    (TEXT, "650", '"650"', '"65"'),
+    (TEXT, "1.10", '"1.10"', '"1.1"'),
+    (TEXT, "true", '"true"', '"no"'),
+    (TEXT, "Lee, Zoë", '"Lee, Zoë"', '"Lee, Zoé"'),
+    (TEXT, "'Ann'", '"Ann"', '"Bob"'),
+    (TEXTS, '"x"', '["x"]', '["x", "y"]'),
+    (TEXTS, '"x"', '["x"]', "[]"),
+    (TEXT, '["x"]', '"x"', '"y"'),
+    (INTEGERS, '"[1, 20]"', "[1, 20]", "[1]"),
+    (INTEGERS, '[1, "20"]', "[1, 20]", "[1, 2]"),
+    (closed(b=INTEGER), '[{"b": 1}]', '{"b": 1}', '{"b": 2}'),
+    ({"enum": ["9600", "96"]}, "9600", '"9600"', '"96"'),
+    ({"enum": ["high", "low"]}, "HIGH", '"high"', '"low"'),
+]
+
+
+def wishing(monkeypatch, *texts):
+    script(monkeypatch, {text: 60 - 15 * at for at, text in enumerate(texts)})
+
+
+@pytest.mark.parametrize(("schema", "first", "same", "other"), SPELLINGS)
+def test_a_value_of_another_type_changes_only_its_spelling(monkeypatch, schema, first, same, other):
+    wishing(monkeypatch, f'{{"a": {first}}}', f'{{"a": {same}}}')
+    assert generate(held_to(closed(a=schema))).text == f'{{"a": {same}}}'
+    wishing(monkeypatch, f'{{"a": {first}}}', f'{{"a": {other}}}')
+    assert "for 'a" in refusal(held_to(closed(a=schema)))
+
+
+@pytest.mark.parametrize(
+    ("schema", "first", "second"),
+    [
+        (TEXT, '{"x": 1, "y": 2}', '"x"'),
+        (closed(b=TEXT), '"x"', '{"b": "y"}'),
+        (FLAG, '"no idea"', "false"),
+        (FLAG, "7", "true"),
+        (NUMBER, '"2 million"', "2"),
+        ({"enum": ["Newark"]}, '"New York"', '"Newark"'),
+        ({"enum": ["inactive"]}, '"in_progress"', '"inactive"'),
+    ],
+)
+def test_a_value_that_no_spelling_would_fit_is_refused(monkeypatch, schema, first, second):
+    wishing(monkeypatch, f'{{"a": {first}}}', f'{{"a": {second}}}')
+    assert "for 'a'" in refusal(held_to(closed(a=schema)))
+
+
+def test_a_boolean_keeps_its_sense(monkeypatch):
+    wishing(monkeypatch, '{"a": "yes"}', '{"a": false}', '{"a": true}')
+    assert generate(held_to(closed(a=FLAG))).text == '{"a": true}'
+
+
+@pytest.mark.parametrize("string", ['split(",")', 'a 5", b', 'd["]', 'f("}b)', 'a 5"\nwide'])
+@pytest.mark.parametrize("more", [{}, {"b": INTEGER}])
+def test_a_bare_quote_never_ends_a_string(monkeypatch, string, more):
+    rest = ', "b": 1}' if more else "}"
+    wishing(monkeypatch, f'{{"a": "{string}"{rest}', f'{{"a": "{string.split(chr(34))[0]}"{rest}')
+    assert "'a'" in refusal(held_to(closed(a=TEXT, **more)))
+
+
+@pytest.mark.parametrize("dialect", [TAGGED, LISTED, FENCED, BARE])
+def test_a_quote_in_a_call_is_told_by_what_follows_it(monkeypatch, dialect):
+    def call(arguments):
+        return dialect.write([("run", arguments)] * 2, str)
+
+    options, mended = calling(dialect, run=closed(a=TEXT)), dialect.write([("run", '{"a": "f("}')], str)
+    wishing(monkeypatch, call('{"a": "f("})"}'), mended)
+    assert "'a' in its call of 'run'" in refusal(options)
+    wishing(monkeypatch, call('{"a": "f(", "b": "g"}'), mended)
+    assert generate(options, 300).text == mended
+    mended = dialect.write([("run", '{"a": "f(", "b": 1}')], str)
+    wishing(monkeypatch, call('{"a": "f("}'), mended)
+    assert generate(calling(dialect, run=closed(a=TEXT, b=INTEGER)), 300).text == mended
+
+
+@pytest.mark.parametrize("schema", [closed(a=INTEGER), closed(a=INTEGER, b=INTEGERS), {"type": "object"}])
+@pytest.mark.parametrize("before", [[], ["```json"]])
+def test_a_list_of_answers_does_not_become_its_first(monkeypatch, schema, before):
+    wishing(monkeypatch, *before, '[{"a": 1}, {"a": 2}]', '{"a": 1}')
+    assert "the answer" in refusal(held_to(schema))
+
+
+@pytest.mark.parametrize("between", [", ", "\n"])
+def test_a_second_answer_is_not_dropped(monkeypatch, between):
+    wishing(monkeypatch, '{"a": 1}' + between + '{"a": 2}')
+    assert "a single value" in refusal(held_to(closed(a=INTEGER)))
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [('[{"a": 1}]', '{"a": 1}'), ("[Note] So.", '{"a": 1}'), ('[{"a": 1}, {}]', '{"all": [{"a": 1}, {}]}')],
+)
+def test_a_bracket_that_loses_nothing_gives_way_to_an_object(monkeypatch, first, second):
+    wishing(monkeypatch, first, second)
+    assert generate(held_to({"type": "object"})).text == second
+
+
+@pytest.mark.parametrize(
+    ("schema", "first", "same", "other"),
+    [
+        *(row for row in SPELLINGS if row[1][0] in '"[169t'),
+        (TEXT | {"maxLength": 9}, '"Zoë"', '"Zoë"', '"Zoé"'),
+        (TEXT, '"Ann"', '"Ann"', '"Bob"'),
+        (FLAG, '"true"', "true", "false"),
+        (FLAG, "true", "true", "false"),
+        (INTEGERS, "[1, 2]", "[1, 2]", "[1]"),
+        ({"properties": {"b": TEXT}}, '{"b": "x"}', '{"b": "x"}', "{}"),
+        ({"enum": ["up", "down"]}, '"up"', '"up"', '"down"'),
+    ],
+)
+def test_a_calls_second_try_is_held_to_its_first(monkeypatch, schema, first, same, other):
+    start = f'<tool_call>[{{"arguments": {{"n": "5", "a": {first}}}, "name": "give"'
+    tries = (f'{start}, "arguments": {{"n": 5, "a": {value}}}}}]' for value in (other, same))
+    wishing(monkeypatch, start + "}]", *tries)
+    text = generate(calling(LISTED, give=closed(n=INTEGER, a=schema), note=closed()), 300).text
+    assert json.loads(text.removeprefix("<tool_call>"))[0]["arguments"] == {"n": 5, "a": json.loads(same)}
+
+
+def test_a_string_that_an_unlucky_draw_has_doomed_gives_way_to_the_likeliest(monkeypatch):
+    script(monkeypatch, {'"6:45"': 59.9, '"06:45"': 60})
+    options = held_to(TEXT | {"pattern": r"^\d\d:\d\d$"})
+    asked = (Resolved([5], 1.0, 1.0, 20, [], seed, options) for seed in range(8))
+    assert {reference(toy()).generate(each).text for each in asked} == {'"06:45"'}
