@@ -297,3 +297,17 @@ def test_a_backup_leaves_the_store_room_on_its_own_disk(tmp_path, monkeypatch):
     monkeypatch.setattr(shutil, "disk_usage", lambda path: nearly_full)
     done = shoal_store("backup", tmp_path / "out" / "backup", "--config", lone_coordinator(tmp_path, "c"))
     assert done.exit_code and "the store needs" in done.output and not list((tmp_path / "out").iterdir())
+
+
+async def test_a_restore_waits_for_few_writes(tmp_path):
+    async def network(call, key, effect):
+        calls.append(call)
+        return effect()
+
+    store, restored, calls = MemoryStore(), MemoryStore(), []
+    for index in range(1500):
+        await store.put_if_absent(f"request/{index}", b"binding")
+    await back_up(store, tmp_path / "backup", "credit/", "credit/head")
+    assert await restore(restored.client(network), tmp_path / "backup") == 1500
+    assert store.records.keys() < restored.records.keys()
+    assert calls.count("put") + calls.count("cas") < 25

@@ -269,6 +269,7 @@ async def test_a_backup_that_is_interrupted_at_any_step_leaves_nothing(tmp_path)
 
 async def test_a_move_in_that_is_killed_at_any_step_can_be_run_again_and_loses_nothing(tmp_path, monkeypatch):
     values = {f"request/{index:02}": b"%d" % index for index in range(40)}
+    monkeypatch.setattr("shoal.store.backup.RESTORED_AT_ONCE", 32)
 
     def or_killed(step):
         def take(*arguments, **options):

@@ -20,7 +20,7 @@ from shoal.store.mark import RESTORING, Mark
 from shoal.store.sqlite_file import has_table
 
 MAX_ATTEMPTS = 5
-RESTORED_AT_ONCE, RESTORED_BYTES_AT_ONCE = 32, 4 << 20
+RESTORED_AT_ONCE, RESTORED_BYTES_AT_ONCE = 256, 4 << 20  # A batch must fit in one call on a starved host.
 _EVERY_RECORD = "SELECT key, value FROM records"
 _LOST = "the store lost writes while it was being filled: run the restore again"
 
@@ -256,13 +256,14 @@ def count_in(path: Path) -> int:
 
 def _batches(path: Path) -> Iterator[Batch]:
     some: Batch = {}
+    size = 0
     with _reading(path) as db:
         for key, value in db.execute(_EVERY_RECORD):
-            size = len(value) + sum(map(len, some.values()))
-            if some and (len(some) >= RESTORED_AT_ONCE or size > RESTORED_BYTES_AT_ONCE):
+            if some and (len(some) >= RESTORED_AT_ONCE or size + len(value) > RESTORED_BYTES_AT_ONCE):
                 yield some
-                some = {}
+                some, size = {}, 0
             some[key] = value
+            size += len(value)
     yield some
 
 

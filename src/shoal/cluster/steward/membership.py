@@ -85,11 +85,14 @@ class Membership:
         def cuts(one: str) -> int:
             return sum(not (self._reaches(one, other) and self._reaches(other, one)) for other in working)
 
+        def rank(one: str) -> tuple[int, int]:
+            return cuts(one), len(self.unreached_by(one))  # It is the market that dials.
+
         # An earlier release takes a free seat whoever is named, and may be cut from all others of its kind.
         if any(cuts(one) + len(earlier) - 1 > cuts(name) for one in earlier):
             return None
-        best = min(working, key=cuts, default=name)
-        return best if cuts(best) < cuts(name) else None
+        best = min(working, key=rank, default=name)
+        return best if rank(best) < rank(name) else None
 
     def _working(self) -> list[str]:
         return sorted(set(self.mapped).intersection(self.live))
