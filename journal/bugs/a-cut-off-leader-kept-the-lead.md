@@ -17,4 +17,4 @@ On real programs the lead moved 19 s after the cut, also to a peer of the first 
 **Tests.** `tests/cluster/test_cut_off_leader.py`, and those of heirs in `tests/store/test_election.py`.
 
 **Cost.** A link between each two stewards, and a new field in the heartbeat and in the seat, which earlier releases ignore. A handover leaves about 3 s without a leader.
-A leader of an earlier release still keeps the lead. So does one that hears the others' stewards but not their dispatchers.
+A leader of an earlier release still keeps the lead. So [did](cuts-that-move-no-lead.md) one that heard the others' stewards but not their dispatchers.

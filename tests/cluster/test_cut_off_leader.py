@@ -1,15 +1,23 @@
 """A leader that reaches the store, but not all of the other coordinators."""
 
+import asyncio
+import contextlib
 import itertools
+import socket
 from types import SimpleNamespace
 
 import pytest
 
 from shoal.cluster.settings import Address
+from shoal.cluster.steward import soundings
 from shoal.cluster.steward.leader import Leader
 from shoal.cluster.steward.membership import LIVE_S, OUTDONE_S
+from shoal.wire.cluster_map import Process
+from shoal.wire.market_messages import FromMarket
+from shoal.wire.peers import Security, serve
 from tests.cluster.test_hub import Steward
 from tests.cluster.test_planner import NAMES, World
+from tests.clusters import eventually
 
 
 def cut(world, *links, silent=""):
@@ -61,6 +69,29 @@ def test_the_dead_count_for_nothing(world, dead):
     for _ in range(60):
         world.run(1)
         assert world.planner.heir is None
+
+
+@pytest.mark.parametrize(("links", "heir"), [("ab", "b"), ("ba", None), ("ab ba", None)])
+def test_of_two_the_one_leads_that_can_dial_the_other(world, links, heir):
+    world.beating.remove("c")
+    cut(world, *links.split())
+    world.run(LIVE_S + OUTDONE_S + 1)
+    assert world.planner.heir == heir
+
+
+async def test_a_steward_knows_whose_working_dispatchers_it_cannot_dial(monkeypatch):
+    monkeypatch.setattr(soundings, "CUT_AFTER_S", 0)
+    security, here = Security(bytes(32)), "127.0.0.1"
+    server = await serve(here, 0, security, FromMarket, lambda *_: None, lambda _: None)
+    with socket.socket() as shut, contextlib.closing(server):
+        shut.bind((here, 0))
+        ends = {"a": shut, "b": server.sockets[0], "c": shut, "crashed": shut}
+        dispatchers = [Process(f"{name}/d", name, here, end.getsockname()[1]) for name, end in ends.items()]
+        state = SimpleNamespace(map=SimpleNamespace(dispatchers=dispatchers), unfit=["crashed/d"])
+        own = soundings.Soundings("a", security)
+        assert not own.cut_from(state)
+        await eventually(lambda: own.cut_from(state) == {"c"})
+        assert not own.cut_from(None)
 
 
 def test_short_cuts_do_not_add_up(world):

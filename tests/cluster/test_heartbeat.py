@@ -9,7 +9,7 @@ from shoal.wire.chat_messages import Load
 def test_a_version_stays_busy_while_the_engine_that_ran_it_restarts_and_loads_it_again(monkeypatch):
     monkeypatch.setattr(CoordinatorHeartbeat, "_processes", lambda self, kind: [])
     heartbeat = CoordinatorHeartbeat(
-        SimpleNamespace(settings=SimpleNamespace(name="a", origin_gbit=1)), None, None
+        SimpleNamespace(settings=SimpleNamespace(name="a", origin_gbit=1), security=None), None, None
     )
     busy = []
     for versions, context in [(["old"], {"old": 9}), ([], {}), ([], {"new": 9}), ([], {"new": 9, "old": 9})]:
@@ -24,5 +24,5 @@ def test_a_version_that_a_front_needs_is_busy(tmp_path, monkeypatch):
     front = Metrics(settings.process_name("front", 0), {}, [], None, {}, ["old"])
     hub = SimpleNamespace(reports=lambda: {front.process: front}, unfit=lambda version: [], reached=tuple)
     library = SimpleNamespace(ready_versions=list)
-    role = SimpleNamespace(settings=settings, config=tmp_path / "none.toml", library=library)
+    role = SimpleNamespace(settings=settings, config=tmp_path / "none.toml", library=library, security=None)
     assert CoordinatorHeartbeat(role, None, hub)._member(None).busy == ["old"]

@@ -10,6 +10,7 @@ from shoal.cluster.role import Role
 from shoal.cluster.settings import WORKING_KINDS, Address, Kind, load_settings
 from shoal.cluster.state import MEMBERS_PREFIX, MISSING_DISK_METRIC, CoordinatorRecord, State, overwrite
 from shoal.cluster.steward.hub import Hub
+from shoal.cluster.steward.soundings import Soundings
 from shoal.errors import BadInput
 from shoal.model.text.body import REVISION
 from shoal.store.base import Store
@@ -21,6 +22,7 @@ from shoal.wire.peers import Dialer, Link
 class CoordinatorHeartbeat:
     def __init__(self, role: Role, store: Store, hub: Hub) -> None:
         self._role, self._store, self._hub = role, store, hub
+        self._soundings = Soundings(role.settings.name, role.security)
         self._key = MEMBERS_PREFIX + role.settings.name
         self._origin_gbit = role.settings.origin_gbit
         self._running: dict[int, list[str]] = {}  # By engine: the versions that have chats.
@@ -74,7 +76,7 @@ class CoordinatorHeartbeat:
             serving=serving if all(each.serving == serving for each in working) else None,
             closing=state.map.closing if state else (),
             revision=REVISION,
-            reaches=self._hub.reached(),
+            reaches=tuple(sorted(set(self._hub.reached()) - self._soundings.cut_from(state))),
         )
 
     def _processes(self, kind: Kind) -> list[Process]:
