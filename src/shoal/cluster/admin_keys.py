@@ -6,28 +6,50 @@ A note is never removed, and a rotation always makes a key that has none. See jo
 import asyncio
 import contextlib
 
-from shoal.cluster.secrets import followed, key_digest
+from shoal.cluster.secrets import Secrets, followed, key_digest, takes_unordered
 from shoal.cluster.settings import Settings
 from shoal.errors import BadInput
 from shoal.store.base import Store, StoreAway
 
 PREFIX = "replaced-admin-key/"  # Before the key's digest.
+# Before 0.3.0 a rotation left no trace. Of its keys only the first to be seen counts, until a later rotation.
+LAST_UNORDERED, ALL_UNORDERED = "last-unordered", "all-unordered"
 LOOK_S = 1.0
-REPLACED = "This admin key has been replaced. Copy the latest `secret` to this coordinator, and use its key."
+REPLACED = (
+    "This admin key has been replaced. Copy the latest `secret` to this coordinator, and use its key. "
+    "If this is the latest, run `shoal rotate admin-key`."
+)
 
 
 async def is_replaced(store: Store, admin_key: str) -> bool:
-    return await store.get(PREFIX + key_digest(admin_key)) is not None
+    digest = key_digest(admin_key)
+    if takes_unordered(admin_key):
+        last = await store.put_if_absent(PREFIX + LAST_UNORDERED, digest.encode())
+        if last.value != digest.encode() or await store.get(PREFIX + ALL_UNORDERED):
+            return True
+    return await store.get(PREFIX + digest) is not None
+
+
+def notes_of(secrets: Secrets) -> set[tuple[str, str]]:
+    """Each is a name and a value."""
+    notes = {(digest, "") for digest in secrets.replaced_keys}
+    if secrets.is_unordered:
+        notes.add((LAST_UNORDERED, key_digest(secrets.admin_key)))
+    elif secrets.retired_admins:
+        notes.add((ALL_UNORDERED, ""))
+    return notes
 
 
 async def note_replaced_forever(store: Store, settings: Settings) -> None:
     """So that a key ends for good even if nobody uses the next one."""
-    noted: set[str] = set()
+    noted: set[tuple[str, str]] = set()
     while True:
         # Whoever next gives a key is told of a bad file. A store that is away must not hold up the next look.
         with contextlib.suppress(BadInput, StoreAway, TimeoutError):
-            new = followed(settings).replaced_keys - noted
+            new = notes_of(followed(settings)) - noted
             async with asyncio.timeout(LOOK_S):
-                await asyncio.gather(*(store.put_if_absent(PREFIX + digest, b"") for digest in new))
+                await asyncio.gather(
+                    *(store.put_if_absent(PREFIX + name, value.encode()) for name, value in new)
+                )
             noted |= new
         await asyncio.sleep(LOOK_S)

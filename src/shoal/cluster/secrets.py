@@ -102,6 +102,11 @@ class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         return {trace.rpartition("-")[2] for trace in traces} - {key_digest(self.admin_key)}
 
     @property
+    def is_unordered(self) -> bool:
+        """Whether a rotation before 0.3.0 made its admin key. Nothing says which of two such is the later."""
+        return self.admin != self.founding and not self.retired_admins
+
+    @property
     def _admin_trace(self) -> str:
         """It names the secret beside which the key was used."""
         return f"admin-{self.traces[-1]}-{key_digest(self.admin_key)}"
@@ -197,6 +202,11 @@ def followed(settings: Settings) -> Secrets:
             with contextlib.suppress(OSError):  # A key can be replaced on a full disk too.
                 add_known(settings.dir, secrets)
     return secrets
+
+
+def takes_unordered(admin_key: str) -> bool:
+    """Whether this process has that key from a secret that `is_unordered`."""
+    return any(each.is_unordered and each.admin_key == admin_key for each in _followed.values())
 
 
 def key_digest(admin_key: str) -> str:
