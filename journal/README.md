@@ -319,7 +319,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A proxy's `Retry-After` kept the client from a healthy front](bugs/a-proxys-wait-held-every-front.md)
 - [A leader that reached only the store kept the lead](bugs/a-cut-off-leader-kept-the-lead.md)
 - [The lead went to a cut-off coordinator, or round for ever](bugs/the-lead-moved-for-the-worse.md)
-- [Two cuts move no lead (open)](bugs/cuts-that-move-no-lead.md)
+- [Two cuts moved no lead](bugs/cuts-that-move-no-lead.md)
 - [The bench's way to the devices read below zero (partly open)](bugs/a-way-that-took-less-than-no-time.md)
 - [A restore undid a last ban, or an `--off` that new terms had followed](bugs/a-restore-undid-a-last-ban-or-ended-keys.md)
 - [What a constraint cannot tell (open)](bugs/what-a-constraint-cannot-tell.md)
