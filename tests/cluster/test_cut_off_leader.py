@@ -1,6 +1,5 @@
 """A leader that reaches the store, but not all of the other coordinators."""
 
-import asyncio
 import contextlib
 import itertools
 import socket
