@@ -59,6 +59,9 @@ BENCH_FIELDS = (
     "victim_gap_max_s",
     "unaccepted_s",
     "coordinator_peak_mb",
+    "batch_lines_completed",
+    "batch_lines_failed",
+    "batch_tokens_per_s",
 )
 
 # What `shoal simulate` reports besides some of the above.

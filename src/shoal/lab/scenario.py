@@ -149,6 +149,14 @@ class ChatKind(StrictTable, frozen=True, kw_only=True):
             raise ValueError("`stop_s` is not after `start_s`")
 
 
+class Batch(StrictTable, frozen=True, kw_only=True):
+    at_s: NotNegative
+    lines: Count
+    prompt_tokens: LogNormal
+    reply_tokens: LogNormal
+    temperature: Annotated[float, msgspec.Meta(ge=0, le=2)]
+
+
 class Drafts(StrictTable, frozen=True, kw_only=True):
     acceptance: Share
 
@@ -271,6 +279,7 @@ class Scenario(StrictTable, frozen=True, kw_only=True):
     model: ModelShape
     devices: Annotated[list[DeviceGroup], msgspec.Meta(min_length=1)]
     chats: list[ChatKind] = []
+    batch: Batch | None = None
     # An emulated drafter gave up to 1.6 times the tokens, and under a tenth with CPU short. Its acceptance is
     # assumed, so the main figures are without it. Add it to study drafts (journal/drafts-under-load.md).
     drafts: Drafts | None = None
@@ -282,6 +291,8 @@ class Scenario(StrictTable, frozen=True, kw_only=True):
             names = [table.name for table in tables]
             if len(set(names)) < len(names):
                 raise ValueError(f"two of `{key}` have the `name` {max(names, key=names.count)!r}")
+        if self.batch and self.batch.at_s >= self.duration_s:
+            raise ValueError("`at_s` is not before `duration_s` - at `$.batch`")
         for number, event in enumerate(self.events):
             if problem := self._problem_with(event):
                 raise ValueError(f"{problem} - at `$.events[{number}]`")

@@ -2,9 +2,11 @@
 
 import asyncio
 import json
+import time
 
 import openai
 
+from shoal.front.jobs.storage import SWEPT, Storage
 from tests.front.scripted import PATIENCE_S
 
 
@@ -31,6 +33,11 @@ async def take(stream, count=None):
     while len(taken) != count and (event := await anext(stream, None)):
         taken.append(event.to_dict(warnings=False))
     return taken
+
+
+async def sweep_after(rig, passed_s):
+    await rig.store.delete(SWEPT)
+    await Storage(rig.store, []).sweep(time.time() + passed_s)
 
 
 def line(custom_id, text="hello", **more):

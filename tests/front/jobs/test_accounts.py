@@ -6,6 +6,7 @@ import contextlib
 import openai
 import pytest
 
+from shoal.front.jobs import responses
 from tests.front.accounts.test_keys import keys
 from tests.front.jobs.clients import job, jsonl, line, once, results, sdk, submit
 
@@ -82,6 +83,16 @@ async def test_a_batch_runs_as_many_lines_as_its_account_has_chats_until_the_key
     ended = await ada.batches.retrieve(batch.id)
     errors = await results(ada, ended.error_file_id)
     assert rig.started.empty() and len(errors) >= 7 and all("revoked" in str(each) for each in errors)
+
+
+async def test_an_account_can_store_only_so_many_tools(rig, client_of, monkeypatch):
+    monkeypatch.setattr(responses, "REPEATS_A_DAY_BYTES", 5000)
+    ada = await client_of("create", "ada")
+    tools = [{"type": "function", "name": "dive", "description": "deep " * 1000}]
+    await ada.responses.create(**job(tools=tools, tool_choice="none"))
+    with pytest.raises(openai.RateLimitError, match="of tools"):
+        await ada.responses.create(**job(tools=tools, tool_choice="none"))
+    await ada.responses.create(**job())
 
 
 async def test_a_waiting_job_fails_when_its_key_is_revoked(rig, client_of):

@@ -9,10 +9,11 @@ import pytest
 from openai.types.responses import Response, ResponseStreamEvent
 from pydantic import TypeAdapter
 
+from shoal.front.jobs import responses, runner
 from shoal.front.jobs.objects import BROKEN_OFF_NUMBER
 from shoal.front.jobs.responses import KEPT_S
 from shoal.front.jobs.storage import TICKETS, Storage
-from tests.front.jobs.clients import job, once, take
+from tests.front.jobs.clients import job, once, sweep_after, take
 from tests.front.scripted import until
 
 
@@ -142,10 +143,36 @@ async def test_the_store_shows_no_text_and_nothing_is_left_after_the_expiry(rig,
     done = await once(here.responses.retrieve, id, "incomplete")
     everything = repr([while_open, await stored(rig, "")])
     assert not any(text in everything for text in ("private", id[5:], max(done.output_text.split(), key=len)))
-    await Storage(rig.store, []).sweep(time.time() + KEPT_S - 60)
+    await sweep_after(rig, KEPT_S - 60)
     assert await here.responses.retrieve(id) == done
-    await Storage(rig.store, []).sweep(time.time() + KEPT_S + 1)
+    await sweep_after(rig, KEPT_S + 1)
     assert not await stored(rig)
+
+
+async def test_a_clock_that_jumps_ahead_deletes_nothing(rig, here):
+    done = await once(here.responses.retrieve, (await here.responses.create(**job())).id, "incomplete")
+    for ahead_s in 0, 1e8, 1e8, 0:
+        await Storage(rig.store, []).sweep(time.time() + ahead_s)
+    assert await here.responses.retrieve(done.id) == done
+
+
+async def test_the_id_of_a_job_that_has_expired_makes_a_new_one(here, monkeypatch):
+    named = {"extra_headers": {"Idempotency-Key": "one"}}
+    monkeypatch.setattr(responses, "KEPT_S", 1)
+    await here.responses.create(**job(), **named)
+    await asyncio.sleep(1)
+    monkeypatch.undo()
+    await once(here.responses.retrieve, (await here.responses.create(**job(), **named)).id, "incomplete")
+
+
+async def test_a_large_job_counts_as_many(rig, here, monkeypatch):
+    monkeypatch.setitem(runner.MAX_JOBS, "response", 10)
+    rig.script(automatic=False)
+    large = await here.responses.create(**job(user="x" * (300 << 10)))
+    with pytest.raises(openai.RateLimitError, match="Too many jobs"):
+        await here.responses.create(**job())
+    await here.responses.cancel(large.id)
+    await here.responses.create(**job())
 
 
 async def test_tokens_and_waiting_cost_the_store_nothing(rig, here, monkeypatch):

@@ -5,7 +5,6 @@ import gzip
 import itertools
 import json
 import random
-import time
 
 import aiohttp
 import openai
@@ -14,7 +13,7 @@ from openai.types import Batch, FileObject
 
 from shoal.front.jobs import batch_runs, files, lines, storage
 from shoal.front.jobs.roster import Roster
-from tests.front.jobs.clients import jsonl, line, once, results, submit
+from tests.front.jobs.clients import jsonl, line, once, results, submit, sweep_after
 from tests.front.scripted import until
 
 THREE = [line(name, f"the sea é {name}", seed=seed) for seed, name in enumerate("abc")]
@@ -213,9 +212,9 @@ async def test_files_are_sealed_and_go_when_they_expire(rig, here):
     await outcome(here, await submit(here, TEXT.encode()))
     everything = repr(await rig.store.real.scan(""))
     assert not any(word in everything for word in ("private", "the sea", "custom_id"))
-    await storage.Storage(rig.store, []).sweep(time.time() + 2 * 86_400)
+    await sweep_after(rig, 2 * 86_400)
     assert len((await here.files.list()).data) == 2
-    await storage.Storage(rig.store, []).sweep(time.time() + 9 * 86_400)
+    await sweep_after(rig, 9 * 86_400)
     assert not await rig.store.real.scan("jobs/")
 
 
@@ -227,3 +226,17 @@ async def test_files_have_only_so_much_room(here, monkeypatch):
         await here.files.create(**upload)
     await here.files.delete(kept[0].id)
     await here.files.create(**upload)
+
+
+async def test_uploads_of_unknown_length_take_only_the_room_that_they_need(rig):
+    async def content():
+        await asyncio.sleep(0.2)
+        yield TEXT.encode()
+
+    async def upload():
+        form = aiohttp.FormData()
+        form.add_field("file", content(), filename="a")
+        async with rig.session.post(f"{rig.urls[0]}/v1/files", data=form) as response:
+            return response.status
+
+    assert await asyncio.gather(*(upload() for _ in range(12))) == [200] * 12

@@ -99,8 +99,8 @@ class _Run:
                         looked_s = time.time()
                         self._note(await self._storage.read(BatchJob, batch.name))
                     if self._batch.size_bytes > counted_bytes + PART_BYTES:
-                        async with self._runs.room.taking(batch.account, 0):
-                            counted_bytes = self._batch.size_bytes
+                        await self._runs.room.check(batch.account, 0)
+                        counted_bytes = self._batch.size_bytes
         except ApiError as error:
             if error.status >= 500:
                 raise

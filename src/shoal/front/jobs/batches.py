@@ -57,8 +57,8 @@ class Batches:
             deadline_at_s=now_s + deadline_s,
             ends_s=now_s + deadline_s - min(CLOSING_SHARE * deadline_s, MAX_CLOSING_S),
         )
-        async with self._room.taking(account.name, LEAST_BYTES):
-            return json_response(objects.batch_object(await self._runner.accept("batch", batch)))
+        await self._room.check(account.name, LEAST_BYTES)
+        return json_response(objects.batch_object(await self._runner.accept("batch", batch)))
 
     async def list(self, request: web.Request, account: Account) -> web.Response:
         batches = await self._storage.heads(BatchJob, keys_of("batch", account.name))

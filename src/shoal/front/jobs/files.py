@@ -21,7 +21,7 @@ from shoal.front.http import BODY_TIMEOUT_S, json_response
 from shoal.front.jobs import objects
 from shoal.front.jobs.lines import MAX_FILE_BYTES, Line, Splitter, check_format
 from shoal.front.jobs.records import BatchJob, Content, File, Name, key_of, keys_of, new_id
-from shoal.front.jobs.storage import PART_BYTES, Storage, not_found
+from shoal.front.jobs.storage import PART_BYTES, Storage, even_if_cancelled, not_found
 from shoal.model.text.fields import RequestError, convert
 from shoal.store.base import StoreAway
 
@@ -55,37 +55,40 @@ class Room:
     def __init__(self, storage: Storage) -> None:
         self._storage = storage
         self._uses: Cache[Counter[str]] = Cache(USE_KEPT_S)
-        self._coming = Counter[str]()
+        self._counted = Counter[str]()  # The last of those, with what this front has stored since.
+        self._coming: dict[object, tuple[str, int]] = {}  # Stored bytes that no head lists yet, by holder.
 
-    @contextlib.asynccontextmanager
-    async def taking(self, account: str, size_bytes: int) -> AsyncIterator[None]:
-        """For as long as so many bytes are being stored."""
-        party, uses = party_of(account) or account, await self._uses.get(self._count)
-        wanted = Counter({party: size_bytes})
-        after = uses + self._coming + wanted
-        if not has_room(after[party], after.total(), MAX_STORED_BYTES):
+    async def check(self, account: str, size_bytes: int, holder: object = None) -> None:
+        """Raises unless so many bytes fit. They count for a `holder` until it is released."""
+        party, uses = party_of(account) or account, (await self._uses.get(self._count)).copy()
+        coming = self._coming | {holder: (party, size_bytes)}
+        for owner, its_bytes in coming.values():
+            uses[owner] += its_bytes
+        if not has_room(uses[party], uses.total(), MAX_STORED_BYTES):
             self._uses.clear()  # Its client may now delete some, at any front.
             raise ApiError(413, "storage_full", "The account's files take all their room. Delete some.")
-        self._coming += wanted
-        try:
-            yield
-            uses += wanted
-        finally:
-            self._coming -= wanted
+        if holder:
+            self._coming = coming
+
+    def release(self, holder: object, is_stored: bool) -> None:
+        party, size_bytes = self._coming.pop(holder, ("", 0))
+        if is_stored:
+            self._counted[party] += size_bytes
 
     async def _count(self) -> Counter[str]:
         uses = Counter[str]()
         for keys in "file/", "batch/":
             async for envelope in self._storage.envelopes(keys):
                 uses[envelope.party] += LEAST_BYTES + envelope.size_bytes
+        self._counted = uses
         return uses
 
 
 class _Upload:
     """A form is stored as it comes, so a front holds one part of it at a time."""
 
-    def __init__(self, storage: Storage, account: str) -> None:
-        self._storage, self._account, self._now_s = storage, account, time.time()
+    def __init__(self, storage: Storage, room: Room, account: str) -> None:
+        self._storage, self._room, self._account, self._now_s = storage, room, account, time.time()
         self._id = new_id("file-", self._now_s)
         self._name, self._content = self._name_for(KEPT_S), Content()
         self._splitter = Splitter()
@@ -141,6 +144,7 @@ class _Upload:
                 check_format(lines[0])
             if not data:
                 return
+            await self._room.check(self._account, LEAST_BYTES + self._content.size_bytes + len(data), self)
             self._content += await self._storage.put_parts(self._name, data)
 
     async def _move(self, name: Name) -> None:
@@ -179,17 +183,20 @@ class Files:
             raise _too_large()
         if request.content_type != "multipart/form-data":
             raise RequestError("a file must be sent as multipart/form-data", "file")
+        await self._room.check(account.name, LEAST_BYTES + (request.content_length or 0))
         if not has_room(self._uploads[account.name], self._uploads.total(), MAX_UPLOADS):
             raise ApiError(429, "rate_limit_exceeded", "Too many files are being uploaded at once.")
-        self._uploads[account.name] += 1
-        try:
-            async with self._room.taking(
-                account.name, LEAST_BYTES + (request.content_length or MAX_FILE_BYTES)
-            ):
-                # A client that hangs up fails the reading, which then takes its parts out of the store.
-                file = await asyncio.shield(self._store(request, _Upload(self._storage, account.name)))
-        finally:
+        upload = _Upload(self._storage, self._room, account.name)
+
+        def end(storing: asyncio.Task[File]) -> None:
             self._uploads -= Counter([account.name])
+            self._room.release(upload, is_stored=not storing.cancelled() and not storing.exception())
+
+        self._uploads[account.name] += 1
+        storing = asyncio.create_task(self._store(request, upload))
+        storing.add_done_callback(end)
+        # A client that hangs up fails the reading, which then takes its parts out of the store.
+        file = await asyncio.shield(storing)
         return json_response(objects.file_object(file))
 
     async def _store(self, request: web.Request, upload: _Upload) -> File:
@@ -197,7 +204,7 @@ class Files:
             file = await upload.receive(request)
         except Exception as failure:
             await upload.discard()
-            if isinstance(failure, ApiError | RequestError | ConnectionError):
+            if isinstance(failure, ApiError | RequestError | ConnectionError | StoreAway):
                 raise
             if isinstance(failure, TimeoutError):
                 raise ApiError(408, "slow_body", f"The file stalled for {BODY_TIMEOUT_S:g} s.") from None
@@ -238,7 +245,7 @@ class Files:
         for batch in await self._storage.heads(BatchJob, keys_of("batch", account.name)):
             if batch.input.id == file.id and not batch.ended_s:
                 raise ApiError(409, "file_in_use", f"The batch {batch.id} still reads it. Cancel that first.")
-        await asyncio.shield(self._delete(file))
+        await even_if_cancelled(self._delete(file))
         return json_response({"id": file.id, "object": "file", "deleted": True})
 
     async def _delete(self, file: File) -> None:

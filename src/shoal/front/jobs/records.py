@@ -9,6 +9,8 @@ from msgspec.structs import replace
 
 from shoal.model.text.transcript import ChoiceAnswer
 
+JOB_BYTES = 64 << 10
+
 Kind = Literal["response", "batch", "file"]
 
 
@@ -46,6 +48,7 @@ class Ticket(msgspec.Struct, frozen=True, gc=False):
     front: str  # The process that accepted it.
     created_s: float
     ends_s: float
+    weight: int  # As how many jobs it counts.
     has_started: bool = False  # An engine has let it in. This never goes back.
 
 
@@ -72,6 +75,10 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
 class Job(Head, frozen=True, kw_only=True):
     ends_s: float  # Nothing more is computed from then on, so that it has ended by its deadline.
 
+    @property
+    def weight(self) -> int:
+        return 1
+
 
 class ResponseJob(Job, frozen=True, kw_only=True):
     request_id: str
@@ -80,6 +87,10 @@ class ResponseJob(Job, frozen=True, kw_only=True):
     body: bytes  # Empty once it has ended.
     final: bytes = b""  # The response object that it ended with. This is set once.
     answer: ChoiceAnswer | None = None  # With `final`, unless it failed or was cancelled.
+
+    @property
+    def weight(self) -> int:
+        return 1 + len(self.body) // JOB_BYTES
 
 
 class Content(msgspec.Struct, frozen=True):

@@ -11,6 +11,7 @@ from functools import partial
 import msgspec
 from aiohttp import web
 
+from shoal.allowance import Allowance
 from shoal.front.accounts.keys import Account
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response
@@ -19,7 +20,7 @@ from shoal.front.jobs.attempts import Progress, Turns, is_final
 from shoal.front.jobs.records import Name, ResponseJob, Ticket, key_of
 from shoal.front.jobs.replies import Replies, Reply
 from shoal.front.jobs.runner import Runner
-from shoal.front.jobs.storage import Storage, not_found
+from shoal.front.jobs.storage import Storage, even_if_cancelled, not_found
 from shoal.front.jobs.streams import Streams
 from shoal.front.requests.completions import JobView
 from shoal.front.requests.exchange import Exchange
@@ -27,6 +28,8 @@ from shoal.model.text.body import parse_request
 from shoal.model.text.fields import RequestError
 
 KEPT_S = 2 * 86_400  # From its acceptance, so for at least a day after its end.
+# A response repeats parts of its request. Those take no work, so they could quickly fill the store.
+ORDINARY_BYTES, REPEATS_A_DAY_BYTES = 2048, 128 << 20
 
 
 def _overdue(progress: Progress) -> ApiError:
@@ -38,6 +41,7 @@ class Responses:
     def __init__(self, storage: Storage, runner: Runner, replies: Replies, id_secret: bytes) -> None:
         self._storage, self._runner, self._replies, self._id_secret = storage, runner, replies, id_secret
         self._turns, self._rejoining = Turns(), Turns()
+        self._repeats: dict[str, Allowance] = {}
         self.streams = Streams(runner, self._refresh)
         runner.works["response"] = self._work
 
@@ -52,6 +56,8 @@ class Responses:
         if not (exchange.given_id and (job := await self._storage.find(ResponseJob, key))):
             self._runner.check_room("response", account.name)
             heading = await self._replies.check(account, request_id, parsed, body)
+            queued = objects.queued_response(heading, id, now_s)
+            self._charge_repeats(account, len(queued) - ORDINARY_BYTES, time.monotonic())
             job = ResponseJob(
                 id=id,
                 name=Name.new(key, now_s + KEPT_S),
@@ -60,7 +66,7 @@ class Responses:
                 request_id=request_id,
                 content=content,
                 ends_s=ends_s,
-                queued=objects.queued_response(heading, id, now_s),
+                queued=queued,
                 body=body,
             )
             job = await self._runner.accept("response", job)
@@ -82,7 +88,7 @@ class Responses:
             return await self._settle(await self._end(job.name, objects.cancelled))
 
         job = await self._find(request, account)
-        return await self._show(request, await asyncio.shield(end()), None)
+        return await self._show(request, await even_if_cancelled(end()), None)
 
     async def delete(self, request: web.Request, account: Account) -> web.StreamResponse:
         async def remove() -> None:
@@ -90,8 +96,15 @@ class Responses:
             await self._runner.retire(job.name)
 
         job = await self._find(request, account)
-        await asyncio.shield(remove())
+        await even_if_cancelled(remove())
         return json_response({"id": job.id, "object": "response.deleted", "deleted": True})
+
+    def _charge_repeats(self, account: Account, size_bytes: int, now_s: float) -> None:
+        if account.requests_per_minute and size_bytes > 0:
+            fresh = Allowance(REPEATS_A_DAY_BYTES, REPEATS_A_DAY_BYTES / 86_400, now_s)
+            if not self._repeats.setdefault(account.name, fresh).spend(size_bytes, now_s):
+                message = f"Jobs may store {REPEATS_A_DAY_BYTES >> 20} MiB of tools and instructions a day."
+                raise ApiError(429, "rate_limit_exceeded", message, retry_after_s=60)
 
     async def _show(self, request: web.Request, job: ResponseJob, after: int | None) -> web.StreamResponse:
         if after is None:
@@ -135,9 +148,13 @@ class Responses:
         finally:
             noting.cancel()
         if isinstance(outcome, ApiError):
-            return await self._end(ticket.name, partial(objects.failed, error=outcome))
-        heading, (answer,) = outcome
-        return await self._end(ticket.name, lambda job: objects.completed(job, heading, answer, time.time()))
+            end = partial(objects.failed, error=outcome)
+        else:
+            end = partial(
+                objects.completed, heading=outcome.heading, answer=outcome.answers[0], now_s=time.time()
+            )
+        async with self._runner.writing:
+            return await self._end(ticket.name, end)
 
     async def _run(self, ticket: Ticket, progress: Progress) -> Reply | ApiError:
         async def attempt() -> Reply:
@@ -155,5 +172,6 @@ class Responses:
         await progress.started.wait()
         while not ticket.has_started:
             with contextlib.suppress(ApiError):
-                ticket = await self._storage.note_start(ticket)
+                async with self._runner.writing:
+                    ticket = await self._storage.note_start(ticket)
                 self._runner.change(ticket.name, ticket)

@@ -23,6 +23,7 @@ log = logging.getLogger(__name__)
 TICK_S = 1.0
 GATHER_S = 0.02  # Changes are told together.
 RETRY_S = 5.0
+WRITES_AT_ONCE = 16  # Thousands of jobs may start or end together, and requests need the store too.
 HEADLESS_S = 60.0  # A ticket is stored first. For so long, its head may yet come.
 # That have not ended. An account may have as many as it leaves free.
 MAX_JOBS: dict[Kind, int] = {"response": 20_000, "batch": 200}
@@ -38,6 +39,7 @@ class Runner:
         self.roster, self.obstacle = Roster(front, secrets.randbits(52)), obstacle
         self.works: dict[Kind, Work] = {}
         self.tasks: dict[Name, asyncio.Task[None]] = {}
+        self.writing = asyncio.Semaphore(WRITES_AT_ONCE)
         self._storage, self._send = storage, tell
         self._progress = weakref.WeakValueDictionary[Name, Progress]()
         self._will_tell = self._has_stopped = False
@@ -58,8 +60,9 @@ class Runner:
         return stored
 
     def check_room(self, kind: Kind, account: str) -> None:
-        accounts = [ticket.account for ticket in self.roster.tickets.values() if ticket.kind == kind]
-        if not has_room(accounts.count(account), len(accounts), MAX_JOBS[kind]):
+        tickets = [ticket for ticket in self.roster.tickets.values() if ticket.kind == kind]
+        own = sum(ticket.weight for ticket in tickets if ticket.account == account)
+        if not has_room(own, sum(ticket.weight for ticket in tickets), MAX_JOBS[kind]):
             raise ApiError(429, "too_many_jobs", "Too many jobs have not ended. Wait, or cancel some.")
 
     async def recall(self, kind: Kind, head: Job) -> None:
@@ -118,7 +121,9 @@ class Runner:
         await asyncio.gather(*tasks, return_exceptions=True)
 
     def _ticket(self, kind: Kind, head: Job) -> Ticket:
-        return Ticket(head.name, kind, head.account, self.roster.front, head.created_s, head.ends_s)
+        return Ticket(
+            head.name, kind, head.account, self.roster.front, head.created_s, head.ends_s, head.weight
+        )
 
     def _notice(self, name: Name) -> None:
         if progress := self._progress.get(name):
@@ -134,7 +139,8 @@ class Runner:
             try:
                 head = await self.works[ticket.kind](ticket, progress)
                 if head or time.time() > ticket.created_s + HEADLESS_S:
-                    return await self.retire(ticket.name)
+                    async with self.writing:
+                        return await self.retire(ticket.name)
             except (ApiError, StoreAway) as error:
                 log.debug("the job %s must wait: %s", ticket.name.key, error)
             except Exception:

@@ -9,9 +9,9 @@ import asyncio
 import hashlib
 import secrets
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Coroutine
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -27,7 +27,10 @@ from shoal.store.base import Store, scan_all, update
 TICKETS, HEADS, PARTS = "jobs/active/", "jobs/head/", "jobs/part/"
 PART_BYTES = 1 << 20
 PARTS_A_PAGE = 8
+SWEPT = "clock/jobs"
+MAX_SWEEP_S = 300  # Sweeps come every minute, so they catch up after the cluster was stopped.
 
+T = TypeVar("T")
 H = TypeVar("H", bound=Head)
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -37,6 +40,13 @@ _ticket = msgspec.msgpack.Decoder(Ticket).decode
 
 def not_found(kind: Kind) -> ApiError:
     return ApiError(404, "not_found", f"This account has no such {kind}. It may have expired.")
+
+
+async def even_if_cancelled(writes: Coroutine[Any, Any, T]) -> T:
+    """For several writes, which a client that hangs up must not leave half done."""
+    task = asyncio.create_task(writes)
+    task.add_done_callback(lambda done: done.cancelled() or done.exception())  # Nobody else may see it.
+    return await asyncio.shield(task)
 
 
 def _ticket_key(name: Name) -> str:
@@ -60,11 +70,16 @@ class Storage:
         first = {_part_key(head.name, ""): b""}  # By this empty part a sweep finds the head.
         first |= {_ticket_key(head.name): _encode(ticket)} if ticket else {}
 
-        async def put() -> bytes:
+        async def put() -> H:
             await asyncio.gather(*(self._store.put_if_absent(*each) for each in first.items()))
-            return (await self._store.put_if_absent(HEADS + head.name.key, sealed)).value
+            while True:
+                record = await self._store.put_if_absent(HEADS + head.name.key, sealed)
+                stored = self._open_head(type(head), head.name.key, record.value)
+                if stored.name.expires_s > head.created_s:
+                    return stored
+                await self._store.cas(HEADS + head.name.key, record.revision, sealed)
 
-        return self._open_head(type(head), head.name.key, await patiently(put))
+        return await patiently(put)
 
     async def find(self, kind: type[H], key: str) -> H | None:
         record = await patiently(lambda: self._store.get(HEADS + key))
@@ -138,6 +153,14 @@ class Storage:
             await self._store.delete(_part_key(name, part))
 
     async def sweep(self, now_s: float) -> None:
+        """Its time is stored, and moves only so far at once. So a wrong clock does not delete everything."""
+        if not await self._store.scan(PARTS, "", 1):
+            if await self._store.get(SWEPT):
+                await self._store.delete(SWEPT)
+            return
+        swept = await self._store.put_if_absent(SWEPT, b"%d" % now_s)
+        now_s = min(now_s, int(swept.value) + MAX_SWEEP_S)
+        await self._store.cas(SWEPT, swept.revision, b"%d" % now_s)
         while page := await self._store.scan(PARTS, "", PARTS_A_PAGE):
             expired = [key for key, _ in page if key < f"{PARTS}{int(now_s):012d}"]
             await asyncio.gather(*map(self._expire, expired))

@@ -22,7 +22,7 @@ from shoal.model.text.transcript import ChoiceAnswer, Transcript
 
 MAX_STREAMS = 20_000  # An account may have as many as it leaves free.
 MAX_JOB_STREAMS = 8
-UNFIT_S = 5.0  # A front that can't serve for so long sends its clients elsewhere.
+UNFIT_S, STALLED_TICKS = 5.0, 5  # A front that can't serve for so long sends stalled streams elsewhere.
 PIECES_A_TURN = 256  # Of the loop, also where `starting_after` leaves them unsent.
 
 
@@ -38,18 +38,23 @@ class Streams:
         self._runner, self._refresh = runner, refresh
         self._open: dict[_Stream, Callable[[], str]] = {}  # Each with what its keep-alives say.
         self._counts = Counter[str]()
-        self._fit_s, self._obstacle = time.monotonic(), ""
+        self._fit_s = time.monotonic()
+        self._obstacle = ""  # If it has lasted.
+        self._is_stopping = False
 
     def tick(self, now_s: float) -> None:
         if not (obstacle := self._runner.obstacle()):
             self._fit_s, self._obstacle = now_s, ""
         elif now_s - self._fit_s > UNFIT_S:
-            self.send_elsewhere(obstacle)
+            self._obstacle = obstacle
         for stream, note in self._open.items():
             stream.outlet.tick(note)
+            stream.outlet.ticks_since_event += 1
+            if self._obstacle:
+                stream.has_news.set()
 
     def send_elsewhere(self, obstacle: str) -> None:
-        self._obstacle = obstacle
+        self._obstacle, self._is_stopping = obstacle, True
         for stream in self._open:
             stream.has_news.set()
 
@@ -99,7 +104,7 @@ class Streams:
     async def _send_while_open(self, stream: _Stream, job: ResponseJob) -> None:
         while job.name in self._runner.roster.tickets:
             stream.has_news.clear()
-            if self._obstacle:
+            if self._is_stopping or (self._obstacle and stream.outlet.ticks_since_event > STALLED_TICKS):
                 raise errors.unavailable(self._obstacle)
             if stream.progress.transcript and stream.progress.started.is_set():
                 await self._catch_up(stream, stream.progress.transcript)

@@ -21,6 +21,7 @@ from shoal.lab.fleet.records import read_records
 from shoal.lab.fleet.summary import Serving, summarize
 from shoal.lab.load import timing
 from shoal.lab.load.audit import combine
+from shoal.lab.load.batches import batch_fields
 from shoal.lab.load.records import Timing
 from shoal.lab.load.timing import Gaps
 from shoal.lab.scenario import Scenario
@@ -63,6 +64,7 @@ def merge(scenario: Scenario, folders: Sequence[Path]) -> Merged:
         **layer,
         "emulated_acceptance": scenario.drafts and scenario.drafts.acceptance,
         **requests,
+        **batch_fields(next((record.batch for record in clients if record.batch), None)),
         "bound_tokens_per_s": bound,
         "work_over_bound": requests["work_tokens_per_s"] / bound if bound else None,
         **dict.fromkeys(recovery.OPTIONAL_FIELDS),

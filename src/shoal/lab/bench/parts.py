@@ -26,7 +26,8 @@ from shoal.lab.fleet.records import read_records
 from shoal.lab.fleet.roster import draw_roster, prefix_table
 from shoal.lab.fleet.scale import Scale
 from shoal.lab.load.audit import audit, combine, trunk_bytes
-from shoal.lab.load.records import Conversation, Timing
+from shoal.lab.load.batches import play_batch
+from shoal.lab.load.records import BatchTally, Conversation, Timing
 from shoal.lab.load.sessions import LoadPlan, play_shard
 from shoal.lab.scenario import CoordinatorEvent, Scenario
 from shoal.memory import usable_memory_bytes
@@ -152,6 +153,7 @@ class Clients:
         self._shards = range(part, parts * processes, parts)
         self._timings: list[Timing] = []
         self._conversations: list[Conversation] = []
+        self._batch: BatchTally | None = None
 
     async def play(self, clock: Clock) -> None:
         run = self._run
@@ -160,7 +162,12 @@ class Clients:
             LoadPlan(run.scenario, run.urls, context, clock.time_zero, shard, self._shards.stop)
             for shard in self._shards
         )
-        for timings, conversations in await asyncio.gather(*(self._pool.run(play_shard, p) for p in plans)):
+        chats = asyncio.gather(*(self._pool.run(play_shard, plan) for plan in plans))
+        if run.scenario.batch and not self._part:
+            self._batch, self._conversations = await play_batch(
+                run.scenario, run.scenario.batch, run.urls, clock
+            )
+        for timings, conversations in await chats:
             self._timings += timings
             self._conversations += conversations
 
@@ -178,6 +185,13 @@ class Clients:
             findings = combine(await asyncio.gather(*audits))
         slices = slices_by_version(run.versions)
         record = ClientsRecord(
-            run.scenario, clock.time_zero, self._part, self._parts, self._timings, findings, slices
+            run.scenario,
+            clock.time_zero,
+            self._part,
+            self._parts,
+            self._timings,
+            findings,
+            slices,
+            self._batch,
         )
         save_record(record, run.out)

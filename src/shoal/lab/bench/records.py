@@ -8,7 +8,7 @@ from typing import TypeVar
 import msgspec
 
 from shoal.errors import BadInput
-from shoal.lab.load.records import Findings, Timing
+from shoal.lab.load.records import BatchTally, Findings, Timing
 from shoal.lab.scenario import Scenario
 
 
@@ -27,6 +27,7 @@ class ClientsRecord(msgspec.Struct):
     timings: list[Timing]
     findings: Findings
     slices: dict[str, list[str]]  # Their hashes, by version, from the first version on.
+    batch: BatchTally | None = None
 
 
 Record = TypeVar("Record", LedgerRecord, ClientsRecord)

@@ -82,6 +82,13 @@ class Conversation(msgspec.Struct):
         }
 
 
+class BatchTally(msgspec.Struct):
+    failed: int  # Lines that were neither completed nor cancelled at the run's end.
+    completed: int = 0
+    tokens: int = 0  # Of the completed ones' replies.
+    took_s: float = 0.0
+
+
 class Findings(msgspec.Struct):
     tokens_checked: int = 0
     wrong_answers: int = 0
