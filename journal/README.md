@@ -41,6 +41,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [Making the docs a manual](manual.md)
 - [Membership, the map, and placing cells](membership.md)
 - [Narrow slices on slow phones](narrow-slices.md)
+- [Expected demand, and whole rollouts](expected-demand.md)
 - [One address, or one account, against everybody else](greed.md)
 - [One dispatch policy for any fleet](dispatch-rules.md)
 - [One scheduler, and one draft a pass](one-scheduler.md)

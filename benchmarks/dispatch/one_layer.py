@@ -71,22 +71,23 @@ class Chats:
         next(session)(lambda: self.resume(session))
 
     def session(self, kind):
-        world, rng = self.world, self.world.rng
         while True:
-            tokens, began_at = kind.prompt_tokens.draw_count(rng), world.now
-            yield lambda then, tokens=tokens: self._read_prompt(tokens, then)
-            if tokens <= 64:
-                self.took["short prompt"].append(world.now - began_at)
-            for _ in range(kind.reply_tokens.draw_count(rng)):
-                began_at = world.now
-                yield lambda then: self._ask(Priority.REPLY, 1, 0, then)
-                self._recent_s.append(world.now - began_at)
-                yield self._sleep(
-                    sum(rng.choices(self._recent_s, k=self.layers - 1)) + self.layers * ENGINE_S
-                )
-                self.took["gap"].append(world.now - began_at)
-                world.counts["replies"] += 1
-            yield self._sleep(kind.think_s.draw(rng))
+            yield from self.turn(kind)
+
+    def turn(self, kind):
+        world, rng = self.world, self.world.rng
+        tokens, began_at = kind.prompt_tokens.draw_count(rng), world.now
+        yield lambda then, tokens=tokens: self._read_prompt(tokens, then)
+        if tokens <= 64:
+            self.took["short prompt"].append(world.now - began_at)
+        for _ in range(kind.reply_tokens.draw_count(rng)):
+            began_at = world.now
+            yield lambda then: self._ask(Priority.REPLY, 1, 0, then)
+            self._recent_s.append(world.now - began_at)
+            yield self._sleep(sum(rng.choices(self._recent_s, k=self.layers - 1)) + self.layers * ENGINE_S)
+            self.took["gap"].append(world.now - began_at)
+            world.counts["replies"] += 1
+        yield self._sleep(kind.think_s.draw(rng))
 
     def _sleep(self, seconds):
         return lambda then: self.world.at(self.world.now + seconds, then)

@@ -26,7 +26,7 @@ SHOWN = [
 ]
 
 
-def play(seed: int) -> tuple[dict[str, float], list[str]]:
+def play(seed: int) -> tuple[dict[str, float | None], list[str]]:
     scenario = msgspec.convert(draw_case(seed), Scenario)
     figures = Simulation(scenario).run()
     return figures, missed_limits(figures, scenario.expect)
@@ -46,7 +46,7 @@ def main() -> None:
             kind = list(KINDS)[seed % len(KINDS)]
             played[kind] += 1
             kept[kind] += not missed
-            cells = (f"{figures[field]:g}" if field in figures else "-" for field in SHOWN)
+            cells = ("-" if figures.get(field) is None else f"{figures[field]:g}" for field in SHOWN)
             print(f"| {seed} | {kind} | {' | '.join(cells)} | {'missed' if missed else 'kept'} |", flush=True)
     print(", ".join(f"{kind}: {kept[kind]} of {played[kind]}" for kind in played))
     print(f"{kept.total()} of {played.total()} keep their limits")

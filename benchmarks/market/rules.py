@@ -54,7 +54,8 @@ def play(run: tuple[str, str, dict[str, float]]) -> str:
     case, name, changes = run
     market = partial(Market, dataclasses.replace(Rules(), **changes))
     figures = Simulation(load_scenario(SCENARIOS / f"{case}.toml"), market).run()
-    return f"| {case} | {name} | " + " | ".join(f"{figures.get(field, 0):,g}" for field in SHOWN) + " |"
+    cells = ("-" if figures.get(field) is None else f"{figures[field]:,g}" for field in SHOWN)
+    return f"| {case} | {name} | {' | '.join(cells)} |"
 
 
 def main() -> None:

@@ -15,4 +15,5 @@ the figure went from 0.32 to 0.78 ms. `fifth.toml` was not run again.
 
 **What is left.** `smoke.toml` itself still read -1.02 ms. Without its outage it read -0.77, but 0.68 and 0.76 on two other seeds, 0.52 over 90 s, and 0.59 without slow calls.
 The likely cause is that the two means are not over the same calls: the dispatchers' counters are read now and then, and shared out evenly at the ends of the timed part. There a few calls of a second outweigh the way.
-A fix would have both sides count the same calls, and was not tried. `tests/open/test_layer_split.py` shows that error, and is expected to fail.
+The figure now stops at 0, which is always nearer the truth, and `layer_devices_ms` no longer gets the excess. That bounds the error on one side only.
+To remove it, both sides would have to count the same calls. Leaving out calls of over a second, on both, should cut it to a third (derived). Neither was tried.

@@ -73,3 +73,16 @@ def test_a_counter_at_zero_is_not_missing(tmp_path):
     )
     note_metrics(text, 2, Journal(tmp_path))
     assert read_journals([tmp_path]) == [Counters(2, "c0/dispatcher-0", {"reply_queued_seconds_total": 0})]
+
+
+def test_slow_calls_at_the_start_make_no_way_take_less_than_no_time():
+    """Each took a second at its device, and came just after the timed part had begun."""
+    slow_calls = 40
+    dispatcher = readings("c0/dispatcher-0", DISPATCHER, range(-1, 12, 2))
+    for reading in dispatcher[1:]:
+        reading.totals["sum_calls_total"] += slow_calls
+        reading.totals["sum_call_seconds_total"] += slow_calls
+    emulated = EmulatedCalls(EMULATED.calls + slow_calls, EMULATED.call_s + slow_calls, EMULATED.lag_s)
+    fields = layer_fields(readings("c0/engine-0", ENGINE) + dispatcher, emulated, 10)
+    assert fields["layer_parts_ms"]["to_devices"] >= 0
+    assert sum(fields[part] for part in FIELDS[1:]) == pytest.approx(fields["layer_ms"])

@@ -50,9 +50,12 @@ class Bazaar:
         self.links: dict[str, float] = {}  # Bytes a second, for devices whose downloads take time.
         self.partial: dict[str, tuple[str, float]] = {}
         self.arithmetic: dict[str, int] = {}
+        self.picks: dict[str, list[list[int]]] = {}
+        self.is_staged = False
         self.downloads = 0
         self.dispatchers = ["one", "two"]
         self.demand: list[tuple[int, str, float]] = []
+        self.draining_demand: list[tuple[int, str, float]] = []
         self.waits: list[tuple[int, str, float]] = []
         self._cells = list(cells_by_id(resize([], len(model), cells_per_layer)))
         self._rules, self._sizes = rules, _sizes(model)
@@ -65,7 +68,7 @@ class Bazaar:
         self.market.follow(self._offering, self.now)
 
     def offer(self, serving: str, **versions: Layers) -> None:
-        self._offering = Offering(self._cells, versions, serving, self.arithmetic)
+        self._offering = Offering(self._cells, versions, serving, self.arithmetic, self.picks, self.is_staged)
         self._sizes |= _sizes(*versions.values())
         self.market.follow(self._offering, self.now)
 
@@ -90,7 +93,8 @@ class Bazaar:
             self.now += STEP_S
             for dispatcher in self.dispatchers:
                 reports = [copy.copy(device) for device in self.devices.values()]
-                self.market.report(dispatcher, Report(reports, [], self.demand, self.waits), self.now)
+                report = Report(reports, [], self.demand, self.waits, draining_demand=self.draining_demand)
+                self.market.report(dispatcher, report, self.now)
             for grants in self.market.clear(self.now, may_decide).values():
                 for grant in grants:
                     self.grants[grant.device] = grant

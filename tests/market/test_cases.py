@@ -15,7 +15,7 @@ def simulate(*arguments):
     return CliRunner().invoke(main, ["simulate", *map(str, arguments)])
 
 
-QUICK = ["slow-holders", "small-rollout"]
+QUICK = ["slow-holders", "small-rollout", "whole-rollout"]
 QUICK += ["thin-outage", "thin-wiped", "thin-shift", "thin-rollout", "cold", "cold-churn", "hoarders"]
 
 
@@ -38,6 +38,14 @@ def test_naive_placement_loses_slices_in_the_herd(tmp_path):
     assert result.exit_code == 1
     assert "missed: uncovered_slice_s" in result.output
     assert json.loads((tmp_path / "report.json").read_text())["peak_downloads"] > 2000
+
+
+def test_a_rollout_that_the_run_cuts_short_misses_its_limit(tmp_path):
+    case = f'extends = "{SCENARIOS / "market" / "whole-rollout.toml"}"\nduration_s = 60\n'
+    (tmp_path / "short.toml").write_text(case + "[expect.max]\nrolled_out_at_s = 1400\n")
+    result = simulate(tmp_path / "short.toml", "--report", tmp_path / "report.json")
+    assert result.exit_code == 1 and "missed: rolled_out_at_s" in result.output
+    assert json.loads((tmp_path / "report.json").read_text())["rolled_out_at_s"] is None
 
 
 def test_a_bad_scenario_is_refused_by_name(tmp_path):

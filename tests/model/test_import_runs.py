@@ -21,7 +21,9 @@ from shoal.cluster.local import SHOAL
 from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.importing import find_or_import, import_model
+from shoal.model.importing.calibration import calibrate
 from shoal.model.importing.checkpoint import Checkpoint
+from shoal.model.picks import read_slice_picks
 from shoal.model.slice_store import SliceStore
 from tests.model.checkpoints import DEEPSEEK, edit_json, make_checkpoint
 from tests.slice_stores import KEY, KEY_ID, seaweedfs
@@ -76,7 +78,15 @@ def test_a_killed_import_resumes_to_the_same_version(deepseek, tmp_path, opened,
     resumed = import_model(source, out, **SAME)
     assert opened == list(range(first_part, 9))
     assert resumed.version == import_model(source, tmp_path / "whole", **SAME).version
-    assert {path.name for path in out.rglob("*")} == {"manifest.json", "files", *resumed.manifest.files()}
+    counted = read_slice_picks(resumed)
+    calibrate(resumed)
+    assert counted and counted == read_slice_picks(resumed)
+    assert {path.name for path in out.rglob("*")} == {
+        "manifest.json",
+        "picks.json",
+        "files",
+        *resumed.manifest.files(),
+    }
 
 
 def test_an_import_moves_each_layer_to_a_store_and_resumes(deepseek, tmp_path, opened, monkeypatch):

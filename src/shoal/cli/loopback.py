@@ -97,8 +97,9 @@ class LoopbackCluster:
         with passing_on_complaints([each.log for each in self.coordinators], self._say):
             status = await wait_until_ready(self.coordinators)
         self._save_choices(model_is_published=False)
+        is_own = status["wanted"] == self._model.version and not status["staged"]
         # What was published into the cluster since the last run stays, unless a model is asked for.
-        if self._wishes.model or status["wanted"] in (None, self._model.version):
+        if self._wishes.model or status["wanted"] is None or is_own:
             self._say(f"Publishing {self._model.manifest.name}")
             await self._publish(self.coordinators[0])
             self._save_choices(model_is_published=True)
@@ -155,7 +156,7 @@ class LoopbackCluster:
                     status = await wait_for_status([front.url])
                 live = [each for each in status["coordinators"] if each["live"]]
                 if status["wanted"] == version and live and all(version in each["lost"] for each in live):
-                    await self._publish(front)
+                    await self._publish(front, status["staged"])
                     self._say(f"Repaired the model's files from {self._choices.model_dir}")
             except TimeoutError:
                 continue
@@ -164,8 +165,10 @@ class LoopbackCluster:
                     last_failure = str(failure)
                     self._say(f"Cannot repair the model's files: {failure}")
 
-    async def _publish(self, front: LocalCoordinator) -> None:
-        await publish(Path(self._choices.model_dir), front.url, secrets.admin_key(front.settings))
+    async def _publish(self, front: LocalCoordinator, stage: bool = False) -> None:
+        await publish(
+            Path(self._choices.model_dir), front.url, secrets.admin_key(front.settings), stage=stage
+        )
 
     async def _report_stops(self) -> None:
         """Parts that stop are left stopped."""
@@ -190,7 +193,7 @@ class LoopbackCluster:
     def _has_settled(self, status: dict[str, Any]) -> bool:
         if not self.workers:
             return status["serving"] is not None
-        is_current = status["serving"] == status["wanted"] or not self._awaits_rollout
+        is_current = status["serving"] == status["wanted"] or status["staged"] or not self._awaits_rollout
         covered = status["serving"] and is_current and status["uncovered_slices"] == 0
         return bool(covered and status["devices"] >= len(self.workers) and status["settled"])
 

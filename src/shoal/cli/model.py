@@ -2,7 +2,7 @@
 
 from datetime import datetime
 from pathlib import Path
-from typing import Any
+from typing import Any, TextIO
 
 import click
 from aiohttp import web
@@ -10,12 +10,15 @@ from tqdm import tqdm
 
 from shoal.cli import publish
 from shoal.cluster.ports import check_free
+from shoal.errors import BadInput
 from shoal.lab.seeded_store import seeded_store
 from shoal.model.format import MANIFEST_NAME, Model
 from shoal.model.importing import import_model
+from shoal.model.importing.calibration import MAX_TEXT_CHARACTERS, calibrate
 from shoal.model.text.probes import has_known_calls
 from shoal.model.text.tokenizer import Text
 from shoal.model.toy import make_seeded, make_toy
+from shoal.model.toy_text import toy_sample
 from shoal.model.toy_trunk import DEEPSEEK_V3
 from shoal.model.uploading import Uploader
 
@@ -49,7 +52,9 @@ def command() -> None:
 @click.option("--arithmetic", default=1, help="Its revision. Imports have 2, which allows compact proofs.")
 def toy(out: Path, **options: Any) -> None:
     """Make a model with random weights in the folder OUT."""
-    _describe(make_toy(out, **options))
+    model = make_toy(out, **options)
+    calibrate(model, toy_sample())
+    _describe(model)
 
 
 @command.command()
@@ -95,6 +100,30 @@ def import_(source: str, out: Path, date: datetime | None, **options: Any) -> No
     model = import_model(source, out, date=date.date() if date else None, **options)
     if not has_known_calls(Text(model)):
         click.echo("Its chat template has an unknown form of calls, so tools will be refused.", err=True)
+    _describe(model)
+
+
+@command.command("calibrate")
+@click.argument("folder", metavar="DIR", type=_FOLDER)
+@click.option(
+    "--text",
+    type=click.File(encoding="utf-8-sig"),
+    help="A sample of your chats.  [default: an import's text]",
+)
+def calibrate_(folder: Path, text: TextIO | None) -> None:
+    """Count which experts a text picks in the model in DIR, so that a fleet is ready for the hot ones.
+
+    An import has done this already. The version stays the same.
+    """
+    try:
+        sample = text.read(MAX_TEXT_CHARACTERS + 1) if text else None
+    except UnicodeDecodeError:
+        raise BadInput("the text is not UTF-8") from None
+    if sample and len(sample) > MAX_TEXT_CHARACTERS:
+        raise BadInput(f"the text may have at most {MAX_TEXT_CHARACTERS:,} characters")
+    model = Model.open(folder)
+    with tqdm(total=model.manifest.architecture.depth, unit="layer", disable=None, leave=False) as bar:
+        calibrate(model, sample, bar.update)
     _describe(model)
 
 

@@ -9,7 +9,9 @@ import click
 from tqdm import tqdm
 
 from shoal.cli.remote import admin_key_option, ca_option, check_one_login, url_option
-from shoal.cluster.publishing import publish
+from shoal.cluster.publishing import Status, publish
+from shoal.market.forecast import forecast
+from shoal.model.format import Manifest, Model
 from shoal.worker.network import proxy_for
 
 LINE_EVERY_S = 10.0  # Where there is no terminal for a bar.
@@ -21,12 +23,20 @@ LINE_EVERY_S = 10.0  # Where there is no terminal for a bar.
 @ca_option
 @admin_key_option
 @click.option("--no-wait", is_flag=True, help="Return once the coordinators have it, before it serves.")
-def command(folder: Path, url: str, admin_key: str | None, ca: Path | None, no_wait: bool) -> None:
+@click.option(
+    "--stage", is_flag=True, help="Only get the fleet ready. To switch, publish it again without this."
+)
+@click.option("--dry-run", is_flag=True, help="Only say how many bytes and how long it would take.")
+def command(
+    folder: Path, url: str, admin_key: str | None, ca: Path | None, no_wait: bool, stage: bool, dry_run: bool
+) -> None:
     """Roll the model in DIR out. If this is stopped, run it again: it resumes.
 
     To roll back, publish the older folder.
     """
     check_one_login(url, admin_key)
+    manifest = Model.open(folder, with_slices=False).manifest
+    latest: Status | None = None
     with tqdm(unit_scale=True, unit="", disable=None, leave=False) as bar:
         said, said_at = "", -math.inf
 
@@ -39,6 +49,13 @@ def command(folder: Path, url: str, admin_key: str | None, ca: Path | None, no_w
                 click.echo(stage, err=True)
                 said, said_at = stage, time.monotonic()
 
+        def note(status: Status) -> None:
+            nonlocal latest
+            if latest is None:
+                with bar.external_write_mode():
+                    click.echo(describe_cost(manifest, status), err=not dry_run)
+            latest = status
+
         version = asyncio.run(
             publish(
                 folder,
@@ -46,8 +63,64 @@ def command(folder: Path, url: str, admin_key: str | None, ca: Path | None, no_w
                 admin_key,
                 ca=ca,
                 until_serving=not no_wait,
+                stage=stage,
+                dry_run=dry_run,
+                on_status=note,
                 on_progress=show,
                 proxy_for=proxy_for,
             )
         )
-    click.echo(f"Version {version} is {'rolling out' if no_wait else 'serving'}.")
+    if latest and not dry_run:
+        click.echo(f"Version {version} is {_outcome(latest, no_wait)}.")
+
+
+def describe_cost(manifest: Manifest, status: Status) -> str:
+    held = {slot.hash for slot in status.slices if slot.holders}
+    cells = len({slot.cell for slot in status.slices if slot.layer == 0}) or 1
+    slices = manifest.slices_by_hash()
+    changed = [info.size_bytes for digest, info in slices.items() if digest not in held]
+    if not changed:
+        return "The fleet has a copy of every slice already."
+    news = f"{len(changed):,} of {len(slices):,} slices are new to the fleet ({_size(sum(changed))})."
+    if not status.origin_bytes_per_s:
+        return news
+    cost = forecast(
+        changed * cells,
+        len(slices) * cells,
+        status.cohorts,
+        status.usual_pieces_per_s,
+        status.origin_bytes_per_s,
+    )
+    if cost is None:
+        return f"{news} The devices that are there now have no room for them."
+    return (
+        f"{news} At today's load, devices will download about {_size(cost.serving_bytes)} before it serves, "
+        f"which takes {_time(cost.serving_s)} at {status.origin_bytes_per_s * 8 / 1e9:g} Gbit/s. "
+        f"They will then fill their budgets, to {_size(cost.final_bytes)} in all."
+    )
+
+
+def _outcome(status: Status, no_wait: bool) -> str:
+    if status.staged:
+        lack = f" ({status.rollout_wait})" if status.rollout_wait and not no_wait else ""
+        return f"staged{lack}. To switch to it, publish it again without --stage"
+    if no_wait:
+        return "rolling out"
+    if status.uncovered_slices:
+        return (
+            f"published, but {status.uncovered_slices:,} of its slices have no holder. "
+            "Chats wait until devices bring room for them"
+        )
+    return "serving"
+
+
+def _size(size_bytes: int) -> str:
+    units = {"TB": 1e12, "GB": 1e9, "MB": 1e6, "kB": 1e3}
+    unit = next((unit for unit, scale in units.items() if size_bytes >= scale), "kB")
+    return f"{size_bytes / units[unit]:,.1f} {unit}"
+
+
+def _time(seconds: float) -> str:
+    if seconds < 90:
+        return "a minute or less"
+    return f"about {seconds / 60:.0f} minutes" if seconds < 3600 else f"about {seconds / 3600:.1f} hours"

@@ -34,8 +34,12 @@ def command(
     figures = columns[placement]
     click.echo(f"{'':28}" + "".join(f"{name:>14}" for name in columns))
     for field in figures:
-        cells = (f"{column[field]:,.10g}" if field in column else "-" for column in columns.values())
+        cells = (
+            "-" if column.get(field) is None else f"{column[field]:,.10g}" for column in columns.values()
+        )
         click.echo(f"{field:28}" + "".join(f"{cell:>14}" for cell in cells))
+    if figures["rolled_out_at_s"] is None:
+        click.echo("The last version had not begun to serve when the run ended.")
     if report:
         report.write(json.dumps(figures, indent=2) + "\n")
     if unjudged := sorted((scenario.expect.max | scenario.expect.min).keys() - figures.keys()):

@@ -82,4 +82,5 @@ def _version_state(status: dict[str, Any], version: str) -> str:
         return "serving"
     if version != status["wanted"]:
         return "draining"
-    return f"filling: {status['rollout_wait']}" if status.get("rollout_wait") else "filling"
+    state = "staged" if status.get("staged") else "filling"
+    return f"{state}: {status['rollout_wait']}" if status.get("rollout_wait") else state

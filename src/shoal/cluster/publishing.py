@@ -11,8 +11,11 @@ import msgspec
 
 from shoal.cluster.origin import local_key
 from shoal.cluster.origin.depot import CHUNK_BYTES
+from shoal.cluster.publication import Publication
 from shoal.errors import BadInput
+from shoal.market.forecast import Cohort
 from shoal.model.format import Damaged, Model, hash_file
+from shoal.model.picks import read_slice_picks
 from shoal.wire.bearer import bearer
 from shoal.wire.tls import client_context
 
@@ -23,6 +26,7 @@ STATUS_TIMEOUT = aiohttp.ClientTimeout(5)
 WATCH_S = 2.0
 STALE_S = 1.0  # Longer than a front keeps a status that it has given out.
 REPORTED_WITHIN_S = 5.0  # A repair shows in the status by then.
+STAGING_REVISION = 4  # A coordinator of an earlier one would let a staged version serve.
 PASSING_STATUSES = frozenset({500, 502, 503, 504})  # Proxies say each of these for a dead coordinator.
 
 
@@ -37,6 +41,7 @@ class _Coordinator(msgspec.Struct):
     loading: list[str] = []
     unfit: list[str] = []
     serving: str | None = None
+    revision: int = 0
 
     @property
     def takes_files(self) -> bool:
@@ -46,13 +51,29 @@ class _Coordinator(msgspec.Struct):
         return version in self.versions and version not in self.lost
 
 
-class _Status(msgspec.Struct):
+class _Slot(msgspec.Struct):
+    hash: str
+    layer: int
+    cell: int
+    holders: int
+
+
+class Status(msgspec.Struct):
     coordinators: list[_Coordinator]
     joining: list[_Coordinator]
     versions: list[str]
     serving: str | None
     wanted: str | None
     rollout_wait: str = ""
+    staged: bool = False
+    rollout_idle: bool = False
+    uncovered_slices: int = 0
+    devices: int = 0
+    settled: bool = False
+    slices: list[_Slot] = []
+    cohorts: list[Cohort] = []
+    usual_pieces_per_s: float = 0.0
+    origin_bytes_per_s: float = 0.0
 
     @property
     def live(self) -> list[_Coordinator]:
@@ -67,11 +88,23 @@ class _Status(msgspec.Struct):
         """What stands between a version in the map and its serving on every front."""
         if loading := [each.name for each in self.live if version in each.loading]:
             return f"waiting for {', '.join(loading)} to load it"
+        if self.staged and self.rollout_idle:
+            return None
         if self.serving != version:
             return f"waiting for the fleet: {self.rollout_wait}".removesuffix(": ")
         if behind := [each.name for each in self.live if each.serving != version]:
             return f"waiting for {', '.join(behind)} to serve it"
+        if self.uncovered_slices and self.devices and not self.settled:
+            return f"waiting for the fleet: {self.uncovered_slices} slices have no holder"
         return None
+
+    def check_can_stage(self) -> None:
+        if self.serving is None:
+            raise BadInput("no version serves yet, so there is nothing to stage beside")
+        if old := [
+            each.name for each in self.coordinators + self.joining if each.revision < STAGING_REVISION
+        ]:
+            raise BadInput(f"upgrade {', '.join(old)} before you stage a version")
 
     def check_origins(self, version: str) -> None:
         """A version is rolled out only once every live coordinator has it, newcomers too."""
@@ -96,11 +129,19 @@ async def publish(
     *,
     ca: Path | None = None,
     until_serving: bool = False,
+    stage: bool = False,
+    dry_run: bool = False,
+    on_status: Callable[[Status], None] = lambda status: None,
     on_progress: Callable[[str, int, int], None] = lambda stage, done, total: None,
     proxy_for: Callable[[str], str | None] = lambda url: None,
 ) -> str:
-    """Returns the version once every live coordinator has it. The cluster then rolls it out by itself."""
+    """Returns the version once every live coordinator has it. The cluster then rolls it out by itself.
+
+    `until_serving` waits for that, or for as much of it as `stage` and the fleet's room allow.
+    A dry run only reads the status.
+    """
     model = Model.open(folder, with_slices=False)  # A cluster with a slice store asks for none.
+    publication = Publication(stage, read_slice_picks(model))
     try:
         proxy = proxy_for(url)
     except ConnectionError as error:
@@ -110,8 +151,10 @@ async def publish(
     async with aiohttp.ClientSession(
         connector=connector, timeout=aiohttp.ClientTimeout(sock_connect=5)
     ) as session:
-        publisher = _Publisher(model, url.rstrip("/"), admin_key, session, on_progress, proxy_for)
-        await publisher.run(until_serving)
+        publisher = _Publisher(
+            model, publication, url.rstrip("/"), admin_key, session, on_progress, proxy_for
+        )
+        await publisher.run(until_serving, dry_run, on_status)
     return model.version
 
 
@@ -119,6 +162,7 @@ class _Publisher:
     def __init__(
         self,
         model: Model,
+        publication: Publication,
         url: str,
         admin_key: str | None,
         session: aiohttp.ClientSession,
@@ -126,7 +170,7 @@ class _Publisher:
         proxy_for: Callable[[str], str | None],
     ) -> None:
         self._model, self._session, self._on_progress = model, session, on_progress
-        self._proxy_for = proxy_for
+        self._publication, self._proxy_for = publication, proxy_for
         self._admin_key = admin_key  # Not among the session's headers, which a proxy's CONNECT gets too.
         self._sizes = {
             name: size for name, size in model.manifest.files().items() if model.path(name).exists()
@@ -140,10 +184,11 @@ class _Publisher:
         self._began = ("", 0)  # The source and the bytes that it had, at the last try.
         self._farthest_bytes = 0  # Of the tries that began so. To send the same again is no progress.
 
-    async def run(self, until_serving: bool) -> None:
+    async def run(self, until_serving: bool, dry_run: bool, on_status: Callable[[Status], None]) -> None:
         while True:
             try:
-                if await self._step(await self._status(), until_serving):
+                on_status(status := await self._status())
+                if dry_run or await self._step(status, until_serving):
                     return
                 self._progressed_at = time.monotonic()
                 await asyncio.sleep(POLL_S)
@@ -155,12 +200,14 @@ class _Publisher:
                     ) from None
                 await asyncio.sleep(RETRY_S)
 
-    async def _step(self, status: _Status, until_serving: bool) -> bool:
+    async def _step(self, status: Status, until_serving: bool) -> bool:
         version = self._model.version
         if not status.receivers:
             raise _Setback("no coordinator is ready")
         if self._committed:
             self._check_wanted(status)
+        elif self._publication.is_staged:
+            status.check_can_stage()
         holders = [each for each in status.live if each.has(version)]
         if self._acknowledged and version in status.versions and holders and holders == status.live:
             wait = status.wait_for_serving(version) if until_serving else None
@@ -174,11 +221,15 @@ class _Publisher:
         self._on_progress("copying to coordinators", len(holders), len(status.live))
         return False
 
-    def _check_wanted(self, status: _Status) -> None:
+    def _check_wanted(self, status: Status) -> None:
         """A front may answer with an older status than another did, so it has to name a rival twice."""
         if status.wanted == self._model.version:
             self._acknowledged = True
             self._contradicted_at.clear()
+            if status.serving != status.wanted and status.staged != self._publication.is_staged:
+                raise _Setback(
+                    f"the cluster has the version as {'staged' if status.staged else 'not staged'}"
+                )
             return
         if self._acknowledged:
             first_at = self._contradicted_at.setdefault(self._urls[0], time.monotonic())
@@ -188,13 +239,13 @@ class _Publisher:
                 )
         raise _Setback(f"the cluster wants version {status.wanted}")
 
-    def _is_stranded(self, status: _Status) -> bool:
+    def _is_stranded(self, status: Status) -> bool:
         """Whether the coordinator that got the files is gone, or has lost some since."""
         source = next((each for each in status.receivers if each.name == self._source), None)
         is_news = time.monotonic() - self._committed_at > REPORTED_WITHIN_S
         return source is None or (is_news and self._model.version in source.lost)
 
-    async def _status(self) -> _Status:
+    async def _status(self) -> Status:
         self._urls.append(self._urls.pop(0))
         self._asked_at = time.monotonic()
         url = f"{self._urls[0]}/v1/status"
@@ -202,14 +253,14 @@ class _Publisher:
             self._contacted |= response.status == 503  # A coordinator that has no leader yet.
             body = await _read(response)
         try:
-            status = msgspec.json.decode(body, type=_Status)
+            status = msgspec.json.decode(body, type=Status)
         except msgspec.DecodeError as error:
             raise _Setback(f"its status is not a coordinator's: {error}") from None
         self._contacted = True
         self._urls += [each.url for each in status.coordinators if each.url and each.url not in self._urls]
         return status
 
-    async def _send_while_live(self, before: _Status) -> None:
+    async def _send_while_live(self, before: Status) -> None:
         """Checking a large model takes minutes, so the leader, not a timeout, tells who is gone."""
         sending = asyncio.create_task(self._send_version(before))
         try:
@@ -222,7 +273,7 @@ class _Publisher:
         finally:
             sending.cancel()
 
-    async def _send_version(self, status: _Status) -> None:
+    async def _send_version(self, status: Status) -> None:
         """Every coordinator checks its disk first. The one that lacks least gets the rest."""
         offers = []
         for coordinator in status.receivers:
@@ -242,7 +293,7 @@ class _Publisher:
         self._on_progress("sending", self._sent_bytes, sum(self._sizes.values()))
         for name, offset in offsets.items():
             await self._send_file(url, name, offset)
-        await self._put(f"{url}/wanted", b"")
+        await self._put(f"{url}/wanted", msgspec.json.encode(self._publication))
         self._committed, self._committed_at = True, time.monotonic()
 
     async def _send_file(self, url: str, name: str, offset: int) -> None:

@@ -40,10 +40,14 @@ class Rollout:
         busy: Collection[str],
         elapsed_s: float,
         is_closed: Callable[[str], bool] = bool,
+        is_staged: bool = False,
     ) -> tuple[list[str], str | None]:
-        """The versions in the next map, and the one that serves. One closes only while `is_closed` holds."""
+        """The versions in the next map, and the one that serves. One closes only while `is_closed` holds.
+
+        A staged version serves only if there is no other.
+        """
         if wanted is not None and wanted != serving and copied(wanted):
-            if serving is None or (wanted in versions and carries(wanted)):
+            if serving is None or (wanted in versions and not is_staged and carries(wanted)):
                 serving = wanted
             # The market reads the order: versions after the serving one fill, those before it drain.
             versions = [*(version for version in versions if version != wanted), wanted]

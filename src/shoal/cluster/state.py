@@ -8,6 +8,7 @@ from typing import Literal
 
 import msgspec
 
+from shoal.cluster.publication import PUBLICATIONS_PREFIX, Publication
 from shoal.cluster.settings import Address
 from shoal.store.base import Store
 from shoal.wire.cluster_map import ClusterMap, Coordinator, Process
@@ -54,6 +55,7 @@ class State(Message):
     unfit: tuple[str, ...] = ()  # Processes in the map that cannot work. The serial ignores these.
     begun: int = 0  # As the mark of its store has it. A steward adds this as it reads the state.
     is_hearsay: bool = False  # A steward has it from a peer, whose folder may be a clone's.
+    is_staged: bool = False  # The wanted version waits for the operator's word to serve.
 
     def supersedes(self, other: "State") -> bool:
         """Only within one store. A later one may be a drill's, and an earlier one has been replaced."""
@@ -66,7 +68,7 @@ def without_hosts(key: str, value: bytes) -> bytes | None:
     if key == STATE_KEY:
         state = msgspec.msgpack.decode(value, type=State)
         bare = msgspec.structs.replace(state.map, leader="", coordinators=[], engines=[], dispatchers=[])
-        return msgspec.msgpack.encode(State(bare, state.members, {}, state.wanted))
+        return msgspec.msgpack.encode(State(bare, state.members, {}, state.wanted, is_staged=state.is_staged))
     return None if key.startswith(MEMBERS_PREFIX) else value
 
 
@@ -90,7 +92,10 @@ def published_since(
     has_retired = own and is_on_disk and not (own.wanted and is_on_disk(own.wanted))
     if own and own.map.serial >= saved.map.serial and not has_retired:
         return {}
-    return {STATE_KEY: msgspec.msgpack.encode(saved), WANTED_KEY: saved.wanted.encode()}
+    records = {STATE_KEY: msgspec.msgpack.encode(saved), WANTED_KEY: saved.wanted.encode()}
+    if saved.is_staged or (own and own.is_staged):
+        records[PUBLICATIONS_PREFIX + saved.wanted] = msgspec.msgpack.encode(Publication(saved.is_staged))
+    return records
 
 
 class Follow(Message):

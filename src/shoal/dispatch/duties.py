@@ -15,7 +15,8 @@ class Duties:
     def __init__(self, name: str, cluster: ClusterMap, manifest_of: Callable[[str], Manifest]) -> None:
         places = cells_by_id(cluster.cells)
         self.cells = {cell for cell, place in places.items() if name in place.dispatchers}
-        self.epoch, self._cluster = cluster.epoch, cluster
+        self.epoch, self.serving, self._cluster = cluster.epoch, cluster.serving, cluster
+        self.dispatcher_count = max(1, len({name for cell in cluster.cells for name in cell.dispatchers}))
         self._manifests = {version: manifest_of(version) for version in cluster.versions}
         self._offers = {
             info.hash: Offer(info.hash, info.size_bytes)

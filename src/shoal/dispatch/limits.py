@@ -8,6 +8,8 @@ CALLS_GIVEN_UP = 4096
 FAILED_COMMITS = 60  # After so many, a device is told to keep its oldest calls and claim them later.
 HELD_CLAIMS = 1_000_000  # Past so many, a device is told at once that its claim is deferred.
 HASHES_A_REPORT = 250_000  # The market hears of further devices in the next.
+# A new leader hears of every device. It must go on leading while it takes in these reports.
+DEVICES_A_REPORT, DEVICES_IN_ALL_REPORTS = 2500, 12_000
 UNPLACED_S = 15.0  # For so long a device without slices may wait at a dispatcher that has no market.
 SPARE_DESCRIPTORS = 500
 RETRY_AFTER_S, FULL_RETRY_S = 10.0, 30.0

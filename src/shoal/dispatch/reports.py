@@ -18,6 +18,10 @@ from shoal.dispatch.rules import Rules
 from shoal.wire.market_messages import DeviceReport, Grants, Lead, Report
 
 
+def devices_a_report(dispatchers: int) -> int:
+    return min(limits.DEVICES_A_REPORT, math.ceil(limits.DEVICES_IN_ALL_REPORTS / dispatchers))
+
+
 class Reports:
     def __init__(self, lessor: Lessor, planner: Planner, rules: Rules) -> None:
         self.epoch = 0
@@ -63,12 +67,14 @@ class Reports:
         changed, self._lessor.changed = self._lessor.changed, set()
         turned_away, self._lessor.turned_away = self._lessor.turned_away, {}
         demand: Counter[tuple[int, str]] = Counter()
+        draining_demand: list[tuple[int, str, float]] = []
         waits: list[tuple[int, str, float]] = []
-        for (cell, _), policy in self._planner.policies.items():
+        for (cell, version), policy in self._planner.policies.items():
             pool, slices = policy.pool, policy.pool.layer.slices
-            demand.update(
-                {(cell, slices[at].hash): pool.demand.item(at) for at in np.flatnonzero(pool.demand)}
-            )
+            asked = {(cell, slices[at].hash): pool.demand.item(at) for at in np.flatnonzero(pool.demand)}
+            demand.update(asked)
+            if self._lessor.duties and version != self._lessor.duties.serving:
+                draining_demand += [(*slot, float(pieces)) for slot, pieces in asked.items()]
             pool.demand.fill(0)
             units = waits_s(pool, now) / pool.lineup.unit_s
             waits += [(cell, slices[at].hash, units.item(at)) for at in np.flatnonzero(units)]
@@ -81,6 +87,8 @@ class Reports:
                 demand=[(cell, slice_hash, float(pieces)) for (cell, slice_hash), pieces in demand.items()],
                 waits=waits,
                 turned_away=turned_away,
+                draining_demand=draining_demand,
+                is_partial=bool(self._lessor.changed),
             )
             self.market.send(report)
             if not self._confirms_only:
@@ -89,9 +97,9 @@ class Reports:
     def _describe_some(self, devices: list[ConnectedDevice], now: float) -> list[DeviceReport]:
         """As many as one report may hold: those at work first, and then those that list the least."""
         duties, room = self._lessor.duties, limits.HASHES_A_REPORT
-        described = []
+        described: list[DeviceReport] = []
         for device in sorted(devices, key=lambda device: (not device.proven, len(device.shelf.marks))):
-            if duties and room > 0:
+            if duties and room > 0 and len(described) < devices_a_report(duties.dispatcher_count):
                 room -= len(device.shelf.marks) + len(device.grant.slots if device.grant else ())
                 described.append(self._describe(device, duties, now))
             else:

@@ -73,6 +73,7 @@ SIMULATE_FIELDS = (
     "falsely_covered_s",
     "overloaded_until_s",
     "least_carried_share",
+    "rollout_sent_tb",
     "stranger_origin_share",
 )
 

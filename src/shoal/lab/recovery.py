@@ -93,21 +93,26 @@ def coverage_fields(scenario: Scenario, gaps: list[Gap]) -> dict[str, float]:
     }
 
 
-def rollout_fields(scenario: Scenario, served_at_s: float | None) -> dict[str, float]:
-    """Of the last version that was published. If it never served, it counts as serving at the run's end."""
+def rollout_fields(scenario: Scenario, served_at_s: float | None) -> dict[str, float | None]:
+    """Of the last version that was published. If it never served, its time is None, and misses any limit."""
     published = [event for event in scenario.events if isinstance(event, events.Publish)]
     if not published:
         return {}
     event = max(published, key=lambda each: each.at_s)
     changed = round(event.changed * _slices(scenario))
-    served_at_s = scenario.duration_s if served_at_s is None else served_at_s
     fields = {"rolled_out_at_s": served_at_s, "rollout_bound_s": event.at_s + download_s(scenario, changed)}
     if changed:
-        by_origin_s = ROLLOUT_SLACK * ROLLOUT_COPIES * changed * _origin_s(scenario)
-        allowed_s = by_origin_s + ROLLOUT_DOWNLOADS * _median_download_s(scenario)
+        allowed_s = rollout_allowed_s(scenario, event.changed)
         fields["rollout_allowed_s"] = event.at_s + allowed_s
-        fields["rollout_over_allowed"] = (served_at_s - event.at_s) / allowed_s
+        fields["rollout_over_allowed"] = (
+            None if served_at_s is None else (served_at_s - event.at_s) / allowed_s
+        )
     return fields
+
+
+def rollout_allowed_s(scenario: Scenario, changed_share: float) -> float:
+    copies = ROLLOUT_COPIES * round(changed_share * _slices(scenario))
+    return ROLLOUT_SLACK * copies * _origin_s(scenario) + ROLLOUT_DOWNLOADS * _median_download_s(scenario)
 
 
 def moved_share(

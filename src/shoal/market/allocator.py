@@ -2,11 +2,12 @@
 
 import math
 import random
+from collections.abc import Iterator
 from functools import partial
 
 import numpy as np
 
-from shoal.market import placement, review
+from shoal.market import placement, review, rollouts
 from shoal.market.book import FIRST_COPY, is_first_copy
 from shoal.market.catalogue import Slot
 from shoal.market.cover import Cover
@@ -15,7 +16,7 @@ from shoal.market.holdings import FleetHoldings
 from shoal.market.roster import Roster
 from shoal.market.volunteers import OriginTurn, Volunteers
 
-TURNS_PER_ROUND = 500
+TURNS_PER_ROUND = 200
 REVIEW_S, CALM_REVIEW_S = 1.0, 3.0
 SAME_PRICE, NEGLIGIBLE_PRICE = 0.99, 0.5
 SHARE_ORIGIN_S = 0.5
@@ -33,6 +34,7 @@ class Allocator:
         self._reviewed_edits = -1
         self._unsupplied = 0
         self._cover, self._cover_is_due = Cover(holdings), False
+        self._survey: Iterator[None] | None = None  # The rest of a review that takes several rounds.
 
     @property
     def calm(self) -> bool:
@@ -46,18 +48,27 @@ class Allocator:
         thawed = now >= self._roster.frozen_until
         if not self.busy:
             self.volunteers.requeue(now, len(self._roster.devices))
-        review_is_due = self._review_is_due(now)
+        review_is_due = not self._survey and self._review_is_due(now)
         if not thawed:
-            self.volunteers.forget_moves()
+            self.forget_review()
         elif review_is_due:
             self._review(now)
         if now >= self._shared_at + SHARE_ORIGIN_S:
             self._shared_at = now
             holdings.share_origin(now)
+        for _ in self._survey or ():
+            self.busy = True
+            return
+        self._survey = None
         self._take_turns(now, thawed)
         if self._cover_is_due and thawed and not self.busy and not self.volunteers.reviewing:
             self._make_room(now)
         self._unsupplied = holdings.book.unsupplied
+
+    def forget_review(self) -> None:
+        self._survey = None
+        self.volunteers.forget_moves()
+        self._cover.forget_survey()
 
     def _review_is_due(self, now: float) -> bool:
         if self._roster.steady_networks(now) or self._holdings.book.unsupplied > self._unsupplied:
@@ -70,12 +81,21 @@ class Allocator:
         self._reviewed_edits = -1 if holdings.book.coming else holdings.edits
         volunteers.forget_moves()
         review.bring_home(holdings, volunteers, now)
+        self._survey = self._look_over_fleet(now)
+
+    def _look_over_fleet(self, now: float) -> Iterator[None]:
+        holdings, volunteers = self._holdings, self.volunteers
         urgent = review.dearest_move(holdings) >= holdings.rules.urgent_price
         if urgent and holdings.downloads.admits(self._ceiling()):
-            review.find_movers(holdings, volunteers, list(self._roster.devices.values()), self._samples)
+            yield from review.find_movers(
+                holdings, volunteers, list(self._roster.devices.values()), self._samples
+            )
         if not volunteers and holdings.downloads.admits(holdings.rules.urgent_price):
             for device, cell in review.emigrants(holdings):
                 self._emigrate(device, cell, now)
+            for move in review.gather_hot_slices(holdings, self._samples):
+                if holdings.downloads.admits(0.0):
+                    self._move(*move, now)
 
     def _take_turns(self, now: float, thawed: bool) -> None:
         holdings, volunteers = self._holdings, self.volunteers
@@ -90,7 +110,7 @@ class Allocator:
                 break
             if gathering and turn.device.size_class < holdings.catalogue.layer_slices.bit_length():
                 break
-            turns += 1
+            turns += turn.device.weight
             if not volunteers.pop(hurry):
                 continue
             if turn.device.may_be_gone(now, holdings.rules):
@@ -103,9 +123,11 @@ class Allocator:
 
     def _make_room(self, now: float) -> None:
         """After each review, once prices have done what they can."""
-        self._cover_is_due = False
+        self._cover_is_due = self.busy = not self._cover.survey(self._roster.devices.values(), now)
+        if self._cover_is_due:
+            return
         admits = partial(self._admits, price=self._holdings.rules.urgent_price)
-        for move in self._cover.moves(list(self._roster.devices.values()), admits, now):
+        for move in self._cover.moves(admits, now):
             self._move(*move, now)
 
     def _ceiling(self) -> float:
@@ -164,7 +186,7 @@ class Allocator:
         holdings, book = self._holdings, self._holdings.book
         if book.demand.unmet:
             price = max(price, holdings.rules.urgent_price)
-        behind_rollout = book.filling and not slot.filling and not book.few[slot.index]
+        behind_rollout = book.filling and not (slot.filling or slot.coming_heat or book.few[slot.index])
         deferred = (behind_rollout or not thawed) and not is_first_copy(price)
         return holdings.downloads.admits(0.0 if deferred else price)
 
@@ -190,11 +212,22 @@ class Allocator:
             pays = price >= rules.urgent_price and price > rules.move_gain * staying
             if pays and (dropped[0].cached or is_first_copy(price)):
                 slot = placement.ranked(holdings, device, prices, prices >= SAME_PRICE * price)[0]
-                if self._admits(slot, price):
+                if self._is_worth_it(device, dropped, staying, slot, price) and self._admits(slot, price):
                     self._move(device, dropped, slot, now)
                     return
         if len(device.holdings) > 1 and not turn.may_span and holdings.book.scarce(device.network).any():
             self.volunteers.offer_span(turn)
+
+    def _is_worth_it(
+        self, device: Device, dropped: list[Holding], staying: float, slot: Slot, price: float
+    ) -> bool:
+        holdings, rules = self._holdings, self._holdings.rules
+        if slot.filling:
+            return rollouts.may_give_up(holdings, device, dropped, staying)
+        if is_first_copy(price) or dropped[0].slot.outgoing:
+            return True
+        serving_share = 1 - holdings.downloads.expected_s(device, slot) / rules.payback_s
+        return max(price * serving_share, holdings.book.risk.item(slot.index)) > rules.move_gain * staying
 
     def _emigrate(self, device: Device, cell: int, now: float) -> None:
         prices = self._holdings.book.prices(device.network)

@@ -9,8 +9,12 @@ reserve: the holders that each slot keeps, in a fleet with room to spare, howeve
 On one network the first holder counts 1, the next 1/3, then 1/9. A device's capacity is split evenly between
 its slices, and downloads on the way count as supply. The reserve is three holders, or half the mean if that
 is fewer.
+
+A move for load goes by counts: devices of each size are spread over the slots as demand is. So large devices
+hold the hot slices together, and send one sum for several experts. Speeds would be too noisy to come to rest.
 """
 
+import itertools
 import math
 from collections import Counter
 
@@ -18,7 +22,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.market.catalogue import RETIRED, Catalogue, Slot
-from shoal.market.demand import Demand, utilisation
+from shoal.market.demand import IDLE_DEMAND, Demand, utilisation
 from shoal.market.devices import AWAY, COMING, LIVE, NONE, Device, Holding, Network, SupplyKind
 from shoal.market.rules import Rules
 
@@ -56,7 +60,10 @@ class Book:
         self.demand.forget_waits()
         self.risk: Prices = np.zeros(size)
         self.load: Prices = np.zeros(size)
+        self._coming_load: Prices = np.zeros(size)  # Of slots that will turn hot.
         self.few: Mask = np.ones(size, dtype=bool)
+        self._awaited_capacity = np.zeros(size)  # Of holders that are away.
+        self._unrelieved: Mask = np.zeros(size, dtype=bool)  # Bottlenecks with no holder on the way.
         self._paired: Mask = np.zeros(size, dtype=bool)
         self._one_network: Mask = np.zeros(size, dtype=bool)
         self.repost()
@@ -65,6 +72,9 @@ class Book:
         """Count a holding anew."""
         slot, before, booked = holding.slot, holding.standing, holding.capacity
         holding.standing, holding.capacity = standing, capacity
+        devoted = device.devoted_share if standing is LIVE else 0.0
+        slot.devoted_capacity += devoted - holding.devoted_capacity
+        holding.devoted_capacity = devoted
         if before is not NONE:
             self._count(device, slot, before, -booked, -1)
         if standing is not NONE:
@@ -82,11 +92,20 @@ class Book:
         slots = self.catalogue.slots
         mean_holders = sum(slot.present for slot in slots) / max(1, len(slots))
         self._reserve = min(ENOUGH_HOLDERS, int(self._rules.reserve_share * mean_holders))
-        self.rollout_holders = max(1, min(ENOUGH_HOLDERS, int(mean_holders - 0.5)))
+        self.rollout_holders = rollout_holders(mean_holders)
         self._short = self.demand.assume(slots)
         self.asked = np.array([slot.demand for slot in slots])
         self.filling = any(slot.filling for slot in slots)
         self.incoming: Mask = np.array([slot.incoming for slot in slots], dtype=bool)
+        self._takes_requests: Mask = np.array([slot.takes_requests for slot in slots], dtype=bool)
+        self._bottlenecks = set(self.demand.bottlenecks)
+        # No move pays for a version that is about to be replaced.
+        is_rolling_out = any(slot.filling and slot.present > len(slot.live) for slot in slots)
+        self._is_in_wave = self.demand.is_in_wave and not is_rolling_out
+        # By size: what a slot would have for each such holder, if all other sizes were spread alike.
+        seats = self.holders_by_size[:, self._takes_requests].sum(axis=1)
+        capacity = max(sum(slot.capacity for slot in slots if slot.takes_requests), IDLE_DEMAND)
+        self._seat_capacity = np.where(seats, capacity / np.maximum(seats, 1), math.inf)
         for slot in slots:
             self._post(slot)
 
@@ -97,13 +116,19 @@ class Book:
 
     def prices(self, network: Network | None) -> Prices:
         """By slot, for free room on this network. On a network of its own, a device is offered the most."""
-        return self._risk_prices(network) + self.load
+        return self._risk_prices(network) + np.maximum(self.load, self._coming_load)
 
-    def moving_prices(self, network: Network | None, for_rollout: bool) -> Prices:
-        """For a holder of another slot. One that a rollout will take away would be replaced anyway."""
-        load = self.load * self._short * (INHERITED_LOAD if self.inherited else 1.0)
+    def moving_prices(self, device: Device | None, for_rollout: bool, is_spare: bool = True) -> Prices:
+        """For a holder of another slot, or the most for any. A rollout would replace its slot anyway.
+
+        An expectation may be wrong, so it moves only a spare holder.
+        """
+        network = device.network if device else None
+        load = self._relief_prices(device) * (INHERITED_LOAD if self.inherited else 1.0)
         if for_rollout:
             load[self.incoming] = self.load[self.incoming]
+        if is_spare:
+            load = np.maximum(load, self._coming_load)
         risk = self._risk_prices(network)
         if self.inherited:
             risk[self._paired & ~self.incoming] = 0.0
@@ -123,6 +148,11 @@ class Book:
         networks = {holder.network for holder in slot.live if holder is not device}
         return len(networks) == 1 and device.network not in networks
 
+    def is_spare(self, holding: Holding) -> bool:
+        """Whether its slot could easily carry its load without it."""
+        slot = holding.slot
+        return slot.demand < self._rules.urgent_utilisation * (slot.live_capacity - holding.capacity)
+
     def staying(self, device: Device, holding: Holding) -> float:
         """The price that the slot would offer this device if it left. Only live holders count."""
         slot = holding.slot
@@ -130,12 +160,23 @@ class Book:
             return self.risk.item(slot.index) + self.load.item(slot.index) if slot.live else math.inf
         others = len(slot.live) - 1
         if self.falling:
-            others = sum(holder is not device and not holder.network.falling for holder in slot.live)
+            steady = (1 for holder in slot.live if holder is not device and not holder.network.falling)
+            others = sum(itertools.islice(steady, RISKLESS_HOLDERS))
         if not others:
             return math.inf
         value = self._load_price(slot.demand, slot.live_capacity - holding.capacity)
+        if slot.outgoing and not self.catalogue.offering.is_staged:
+            value /= self._rules.move_gain  # It will be replaced anyway, so leaving it needs no margin.
+        elif self._is_in_wave and slot.takes_requests:
+            seats = self.holders_by_size.item(device.size_class, slot.index)
+            value = max(
+                value,
+                self._load_price(slot.demand, (seats - 0.5) * self._seat_capacity.item(device.size_class)),
+            )
+        if slot.coming_heat:
+            value = max(value, self._coming_price(slot, slot.live_capacity - holding.capacity))
         if others < RISKLESS_HOLDERS or slot.networks < ENOUGH_HOLDERS * 2:
-            if len(slot.live) == slot.present and not self.falling:
+            if others >= RISKLESS_HOLDERS or (len(slot.live) == slot.present and not self.falling):
                 depth = device.network.holders.item(slot.index) - 1
                 independence = slot.independence - self._weight[min(depth, MAX_DEPTH)]
             else:
@@ -146,6 +187,18 @@ class Book:
             relief = self._relief.item(min(depth, MAX_DEPTH))
             value += self._risk_price(slot, others, independence) * relief
         return value
+
+    def _relief_prices(self, device: Device | None) -> Prices:
+        """What load pays for a move. It goes by counts, and by speeds only for a bottleneck's next holder."""
+        if not self._is_in_wave:
+            return np.zeros(len(self.load))
+        sizes = [device.size_class] if device else np.flatnonzero(self._seat_capacity < math.inf)
+        capacity = (self.holders_by_size[sizes] + 0.5) * self._seat_capacity[sizes, None]
+        fullness = self.asked / (capacity.min(axis=0, initial=math.inf) + self._awaited_capacity)
+        by_counts = self._rules.load_weight * fullness**2
+        by_speeds = self._rules.move_gain * self.load  # Its waits are the proof that a margin would ask for.
+        prices: Prices = np.maximum(by_counts * self._takes_requests, by_speeds * self._unrelieved)
+        return prices * self._short
 
     def _risk_prices(self, network: Network | None) -> Prices:
         relief = self._relief.take(network.holders, mode="clip") if network else self._relief[0]
@@ -191,6 +244,9 @@ class Book:
         missing = not holders and not slot.filling
         self.risk[index] = FIRST_COPY if missing else self._risk_price(slot, holders, independence)
         self.load[index] = self._load_price(slot.demand, capacity)
+        self._coming_load[index] = self._coming_price(slot, capacity) if slot.coming_heat else 0.0
+        self._awaited_capacity[index] = capacity - slot.capacity
+        self._unrelieved[index] = slot in self._bottlenecks and slot.present == len(slot.live)
         self.few[index] = holders < ENOUGH_HOLDERS
         self._paired[index] = slot.present >= 2
         self._one_network[index] = networks == 1
@@ -200,8 +256,15 @@ class Book:
         weight = RESERVE_WEIGHT if holders < reserve else self._rules.risk_weight
         return weight * math.pow(10, -independence)
 
+    def _coming_price(self, slot: Slot, capacity: float) -> float:
+        return self._load_price(slot.coming_heat * self.demand.usual, capacity)
+
     def _load_price(self, demand: float, capacity: float) -> float:
         return self._rules.load_weight * utilisation(demand, capacity) ** 2
+
+
+def rollout_holders(mean_holders: float) -> int:
+    return max(1, min(ENOUGH_HOLDERS, int(mean_holders - 0.5)))
 
 
 def is_first_copy(price: float) -> bool:

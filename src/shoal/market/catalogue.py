@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.model.format import Manifest, SliceInfo
+from shoal.model.picks import Picks
 from shoal.wire.cluster_map import ClusterMap, cells_by_id, layer_of
 
 if TYPE_CHECKING:
@@ -26,6 +27,8 @@ class Offering(NamedTuple):
     versions: dict[str, Layers]  # Oldest first. The last is the one that is wanted.
     serving: str | None
     arithmetic: Mapping[str, int] = {}  # The revision that each version needs. The first, if it is left out.
+    picks: Mapping[str, Picks] = {}  # By version, layer and slice: what its calibration counted, if any.
+    is_staged: bool = False  # The wanted version is not to serve yet.
 
     @classmethod
     def of(cls, cluster_map: ClusterMap, manifests: dict[str, Manifest]) -> Offering:
@@ -51,6 +54,7 @@ class Slot:
 
     live: dict[Device, None] = field(default_factory=dict)
     live_capacity: float = 0.0
+    devoted_capacity: float = 0.0  # The same, if they gave all their time to incoming slots.
     present: int = 0  # Live holders and those on the way. The next three are theirs.
     independence: float = 0.0
     networks: int = 0
@@ -58,10 +62,18 @@ class Slot:
     away: int = 0
     away_capacity: float = 0.0
 
+    heat: float = 1.0  # Its demand over the mean: as expected at first, and then as measured.
+    coming_heat: float = 0.0  # Under the wanted version, if that shares it and would overload it. Else 0.
     asked: float = 0.0  # Pieces since the last repricing.
+    draining_asked: float = 0.0  # Those of them that a replaced version asked for.
     measured_demand: float = 0.0
+    draining_demand: float = 0.0  # That version's part of it.
     demand: float = 0.0  # What the price assumes.
     wait: float = 0.0  # The longest since the last repricing, in round trips.
+
+    @property
+    def takes_requests(self) -> bool:
+        return not (self.filling or self.draining)
 
 
 class Catalogue:

@@ -6,9 +6,11 @@ wanted one, if only that fits; both; and those that only finish their chats. Not
 that does not fit, and a rollout never takes the last holder from a version that has chats.
 """
 
+import heapq
+import itertools
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 from shoal.market import packing
@@ -16,6 +18,9 @@ from shoal.market.catalogue import Catalogue, Slot
 from shoal.market.devices import NONE, Device, Holding
 from shoal.market.holdings import FleetHoldings
 from shoal.wire.cluster_map import layer_of
+
+SEEN_PER_ROUND = 10_000
+LEAST_CANDIDATES = 500  # More than a packing needs, so that it may find a tight fit.
 
 
 class Aim(NamedTuple):
@@ -34,12 +39,38 @@ class Cover:
     def __init__(self, holdings: FleetHoldings) -> None:
         self.engaged: set[Device] = set()  # They are changing places, which a move for a price would undo.
         self._holdings = holdings
+        self._unseen: list[Device] = []  # By the survey that is under way.
+        # By arithmetic, a heap of each one's budget, its place in the fleet, and itself.
+        self._roomiest: dict[int, list[tuple[int, int, Device]]] = defaultdict(list)
 
-    def moves(self, devices: list[Device], admits: Callable[[Slot], bool], now: float) -> Iterator[Move]:
-        """The caller makes each move before it asks for the next."""
-        self.engaged = set()
-        aims = _aims(self._holdings.catalogue)
-        fit = [device for device in devices if self._is_usable(device, now)] if aims else []
+    def survey(self, devices: Iterable[Device], now: float) -> bool:
+        """A round's worth of the search for the roomiest devices. Returns whether it is over.
+
+        No packing needs more devices than it has slices, so if these have no room, then the fleet has none.
+        """
+        catalogue = self._holdings.catalogue
+        if not self._unseen:
+            self._roomiest.clear()
+            self._unseen = list(devices) if self._aims() else []
+        chunk = self._unseen[-SEEN_PER_ROUND:]
+        del self._unseen[-SEEN_PER_ROUND:]
+        most = max(len(catalogue.slots), LEAST_CANDIDATES)
+        for order, device in enumerate(chunk, len(self._unseen)):
+            heap = self._roomiest[min(max(device.arithmetic, 0), catalogue.newest_arithmetic)]
+            if (len(heap) < most or device.budget_bytes > heap[0][0]) and self._is_usable(device, now):
+                heapq.heappush(heap, (device.budget_bytes, order, device))
+                if len(heap) > most:
+                    heapq.heappop(heap)
+        return not self._unseen
+
+    def forget_survey(self) -> None:
+        self._unseen = []
+
+    def moves(self, admits: Callable[[Slot], bool], now: float) -> Iterator[Move]:
+        """After a survey. The caller makes each move before it asks for the next."""
+        aims, self.engaged = self._aims() if self._roomiest else [], set()
+        found = sorted(itertools.chain(*self._roomiest.values()), key=lambda entry: entry[1])
+        fit = [device for *_, device in found if self._is_usable(device, now)]
         for aim in aims:
             needed = max((slot.arithmetic for slot in aim.slots), default=1)
             usable = [device for device in fit if device.arithmetic >= needed]
@@ -61,6 +92,13 @@ class Cover:
                         if aim.in_outage or admits(move.slot):
                             yield move
                 return
+
+    def _aims(self) -> list[Aim]:
+        """Only an outage is worth planning for while the origin is full."""
+        holdings = self._holdings
+        aims = _aims(holdings.catalogue)
+        may_move = self.engaged or holdings.downloads.admits(holdings.rules.urgent_price)
+        return aims if may_move or any(aim.in_outage for aim in aims) else []
 
     def _is_usable(self, device: Device, now: float) -> bool:
         """A newcomer's room is only its word."""
@@ -141,4 +179,8 @@ def _left_to(devices: list[Device], slots: list[Slot]) -> list[Slot]:
     """Those that no other device holds, or is the only one to be fetching."""
     ours = set(devices)
     held = {holding.slot for device in devices for holding in device.holdings.values()}
-    return [slot for slot in slots if (ours.issuperset(slot.live) if slot in held else not slot.present)]
+    return [
+        slot
+        for slot in slots
+        if (all(map(ours.__contains__, slot.live)) if slot in held else not slot.present)
+    ]

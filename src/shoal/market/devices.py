@@ -58,7 +58,8 @@ class Holding:
     prove_by: float
     paused: bool = False  # Its download makes way for first copies, so it is left out of the grant.
     standing: SupplyKind = SupplyKind.NONE
-    capacity: float = 0.0  # As booked.
+    capacity: float = 0.0  # As booked,
+    devoted_capacity: float = 0.0  # and likewise.
 
 
 @dataclass(eq=False, slots=True)
@@ -87,8 +88,10 @@ class Device:
     grant: list[tuple[int, str]] = field(default_factory=list)  # The holdings, as of the last round.
     cell: int | None = None  # Its home. It holds slices elsewhere only while they are scarce.
     size_class: int = 0
-    share: float = 0.0  # The capacity that each holding is booked with.
+    share: float = 0.0  # Its capacity, over the number of its holdings,
+    devoted_share: float = 0.0  # and over that of the incoming ones. 0 if it has none.
     idle_reason: str = ""
+    stock: int = 0  # The market's count of catalogues when it was last read.
     told: bool = False  # Whether this market has sent it a grant.
     told_through: frozenset[str] = frozenset()  # The dispatchers that heard it then.
 
@@ -114,6 +117,11 @@ class Device:
         """No room is left beside as many slices as a device may list."""
         free_bytes = self.budget_bytes - self.held_bytes
         return free_bytes if len(self.holdings) < MAX_SLICES else min(free_bytes, 0)
+
+    @property
+    def weight(self) -> int:
+        """In a round's work. One with many slices takes as long as several."""
+        return 1 + len(self.holdings) // 4
 
     @property
     def fit(self) -> bool:

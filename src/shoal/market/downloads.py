@@ -12,6 +12,7 @@ devices that fit a layer.
 
 import math
 from collections import defaultdict, deque
+from collections.abc import Container
 
 from shoal.market.book import is_first_copy
 from shoal.market.catalogue import Slot
@@ -62,6 +63,11 @@ class Downloads:
             return False
         return self._claimed < share * self.origin_bytes_per_s
 
+    def expected_s(self, device: Device, slot: Slot) -> float:
+        """On the device's own link. 0 if nothing is known."""
+        link_bytes_per_s = self._links.likely(device)
+        return slot.info.size_bytes / link_bytes_per_s if link_bytes_per_s else 0.0
+
     def overtakes(self, device: Device) -> list[tuple[Slot, float]]:
         """The late slots that this device would fill clearly sooner, with their seconds to go."""
         pace = self._pace(device) / self._rules.late_factor if self.late else 0.0
@@ -85,13 +91,6 @@ class Downloads:
             download.advance(loaded_bytes, now)
             self._advanced_at = now
             device.stalled = False
-
-    def judge(self, now: float, rollout_holders: int) -> list[Device]:
-        """Takes stock, about once a second. Returns the devices whose downloads have just stalled."""
-        stalled = self._find_stalled(now)
-        self._measure(now)
-        self._find_late(rollout_holders)
-        return stalled
 
     def make_way(self, now: float) -> list[Device]:
         """Pauses what would slow a first copy, the least advanced first. Returns the devices affected."""
@@ -173,12 +172,15 @@ class Downloads:
             return self._pace(device) / self._rules.late_factor
         return download.link_bytes_per_s or self._pace(device)
 
-    def _find_stalled(self, now: float) -> list[Device]:
+    def find_stalled(self, now: float, unread: Container[Device]) -> list[Device]:
+        """Those that have just stalled. In a herd the market reads reports late, which is not their fault."""
         stall_s = self._rules.stall_s
         stalled = {
             device: download
             for device, download in self.running.items()
-            if now - download.advanced_at > stall_s and not download.holding.paused
+            if now - download.advanced_at > stall_s
+            and not download.holding.paused
+            and not (device in unread and _tells_of_progress(device, download))
         }
         # One that stalled while others went on has a fault of its own.
         since = max(now - OUTAGE_MEMORY_S, self._advanced_at - stall_s)
@@ -192,7 +194,7 @@ class Downloads:
             device.stalled = True
         return marked
 
-    def _measure(self, now: float) -> None:
+    def measure(self, now: float) -> None:
         rates = {device: d.bytes_per_s for device, d in self.running.items() if d.bytes_per_s}
         self.measured_bytes_per_s = sum(rates.values())
         mean = self.measured_bytes_per_s / max(1, len(rates))
@@ -211,7 +213,7 @@ class Downloads:
             self._book(device, download)
             device.slow_link = self._links.crawls(device)
 
-    def _find_late(self, rollout_holders: int) -> None:
+    def find_late(self, rollout_holders: int) -> None:
         """Of a slot's downloads, only as many are awaited as it lacks holders: those that will end first."""
         racing: dict[Slot, list[tuple[float, Download]]] = defaultdict(list)
         for device, download in self.running.items():
@@ -234,3 +236,14 @@ class Downloads:
                 if slot.info.size_bytes < best_pace * left_s:
                     self.late[slot] = left_s
         self._firsts = sum(download.first for download in self.running.values())
+
+
+def _tells_of_progress(device: Device, download: Download) -> bool:
+    digest = download.holding.slot.info.hash
+    return any(
+        digest in report.cached
+        or (
+            report.loading == digest and download.loaded_bytes < min(report.loaded_bytes, download.size_bytes)
+        )
+        for report in device.reports.values()
+    )

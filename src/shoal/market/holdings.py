@@ -54,7 +54,7 @@ class FleetHoldings:
         """Give the device a new home, or none."""
         device.cell = cell
         self.spread.follow(device)
-        if device.holdings:
+        if any(holding.slot.cell != cell for holding in device.holdings.values()):
             self.spanning[device] = None
 
     def resize(self, device: Device, size_class: int) -> None:
@@ -96,6 +96,7 @@ class FleetHoldings:
         if not device.holdings:
             return
         self._measure(device)
+        incoming_share, outgoing_share = self._rollout_shares(device)
         all_live, is_expected = True, not device.leaving and now < device.slow_since + self.rules.slow_grace_s
         for digest, holding in device.holdings.items():
             if holding.paused and holding.cached:  # It ended before the pause reached the device.
@@ -108,8 +109,11 @@ class FleetHoldings:
                 standing, all_live = self._standing(device, holding, now), False
             if device.leaving or device.slow:
                 standing = AWAY if standing is LIVE and is_expected else NONE
-            if standing is not holding.standing or holding.capacity != device.share:
-                self.book.enter(device, holding, standing, device.share)
+            slot = holding.slot
+            share = incoming_share if slot.incoming else outgoing_share if slot.outgoing else device.share
+            is_devoted_anew = standing is LIVE and holding.devoted_capacity != device.devoted_share
+            if standing is not holding.standing or holding.capacity != share or is_devoted_anew:
+                self.book.enter(device, holding, standing, share)
         if all_live:
             device.wake_at = math.inf  # No proof is left to wait for.
         if device.slow and is_expected:
@@ -182,6 +186,17 @@ class FleetHoldings:
         if not device.trusted and not device.struck:
             device.struck = True
             self.struck.append(device)
+
+    def _rollout_shares(self, device: Device) -> tuple[float, float]:
+        """For an incoming and an outgoing slot. One version serves at a time, so each has all of it."""
+        held, incoming, outgoing = len(device.holdings), 0, 0
+        if len(self.catalogue.by_version) > 1:
+            for holding in device.holdings.values():
+                incoming += holding.slot.incoming
+                outgoing += holding.slot.outgoing
+        whole = device.share * held
+        device.devoted_share = whole / incoming if incoming else 0.0
+        return whole / max(1, held - outgoing), whole / max(1, held - incoming)
 
     def _measure(self, device: Device) -> None:
         """Split the device's capacity evenly between its slices."""

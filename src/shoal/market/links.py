@@ -71,7 +71,7 @@ class Links:
         return (
             guesses.get((size, device.network.name))
             or guesses.get((size, None))
-            or self._modest._replace(exact=False)
+            or _Link(self._modest.bytes_per_s, False)
         )
 
 

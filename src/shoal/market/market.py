@@ -1,11 +1,11 @@
 """The market: reports in, grants out."""
 
-import itertools
 import math
 from collections import defaultdict
+from collections.abc import Iterator
 from typing import Any
 
-from shoal.market import recall, rollouts, status
+from shoal.market import expectation, recall, rollouts, status
 from shoal.market.allocator import Allocator
 from shoal.market.catalogue import Catalogue, Offering
 from shoal.market.census import Census
@@ -18,7 +18,8 @@ from shoal.store import election
 from shoal.version import __version__
 from shoal.wire.market_messages import Grant, Report
 
-READS_PER_ROUND = 1000
+READS_PER_ROUND = 400
+MANY_DOWNLOADS = 1000  # Each look at so many is a round's work.
 TICK_S = 1.0
 ROLLOUT_IDLE_S = 4.0  # Longer than the allocator rests between reviews.
 
@@ -30,10 +31,13 @@ class Market:
         self.allocator = Allocator(self.holdings, self.roster)
         self._census = Census()
         self._caught_up = False
-        self._outdated = 0  # So many of the unread, from the first, may still hold retired slots.
+        self._ticking: Iterator[None] | None = None  # The rest of a tick that takes several rounds.
+        self._outdated = 0  # After so many more reads, no device holds a retired slot.
+        self._stock = 1  # Counts the catalogues.
         self._ticked_at: float | None = None
         self._measuring_since = self._rollout_idle_s = 0.0
         self._doubted_at = -math.inf
+        self._unaided_s = 0.0  # Since a slot that will turn hot last had a holder on the way.
 
     @property
     def origin_bytes_per_s(self) -> float:
@@ -46,7 +50,7 @@ class Market:
     @property
     def busy(self) -> bool:
         """Whether the last round left work for the next."""
-        return bool(self.roster.unread) or self.allocator.busy
+        return bool(self.roster.unread or self.roster.stale) or self.allocator.busy or bool(self._ticking)
 
     @property
     def settled(self) -> bool:
@@ -56,17 +60,26 @@ class Market:
     def follow(self, offering: Offering, now: float) -> None:
         """Slices that stay on offer keep their holders and their demand; the others free their room."""
         holdings, old = self.holdings, self.holdings.catalogue
-        if list(offering.versions) != list(old.offering.versions):
-            self._rollout_idle_s = 0.0
-        if offering.serving != old.offering.serving:  # Another router has other hot experts.
+        before = old.offering
+        if list(offering.versions) != list(before.versions) or offering.is_staged != before.is_staged:
+            self._rollout_idle_s = self._unaided_s = 0.0
+        if offering.serving != before.serving:  # Another router has other hot experts.
             self._measuring_since = now
+            holdings.book.demand.begin_version(is_calibrated=bool(offering.picks.get(offering.serving or "")))
         if old.lists_the_same(offering):
             old.serve(offering)
+            expectation.revise(old, before, holdings.book.demand.usual)
             holdings.book.repost()
+            if list(offering.versions) != list(before.versions):  # Incoming and outgoing have changed places.
+                self.roster.read_all_again()
             return
-        holdings.restock(Catalogue(offering, old))
+        catalogue = Catalogue(offering, old)
+        expectation.revise(catalogue, before, holdings.book.demand.usual)
+        holdings.restock(catalogue)
+        self.allocator.forget_review()
         self.roster.restock()
-        self._outdated = len(self.roster.unread)
+        self._stock += 1
+        self._outdated = len(self.roster.stale)
 
     def report(self, dispatcher: str, report: Report, now: float) -> None:
         self.roster.hear(dispatcher, report, now)
@@ -75,6 +88,9 @@ class Market:
         for cell, digest, pieces in report.demand:
             if slot := slots.get((cell, digest)):
                 slot.asked += pieces
+        for cell, digest, pieces in report.draining_demand:
+            if slot := slots.get((cell, digest)):
+                slot.draining_asked += pieces
         for cell, digest, wait in report.waits:
             if slot := slots.get((cell, digest)):
                 slot.wait = max(slot.wait, wait)
@@ -93,15 +109,13 @@ class Market:
         Without `may_decide`, it only confirms what devices hold or have cached.
         """
         holdings, roster = self.holdings, self.roster
-        self._tick(now)
+        self._ticking = self._ticking or self._tick(now)
+        for _ in self._ticking:
+            if len(holdings.downloads.running) > MANY_DOWNLOADS:
+                return {}
+        self._ticking = None
         roster.unread.update(dict.fromkeys(holdings.due(now)))
-        read = list(itertools.islice(roster.unread, READS_PER_ROUND))
-        for device in read:
-            del roster.unread[device]
-            if self._outdated:
-                self._outdated -= 1
-                recall.carry_over(holdings, device, now)
-            self._read(device, now)
+        read = self._read_some(now)
         self._caught_up = may_decide and (self._caught_up or not roster.unread)
         if self._caught_up and not self._outdated and holdings.catalogue.slots:
             self._decide(now)
@@ -116,16 +130,46 @@ class Market:
         slots = self.holdings.catalogue.by_version.get(version)
         if slots is None or self.uncovered(version):
             return False
+        if self._warming() and version != self.holdings.catalogue.offering.serving:
+            return False
         return self._rollout_idle_s > ROLLOUT_IDLE_S or not rollouts.lack(self.holdings, slots)
 
     def status(self) -> dict[str, Any]:
         return status.describe(self.holdings, self.roster) | {
-            **self._census.describe(self.roster.devices.values()),
+            **self._census.describe(),
             "waiting_devices": len(self.allocator.volunteers),
             "moves": self.allocator.moves,
-            "rollout_wait": rollouts.explain(self.holdings, self._rollout_idle_s > ROLLOUT_IDLE_S),
+            "rollout_wait": rollouts.explain(self.holdings, self._rollout_idle_s > ROLLOUT_IDLE_S)
+            or self._warming(),
+            "rollout_idle": self._rollout_idle_s > ROLLOUT_IDLE_S and not self._warming(),
             "settled": self.settled,
         }
+
+    def _warming(self) -> str:
+        """Empty unless the wanted version waits for holders of unchanged slices."""
+        count = len(rollouts.unready(self.holdings)) if self._unaided_s <= ROLLOUT_IDLE_S else 0
+        return f"{count} unchanged slices will turn hot, and need more holders first" if count else ""
+
+    def _read_some(self, now: float) -> list[Device]:
+        read: list[Device] = []
+        work = 0
+        has_stale = bool(self.roster.stale)
+        unread = self.roster.next_unread(READS_PER_ROUND)
+        if has_stale:
+            self._outdated = len(self.roster.unread) + len(self.roster.stale)
+        for device in unread:
+            if work >= READS_PER_ROUND:
+                break
+            del self.roster.unread[device]
+            self._outdated = max(0, self._outdated - 1)
+            if device.stock != self._stock:
+                device.stock = self._stock
+                recall.carry_over(self.holdings, device, now)
+            self._read(device, now)
+            self._census.follow(device)
+            read.append(device)
+            work += device.weight
+        return read
 
     def _read(self, device: Device, now: float) -> None:
         self.roster.read(device, now)
@@ -138,7 +182,8 @@ class Market:
     def _decide(self, now: float) -> None:
         self.allocator.allocate(now)
 
-    def _tick(self, now: float) -> None:
+    def _tick(self, now: float) -> Iterator[None]:
+        """If one is due. Yields after each of its parts."""
         if self._ticked_at is None:
             self._measuring_since = self._ticked_at = now
             # Whatever ended the last leader began before the election did.
@@ -159,11 +204,17 @@ class Market:
         self._rollout_idle_s = (
             self._rollout_idle_s + TICK_S if deciding and rollouts.is_idle(holdings) else 0.0
         )
+        is_aided = any(slot.present > len(slot.live) for slot in rollouts.unready(holdings))
+        self._unaided_s = self._unaided_s + TICK_S if deciding and not is_aided else 0.0
         holdings.tick(now)
         self._census.tick(now)
         self.roster.tick(elapsed_s)
-        for device in holdings.downloads.judge(now, holdings.book.rollout_holders):
-            holdings.recount(device, now)
+        self.roster.unread.update(dict.fromkeys(holdings.downloads.find_stalled(now, self.roster.unread)))
+        yield
+        holdings.downloads.measure(now)
+        yield
+        holdings.downloads.find_late(holdings.book.rollout_holders)
+        yield
 
     def _grants(self, read: list[Device], now: float) -> dict[str, list[Grant]]:
         """A device ranks assignments by their grant's serial first. So all its dispatchers get a grant in one

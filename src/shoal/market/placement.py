@@ -26,7 +26,8 @@ def offers(holdings: FleetHoldings, device: Device, dropped: Sequence[Holding] =
     if not dropped:
         prices = book.prices(device.network)
     else:
-        prices = book.moving_prices(device.network, for_rollout=all(each.slot.outgoing for each in dropped))
+        for_rollout = all(each.slot.outgoing for each in dropped)
+        prices = book.moving_prices(device, for_rollout, is_spare=all(map(book.is_spare, dropped)))
         room_bytes += sum(each.slot.info.size_bytes for each in dropped)
     for slot, left_s in holdings.downloads.overtakes(device):
         prices[slot.index] = left_s + (RESERVE_WEIGHT / 2 if slot.filling else FIRST_COPY / 2)
@@ -46,7 +47,7 @@ def preferences(holdings: FleetHoldings, device: Device, prices: Prices, rng: np
     Ties fall at random, so that holdings overlap in many ways, and each row has many ways to be covered.
     """
     book = holdings.book
-    need = book.asked / (book.holders_by_size[device.size_class] + 1 + rng.random(len(prices)) / 2)
+    need = book.asked / (book.holders_by_size[device.size_class] + 0.5 + rng.random(len(prices)) / 2)
     return np.where(prices < 0, UNAVAILABLE, prices + need * (EVENNESS / (need.max() or 1.0)))
 
 

@@ -1,16 +1,17 @@
 """When a new version can take over, and what it is still waiting for.
 
-The largest devices take the new slices first, in free room or in place of the old ones. The old version keeps
-its reserve and what its chats need, until it leaves the map.
+Each device takes one new slice before any takes a second, the largest first, in free room or in place of an
+old one. The old version keeps its reserve and what its chats need, until it leaves the map. A staged version
+gets only what the serving one would not miss.
 """
 
-from statistics import fmean
-
 from shoal.market.catalogue import Slot
+from shoal.market.devices import Device, Holding
+from shoal.market.expectation import could_carry
 from shoal.market.holdings import FleetHoldings
 
 TAKEOVER_UTILISATION = 0.25  # Any new slice may be a hot one, and chats lose their cached prefixes.
-TAKEOVER_SHARE = 0.4  # Of what the old and new slices have together: a full fleet has no more to give.
+TAKEOVER_SHARE = 0.48  # Of what the old and new slices have together: a full fleet has no more to give.
 WEAKEST_SHARE = 0.5  # Of what the new slices need on average.
 
 
@@ -25,13 +26,38 @@ def lack(holdings: FleetHoldings, slots: list[Slot]) -> str:
         return f"{short} of {len(filling)} new slices have fewer than {holders} holders"
     if not filling or not outgoing:
         return ""
-    available = fmean(slot.capacity for slot in outgoing) + fmean(slot.capacity for slot in filling)
-    needed = min(holdings.book.demand.usual / TAKEOVER_UTILISATION, available * TAKEOVER_SHARE)
+    heat = holdings.book.demand.assumed_heat
+    available = sum(
+        sum(slot.capacity for slot in each) / sum(map(heat, each)) for each in (outgoing, filling)
+    )
+    needed = needed_capacity(holdings.book.demand.usual, available)
     if not needed:
         return ""
-    capacities = [_capacity(slot) for slot in filling]
-    reached = min(fmean(capacities), min(capacities) / WEAKEST_SHARE) / needed
+    mean = sum(slot.devoted_capacity for slot in filling) / sum(map(heat, filling))
+    weakest = min(slot.devoted_capacity / heat(slot) for slot in filling)
+    reached = min(mean, weakest / WEAKEST_SHARE) / needed
     return f"the new slices have {reached:.0%} of the capacity that the load needs" if reached < 1 else ""
+
+
+def unready(holdings: FleetHoldings) -> list[Slot]:
+    """The slots that the wanted version shares with the serving one, and is expected to overload."""
+    usual = holdings.book.demand.usual
+    return [
+        slot
+        for slot in holdings.catalogue.slots
+        if slot.coming_heat and not could_carry(slot, slot.coming_heat * usual)
+    ]
+
+
+def needed_capacity(demand: float, available: float) -> float:
+    return min(demand / TAKEOVER_UTILISATION, available * TAKEOVER_SHARE)
+
+
+def may_give_up(holdings: FleetHoldings, device: Device, dropped: list[Holding], staying: float) -> bool:
+    """For a filling slot. A version may stay staged for days, so it must cost the serving one no capacity."""
+    if not holdings.catalogue.offering.is_staged or staying < holdings.rules.urgent_price:
+        return True
+    return not device.devoted_share and len(device.holdings) > len(dropped)
 
 
 def is_idle(holdings: FleetHoldings) -> bool:
@@ -52,15 +78,9 @@ def explain(holdings: FleetHoldings, idle: bool) -> str:
     moving = sum(each.holding.slot.filling and not each.holding.paused for each in downloads.running.values())
     if not moving and any(each.first for each in downloads.running.values()):
         return f"{lacking}; the origin is first sending slices that the serving version has lost"
+    if idle and holdings.catalogue.offering.is_staged:
+        return f"{lacking}; the serving version needs the other devices until the switch"
     if idle:
         return f"{lacking}; no device has room for them beside the serving version"
     origin = f"the origin is {downloads.used_share:.0%} busy"
     return f"{lacking}; {moving} downloads of them are running, and {origin}"
-
-
-def _capacity(slot: Slot) -> float:
-    """A holder can give its new slices all of its time, since others hold the rest."""
-    return sum(
-        device.share * len(device.holdings) / sum(held.slot.filling for held in device.holdings.values())
-        for device in slot.live
-    )

@@ -12,6 +12,7 @@ holders. One that is unsure that it leads only confirms grants and caches. When 
 layer's holders are dealt over its cells without downloads.
 """
 
+import itertools
 import math
 
 import numpy as np
@@ -33,6 +34,7 @@ class Roster:
         self.devices: dict[str, Device] = {}
         self.networks: dict[str, Network] = {}
         self.unread: dict[Device, None] = {}  # Devices with news that `read` has not seen.
+        self.stale: list[Device] = []  # They will be read again, since the offering has changed.
         self.frozen_until = self._frozen_since = -math.inf
         self._holdings, self._rules = holdings, holdings.rules
         self._by_dispatcher: dict[str, dict[Device, None]] = {}
@@ -119,7 +121,16 @@ class Roster:
     def restock(self) -> None:
         for network in self.networks.values():
             network.holders = self._holdings.catalogue.carried(network.holders)
-        self.unread.update(dict.fromkeys(self.devices.values()))
+        self.read_all_again()
+
+    def read_all_again(self) -> None:
+        self.stale = list(self.devices.values())
+
+    def next_unread(self, most: int) -> list[Device]:
+        """The stale join the queue a few at a time."""
+        self.unread.update(dict.fromkeys(self.stale[:most]))
+        del self.stale[:most]
+        return list(itertools.islice(self.unread, most))
 
     def _enrol(self, news: DeviceReport) -> Device:
         device = self.devices[news.device] = Device(news.device, self._network(news.domain))

@@ -1,5 +1,6 @@
 """The market's constants. `benchmarks/market/rules.py` shows what each rule is worth."""
 
+import math
 from dataclasses import dataclass
 
 
@@ -24,10 +25,12 @@ class Rules:
     wait_round_trips: float = 4.0
     wait_over_usual: float = 2.0
     wait_s: float = 6.0  # For at least so long.
+    wave_s: float = 20.0  # Moves go on for so long after it, since a device changes one slice at a time.
     patience_s: float = 60.0  # Before holders that vanished are replaced for their capacity alone.
     doubt_s: float = 20.0  # Waits show nothing for this long after a dispatcher or a slice was missing.
 
     move_gain: float = 2.0
+    payback_s: float = 1800.0  # A move for load must gain that within so long, with its download's time lost.
     cell_gain: float = 1.2  # A device goes to a cell that waits only from one that stays this much stronger.
     grace_s: float = 600.0  # How long a holder that vanished is expected back.
     slow_grace_s: float = 30.0  # The same, for one that has turned too slow.
@@ -38,3 +41,7 @@ class Rules:
 
     proof_s: float = 30.0  # How long a device that says it has a slice may take to prove it.
     free_strikes: float = 3.0  # Newcomers that may fail before their network is distrusted.
+
+    @property
+    def urgent_utilisation(self) -> float:
+        return math.sqrt(self.urgent_price / self.load_weight)

@@ -1,14 +1,16 @@
 """Runs the market in the leader's steward: a link to every dispatcher, and a round every few moments."""
 
 import asyncio
+import gc
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
 from shoal.market.catalogue import Offering
 from shoal.market.market import Market
 from shoal.model.format import Manifest, SliceInfo
+from shoal.model.picks import Picks
 from shoal.wire.cluster_map import ClusterMap
 from shoal.wire.market_messages import Grants, Lead, Report
 from shoal.wire.peers import Dialer, Link, Security
@@ -18,6 +20,23 @@ BUSY_ROUND_S = 0.005
 QUIET_S = 0.5  # After the last dispatcher's first report.
 UNREACHABLE_S = 3.0  # A dispatcher that has not answered by then is not waited for.
 PATIENCE_S = 5.0
+LARGE_FLEET = 5000
+YOUNG_ONLY_GC_THRESHOLDS = 1_000_000, 10, 2**31 - 1
+
+
+def rest_s(worked_s: float, is_busy: bool) -> float:
+    """However much work waits, the market leaves half of the core to the rest of the steward."""
+    return max(worked_s, BUSY_ROUND_S if is_busy else ROUND_S)
+
+
+def collect_garbage(market: Market) -> None:
+    """A full collection takes about 10 us for each device. So a large fleet's leader makes only young ones.
+
+    The few cycles that outlive those wait until its term ends. A device that leaves is in none.
+    """
+    if len(market.roster.devices) > LARGE_FLEET:
+        gc.set_threshold(*YOUNG_ONLY_GC_THRESHOLDS)
+        gc.collect(1)
 
 
 class MarketService:
@@ -37,6 +56,7 @@ class MarketService:
         self._quiet_until = 0.0
         self._following = self._rebuilt = False
         self._serial = 0
+        self._heard_s = 0.0  # The CPU time of reports since the last round.
 
     @property
     def origin_bytes_per_s(self) -> float:
@@ -46,8 +66,14 @@ class MarketService:
     def origin_bytes_per_s(self, rate: float) -> None:
         self._market.origin_bytes_per_s = rate
 
-    def follow(self, cluster_map: ClusterMap, manifests: dict[str, Manifest]) -> None:
-        offering = Offering.of(cluster_map, manifests)
+    def follow(
+        self,
+        cluster_map: ClusterMap,
+        manifests: dict[str, Manifest],
+        picks: Mapping[str, Picks] = {},
+        is_staged: bool = False,
+    ) -> None:
+        offering = Offering.of(cluster_map, manifests)._replace(picks=picks, is_staged=is_staged)
         # A leader that lacks a manifest would revoke the grants of that version.
         if not self._following and list(offering.versions) != cluster_map.versions:
             return
@@ -56,11 +82,16 @@ class MarketService:
         self._dial({(process.name, process.host, process.port) for process in cluster_map.dispatchers})
 
     async def run(self) -> None:
+        usual_thresholds = gc.get_threshold()
         try:
             while True:
+                began_s = time.thread_time()
                 self._round(time.monotonic())
-                await asyncio.sleep(BUSY_ROUND_S if self._market.busy else ROUND_S)
+                collect_garbage(self._market)
+                worked_s, self._heard_s = self._heard_s + time.thread_time() - began_s, 0.0
+                await asyncio.sleep(rest_s(worked_s, self._market.busy))
         finally:
+            gc.set_threshold(*usual_thresholds)
             self._dial(set())
 
     def carries(self, version: str) -> bool:
@@ -114,7 +145,12 @@ class MarketService:
 
     def _hear(self, name: str, link: Link, report: Report) -> None:
         now = time.monotonic()
-        if self._awaited.pop(name, None):
-            self._quiet_until = now + QUIET_S
+        known, began_s = len(self._market.roster.devices), time.thread_time()
         if self._links.get(name) is link:
             self._market.report(name, report, now)
+            collect_garbage(self._market)
+        self._heard_s += time.thread_time() - began_s
+        # Devices at work come first. Newcomers are not waited for, since strangers can make any number.
+        has_more_holders = report.is_partial and bool(report.devices and report.devices[-1].proven)
+        if self._awaited.pop(name, None) or (has_more_holders and len(self._market.roster.devices) > known):
+            self._quiet_until = now + QUIET_S

@@ -17,6 +17,7 @@ from shoal.market.devices import Device
 NEAREST_S = 0.002
 CLASS_RATIO = 1.15
 FARTHEST = 39
+LARGE_CLASS = 4  # Eight slices or more.
 
 _CLASSES = np.arange(FARTHEST + 1)
 # [a holder's class, a device's class]: the square of the ratio of their round trips, at most 1.
@@ -38,6 +39,7 @@ class _Place(NamedTuple):
 
 class Spread:
     def __init__(self) -> None:
+        self.large: dict[Device, None] = {}  # Those with a home, and room for many slices.
         self._places: dict[Device, _Place] = {}
         self._rivals: dict[tuple[int, int], NDArray[np.float64]] = defaultdict(lambda: np.zeros(FARTHEST + 1))
         self._alike: Counter[tuple[int, int, int | str]] = Counter()
@@ -46,9 +48,12 @@ class Spread:
         """Count the device at its home, and no longer at the last."""
         if place := self._places.pop(device, None):
             self._count(place, -1)
+            self.large.pop(device, None)
         if device.cell is not None and device.size_class > 1:
             self._places[device] = _place(device, device.cell)
             self._count(self._places[device], 1)
+            if device.size_class >= LARGE_CLASS:
+                self.large[device] = None
 
     def crowding(self, device: Device, cells: list[int]) -> list[float]:
         _, size, distance, (memory, network) = _place(device, 0)

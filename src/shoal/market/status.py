@@ -24,7 +24,8 @@ def describe(holdings: FleetHoldings, roster: Roster) -> dict[str, Any]:
         ],
         "downloads": len(downloads.running) - downloads.paused,
         "paused_downloads": downloads.paused,
-        "slow_devices": sum(device.slow for device in roster.devices.values()),
+        "origin_bytes_per_s": downloads.origin_bytes_per_s,
+        "usual_pieces_per_s": round(book.demand.usual * catalogue.version_slots, 2),
         "download_bytes_per_s": round(downloads.measured_bytes_per_s),
         "slices": [
             _describe_slot(slot, prices[slot.index], loads[slot.index])
@@ -50,6 +51,7 @@ def _describe_slot(slot: Slot, price: float, load_price: float) -> dict[str, Any
         "away": slot.away,
         "networks": slot.networks,
         "pieces_per_s": round(slot.measured_demand, 2),
+        "heat": round(slot.heat, 2),
         "utilisation": round(utilisation, 3),
         "price": float(f"{price:.3g}"),
         "why": _why(slot, load_price > price / 2),

@@ -26,6 +26,7 @@ class OriginTurn(NamedTuple):
     """The lowest goes first. Before its first download, a device's size is the best hint at its link."""
 
     slow_link: bool
+    has_new_slice: bool  # One gives a new version all of the device's uplink, and a second adds none.
     smallness: int
     gives_up: bool
     keeps_its_version: bool
@@ -121,7 +122,7 @@ class Volunteers:
         queues = [queue for queue in (self._homeless, self._growing, self._movers) if queue]
         if not queues:
             return self._spanners
-        return min(queues, key=lambda queue: queue[0][:3]) if hurry else queues[0]
+        return min(queues, key=lambda queue: queue[0][:4]) if hurry else queues[0]
 
     def _can_load(self, device: Device) -> bool:
         """It has room, and has all that it was given. A newcomer must first prove a slice."""
@@ -170,6 +171,7 @@ class Volunteers:
     def _turn(self, device: Device, staying: float | None) -> OriginTurn:
         return OriginTurn(
             slow_link=device.slow_link or device.stalled,
+            has_new_slice=device.devoted_share > 0 and not self._holdings.book.unsupplied,
             smallness=-device.size_class,
             gives_up=staying is not None,
             keeps_its_version=not any(holding.slot.outgoing for holding in device.holdings.values()),

@@ -58,8 +58,13 @@ class Sweeper:
         self._pool, self._on_layer = pool, on_layer
         self._ends = load_ends(model.path(model.manifest.ends.hash), self._shape)
 
-    def sweep(self, sequences: Sequence[list[int]]) -> list[Swept]:
-        """Reads each file of the model once, however many sequences there are."""
+    def sweep(
+        self, sequences: Sequence[list[int]], on_rows: Callable[[bytes], object] = lambda rows: None
+    ) -> list[Swept]:
+        """Reads each file of the model once, however many sequences there are.
+
+        `on_rows` is shown what each layer sends to its experts.
+        """
         hidden = self._ends.embedding.take(list(itertools.chain(*sequences)), axis=0)
         cuts = list(itertools.accumulate(map(len, sequences)))[:-1]
         for index, info in enumerate(self._model.manifest.layers):
@@ -68,6 +73,7 @@ class Sweeper:
             trunk = self._kernels(weights)
             rows = b"".join(_advance(trunk, weights, part) for part in np.split(hidden, cuts))
             if layer.routing:
+                on_rows(rows)
                 mixed = self._run_experts(index - self._shape.dense_layers, rows)
                 if index < self._shape.depth - 1:  # The logits add the last layer's.
                     hidden = add_experts(hidden, mixed, layer.routing)

@@ -7,7 +7,9 @@ from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
 from shoal.model.format import ChatTemplate
 from shoal.model.text.tokenizer import byte_alphabet
+from shoal.model.trunk.noise import shuffled
 
+_SAMPLE_WORDS = 1024
 _ROLES = ["<|system|>", "<|user|>", "<|assistant|>"]
 
 # Nothing closes a turn, so a turn's prompt and reply are a prefix of the next turn's prompt.
@@ -21,6 +23,12 @@ CHAT = ChatTemplate(
 def toy_words() -> list[str]:
     """Word i is token i. The token is spelled with a space before it."""
     return resources.files(__package__).joinpath("toy_words.txt").read_text().split()
+
+
+def toy_sample() -> str:
+    """A text to calibrate on, as long as an import's. English would reach a toy only as bytes."""
+    words = toy_words()
+    return " ".join(words[index % len(words)] for index in shuffled("calibration", _SAMPLE_WORDS))
 
 
 def toy_vocabulary() -> list[str]:

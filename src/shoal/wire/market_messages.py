@@ -59,6 +59,9 @@ class Report(Message):
     waits: list[tuple[int, str, float]] = msgspec.field(default_factory=list)
     # Why each was not let in since the last report, by its id or its address.
     turned_away: dict[str, str] = msgspec.field(default_factory=dict)
+    # The part of `demand` that came from versions which only finish their chats.
+    draining_demand: list[tuple[int, str, float]] = msgspec.field(default_factory=list)
+    is_partial: bool = False  # It had no room for some devices' news.
 
 
 class Grant(msgspec.Struct, array_like=True):

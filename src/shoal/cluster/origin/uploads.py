@@ -6,6 +6,7 @@ import os
 from collections.abc import Callable
 
 import aiohttp
+import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
@@ -13,6 +14,7 @@ from shoal.cluster.admin_keys import REPLACED, is_replaced
 from shoal.cluster.origin.depot import CHUNK_BYTES, Depot, Interrupted
 from shoal.cluster.origin.keeper import Keeper
 from shoal.cluster.origin.slice_routes import FILE
+from shoal.cluster.publication import PUBLICATIONS_PREFIX, Publication
 from shoal.cluster.role import Role
 from shoal.cluster.secrets import admin_key
 from shoal.cluster.state import WANTED_KEY, overwrite
@@ -75,6 +77,7 @@ class Uploads:
     async def _commit(self, request: web.Request) -> web.Response:
         await self._refuse_replaced(request)
         version, manifest = request.match_info["version"], self._manifest(request)
+        publication = _read_publication(await request.read(), manifest)
         for name in self._sent_files(manifest):
             if not await self._depot.verify(name):
                 raise Interrupted(f"the file {name} has not arrived")
@@ -89,8 +92,13 @@ class Uploads:
             await self._check_slice_store(SliceStore(self._settings.slice_store), version, manifest)
         else:
             await self._keeper.install(version)
-        if not await overwrite(self._store, WANTED_KEY, version.encode()):
-            raise Interrupted("another version was published at the same moment")
+        records = {
+            PUBLICATIONS_PREFIX + version: msgspec.msgpack.encode(publication),
+            WANTED_KEY: version.encode(),
+        }
+        for key, value in records.items():
+            if not await overwrite(self._store, key, value):
+                raise Interrupted("another version was published at the same moment")
         return web.Response()
 
     async def _check_slice_store(self, store: SliceStore, version: str, manifest: Manifest) -> None:
@@ -111,6 +119,16 @@ class Uploads:
             return self._depot.library.model(request.match_info["version"]).manifest
         except Damaged:
             raise Interrupted("send the manifest first") from None
+
+
+def _read_publication(body: bytes, manifest: Manifest) -> Publication:
+    try:
+        publication = msgspec.json.decode(body or b"{}", type=Publication)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise BadInput(f"the publication is unusable: {error}") from None
+    if publication.picks and list(map(len, publication.picks)) != list(map(len, manifest.slices)):
+        raise BadInput("the publication must have one count of picks for each slice")
+    return publication
 
 
 def check_trunk(model: Model) -> None:

@@ -8,12 +8,14 @@ from typing import Any
 
 import msgspec
 
+from shoal.cluster.publication import read_publication
 from shoal.cluster.role import Role
 from shoal.cluster.state import MEMBERS_PREFIX, STATE_KEY, WANTED_KEY, CoordinatorRecord, State, round_s
 from shoal.cluster.steward.planner import FIRST_STATE, Planner, as_dialled
 from shoal.ledger.folding import fold_forever
 from shoal.market.service import MarketService
 from shoal.model.format import Manifest
+from shoal.model.picks import Picks
 from shoal.store.base import Store, StoreAway
 
 log = logging.getLogger(__name__)
@@ -34,6 +36,7 @@ class Leader:
         self._state = FIRST_STATE
         self._followed = FIRST_STATE.map
         self._market_rebuilt = self._lacks_manifest = False
+        self._picks: dict[str, Picks] = {}  # Of the versions in the map, and the wanted one.
         self._wait_due_at = 0.0
         self._kept_status: tuple[float, dict[str, Any]] | None = None  # And when it was made.
 
@@ -80,6 +83,7 @@ class Leader:
                 "loading": member.loading,
                 "unfit": member.unfit,
                 "serving": member.serving,
+                "revision": member.revision,
             }
             for name, member in roster.members.items()
         }
@@ -95,6 +99,7 @@ class Leader:
             "versions": state.map.versions,
             "serving": state.map.serving,
             "wanted": state.wanted,
+            "staged": state.is_staged,
         }
 
     def _market_status(self) -> dict[str, Any]:
@@ -108,7 +113,9 @@ class Leader:
         state = msgspec.msgpack.decode(record.value, type=State)
         if state.map.epoch > self.epoch:
             return
-        wanted = await self._store.get(WANTED_KEY)
+        named = await self._store.get(WANTED_KEY)
+        wanted = named.value.decode() if named else None
+        is_staged = await self._read_publications(state, wanted)
         beats = {
             key.removeprefix(MEMBERS_PREFIX): (
                 beat.revision,
@@ -118,7 +125,7 @@ class Leader:
         }
         if self._planner is None:
             self._planner = Planner(self._role.settings, self.epoch, state, self._layers_of, self._carries)
-        planned = self._planner.step(state, beats, wanted.value.decode() if wanted else None, elapsed_s)
+        planned = self._planner.step(state, beats, wanted, elapsed_s, is_staged)
         if planned is not state:
             if not await self._store.cas(STATE_KEY, record.revision, msgspec.msgpack.encode(planned)):
                 return
@@ -130,6 +137,20 @@ class Leader:
         self._inform_market(gbit or self._role.settings.origin_gbit)
         for name in roster.gone:
             await self._store.delete(MEMBERS_PREFIX + name)
+
+    async def _read_publications(self, state: State, wanted: str | None) -> bool:
+        """Returns whether the wanted version is staged. Only that may change, so others are read once."""
+        picks, is_staged = {}, False
+        for version in filter(None, {*state.map.versions, wanted}):
+            is_waiting = version == wanted and version != state.map.serving
+            if is_waiting or version not in self._picks:
+                publication = await read_publication(self._store, version)
+                picks[version] = publication.picks
+                is_staged |= is_waiting and publication.is_staged
+            else:
+                picks[version] = self._picks[version]
+        self._picks = picks
+        return is_staged
 
     def _inform_market(self, origin_gbit: float) -> None:
         self._market.origin_bytes_per_s = origin_gbit * 1e9 / 8
@@ -145,11 +166,13 @@ class Leader:
             if manifest is None:  # A map without it would end the version's grants.
                 return
             manifests[version] = manifest
-        self._market.follow(as_dialled(cluster_map, self._role.settings), manifests)
+        dialled = as_dialled(cluster_map, self._role.settings)
+        self._market.follow(dialled, manifests, self._picks, self._state.is_staged)
         self._followed, self._kept_status = cluster_map, None
 
     def _log_wait(self) -> None:
-        if self._state.wanted != self._state.map.serving and time.monotonic() >= self._wait_due_at:
+        is_waiting = self._state.wanted != self._state.map.serving and not self._state.is_staged
+        if is_waiting and time.monotonic() >= self._wait_due_at:
             self._wait_due_at = time.monotonic() + WAIT_LOGGED_EVERY_S
             if cause := self._market_status().get("rollout_wait"):
                 log.info("version %s waits: %s", self._state.wanted, cause)

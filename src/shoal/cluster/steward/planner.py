@@ -49,6 +49,7 @@ class Planner:
         beats: Mapping[str, tuple[int, CoordinatorRecord]],
         wanted: str | None,
         elapsed_s: float,
+        is_staged: bool = False,
     ) -> State:
         """Returns `state` itself when nothing changes."""
         before, roster = state.map, self.roster
@@ -69,6 +70,7 @@ class Planner:
             busy={version for member in members for version in member.busy},
             elapsed_s=elapsed_s,
             is_closed=roster.all_say_closed,
+            is_staged=is_staged,
         )
         dispatchers = [process for member in members for process in member.dispatchers]
         dispatchers = [each for each in dispatchers if each.name not in roster.bypassed] or dispatchers
@@ -86,7 +88,8 @@ class Planner:
             revisions={each.coordinator.name: each.revision for each in members if each.revision},
         )
         addresses = {name: member.address for name, member in roster.members.items()}
-        planned = State(after, names, addresses, wanted, tuple(roster.unfit(names)))
+        is_staged = is_staged and wanted != serving
+        planned = State(after, names, addresses, wanted, tuple(roster.unfit(names)), is_staged=is_staged)
         if planned == state:
             return state
         if planned == replace(state, unfit=planned.unfit):  # A new serial is news for every device.

@@ -32,7 +32,8 @@ def layer_fields(readings: Sequence[Counters], emulated: EmulatedCalls, duration
     )
     lag = 1000 * emulated.lag_s / emulated.calls
     to_dispatchers = away - at_dispatcher - tick
-    to_devices = call - tick - 1000 * emulated.call_s / emulated.calls
+    # The two means are not over quite the same calls, and a short way is less than their error.
+    to_devices = max(0.0, call - tick - 1000 * emulated.call_s / emulated.calls)
     return {
         "layer_ms": away + in_engine,
         "layer_devices_ms": at_dispatcher - queued - tick - to_devices - lag,

@@ -4,7 +4,9 @@ from pathlib import Path
 
 from shoal.lab.scenario import Publish, Scenario
 from shoal.model.format import Model
+from shoal.model.importing.calibration import calibrate
 from shoal.model.toy import make_toy, vary_toy
+from shoal.model.toy_text import toy_sample
 
 
 def publish_events(scenario: Scenario) -> list[Publish]:
@@ -33,6 +35,8 @@ def make_versions(scenario: Scenario, folder: Path) -> list[Path]:
     for number, event in enumerate(publish_events(scenario), 1):
         folders.append(folder / f"version-{number}")
         model = vary_toy(model, folders[-1], seed=event.seed, changed=event.changed)
+    for each in folders:
+        calibrate(Model.open(each), toy_sample())
     return folders
 
 

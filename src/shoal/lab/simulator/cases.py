@@ -85,9 +85,9 @@ def _steady(rng: random.Random, case: Table) -> Table:
 
 
 def _rollout(rng: random.Random, case: Table) -> Table:
-    events = [{"do": "publish", "at_s": EVENT_S, "seed": 1, "changed": round(between(rng, 0.02, 0.5), 2)}]
-    scenario = msgspec.convert(case | {"events": events}, Scenario)
-    allowed_s = recovery.rollout_fields(scenario, None)["rollout_allowed_s"]
+    changed = round(between(rng, 0.02, 0.5), 2)
+    events = [{"do": "publish", "at_s": EVENT_S, "seed": 1, "changed": changed}]
+    allowed_s = EVENT_S + recovery.rollout_allowed_s(msgspec.convert(case, Scenario), changed)
     return {
         "events": events,
         "duration_s": round(1.2 * allowed_s),

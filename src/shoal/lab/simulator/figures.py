@@ -10,7 +10,7 @@ allows time to notice a loss.
     first_copies_over_bound   that time, over its bound
     covered_over_bound        the same, for the time until all had a holder at once
     uncovered_over_bound      the same, for uncovered slice-seconds
-    rolled_out_at_s           when the last version served
+    rolled_out_at_s           when the last version served; none, if it never did
     rollout_bound_s           when it could first have been covered
     rollout_allowed_s         three times the origin's time for three copies of each changed slice, plus two
                               downloads on the median link; `rollout_over_allowed` is over that
@@ -19,6 +19,7 @@ allows time to notice a loss.
     overloaded_until_s        when demand last exceeded a slice's capacity
     overload_over_bound       that, over the time to download what lacks
     least_carried_share       the lowest share of demand within capacity
+    rollout_sent_tb           what the origin sent from the last publish until that version served
     incomplete_s              time with no complete version
     falsely_covered_s         time in which the market wrongly said that there was one
     stranger_origin_share     of what the origin could have sent
@@ -41,6 +42,7 @@ class Figures:
     overloaded_until_s: float = 0.0
     overload_bound_s: float = 0.0
     least_carried_share: float = 1.0
+    rollout_sent_tb: float = 0.0
     downloads: int = 0
     peak_downloads: int = 0
     moved_share: float = 0.0

@@ -37,21 +37,22 @@ def throttled(used: NDArray[np.float64]) -> tuple[float, NDArray[np.float64]]:
 def unserved(fleet: SimulatedFleet, version: SimulatedVersion, tokens_per_s: float) -> float:
     """Pieces a second that their holders cannot carry.
 
-    A device splits its capacity evenly between its slices, unless it holds a whole layer: then it
-    helps wherever that layer needs it.
+    A device splits its capacity evenly between its slices of this version, unless it holds a whole layer:
+    then it helps wherever that layer needs it.
     """
     capacity: dict[str, float] = defaultdict(float)
     pools: Counter[int] = Counter()
     layer_of = {info.hash: info.layer for info in version.slices}
     for device in fleet.devices:
-        layer = layer_of.get(device.proven[0], 0) if device.proven else 0
-        if len(device.proven) >= len(version.layers[layer]) and all(
+        held = [digest for digest in device.proven if digest in layer_of]
+        layer = layer_of[held[0]] if held else 0
+        if len(held) >= len(version.layers[layer]) and all(
             info.hash in device.proven for info in version.layers[layer]
         ):
             pools[layer] += round(device.pieces_per_s)
         else:
-            for digest in device.proven:
-                capacity[digest] += device.pieces_per_s / len(device.proven)
+            for digest in held:
+                capacity[digest] += device.pieces_per_s / len(held)
     overflows = (
         sum(max(0.0, tokens_per_s * version.picks[info.hash] - capacity[info.hash]) for info in slices)
         for slices in version.layers

@@ -13,12 +13,13 @@ from shoal.lab.simulator import faults, load
 from shoal.lab.simulator.devices import is_stranger
 from shoal.lab.simulator.figures import Figures
 from shoal.lab.simulator.fleet import NOTICE_S, BySlot, SimulatedFleet
-from shoal.lab.simulator.versions import SimulatedVersion, make_version, tokens_per_s
+from shoal.lab.simulator.versions import SimulatedVersion, calibrate, make_version, tokens_per_s
 from shoal.market.catalogue import Offering
 from shoal.market.market import Market
-from shoal.market.service import ROUND_S
+from shoal.model.picks import Picks
 
 STEP_S = 0.5
+BUSY_ROUNDS_A_STEP = 25
 LOAD_EVERY_STEPS = 4
 MAX_LOAD_SAMPLES = 400
 BALANCE_S = 3.0
@@ -31,12 +32,19 @@ DISPATCHER = "dispatcher"
 
 
 class Simulation:
-    def __init__(self, scenario: Scenario, market_factory: Callable[[], Market] = Market) -> None:
+    def __init__(
+        self,
+        scenario: Scenario,
+        market_factory: Callable[[], Market] = Market,
+        calibration: Callable[[SimulatedVersion, random.Random], Picks] = calibrate,
+    ) -> None:
         self.fleet = SimulatedFleet(scenario)
         self.figures = Figures()
         self._scenario, self._market_factory = scenario, market_factory
         self._rng = scenario.stream("events")
         self._rollout = Rollout()
+        self._calibration = calibration
+        self._picks: dict[str, Picks] = {}
         self._versions: dict[str, SimulatedVersion] = {}
         self._serving = self._wanted = self._draining = self._add_version(scenario.stream("model"))
         self._listed = [self._serving.name]
@@ -46,11 +54,11 @@ class Simulation:
         self._gaps: list[recovery.Gap] = []
         self._served_at_s: float | None = None
         self._carried_share, self._waits, self._balanced_at = 1.0, BySlot(), 0.0
-        self._deaf_until = 0.0
+        self._deaf_until = self._published_sent_tb = 0.0
         self._rebuilding = True
         self._elect()
 
-    def run(self) -> dict[str, float]:
+    def run(self) -> dict[str, float | None]:
         scenario, fleet = self._scenario, self.fleet
         if scenario.start == "warm":
             self.warm_up()
@@ -69,7 +77,7 @@ class Simulation:
         figures = recovery.coverage_fields(scenario, self._gaps) | recovery.rollout_fields(
             scenario, self._served_at_s
         )
-        return {name: round(value, 3) for name, value in (self.figures.report() | figures).items()}
+        return {name: value and round(value, 3) for name, value in (self.figures.report() | figures).items()}
 
     def warm_up(self, join_s: float = JOIN_S) -> None:
         """The fleet joins in random order, and settles with downloads that take no time."""
@@ -92,7 +100,7 @@ class Simulation:
         self._balance()
         self.market.report(DISPATCHER, fleet.report(self._demand(), self._waits, self._rebuilding), fleet.now)
         self._rebuilding = False
-        for _ in range(round(STEP_S / ROUND_S)):
+        for _ in range(BUSY_ROUNDS_A_STEP):
             for grant in self.market.clear(fleet.now).get(DISPATCHER, ()):
                 fleet.grant(grant)
             if not self.market.busy:
@@ -127,6 +135,10 @@ class Simulation:
     @property
     def _time_s(self) -> float:
         return self.fleet.now - self._zero
+
+    @property
+    def _sent_tb(self) -> float:
+        return float(self.fleet.origin.sent_bytes.sum()) / 1e12
 
     def _measure_coverage(self) -> None:
         fleet, figures = self.fleet, self.figures
@@ -216,6 +228,7 @@ class Simulation:
             self._scenario.stream("model", event.seed), self._wanted, event.changed
         )
         figures.event_at_s, self._served_at_s = event.at_s, None
+        self._published_sent_tb = self._sent_tb
         # Each slice that is downloaded adds at most one of the fastest devices.
         unserved = load.unserved(fleet, version, tokens_per_s(self._scenario, event.at_s))
         if unserved and not self._uncovered(version):
@@ -238,6 +251,7 @@ class Simulation:
         if serving != self._serving.name:
             self._draining, self._serving, self._switched_at = self._serving, self._wanted, now
             self._served_at_s, self._balanced_at = self._time_s, 0.0
+            self.figures.rollout_sent_tb = self._sent_tb - self._published_sent_tb
         self._listed = listed
         self._follow()
 
@@ -249,12 +263,13 @@ class Simulation:
     def _follow(self) -> None:
         versions = {name: self._versions[name].layers for name in self._listed}
         cells = list(range(self._scenario.model.layers))
-        self.market.follow(Offering(cells, versions, self._serving.name), self.fleet.now)
+        self.market.follow(Offering(cells, versions, self._serving.name, picks=self._picks), self.fleet.now)
 
     def _add_version(
         self, rng: random.Random, base: SimulatedVersion | None = None, changed: float = 1.0
     ) -> SimulatedVersion:
         version = make_version(self._scenario.model, f"v{len(self._versions)}", rng, base, changed)
         self._versions[version.name] = version
+        self._picks[version.name] = self._calibration(version, self._scenario.stream("picks", version.name))
         self.fleet.sizes |= {info.hash: info.size_bytes for info in version.slices}
         return version

@@ -7,8 +7,13 @@ from typing import NamedTuple
 from shoal.lab.scenario import ModelShape, Scenario
 from shoal.market.catalogue import Layers
 from shoal.model.format import SliceInfo
+from shoal.model.picks import Picks
 
 LAYER_S = 0.033  # What a token spends at each layer; it turns open chats into tokens a second.
+CALIBRATION_TOKENS = 1024
+CALIBRATION_ERROR = (
+    0.1  # Of a slice's picks, against those of chats. journal/expected-demand.md has real ones.
+)
 
 
 class SimulatedVersion(NamedTuple):
@@ -49,6 +54,16 @@ def make_version(
         for info in slices:
             picks[info.hash] = shape.top_k * sum(shares[info.first_expert : info.first_expert + info.experts])
     return SimulatedVersion(name, layers, picks)
+
+
+def calibrate(version: SimulatedVersion, rng: random.Random, error: float = CALIBRATION_ERROR) -> Picks:
+    return [
+        [
+            round(CALIBRATION_TOKENS * version.picks[info.hash] * rng.lognormvariate(0, error))
+            for info in layer
+        ]
+        for layer in version.layers
+    ]
 
 
 def tokens_per_s(scenario: Scenario, at_s: float) -> float:

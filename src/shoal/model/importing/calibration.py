@@ -1,20 +1,25 @@
-"""Finds each layer's floor, by running a short text through the layers as they are converted."""
+"""Runs a short text through the layers as they are converted, for their floors and their experts' picks."""
 
 import functools
-from concurrent.futures import Executor
+from collections.abc import Callable
+from concurrent.futures import Executor, ThreadPoolExecutor
 from importlib import resources
 
 import numpy as np
 from numpy.typing import NDArray
 from tokenizers import Tokenizer
 
+from shoal.cores import usable_cores
+from shoal.errors import BadInput
 from shoal.model.arithmetic import matmul_int8, pow2
 from shoal.model.experts import expert
 from shoal.model.experts.expert_numpy import MAX_SHIFT, ExpertPieces, activate, batches
 from shoal.model.experts.slices import Slice
 from shoal.model.experts.work import PROOFS, Work, read_rows
-from shoal.model.format import Architecture
+from shoal.model.format import Architecture, Model
+from shoal.model.picks import Picks, count_picks, write_picks
 from shoal.model.reference import run_experts
+from shoal.model.sweep import Sweeper
 from shoal.model.trunk.forward import fastest_kernels
 from shoal.model.trunk.kv_cache import KVCache
 from shoal.model.trunk.layerwise import single_layer
@@ -22,6 +27,7 @@ from shoal.model.trunk.spec import add_experts
 from shoal.model.trunk.weights import Ends, Layer
 
 _MAX_TOKENS = 1024
+MAX_TEXT_CHARACTERS = 100_000
 _BITS_BELOW_MEDIAN = 2
 _TRIAL_FLOORS = range(-48, 48, MAX_SHIFT)  # Between them, their shifts measure any exponent that can occur.
 
@@ -30,8 +36,7 @@ class Calibration:
     def __init__(
         self, shape: Architecture, ends: Ends, tokenizer: Tokenizer, pool: Executor, threads: int
     ) -> None:
-        text = resources.files(__package__).joinpath("calibration.txt").read_text(encoding="utf-8")
-        tokens = tokenizer.encode(text).ids[: min(_MAX_TOKENS, shape.context)]
+        tokens = _standard_tokens(tokenizer, shape)
         self._shape = shape
         self._ends = ends
         self._pool = pool
@@ -42,8 +47,8 @@ class Calibration:
         if self._shape.layers:
             self._advance(layer)
 
-    def fit(self, layer: Layer, slices: tuple[Slice, ...]) -> tuple[Layer, int]:
-        """The next layer, with its floor folded into `experts_scale`, and that floor."""
+    def fit(self, layer: Layer, slices: tuple[Slice, ...]) -> tuple[Layer, int, list[int]]:
+        """The next layer, with its floor folded into `experts_scale`; that floor; and its experts' picks."""
         assert layer.routing is not None
         rows = self._advance(layer)
         floor = self._usual_exponent(slices, rows) - _BITS_BELOW_MEDIAN
@@ -51,7 +56,7 @@ class Calibration:
         compute = functools.partial(expert.compute, threads=self._threads)
         mixed = run_experts(slices, floor, rows, self._shape.top_k, compute)
         self.hidden = add_experts(self.hidden, mixed, routing)
-        return layer._replace(routing=routing), floor
+        return layer._replace(routing=routing), floor, count_picks(rows, self._shape)
 
     def _advance(self, layer: Layer) -> bytes:
         alone = single_layer(self._shape, layer, self._ends)
@@ -66,6 +71,35 @@ class Calibration:
         for batch, shifts in zip(by_expert, self._pool.map(_shifts, by_expert), strict=True):
             np.maximum.at(loudest, batch.rows, shifts)
         return _TRIAL_FLOORS[0] + int(np.median(loudest))
+
+
+def calibrate(model: Model, text: str | None = None, on_layer: Callable[[], object] = lambda: None) -> None:
+    """Counts the picks of a finished model, as its import would, and writes them into its folder."""
+    shape, cores = model.manifest.architecture, usable_cores()
+    tokenizer = Tokenizer.from_buffer(model.read(model.manifest.tokenizer.hash))
+    tokens = _standard_tokens(tokenizer, shape) if text is None else tokenizer.encode(text).ids
+    if not tokens:
+        raise BadInput("the text is empty")
+    length = min(_MAX_TOKENS, shape.context)
+    sequences = [tokens[start : start + length] for start in range(0, len(tokens), length)]
+    picks: Picks = []
+    with ThreadPoolExecutor(cores) as pool:
+        sweeper = Sweeper(
+            model,
+            lambda info: Slice.from_bytes(model.read(info.hash)),
+            functools.partial(fastest_kernels, threads=cores),
+            expert.compute,
+            pool,
+            on_layer,
+        )
+        sweeper.sweep(sequences, lambda rows: picks.append(count_picks(rows, shape)))
+    write_picks(model.files.parent, picks)
+
+
+def _standard_tokens(tokenizer: Tokenizer, shape: Architecture) -> list[int]:
+    text = resources.files(__package__).joinpath("calibration.txt").read_text(encoding="utf-8")
+    tokens: list[int] = tokenizer.encode(text).ids
+    return tokens[: min(_MAX_TOKENS, shape.context)]
 
 
 def _shifts(batch: ExpertPieces[Slice]) -> NDArray[np.int64]:

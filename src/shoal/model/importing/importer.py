@@ -36,6 +36,7 @@ from shoal.model.importing.convert_trunk import LayerConverter, convert_ends
 from shoal.model.importing.generation import read_generation
 from shoal.model.importing.progress import PROGRESS_FOLDER, ImportedPart, Progress
 from shoal.model.importing.source import FolderSource, HubSource
+from shoal.model.picks import write_picks
 from shoal.model.slice_store import SliceStoreAway
 from shoal.model.trunk.weights import encode_weights, load_ends
 from shoal.model.uploading import Uploader
@@ -86,6 +87,7 @@ def import_model(
         if origin.stamp() != stamp:
             raise BadInput(f"{source} changed during the import: run it again")
         ends, *layers = progress.parts
+        write_picks(out, [layer.picks or [0] * shape.experts for layer in layers if layer.slices])
         model = writer.finish(
             Manifest(
                 name=name or origin.name,
@@ -153,15 +155,15 @@ class _Conversion:
     def _convert_layer(self, index: int, calibration: Calibration) -> ImportedPart:
         converter = LayerConverter(self._checkpoint, index, self._pool)
         if index < self._shape.dense_layers:
-            layer, slices, floor = converter.convert(None), [], None
+            layer = converter.convert(None)
             calibration.pass_dense(layer)
-        else:
-            column_scales = output_scales(self._checkpoint, index, self._pool)
-            slices = self._write_slices(index, column_scales)
-            written = tuple(Slice.load(self._writer.path(info.hash)) for info in slices)
-            layer, floor = calibration.fit(converter.convert(column_scales), written)
+            return ImportedPart(self._writer.add(encode_weights(layer)), hidden=calibration.hidden.tobytes())
+        column_scales = output_scales(self._checkpoint, index, self._pool)
+        slices = self._write_slices(index, column_scales)
+        written = tuple(Slice.load(self._writer.path(info.hash)) for info in slices)
+        layer, floor, picks = calibration.fit(converter.convert(column_scales), written)
         return ImportedPart(
-            self._writer.add(encode_weights(layer)), slices, floor, calibration.hidden.tobytes()
+            self._writer.add(encode_weights(layer)), slices, floor, calibration.hidden.tobytes(), picks
         )
 
     def _write_slices(self, index: int, column_scales: Floats) -> list[SliceInfo]:

@@ -9,6 +9,7 @@ from pathlib import Path
 from shoal.model.format import MANIFEST_NAME, Model, is_writers_file
 from shoal.model.importing.importer import import_model
 from shoal.model.importing.source import folder_stamp
+from shoal.model.picks import PICKS_NAME
 
 _STAMP_NAME = "source.stamp"
 
@@ -51,6 +52,6 @@ def _may_replace(place: Path) -> bool:
     """Whether it is free, or holds an import that was made here and nothing else."""
     if place.is_symlink() or not place.exists():
         return not place.is_symlink()
-    own = {place / name for name in (MANIFEST_NAME, _STAMP_NAME, "files")}
+    own = {place / name for name in (MANIFEST_NAME, PICKS_NAME, _STAMP_NAME, "files")}
     is_only_a_model = set(place.glob("*")) <= own and all(map(is_writers_file, place.glob("files/*")))
     return (place / _STAMP_NAME).exists() and is_only_a_model

@@ -24,6 +24,7 @@ class ImportedPart(msgspec.Struct, frozen=True):
     slices: list[SliceInfo] = []
     floor: int | None = None
     hidden: bytes = b""  # The calibration's state after a layer.
+    picks: list[int] = []  # By expert.
 
     def hashes(self) -> list[str]:
         return [self.trunk.hash, *(info.hash for info in self.slices)]
