@@ -29,6 +29,8 @@ class MemoryStore:
     async def get(self, key):
         return await self.network("get", key, lambda: self.records.get(key))
 
+    peek = get
+
     async def put_if_absent(self, key, value):
         check_size(key, value)
         return await self.network(

@@ -147,19 +147,6 @@ def test_a_silent_host_counts_as_taken_out_only_of_settings_that_once_had_it():
     assert gate.were_taken_out(["d:1"], "c", reports)  # It comes from 0.2.0, and nobody was ever replaced.
 
 
-def test_a_member_of_the_last_release_that_may_only_be_short_of_disk_is_waited_for():
-    """That release gives no name, and calls such a disk unreadable. Its log may be the only whole one."""
-    reports = stopped(a=UNREADABLE, b=log(1, 1), c=log(1, 5))
-    old_leaders_plan = make_plan(reports, ALL)
-    reports["b"].name, reports["c"].name = "bc"
-    assert make_plan(reports, ALL) is None
-    assert next_step("b", reports | {"c": running("cb", old_leaders_plan, "c-1")}, ALL) is Step.WAIT
-    reports["b"].forced = True
-    assert make_plan(reports, ALL).voters == ["c", "b"]
-    reports["a"].name, reports["b"].forced = "a", False
-    assert make_plan(reports, ALL).voters == ["c", "b"]
-
-
 def test_the_operator_is_told_how_a_member_that_was_replaced_may_come_back():
     reports = stopped(a=log(1, 1), b=log(1, 1), c=log(1, 1))
     for name, report in reports.items():

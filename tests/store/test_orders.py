@@ -8,7 +8,7 @@ import pytest
 from aiohttp import test_utils, web
 
 from shoal.cluster import bans, orders, rebinding
-from shoal.cluster.state import KEYS_ENDED_KEY, MEMBERS_PREFIX, overwrite
+from shoal.cluster.state import MEMBERS_PREFIX, overwrite
 from shoal.cluster.steward.service import Steward
 from shoal.front.accounts.admin import AdminRoutes
 from shoal.front.accounts.keys import Accounts
@@ -77,11 +77,6 @@ async def works_after_a_restore(key, folder, restored):
     return False
 
 
-async def set_terms_as_an_older_front(store, terms):
-    await accounts(store).set_terms(terms)
-    await store.delete(KEYS_ENDED_KEY)  # It does the same, but for this record.
-
-
 async def steward_of(folder, name, store, pause_s):
     async def beat(state):
         await overwrite(store, MEMBERS_PREFIX + name, b"")
@@ -131,27 +126,12 @@ async def test_an_order_succeeds_although_no_steward_saves_it(monkeypatch, store
     assert await is_banned(store)
 
 
-@pytest.mark.parametrize("backup_is_later", [False, True])
-async def test_keys_that_were_ended_stay_so_if_an_older_front_set_the_next_terms(tmp_path, backup_is_later):
-    store, key = await store_with_a_key(tmp_path)
-    restored = await restored_copy(store, tmp_path)
-    for terms in None, TERMS:
-        await set_terms_as_an_older_front(store, terms)
-        await Coordinator(tmp_path, "a", store).serve()
-    if backup_is_later:
-        key = await accounts(store).give_volunteer("d", await accounts(store).nonce("d"), 1, {})
-        restored = await restored_copy(store, tmp_path / "later")
-        await Coordinator(tmp_path, "a", store).serve()
-    assert await works_after_a_restore(key, tmp_path, restored) == backup_is_later
-
-
-@pytest.mark.parametrize("front_is_older", [False, True])
-async def test_a_steward_that_sees_new_terms_late_ends_no_keys_of_theirs(tmp_path, front_is_older):
+async def test_a_steward_that_sees_new_terms_late_ends_no_keys_of_theirs(tmp_path):
     store, _ = await store_with_a_key(tmp_path)
     await accounts(store).set_terms(None)
     for name in "ab":
         await (await Coordinator(tmp_path, name, store).serve()).serve()
-    await (set_terms_as_an_older_front(store, TERMS) if front_is_older else accounts(store).set_terms(TERMS))
+    await accounts(store).set_terms(TERMS)
     await Coordinator(tmp_path, "b", store).serve()
     key = await accounts(store).give_volunteer("d", await accounts(store).nonce("d"), 1, {})
     restored = await restored_copy(store, tmp_path)

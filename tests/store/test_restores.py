@@ -27,7 +27,7 @@ from shoal.store.base import StoreAway, upsert
 from shoal.store.sqlite import SqliteStore
 from tests.store.fakes import Hold, MemoryStore
 from tests.store.test_backup import lone_coordinator, put, shoal_store
-from tests.store.test_mark import ACCOUNT, Coordinator, used_store
+from tests.store.test_mark import Coordinator, used_store
 
 
 @pytest.fixture(autouse=True)
@@ -45,14 +45,6 @@ async def restored_copy(store, folder, trial=False):
     await back_up(store, folder / "backup", "credit/", "credit/head")
     await restore(copy := MemoryStore(), folder / "backup", change=without_hosts, trial=trial)
     return copy
-
-
-async def test_a_store_that_the_last_release_restored_after_a_downgrade_is_served(tmp_path):
-    await used_store(tmp_path)
-    restored = MemoryStore()  # With no mark, as that release leaves it.
-    await restored.put_if_absent("account/ada", keys.suspended(ACCOUNT, ""))
-    await election.outrank(restored, 1)
-    assert await is_served(Coordinator(tmp_path, "a", restored))
 
 
 async def test_a_restore_does_not_give_a_rebound_id_back_to_its_thief(tmp_path):
@@ -157,10 +149,8 @@ async def test_ended_terms_outlast_a_store_that_had_none(tmp_path):
     assert (await restored.get(shares.KEY)).value == b""
 
 
-@pytest.mark.parametrize("leapt_s", [-3600, 86_400])
-async def test_a_store_without_a_mark_that_was_restored_earlier_or_by_a_wrong_clock_is_refused(
-    tmp_path, leapt_s
-):
+@pytest.mark.parametrize("leapt_s", [-3600, 0, 86_400])
+async def test_a_store_without_a_mark_is_refused_by_a_folder_that_has_seen_one(tmp_path, leapt_s):
     await used_store(tmp_path)
     seat = election.Seat(int(time.time()) + leapt_s, "a", "")
     await (copy := MemoryStore()).put_if_absent(election.KEY, msgspec.json.encode(seat))

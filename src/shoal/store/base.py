@@ -1,6 +1,6 @@
-"""The five calls that every store offers. All other logic is written once, above them.
+"""The six calls that every store offers. All other logic is written once, above them.
 
-All but `scan` are linearizable. A write is acknowledged after fsync, or when it is journalled on a majority.
+All but `scan` and `peek` are linearizable. A write is acknowledged once it is on disk, or on a majority's.
 After about 7 s a call raises `StoreAway`, and a write may then have happened, or happen later.
 """
 
@@ -24,9 +24,12 @@ class StoreAway(Exception):
 
 
 class Store(Protocol):
-    """Each call but `scan` is linearizable, and a write is durable when it returns."""
+    """Each call but `scan` and `peek` is linearizable, and a write is durable when it returns."""
 
     async def get(self, key: str) -> Record | None: ...
+
+    async def peek(self, key: str) -> Record | None:
+        """A `get` that costs a replica set no write. What it returns is durable, but may be stale."""
 
     async def put_if_absent(self, key: str, value: bytes) -> Record:
         """Return the record that the key now has, whoever wrote it."""

@@ -23,7 +23,6 @@ TERM_BEATS = 5
 # Beats are counted, not timed, so time in which the store was away does not count against a leader.
 TAKEOVER_BEATS = TERM_BEATS + 1
 HEIR_AWAITED_BEATS = 3 * TAKEOVER_BEATS
-FIRST_LEAP = 10**9  # Lower epochs are counts of elections, not times.
 
 
 class Seat(msgspec.Struct, omit_defaults=True):
@@ -40,13 +39,6 @@ def leapt(seat: bytes) -> bytes:
     """
     old = msgspec.json.decode(seat, type=Seat)
     return msgspec.json.encode(Seat(max(old.epoch + 1, int(time.time())), old.name, old.candidate))
-
-
-async def has_leapt_since(store: Store, since_s: int) -> bool:
-    """Whether the epoch is the time of a restore or a forced start between then and now."""
-    record = await store.get(KEY)
-    epoch = msgspec.json.decode(record.value, type=Seat).epoch if record else 0
-    return max(since_s, FIRST_LEAP) <= epoch <= time.time()
 
 
 async def outrank(store: Store, epoch: int) -> None:

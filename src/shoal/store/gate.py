@@ -9,7 +9,6 @@ equals the highest. The rules hold because every acknowledged write is on two di
 
 "All" are the members of the settings and of the newest stored configuration, but for silent ones that have
 successors. Logs of different stores are never compared.
-Releases before 0.2.1 ignore the fields that they lack, and send none of them.
 """
 
 from collections import Counter
@@ -91,8 +90,7 @@ def next_step(me: str, reports: Reports, members: Collection[str]) -> Step:
         return Step.LEAD if alone and _stands(mine.plan, reports) else Step.STOP
     for report in _running(reports).values():
         if report.plan and me in report.plan.voters and _stands(report.plan, reports):
-            # A leader of an earlier release does not wait for these.
-            return Step.WAIT if _maybe_whole(reports) and not may_commit(reports) else Step.FOLLOW
+            return Step.FOLLOW
     if may_commit(reports):
         return Step.JOIN
     if mine.disk is None:
@@ -119,8 +117,6 @@ def obstacle(reports: Reports, members: Collection[str]) -> str | None:
     if missing := _awaited(reports, members):
         back = _way_back(reports, missing)
         return f"waiting for {_names(missing)}; {back}if gone for good, see `shoal store force-start`"
-    if unsure := _maybe_whole(reports):
-        return f"the disk of {_names(unsure)} is full or unreadable; free space there, or upgrade that member"
     disks = {name: r.disk for name, r in reports.items() if r.disk and r.phase is Phase.STOPPED}
     if busy := reports.keys() - disks.keys():
         troubles = "".join(f" ({name}: {why})" for name in sorted(busy) if (why := reports[name].trouble))
@@ -150,13 +146,6 @@ def _way_back(reports: Reports, missing: set[str]) -> str:
     if all(were_taken_out(strangers, name, reports) for name in reports.keys() - dropped) or not strangers:
         return f"to take {_names(dropped)} back instead, empty its `store` folder; "
     return f"start an empty member at {_names(strangers)}, and then run `shoal store replace`; "
-
-
-def _maybe_whole(reports: Reports) -> list[str]:
-    """Before 0.2.1, a member that is only short of disk calls it unreadable. Later ones wait for its log."""
-    if is_forced(reports) or not any(report.name for report in reports.values()):
-        return []
-    return [name for name, each in reports.items() if not each.name and each.disk and each.disk.unreadable]
 
 
 def _rivalry(reports: Reports) -> str | None:

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from shoal.store import election, lineage, mark
+from shoal.store import lineage, mark
 from shoal.store.base import Record, Store, StoreAway
 from shoal.store.mark import RESTORING, Mark, Witness
 from shoal.store.tally import Tally
@@ -57,9 +57,13 @@ class Guarded:
         self._trusted_until: float | None = None  # None until it is accepted, and after a refusal.
         self._checking: asyncio.Task[None] | None = None
         self._identity = ""  # Of the store that it last accepted.
+        self._accepted: Mark | None = None  # That one's mark, without its beats.
 
     async def get(self, key: str) -> Record | None:
         return await self._call(lambda: self._store.get(key))
+
+    async def peek(self, key: str) -> Record | None:
+        return await self._call(lambda: self._store.peek(key))
 
     async def put_if_absent(self, key: str, value: bytes) -> Record:
         await self._check_first()
@@ -130,11 +134,30 @@ class Guarded:
 
     async def _check(self) -> None:
         try:
-            await self._compare()
+            if self._trusted_until is None or not await self._looks_unchanged():
+                await self._compare()
         except Refused:
             self._trusted_until = None
             raise
         self._trusted_until = time.monotonic() + TRUSTED_S
+
+    async def _looks_unchanged(self) -> bool:
+        """Its reads cost no write but may be stale, so only `_compare` refuses, or accepts a change."""
+        store, expected, accepted = self._store, self._expected, self._accepted
+        if accepted is None or expected.traces() or expected.is_forced():
+            return False
+        seen = expected.witness.read()
+        record, restoring, has_counts = await asyncio.gather(
+            store.peek(mark.KEY), store.peek(RESTORING), self._seems_to_have_counts()
+        )
+        if record is None or restoring or not has_counts:
+            return False
+        found, start = mark.decode(record.value), expected.forced_start()
+        is_as_seen = seen is None or (seen.id == found.id and not found.is_behind(seen))
+        return is_as_seen and replace(found, beats={}) == accepted and (not start or found.has_had(start))
+
+    async def _seems_to_have_counts(self) -> bool:
+        return self._expected.tally is None or await self._expected.tally.seems_whole(self._identity)
 
     async def _compare(self) -> None:
         store, expected = self._store, self._expected
@@ -173,7 +196,7 @@ class Guarded:
         await self._compare_secrets(secrets)
         if found.owed:
             await mark.settle(store)
-        self._identity = found.id
+        self._identity, self._accepted = found.id, None if found.owed else replace(found, beats={})
 
     async def _compare_secrets(self, record: Record | None) -> None:
         """Only a secret that was rotated from the store's last one follows it unasked."""
@@ -215,19 +238,13 @@ class Guarded:
                 "the store is empty. Check the settings, restore a backup, "
                 "or make a new store with `shoal coordinator --bootstrap`"
             )
-        if (
-            seen
-            and not is_empty
-            and not await election.has_leapt_since(store, self._expected.witness.saved_s)
-        ):
+        if seen and not is_empty:
             raise self._another()
         if not self._may_name:
             return None
         first = Mark(mark.new_id(), founded=is_empty, secret=self._expected.secret())
         if is_empty and may_found:
             first = replace(mark.successor(first.id, seen), founded=True, secret=first.secret)
-        elif seen and not is_empty:  # An earlier release has restored it, after a downgrade.
-            first = replace(first, past=seen.past | {seen.id}, secret=seen.secret)
         return mark.decode((await store.put_if_absent(mark.KEY, mark.encode(first))).value)
 
     def _another(self) -> NotTheLatest:

@@ -121,13 +121,15 @@ async def latest_setback(store: Store) -> str:
 
 async def beat(store: Store, name: str, of: Mark, secret: str) -> Mark | None:
     """Counts a beat, if the store still has that identity. Returns the mark, now durable."""
-    while (record := await store.get(KEY)) and (mark := decode(record.value)).id == of.id:
+    record = await store.peek(KEY)  # If it is stale, the write fails.
+    while record and (mark := decode(record.value)).id == of.id:
         if mark.is_behind(of):
             break
         mark = replace(mark, beats=mark.beats | {name: mark.beats.get(name, 0) + 1})
         mark = replace(mark, secret=mark.secret or secret)  # An old backup names none.
         if await store.cas(KEY, record.revision, encode(mark)):
             return mark
+        record = await store.get(KEY)
     return None
 
 
@@ -197,10 +199,6 @@ class Witness:
     async def save(self, mark: Mark) -> None:
         await asyncio.to_thread(write_whole, self.path, summed.with_sum(encode(mark)))
         self.allow_founding(False)
-
-    @property
-    def saved_s(self) -> int:
-        return int(self.path.stat().st_mtime)
 
     @property
     def may_found(self) -> bool:

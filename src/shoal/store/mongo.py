@@ -35,7 +35,7 @@ RETRY_PAUSE_S = 0.1
 DRIVER_GRACE_S = 0.25
 WATCH_PRIMARY_S = 0.05
 # Each lane is a connection, so nothing waits in the driver's pool, where its time would be running.
-READ_LANES, INSERT_LANES, OTHER_LANES = 8, 8, 16
+READ_LANES, PEEK_LANES, INSERT_LANES, OTHER_LANES = 8, 2, 8, 16
 BATCH_RECORDS, BATCH_BYTES = 512, 1 << 20
 DUPLICATE_KEY, IMMUTABLE_FIELD, DATABASE_DIFFERS_IN_CASE = 11000, 66, 13297
 NO_MAJORITY = 134, 187  # Of a read, at a new primary and at a deposed one.
@@ -109,7 +109,7 @@ class MongoStore:
                 retryReads=False,
                 connectTimeoutMS=2000,
                 heartbeatFrequencyMS=2500,
-                maxPoolSize=READ_LANES + INSERT_LANES + OTHER_LANES,
+                maxPoolSize=READ_LANES + PEEK_LANES + INSERT_LANES + OTHER_LANES,
                 event_listeners=[self._dials, *options.pop("event_listeners", ())],
                 **options,
             )
@@ -122,11 +122,15 @@ class MongoStore:
         self.before_retry: Callable[[str], Awaitable[None]] | None = None  # Of an insert, with its key.
         self._barriers = database["barriers"]
         self._reads: Turns[str, Record | None] = self._turns(self._read, READ_LANES)
+        self._peeks: Turns[str, Record | None] = self._turns(self._peek, PEEK_LANES)
         self._inserts: Turns[Document, bool] = self._turns(self._insert, INSERT_LANES)
         self._others: Turns[Callable[[], Awaitable[Any]], Any] = self._turns(_call_each, OTHER_LANES)
 
     async def get(self, key: str) -> Record | None:
         return await _persist(lambda: self._reads.ask(key, _share(key)))
+
+    async def peek(self, key: str) -> Record | None:
+        return await _persist(lambda: self._peeks.ask(key, _share(key)))
 
     async def put_if_absent(self, key: str, value: bytes) -> Record:
         check_size(key, value)
@@ -224,6 +228,12 @@ class MongoStore:
             document = await self._latest.find_one({"_id": keys[0]})
             return [_record(document) if document else None]
         found = dict(await self._find({"$in": keys}, len(keys)))
+        return [found.get(key) for key in keys]
+
+    async def _peek(self, keys: list[str]) -> list[Record | None]:
+        """Only a deposed primary is behind."""
+        documents = await self._records.find({"_id": {"$in": keys}}, batch_size=len(keys) + 1).to_list()
+        found = {document["_id"]: _record(document) for document in documents}
         return [found.get(key) for key in keys]
 
     async def _find(self, keys: Document, limit: int) -> list[tuple[str, Record]]:

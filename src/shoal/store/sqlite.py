@@ -3,25 +3,32 @@
 import asyncio
 import sqlite3
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from shoal.patience import patience
 from shoal.store import checksums, sqlite_file
 from shoal.store.base import Record, StoreAway, check_size, first_revision, prefix_end
+from shoal.store.turns import Turns
 from shoal.threads import WatchedThreads
 
 BUSY_TIMEOUT_S = 5.0
 PATIENCE_S = 7.0
 TURN_POLL_S = 0.002
+BATCH_CALLS, BATCH_BYTES = 128, 1 << 20
 # The first key comes from the index, and the second from the row that it points to.
 _SCAN = "SELECT key, (SELECT key FROM records WHERE rowid = hit.rowid), value, revision FROM records AS hit"
 
 T = TypeVar("T")
+Work = Callable[[sqlite3.Connection], Any]
 
 
 class SqliteStore:
-    """Statements run on one thread of their own, so an fsync never holds up the event loop."""
+    """Statements run on one thread of their own, so an fsync never holds up the event loop.
+
+    Calls that queue share one visit to that thread and one transaction, so a crowd costs a few fsyncs.
+    """
 
     def __init__(self, path: Path | str, *, create: bool = True) -> None:
         self._path, self._create = Path(path), create
@@ -29,9 +36,13 @@ class SqliteStore:
         self._connection: sqlite3.Connection | None = None
         self._inode = self._served = 0
         self._turn = sqlite_file.turn(self._path, BUSY_TIMEOUT_S)
+        self._reads: Turns[Work, Any] = Turns(partial(self._on_thread, self._read_all), lanes=1)
+        self._writes: Turns[Work, Any] = Turns(partial(self._on_thread, self._write_all), lanes=1)
 
     async def get(self, key: str) -> Record | None:
         return await self._read(lambda db: _get(db, key))
+
+    peek = get
 
     async def put_if_absent(self, key: str, value: bytes) -> Record:
         check_size(key, value)
@@ -44,7 +55,7 @@ class SqliteStore:
                 checksums.write(db, key, record)
             return record
 
-        return await self._write(put)
+        return await self._write(put, len(value))
 
     async def cas(self, key: str, revision: int, value: bytes) -> bool:
         check_size(key, value)
@@ -55,7 +66,7 @@ class SqliteStore:
                 checksums.write(db, key, Record(value, revision + 1))
             return swapped
 
-        return await self._write(swap)
+        return await self._write(swap, len(value))
 
     async def scan(self, prefix: str, after: str = "", limit: int = 1000) -> list[tuple[str, Record]]:
         where, start, end = "key >= ? AND key != ? AND key <= ?", max(prefix, after), prefix_end(prefix)
@@ -82,38 +93,54 @@ class SqliteStore:
         self._thread.shutdown(wait=False)
 
     async def _read(self, work: Callable[[sqlite3.Connection], T]) -> T:
-        def at_one_moment(db: sqlite3.Connection) -> T:
-            with db:
-                db.execute("BEGIN")
-                return work(db)
+        return await self._ask(self._reads, work, 0)
 
-        return await self._run(at_one_moment)
+    async def _write(self, work: Callable[[sqlite3.Connection], T], size_bytes: int = 0) -> T:
+        return await self._ask(self._writes, work, size_bytes)
 
-    async def _write(self, work: Callable[[sqlite3.Connection], T]) -> T:
-        def in_turn(db: sqlite3.Connection) -> T:
-            with self._turn.acquire(poll_interval=TURN_POLL_S), db:
-                db.execute("BEGIN IMMEDIATE")
-                changes, result = db.total_changes, work(db)
-                if db.total_changes != changes:
-                    sqlite_file.commit(db, self._path)
-                return result
+    def _read_all(self, works: list[Work]) -> list[Any]:
+        with self._connected() as db:
+            db.execute("BEGIN")
+            return [self._outcome(db, work) for work in works]
 
-        return await self._run(in_turn)
+    def _write_all(self, works: list[Work]) -> list[Any]:
+        db = self._connected()
+        with self._turn.acquire(poll_interval=TURN_POLL_S), db:
+            db.execute("BEGIN IMMEDIATE")
+            changes, outcomes = db.total_changes, [self._outcome(db, work) for work in works]
+            if db.total_changes != changes:
+                sqlite_file.commit(db, self._path)
+            return outcomes
 
-    async def _run(self, work: Callable[[sqlite3.Connection], T]) -> T:
-        def run() -> T:
-            if self._connection is None:
-                self._connection = sqlite_file.connect(self._path, BUSY_TIMEOUT_S, create=self._create)
-                self._inode = self._path.stat().st_ino
-            if self._path.stat().st_ino != self._inode:  # SQLite would go on with a file that has no name.
-                raise sqlite3.DatabaseError("another file has taken its place: restart the coordinator")
-            result = work(self._connection)
-            self._served += 1
-            return result
+    def _outcome(self, db: sqlite3.Connection, work: Work) -> Any:
+        """A damaged record fails only its own call, which has then written nothing."""
+        try:
+            outcome = work(db)
+        except checksums.Damaged as damage:
+            outcome = damage
+        self._served += 1
+        return outcome
 
+    def _connected(self) -> sqlite3.Connection:
+        if self._connection is None:
+            self._connection = sqlite_file.connect(self._path, BUSY_TIMEOUT_S, create=self._create)
+            self._inode = self._path.stat().st_ino
+        if self._path.stat().st_ino != self._inode:  # SQLite would go on with a file that has no name.
+            raise sqlite3.DatabaseError("another file has taken its place: restart the coordinator")
+        return self._connection
+
+    async def _on_thread(self, serve: Callable[[list[Work]], list[Any]], works: list[Work]) -> list[Any]:
+        return await asyncio.get_running_loop().run_in_executor(self._thread, serve, works)
+
+    async def _ask(
+        self, turns: Turns[Work, Any], work: Callable[[sqlite3.Connection], T], size_bytes: int
+    ) -> T:
         try:
             async with patience(PATIENCE_S, lambda: self._served):
-                return await asyncio.get_running_loop().run_in_executor(self._thread, run)
+                outcome: T = await turns.ask(work, max(1 / BATCH_CALLS, size_bytes / BATCH_BYTES))
+            if isinstance(outcome, checksums.Damaged):
+                raise outcome
+            return outcome
         except checksums.Damaged as error:
             raise StoreAway(f"the store in {self._path} is damaged, so restore a backup: {error}") from error
         except (sqlite3.DatabaseError, OSError, UnicodeDecodeError) as error:

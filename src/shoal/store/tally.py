@@ -50,13 +50,21 @@ class Tally:
 
     async def lacking(self) -> set[str]:
         """The identities under which a process of this coordinator counted a write that the store lacks."""
-        seen = [
-            each
-            for each in (self._last, *map(_read, self._path.parent.glob(f"*{SUFFIX}")))
-            if each and each.key.startswith(self._prefix)
-        ]
+        seen = self._seen()
         stored = {key: int(record.value) async for key, record in scan_all(self._store, self._prefix)}
         return {each.store for each in seen if stored.get(each.key, 0) < each.count}
+
+    async def seems_whole(self, identity: str) -> bool:
+        """Whether the store has all that was counted under it. A stale read may wrongly say no."""
+        seen = [each for each in self._seen() if each.store == identity]
+        stored = await asyncio.gather(*(self._store.peek(each.key) for each in seen))
+        return all(
+            record and int(record.value) >= each.count for each, record in zip(seen, stored, strict=True)
+        )
+
+    def _seen(self) -> list[Count]:
+        counts = self._last, *map(_read, self._path.parent.glob(f"*{SUFFIX}"))
+        return [each for each in counts if each and each.key.startswith(self._prefix)]
 
     async def _count(self, identities: list[str]) -> list[bool]:
         identity, last = identities[-1], self._last

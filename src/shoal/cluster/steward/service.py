@@ -25,6 +25,7 @@ from shoal.market.catalogue import Offering
 from shoal.market.market import Market
 from shoal.market.service import MarketService
 from shoal.market.stand_in import StandIn
+from shoal.store import cadence
 from shoal.store.base import StoreAway
 from shoal.store.election import Election
 from shoal.wire.cluster_map import ClusterMap
@@ -76,7 +77,7 @@ class Steward:
                     if self._store_answers:
                         log.warning("the store is away, so the map stands still: %s", error)
                     self._store_answers = False
-                await asyncio.sleep(round_s(self._state))
+                await cadence.rest(round_s(self._state))
         finally:  # So that the folder has every order from before a clean stop, for a restore.
             with contextlib.suppress(StoreAway, TimeoutError):
                 async with asyncio.timeout(LAST_VISIT_S):

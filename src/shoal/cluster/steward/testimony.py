@@ -8,7 +8,7 @@ import msgspec
 
 from shoal.cluster import bans, rebinding
 from shoal.cluster.settings import Settings
-from shoal.cluster.state import KEYS_ENDED_KEY, TERMS_KEY, later_time
+from shoal.cluster.state import KEYS_ENDED_KEY, TERMS_KEY
 from shoal.cluster.stores import is_embedded, secret_mark
 from shoal.durable import write_whole
 from shoal.store import election, mark
@@ -47,8 +47,6 @@ class Testimony:
         if found is None or (seen and not found.follows(seen, shared, self._witness.may_found)):
             raise StoreAway("another store has taken its place")
         if seen and found.id == seen.id:
-            if terms and terms.value and keys_ended_s <= self._keys_ended_s and self._terms_note.exists():
-                keys_ended_s = await self._record_keys_ended()
             if terms:
                 self._note_terms(not terms.value, keys_ended_s)
             return True
@@ -79,16 +77,6 @@ class Testimony:
             await upsert(
                 self._store, KEYS_ENDED_KEY, lambda now: b"%d" % max(int(now or 0), self._keys_ended_s)
             )
-
-    async def _record_keys_ended(self) -> int:
-        """For a front of an earlier release, which begins new terms without that. One steward does it."""
-        known_s = self._keys_ended_s
-        await upsert(
-            self._store,
-            KEYS_ENDED_KEY,
-            lambda now: now if int(now or 0) > known_s else later_time(b"%d" % known_s),
-        )
-        return await self._read_keys_ended_s()
 
     async def _read_keys_ended_s(self) -> int:
         record = await self._store.get(KEYS_ENDED_KEY)
