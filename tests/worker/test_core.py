@@ -309,13 +309,6 @@ async def test_real_claims_are_put_together_from_their_parts(volunteer, monkeypa
     assert any(frame[0] == frames.PART for frame in volunteer.sent)
 
 
-async def test_a_dispatcher_of_0_2_0_gets_each_claim_whole(volunteer):
-    volunteer.worker.lines["d0"].on_frame(b'{"type": "welcome", "heartbeat_s": 1, "lease_s": 6}')
-    claim_on_a_slow_uplink(volunteer, 1, 900_000)
-    await volunteer.play(until=lambda: volunteer.worker.credited == 1)
-    assert not any(frame[0] == frames.PART for frame in volunteer.sent)
-
-
 async def test_a_long_list_of_slices_is_reported_seldom_and_its_last_state_always(volunteer):
     del volunteer.sent[:]
     for number in range(1500):

@@ -83,7 +83,7 @@ class Welcome(Control):
     heartbeat_s: float
     lease_s: float
     cluster: str = ""  # Tickets are good only in the cluster that issued them.
-    takes_parts: bool = False  # Of claims. 0.2.0 takes none.
+    takes_parts: bool = False  # Always set: workers of 0.2.1 would otherwise send no claim in parts.
 
 
 class More(Control):

@@ -212,8 +212,7 @@ class Line:
                 self._on_assignment(message)
             case messages.Challenge() if not self.welcomed and self._connection:
                 self._connection.send(messages.encode(self._sign(message)))
-            case messages.Welcome(heartbeat_s, _, cluster, takes_parts):
-                self._in_parts &= takes_parts
+            case messages.Welcome(heartbeat_s, _, cluster):
                 self.welcomed, self.heartbeat_s, self.awaiting.cluster = True, heartbeat_s, cluster
                 self._receipts.follow(cluster)
                 unsent, self._unsent = self._unsent, []

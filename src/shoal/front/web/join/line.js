@@ -40,7 +40,6 @@ export class Line {
   #sign;
   #inHand = 0;
   #unreadClaimBytes = 0;
-  #takesParts = false;
   #onMore = null; // While a part awaits its answer.
   #quickestMs = Infinity;
   #quietSince = 0; // The last frame came then, or the first unanswered heartbeat left.
@@ -122,7 +121,7 @@ export class Line {
   async claimNext() {
     if (!this.open || !this.#volunteer.receipts.unclaimed.length) return;
     const claim = packClaim(...this.#volunteer.receipts.claimNext(this.awaiting));
-    for (const frame of this.#takesParts ? inParts(claim) : [claim]) {
+    for (const frame of inParts(claim)) {
       this.#unreadClaimBytes += frame.length;
       this.#send(frame);
       if (frame[0] === PART && this.open) await new Promise((resolve) => (this.#onMore = resolve));
@@ -189,7 +188,6 @@ export class Line {
         return this.say("signature", await this.#sign(message.nonce));
       case "welcome":
         this.welcomed = true;
-        this.#takesParts = message.takes_parts ?? false;
         this.awaiting.cluster = message.cluster ?? "";
         this.#volunteer.receipts.follow(this.awaiting.cluster);
         for (const frame of this.#unsent.splice(0)) this.#send(frame);
