@@ -201,8 +201,14 @@ def _may_have_freed(attempt: Attempt, other: Attempt) -> bool:
     return is_untaken and is_late and not _had_text_before(other, attempt)
 
 
+def _was_accepted(attempt: Attempt) -> bool:
+    """A stream that no engine answers opens late, and has no event until its id is bound."""
+    only_waited = not attempt.versions and attempt.sent + UNANSWERED_MS <= attempt.ended
+    return attempt.status == 200 and not only_waited
+
+
 def _judge_retries(attempts: list[Attempt], out: Findings) -> None:
-    accepted = [each for each in attempts if each.status == 200]
+    accepted = [each for each in attempts if _was_accepted(each)]
     for first, second in itertools.combinations(accepted, 2):
         is_freed = _may_have_freed(first, second) or _may_have_freed(second, first)
         if first.content != second.content:
@@ -227,7 +233,7 @@ def _judge_refusals(attempts: list[Attempt], record: Record, out: Findings) -> N
                     or any(rival.status == 200 and _may_have_freed(rival, each) for rival in rivals)
                 )
                 for each in attempts
-                if each.status == 200 and each.content == attempt.content
+                if _was_accepted(each) and each.content == attempt.content
             )
             out.expect("retry: no false conflict", rivals and not owns_id, attempt)
             out.expect("retry: other content", True)

@@ -1,4 +1,7 @@
-"""An engine that computes nothing, and gives each stream a token every 1.25 s, by default."""
+"""An engine that computes nothing, and gives each stream a token every 1.25 s, by default.
+
+A reply of up to five tokens comes at once.
+"""
 
 import asyncio
 import itertools
@@ -13,6 +16,7 @@ from shoal.wire.peers import Link, serve
 
 GAP_S = float(os.environ.get("FRONT_ENGINE_GAP_S", "1.25"))
 ROOM = int(os.environ.get("FRONT_ENGINE_ROOM", "1000000"))  # It is reported once to each front.
+SHORT_TOKENS = 5
 TURNS = round(1000 * GAP_S)  # One a millisecond, so that few tokens share a frame.
 
 
@@ -25,11 +29,15 @@ async def main(role: Role) -> None:
         words[:] = Text(role.library.model(version)).encode(" the")
 
     def receive(link: Link, message: ToEngine) -> None:
-        if isinstance(message, Start):
+        if isinstance(message, Start) and message.max_tokens <= SHORT_TOKENS:
+            link.send(Started(message.stream, 0))
+            for _ in range(message.max_tokens):
+                link.send(Token(message.stream, words[0], message.digest))
+        elif isinstance(message, Start):
             turn = turn_of[link, message.stream] = random.randrange(TURNS)
             turns[turn][link, message.stream] = Token(message.stream, words[0], message.digest)
             link.send(Started(message.stream, 0))
-        elif isinstance(message, Stop):
+        elif isinstance(message, Stop) and (link, message.stream) in turn_of:
             del turns[turn_of.pop((link, message.stream))][link, message.stream]
         elif isinstance(message, Watch):
             link.send(Load(0, ROOM, [], revision=REVISION))

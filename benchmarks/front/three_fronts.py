@@ -1,4 +1,4 @@
-"""Three real coordinators on MongoDB, whose engines are `benchmarks.front.paced_engine`."""
+"""Three real coordinators on MongoDB, or one on SQLite, whose engines are `benchmarks.front.paced_engine`."""
 
 import contextlib
 import resource
@@ -30,7 +30,9 @@ def _tls_settings(folder: Path) -> dict[str, object]:
 
 
 @contextlib.asynccontextmanager
-async def three_fronts(tls: bool, **settings: object) -> AsyncIterator[list[LocalCoordinator]]:
+async def three_fronts(
+    tls: bool, count: int = 3, **settings: object
+) -> AsyncIterator[list[LocalCoordinator]]:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with tempfile.TemporaryDirectory() as scratch:
         folder, secret = Path(scratch), new_secret()
@@ -43,7 +45,7 @@ async def three_fronts(tls: bool, **settings: object) -> AsyncIterator[list[Loca
             **(_tls_settings(folder) if tls else {}),
             **settings,
         }
-        coordinators = [LocalCoordinator(each, secret) for each in plan_cluster(folder, [overrides] * 3)]
+        coordinators = [LocalCoordinator(each, secret) for each in plan_cluster(folder, [overrides] * count)]
         try:
             for coordinator in coordinators:
                 coordinator.bootstrap()

@@ -23,6 +23,13 @@ def test_any_sign_that_an_id_was_taken_holds_later_attempts_to_it(taken, later):
     assert bool(findings.broken) == bool(taken)
 
 
+@pytest.mark.parametrize("shown", [{}, {"versions": ["old"]}, {"ended": 1000}])
+def test_a_client_that_left_before_any_event_of_a_late_stream_has_bound_nothing(shown):
+    left = replace(REFUSED, **{"outcome": "hung_up", "versions": []} | shown)
+    _judge_retries([left, replace(LATER, content={"seed": 1})], findings := Findings())
+    assert bool(findings.broken) == bool(shown)
+
+
 EARLIER = replace(LATER, sent=0, first_token=100)
 ANSWERED = replace(LATER, first_token=4500)
 RIVAL = replace(REFUSED, sent=200, content={"seed": 2})

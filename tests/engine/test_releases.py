@@ -5,11 +5,9 @@ import math
 import pytest
 
 from shoal.model.text.body import REVISION
-from shoal.wire.chat_messages import FOREIGN, Load
 from tests.engine.fleet import Fleet
 from tests.engine.test_options import OPTIONS, Recorded
 from tests.model.test_doubts import NO_CALLS
-from tests.promises.toys import Reply
 
 
 @pytest.mark.parametrize(
@@ -34,11 +32,3 @@ def test_free_text_of_revision_3_is_not_taken():
     reply = Recorded(NO_CALLS)
     reply.revision = 3
     assert Fleet().start(reply).failure == "version"
-
-
-def test_no_chat_is_taken_while_an_engine_of_the_first_release_is_heard():
-    fleet, link = Fleet(), Reply()
-    fleet.engine.handle(link, Load(0, 1, [], revision=FOREIGN), 0)
-    assert fleet.start(Reply()).failure == "version"
-    fleet.engine.on_close(link, 0)
-    assert fleet.start(Reply()).failure is None

@@ -20,8 +20,9 @@ from shoal.cluster.ports import bind
 from shoal.cluster.shared_counts import SharedCounts
 from shoal.durable import write_private
 from shoal.front.accounts.keys import ANONYMOUS
-from shoal.front.ids.records import CONFIRMING_REVISION, request_key
+from shoal.front.ids.records import request_key
 from shoal.front.ids.sealing import Seal, Sealing
+from shoal.front.requests.admission import CONFIRMING_REVISION
 from shoal.front.server import Front
 from shoal.ledger.writer import CreditWriter
 from shoal.model.format import Model

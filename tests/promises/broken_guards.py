@@ -56,7 +56,7 @@ def id_binding():
     async def forget(self, key):
         return None
 
-    records.Records.bind, records.Records.binding = bind, forget
+    records.Records.bind, records.Records.find = bind, forget
     sealing.Sealing.seed = lambda self, key: random.getrandbits(sealing.SEED_BITS)
 
 

@@ -14,7 +14,7 @@ import pytest
 from shoal.cluster import bans, secrets, state
 from shoal.front.accounts import keys as accounts
 from shoal.front.accounts import shares
-from shoal.front.ids import answers, checkpoints, records
+from shoal.front.ids import answers, checkpoints, records, signed
 from shoal.front.jobs import records as jobs
 from shoal.ledger import records as ledger
 from shoal.model import format as model_format
@@ -28,7 +28,7 @@ from shoal.worker import identity, memory
 RECORDED = Path(__file__).with_name("formats.json")
 FORMATS = {
     "protocol": [messages, frames, work],
-    "requests": [records, answers, checkpoints, transcript.ChoiceAnswer],
+    "requests": [records, signed, answers, checkpoints, transcript.ChoiceAnswer],
     "jobs": [jobs],
     "accounts": [accounts, shares],
     "ledger": [ledger],

@@ -24,7 +24,7 @@ from shoal.engine.version import Version
 from shoal.model.text.body import REVISION
 from shoal.model.text.options import Options
 from shoal.model.text.request import samples_as_before
-from shoal.wire.chat_messages import FOREIGN, Bulletin, Failed, Load, Mirror, Start, Stop, ToEngine, Watch
+from shoal.wire.chat_messages import Bulletin, Failed, Load, Mirror, Start, Stop, ToEngine, Watch
 from shoal.wire.cluster_map import Cell
 from shoal.wire.row_messages import Attach, FromDispatcher
 
@@ -171,9 +171,9 @@ class Engine:
         self._report()
 
     def _leave_if_stranded(self, elapsed_s: float, now: float) -> None:
-        """All may lack a layer, such as a new version's last. Earlier releases don't say what they lack."""
+        """All may lack a layer, such as a new version's last."""
         lacking, others = self._routes.lacking_layers(), self._others.items()
-        well = {link: load for link, load in others if load.revision >= 2 and load.lacking_layers < lacking}
+        well = {link: load for link, load in others if load.lacking_layers < lacking}
         self._stranded_s = self._stranded_s + min(elapsed_s, 2 * TICK_S) if well else 0.0
         if self._stranded_s >= self._rules.stranded_s:
             self._chats.give_up(well, now)
@@ -185,11 +185,8 @@ class Engine:
                 link.send(load)
 
     def _on_start(self, link: Link, start: Start, now: float) -> None:
-        """Beside a foreign coordinator, whose dispatchers it can't use, a chat would wait for ever."""
-        is_stranded = any(load.revision == FOREIGN for load in self._others.values())
         version, options = self._chats.versions.get(start.version), Options.unpack(start.options)
-        is_alike = not version or samples_as_before(options, start.revision)
-        if is_alike and not is_stranded:
+        if not version or samples_as_before(options, start.revision):
             self._chats.start(link, start, now)
         else:
             # An older front refuses a new chat that nobody takes only if they were busy. Otherwise it waits.

@@ -74,6 +74,10 @@ def other_release(cause: str) -> ApiError:
     return unavailable(f"the cluster is being upgraded, and {cause}")
 
 
+def id_reused() -> ApiError:
+    return ApiError(409, "id_reused", "This Idempotency-Key was used for a different request.")
+
+
 def answer_changed() -> ApiError:
     message = (
         "The request id was used under another release of Shoal, which may have answered otherwise, "

@@ -15,6 +15,7 @@ from shoal.cluster.public_port import IDLE_CONNECTION_S, PublicPort
 from shoal.cluster.relay import Relay
 from shoal.cluster.role import Role
 from shoal.cluster.secrets import admin_key
+from shoal.cluster.stores import is_embedded
 from shoal.front import http, pages
 from shoal.front.accounts.admin import AdminRoutes
 from shoal.front.accounts.credits import Credits
@@ -31,15 +32,17 @@ from shoal.front.errors import ApiError
 from shoal.front.ids.answers import Answers
 from shoal.front.ids.checkpoints import Checkpoints
 from shoal.front.ids.records import Records
-from shoal.front.jobs.replies import Replies
+from shoal.front.jobs.replies import Replies as JobReplies
 from shoal.front.jobs.service import Jobs
 from shoal.front.queue.line import Line
 from shoal.front.requests.admission import Admission
 from shoal.front.requests.completions import Completions
 from shoal.front.requests.prompts import Prompts
+from shoal.front.requests.replies import Replies
 from shoal.front.sites import Sites
 from shoal.front.status.reports import ReadRoutes
 from shoal.front.traffic import Traffic
+from shoal.store import cadence
 from shoal.store.base import StoreAway
 from shoal.wire.cluster_map import ClusterMap
 
@@ -47,6 +50,7 @@ log = logging.getLogger(__name__)
 
 TICK_S = 1.0
 READY_KEPT_S = 2.5
+GATHER_S, GATHERING_CHATS = 0.05, 32
 SWEEP_PERIOD_S = 60.0
 STOPPING_S = 3.0  # Of `drain_s`, kept for telling the clients and for the last writes.
 LAST_WRITES_S = 1.0
@@ -63,25 +67,25 @@ class Front:
         self._engines = engines = Engines(role.settings.name, role.security)
         self._bulletins = Bulletins(role.name, engines)
         unsaved_dir = role.settings.dir / "unsaved"
-        self._answers = answers = Answers(store, unsaved_dir, self._bulletins.heirs)
+        self._answers = answers = Answers(store, unsaved_dir, self._bulletins.heirs, self._gather)
         self._bulletins.on_bequest = answers.inherit
         self._checkpoints = checkpoints = Checkpoints(store, role.name)
         accounts = Accounts(store, role.settings.api_keys, role.secret("api keys"), lambda: role.bans)
-        self._records = Records(store, unsaved_dir)
-        self._usage = Usage(store, role.name)
+        self._records = Records(store, self._gather)
+        self._usage = Usage(store, role.name, role.settings.dir)
         prompts = Prompts(role.library, engines)
         role.load_versions(prompts.load)
         quotas = Quotas(self._usage.add, role.counts)
         around = ChatSurroundings(engines, self._bulletins, traffic, Chores())
         self._isolation = isolation = Isolation(role, engines, store)
         admission = Admission(role, around, self._records, answers, checkpoints, prompts, quotas, isolation)
-        self._old_versions = admission.old_versions
+        self._old_versions = admission.versions.old
         line = self._line = Line()
-        self._completions = Completions(
-            role, around, accounts, admission, answers, checkpoints, quotas, line, isolation
+        self._replies = Replies(
+            role, around, admission, self._records, answers, checkpoints, quotas, isolation
         )
-        running = self._completions.unattended
-        replies = Replies(role, accounts, quotas, prompts, admission, answers, checkpoints, running)
+        self._completions = Completions(role, around, accounts, self._replies, quotas, line)
+        replies = JobReplies(accounts, quotas, self._replies)
         self._jobs = Jobs(role, store, accounts, self._bulletins, replies, self._obstacle)
         self._completions.accept_job = self._jobs.responses.accept
         credits = Credits(store, lambda: role.bans)
@@ -116,7 +120,7 @@ class Front:
         role = self._role
         role.follow_map(self._follow)
         role.report_metrics(self._metrics)
-        role.busy_versions = self._completions.busy_versions
+        role.busy_versions = self._replies.busy_versions
         self._answers.resume()
         await self._runner.setup()
         listen = role.public_socket(), role.public_tls, role.x25519_tls
@@ -133,14 +137,16 @@ class Front:
     @contextlib.asynccontextmanager
     async def _writing(self) -> AsyncIterator[asyncio.TaskGroup]:
         async with asyncio.TaskGroup() as tasks:
-            writers = [
-                tasks.create_task(each.write_forever())
-                for each in (self._checkpoints, self._usage, self._records)
-            ]
+            writers = [tasks.create_task(each.write_forever()) for each in (self._checkpoints, self._usage)]
             watcher = tasks.create_task(self._isolation.watch_forever())
             yield tasks
             for task in (*writers, watcher):
                 task.cancel()
+
+    async def _gather(self) -> None:
+        """Among many chats, a write to a replica set waits for a tick that all fronts share."""
+        if self._replies.chats >= GATHERING_CHATS and not is_embedded(self._role.settings):
+            await cadence.next_tick(GATHER_S)
 
     def _obstacle(self) -> str | None:
         return self._role.obstacle() or self._engines.obstacle or self._isolation.obstacle

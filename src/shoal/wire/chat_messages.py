@@ -7,9 +7,6 @@ import msgspec
 
 from shoal.wire.peers import Message
 
-FOREIGN = -2  # The revision of 0.1.0, which misreads most of what later releases say.
-_UNSAID = -1
-
 
 class Watch(Message):
     """Asks for a `Load` now, and a few times a second from then on. Engines ask each other too."""
@@ -67,7 +64,7 @@ class Load(Message):
     versions: list[str]  # Those that have chats.
     # By version, the most tokens of prompt and reply that can ever fit.
     context: dict[str, int] = msgspec.field(default_factory=dict)
-    waiting: int = _UNSAID  # How many of the chats are at the door.
+    waiting: int = 0  # How many of the chats are at the door.
     backlog_tokens: int = 0  # Of prompts, waiting or running, that are not yet read.
     wait_s: float = 0.0  # What a long prompt that came now would wait at the door.
     retry_after_s: float = 0.0  # While there is no room, when there should be.
@@ -86,19 +83,13 @@ class Load(Message):
     stride_s: float = 0.0  # What a reply's pass has lately taken.
     is_slow: bool = False  # That is clearly longer than at other engines.
     # For other engines' windows:
-    share: float = _UNSAID  # Of the fleet, that its window gives to long prompts.
-    revision: int = _UNSAID  # Of what requests come to.
+    share: float = 0.0  # Of the fleet, that its window gives to long prompts.
+    revision: int = 0  # Of what requests come to.
     lacking_layers: int = 0  # Those for which it reaches no dispatcher that has every slice.
     # The versions that need such a layer, while a dispatcher of it is unheard. Another engine may run them.
     unreached: list[str] = msgspec.field(default_factory=list)
     stalled: list[str] = msgspec.field(default_factory=list)  # The versions whose chats wait for a slice.
     batch_chats: int = 0  # Running or waiting. The other counts and waits leave them out.
-
-    def __post_init__(self) -> None:
-        """Releases before revision 2 don't say theirs. It shows in where their report ends."""
-        if self.revision == _UNSAID:
-            self.revision = FOREIGN if self.waiting == _UNSAID else 0 if self.share == _UNSAID else 1
-        self.waiting, self.share = max(self.waiting, 0), max(self.share, 0.0)
 
 
 class Queued(Message):

@@ -9,7 +9,8 @@ from shoal.front.accounts.usage import Usage
 from shoal.front.ids import checkpoints
 from shoal.store.base import StoreAway
 from tests.front.accounts.test_keys import bearer
-from tests.front.scripted import PATIENCE_S, FlakyStore, Rig, chat
+from tests.front.scripted import PATIENCE_S, FlakyStore, Rig, chat, until
+from tests.store.fakes import MemoryStore
 
 
 @pytest.fixture
@@ -22,7 +23,7 @@ def settings(monkeypatch):
 @pytest.mark.parametrize("has_landed", [False, True])
 async def test_use_is_added_once_after_a_write_that_failed(tmp_path, monkeypatch, has_landed):
     store = FlakyStore(tmp_path / "store")
-    own, other, cas = Usage(store, "c0"), Usage(store, "c1"), store.real.cas
+    own, other, cas = Usage(store, "c0", tmp_path), Usage(store, "c1", tmp_path), store.real.cas
 
     async def fail(*arguments):
         if has_landed:
@@ -40,6 +41,23 @@ async def test_use_is_added_once_after_a_write_that_failed(tmp_path, monkeypatch
     await store.real.close()
 
 
+@pytest.mark.parametrize("was_written", [False, True])
+async def test_the_use_that_a_killed_front_left_is_added_once_by_its_next_process(tmp_path, was_written):
+    store = MemoryStore()
+    killed = Usage(store, "c0/front-0", tmp_path)
+    writing = asyncio.create_task(killed.write_forever())
+    killed.add("ada", requests=1, tokens=10)
+    await until(lambda: list(tmp_path.glob("*.usage")))
+    writing.cancel()
+    await asyncio.wait([writing])
+    if was_written:
+        await killed.write()
+    await Usage(store, "c0/front-1", tmp_path).write()
+    successor = Usage(store, "c0/front-0", tmp_path)
+    successor.add("ada", requests=1, tokens=100)
+    assert await successor.read_all() == {"ada": {"requests": 2, "tokens": 110}}
+
+
 async def test_a_draining_front_goes_on_writing_use_and_checkpoints(rig: Rig):
     ada = await bearer(rig, "create", "ada")
     rig.script(automatic=False)
@@ -54,6 +72,6 @@ async def test_a_draining_front_goes_on_writing_use_and_checkpoints(rig: Rig):
             await ending.read()
             prompt = len(first.start.prompt)
             used = {"ada": {"requests": 2, "tokens": 2 * (prompt - prompt // 2) + 6}}
-            reader, store = Usage(rig.store, "reader"), rig.store.real
+            reader, store = Usage(rig.store, "reader", rig.folder), rig.store.real
             while await reader.read_all() != used or not await store.scan(checkpoints.PREFIX):
                 await asyncio.sleep(0.01)

@@ -145,6 +145,6 @@ async def test_an_engine_that_reaches_less_blames_a_slice_only_with_the_leader(
     stream.link.send(Waiting(stream.start.stream, "a slice"))
     rig.roles[0].uncovered = uncovered
     (exchange,) = rig.fronts[0]._completions.open
-    await until(lambda: any(each.waiting_for for each in exchange.running))
+    await until(lambda: any(each.waiting_for for each in exchange.attempt.running))
     monkeypatch.setattr("shoal.front.requests.exchange.DEFAULT_DEADLINE_S", 0.0)
     assert (await asked)[1]["error"]["code"] == code

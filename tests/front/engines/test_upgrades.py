@@ -1,7 +1,5 @@
 """Beside another release, a request gets its one answer or a 503, and no engine misreads it."""
 
-import asyncio
-
 import msgspec
 import pytest
 
@@ -9,9 +7,8 @@ from shoal.front.engines import chat as chat_module
 from shoal.front.ids.records import Binding
 from shoal.front.requests import admission
 from shoal.model.text.body import REVISION
-from shoal.wire.chat_messages import FOREIGN, Load
 from shoal.wire.cluster_map import Coordinator, Process
-from tests.front.scripted import PATIENCE_S, Rig, chat, events
+from tests.front.scripted import Rig, chat, events
 
 JSON = {"response_format": {"type": "json_object"}}
 
@@ -33,13 +30,6 @@ def error_of(answer):
     return answer[0], answer[1].get("error", {}).get("code")
 
 
-@pytest.mark.parametrize(("fields", "revision"), [(3, FOREIGN), (12, 0), (21, 1), (None, REVISION)])
-def test_a_report_shows_its_engines_revision(fields, revision):
-    tag, *whole = msgspec.to_builtins(Load(1, 2, [], revision=REVISION))
-    load = msgspec.convert([tag, *whole[:fields]], Load)
-    assert (load.revision, load.waiting, load.share) == (revision, 0, 0)
-
-
 async def test_an_id_is_bound_under_the_lowest_revision_that_gives_its_answer(rig: Rig):
     revisions = []
     for more in ({}, JSON):
@@ -47,11 +37,7 @@ async def test_an_id_is_bound_under_the_lowest_revision_that_gives_its_answer(ri
         ((key, record),) = await rig.store.real.scan("request/")
         revisions.append(msgspec.msgpack.decode(record.value, type=Binding).defaults.revision)
         await rig.store.real.delete(key)
-    assert revisions == [2, 5]  # An older one could never be freed.
-    await add_old_coordinator(rig, 0)
-    assert (await rig.ask(chat(), "id"))[0] == 200
-    ((_, record),) = await rig.store.real.scan("request/")
-    assert msgspec.msgpack.decode(record.value, type=Binding).defaults.revision == 0
+    assert revisions == [2, 5]
 
 
 async def test_a_changed_request_runs_and_is_mirrored_only_on_engines_of_its_release(rig: Rig):
@@ -97,7 +83,6 @@ async def test_an_old_id_is_gone_only_once_its_release_is(rig: Rig, monkeypatch)
     rig.script(automatic=False)
     with monkeypatch.context() as older:
         older.setattr(admission, "lowest_revision", lambda request, text: 1)
-        older.setattr(admission, "CONFIRMING_REVISION", 0)
         async with await rig.post(chat(stream=True, **JSON), "id"):
             await rig.next_stream()
     await add_old_coordinator(rig, 1)
@@ -107,18 +92,6 @@ async def test_an_old_id_is_gone_only_once_its_release_is(rig: Rig, monkeypatch)
     assert error_of(await rig.ask(chat(**JSON), "id")) == (503, "unavailable")
     rig.unmap(rig.engines[2])
     assert error_of(await rig.ask(chat(**JSON), "id")) == (410, "version_gone")
-
-
-async def test_beside_the_first_release_no_chat_is_taken_and_the_front_is_not_ready(rig: Rig):
-    rig.engines[2].load = {"revision": FOREIGN}
-    for link in list(rig.engines[2].links):
-        link.close()
-    await rig.until_metric("engines_reached", 2)
-    async with asyncio.timeout(PATIENCE_S):
-        while (await rig.get("/readyz"))[0] == 200:
-            await asyncio.sleep(0.01)
-    assert error_of(await rig.ask(chat(top_k=1), "id")) == (503, "unavailable")
-    assert rig.started.empty()
 
 
 def add_unheard_coordinator(rig: Rig) -> None:
@@ -141,7 +114,6 @@ async def test_a_coordinator_that_was_never_heard_may_be_old_unless_the_map_know
 async def test_nor_is_an_old_id_gone_at_a_front_that_gets_its_first_map_meanwhile(rig: Rig, monkeypatch):
     with monkeypatch.context() as older:
         older.setattr(admission, "lowest_revision", lambda request, text: 1)
-        older.setattr(admission, "CONFIRMING_REVISION", 0)
         await rig.ask(chat(**JSON), "id")
     await add_old_coordinator(rig, 1)
     cluster_map, rig.roles[0].map = rig.roles[0].map, None
@@ -158,7 +130,6 @@ async def test_an_id_that_an_unheard_old_front_has_yet_to_store_is_not_gone(rig:
     """Earlier releases store an answer only after its reply has ended."""
     with monkeypatch.context() as older:
         older.setattr(admission, "lowest_revision", lambda request, text: 1)
-        older.setattr(admission, "CONFIRMING_REVISION", 0)
         first = await rig.ask(chat(**JSON), "id")
     await rig.until_answers_kept(1)
     ((key, answer),) = await rig.store.real.scan("answer/")

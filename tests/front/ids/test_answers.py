@@ -14,7 +14,6 @@ from shoal.front.ids.answers import ANSWER_KEPT_S, Answers
 from shoal.front.ids.records import Binding
 from shoal.front.ids.sealing import Seal
 from shoal.front.traffic import Traffic
-from shoal.model.text.body import REVISION
 from shoal.model.text.transcript import ChoiceAnswer
 from shoal.store.base import MAX_VALUE_BYTES
 from tests.front.scripted import PATIENCE_S, Rig, chat, events, until
@@ -128,16 +127,6 @@ async def test_an_answer_outlives_a_front_that_dies_before_the_store_is_back(rig
     assert first[0] == 200 and len(on_second_disk) == 1 and not on_second_disk[0].exists()
 
 
-async def test_so_does_one_whose_only_heir_is_not_yet_upgraded(rig: Rig, monkeypatch):
-    class OfRevision2(dict):
-        def __setitem__(self, front, revision):
-            super().__setitem__(front, 2)
-
-    rig.fronts[0]._bulletins.revisions = OfRevision2(rig.fronts[0]._bulletins.revisions)
-    first, on_second_disk = await answer_as_its_front_is_lost(rig, monkeypatch)
-    assert first[0] == 200 and len(on_second_disk) == 1
-
-
 async def test_so_does_an_answer_in_parts_which_go_one_at_a_time(rig: Rig, monkeypatch):
     monkeypatch.setattr(answers, "WHOLE_BYTES", 0)
     monkeypatch.setattr(answers, "PART_BYTES", 32)
@@ -181,7 +170,7 @@ async def test_an_heir_stores_no_head_before_its_parts(rig: Rig, tmp_path, monke
         stored.append(await rig.store.real.get(head))
         return await put(key, value)
 
-    records = answers._close(head := answers._answer_key("key", BINDING), SEAL, HELLO)
+    records = answers._close(head := answers._answer_key("key", BINDING.created_s), SEAL, HELLO, None)
     monkeypatch.setattr(rig.store.real, "put_if_absent", fail_the_part_at_first)
     heir = Answers(rig.store, tmp_path / "unsaved")
     for record in records:
@@ -216,8 +205,8 @@ async def test_each_front_is_asked_in_turn_through_its_own_engine(rig: Rig, monk
     for engine in rig.fronts[0]._engines.reached:
         monkeypatch.setattr(engine, "send", lambda message, engine=engine: sent.append(engine.coordinator))
     monkeypatch.setattr(rig.fronts[0]._bulletins, "tick", lambda window, now_s: None)
-    for name, revision in ("c0", 2), ("c1", REVISION), ("c2", REVISION), ("c3", None):
-        heard = bulletins._News(name, window=Traffic().window(), revision=revision)
+    for name in "c0", "c1", "c2":
+        heard = bulletins._News(name, window=Traffic().window())
         news._hear(msgspec.msgpack.encode(heard))
     assert [await heir(b"", 0.0) for heir in news.heirs()] == [False] * 3
     assert sent == ["c2", "c1", "c0"]

@@ -1,21 +1,17 @@
 """Promise 2: a request ends before its deadline, and its id never has a second answer."""
 
 import asyncio
-import threading
 import time
 
 import msgspec
 import pytest
 
-from shoal.front import errors
-from shoal.front.ids import records, unwanted
+from shoal.front.ids import records
 from shoal.front.ids.answers import ANSWER_KEPT_S, CLOCK_LAG_S, Answers
-from shoal.front.ids.unwanted import Unwanted
 from shoal.front.requests.prompts import Prompts
-from shoal.front.server import Front
 from shoal.model.format import Model
 from shoal.wire.chat_messages import Waiting
-from tests.front.scripted import PATIENCE_S, Rig, chat, events, text_of, until
+from tests.front.scripted import Rig, chat, events, text_of, until
 
 
 def essence(completion):
@@ -65,7 +61,7 @@ async def test_a_finished_answer_costs_two_writes_and_is_replayed_without_an_eng
     rig.store.calls.clear()
     _, first = await rig.ask(chat("a secret prompt"), "id")
     await rig.until_answers_kept(2)
-    assert rig.store.calls == ["put_if_absent", "put_if_absent"]
+    assert rig.store.calls == ["peek", "put_if_absent", "put_if_absent"]
     assert not any(b"secret" in record.value for _, record in await rig.store.real.scan(""))
     for engine in rig.engines:
         engine.die()
@@ -225,7 +221,7 @@ async def test_while_the_store_is_away_running_chats_finish_and_new_ones_wait(ri
     async with await rig.post(chat(stream=True)) as response:
         running = await rig.next_stream()
         rig.store.away = True
-        waiting = asyncio.create_task(rig.ask(chat("new")))
+        waiting = asyncio.create_task(rig.ask(chat("new"), "id"))
         running.send()
         assert [chunk async for chunk in events(response)][-1]["choices"][0]["finish_reason"] == "length"
     assert rig.started.empty() and not waiting.done()
@@ -246,7 +242,7 @@ async def test_nothing_runs_unbound_when_the_store_stays_away(rig: Rig, monkeypa
 
 async def test_the_deadline_holds_while_the_store_hangs(rig: Rig):
     rig.store.away = True
-    assert (await rig.ask(chat(), X_Deadline_Seconds="0.3"))[0] == 504
+    assert (await rig.ask(chat(), "id", X_Deadline_Seconds="0.3"))[0] == 504
 
 
 async def test_the_deadline_ends_a_stream_whose_engine_hangs(rig: Rig):
@@ -277,12 +273,7 @@ async def test_with_a_slice_uncovered_only_a_request_that_cannot_wait_is_refused
     assert (await rig.ask(chat()))[0] == 200
 
 
-async def until_fronts_have_met(rig: Rig) -> None:
-    await until(lambda: "c1" in rig.fronts[0]._bulletins.revisions)
-
-
 async def test_an_id_that_was_refused_at_the_door_outlives_its_version(rig: Rig):
-    await until_fronts_have_met(rig)
     rig.script(busy_for_s=1000)
     assert (await rig.ask(chat(), "id"))[0] == 429
     rig.script(busy_for_s=None)
@@ -290,169 +281,6 @@ async def test_an_id_that_was_refused_at_the_door_outlives_its_version(rig: Rig)
     status, answer = await rig.ask(chat(), "id", front=1)
     assert (status, answer["system_fingerprint"]) == (200, rig.models[1].version)
     assert await rig.ask(chat(), "id") == (200, answer)
-
-
-async def test_an_id_that_a_retry_runs_stays_bound_when_its_first_attempt_is_refused(rig: Rig, monkeypatch):
-    await until_fronts_have_met(rig)
-    is_refused, has_retried, void = asyncio.Event(), asyncio.Event(), records.Records.void
-
-    async def void_late(*arguments):
-        is_refused.set()
-        await has_retried.wait()
-        await void(*arguments)
-
-    monkeypatch.setattr(records.Records, "void", void_late)
-    rig.script(busy_for_s=1000)
-    first = asyncio.create_task(rig.ask(chat(), "id"))
-    async with asyncio.timeout(PATIENCE_S):
-        await is_refused.wait()
-    rig.script(busy_for_s=None)
-    answer = await rig.ask(chat(), "id", front=1)
-    has_retried.set()
-    assert (await first)[0] == 429
-    await rig.until_answers_kept(1)
-    rig.serve(rig.models[1])
-    assert await rig.ask(chat(), "id") == answer
-
-
-async def until_void(rig: Rig) -> None:
-    async with asyncio.timeout(PATIENCE_S):
-        while msgspec.msgpack.decode((await rig.store.real.scan("request/"))[0][1].value)["version"]:
-            await asyncio.sleep(0.01)
-
-
-async def refuse_as_the_store_goes(rig: Rig, monkeypatch) -> None:
-    """The first front never reaches the store again to free the id."""
-
-    async def stay_away(key, binding):
-        raise errors.store_away()
-
-    monkeypatch.setattr(unwanted, "WRITE_WAIT_S", PATIENCE_S)
-    monkeypatch.setattr(rig.fronts[0]._records, "_void", stay_away)
-    rig.script(busy_for_s=1000)
-    assert (await rig.ask(chat(), "id"))[0] == 429
-    rig.script(busy_for_s=None)
-
-
-async def test_an_id_that_waits_to_be_freed_outlasts_its_fronts_process(rig: Rig, monkeypatch):
-    await refuse_as_the_store_goes(rig, monkeypatch)
-    path = rig.roles[0].settings.dir / "unsaved" / "unwanted"
-    next_process = asyncio.create_task(Front(rig.roles[0])._records.write_forever())
-    try:
-        await until_void(rig)
-        await until(lambda: not path.exists())
-    finally:
-        next_process.cancel()
-    rig.serve(rig.models[1])
-    assert (await rig.ask(chat(), "id", front=1))[0] == 200
-
-
-async def test_ids_that_wait_to_be_freed_outlast_a_torn_write_and_a_disk_that_fails(tmp_path, monkeypatch):
-    monkeypatch.setattr(unwanted, "WRITE_WAIT_S", PATIENCE_S)
-    binding = b"binding"
-    await Unwanted(tmp_path / "ids").add("first", binding)
-    with (tmp_path / "ids").open("ab") as file:
-        file.write(b"\ntorn 92a")
-    await Unwanted(tmp_path / "ids").add("second", binding)
-    assert Unwanted(tmp_path / "ids").oldest(9) == [("first", binding), ("second", binding)]
-    diskless = Unwanted(tmp_path / "ids" / "no folder")
-    await diskless.add("third", binding)
-    await diskless.settle()
-    assert diskless.oldest(9) == [("third", binding)]
-
-
-async def test_a_slow_disk_holds_up_no_deadline_that_comes_while_an_id_is_bound(rig: Rig, monkeypatch):
-    await until_fronts_have_met(rig)
-    may_go, was_quick, make_folder = threading.Event(), [], unwanted.make_folder
-
-    def make_slowly(folder):
-        was_quick.append(may_go.wait(PATIENCE_S))
-        make_folder(folder)
-
-    async def never(key, value):
-        await asyncio.Event().wait()
-
-    monkeypatch.setattr(unwanted, "make_folder", make_slowly)
-    monkeypatch.setattr(rig.store, "put_if_absent", never)
-    status, _ = await rig.ask(chat(), "id", X_Deadline_Seconds="3")
-    may_go.set()
-    await until(lambda: was_quick)
-    assert status == 504 and was_quick == [True]
-
-
-@pytest.mark.parametrize("how", ["bind", "hang up", "void"])
-async def test_an_id_that_no_engine_got_is_freed_once_the_store_is_back(rig: Rig, monkeypatch, how):
-    """The store has the binding. Then the write's reply fails or never comes, or the next call fails."""
-    put, has_written = rig.store.real.put_if_absent, asyncio.Event()
-
-    async def put_and_go_away(key, value):
-        record = await put(key, value)
-        if key.startswith("request/"):
-            rig.store.away = True
-            has_written.set()
-            if how == "hang up":
-                await asyncio.Event().wait()
-            if how == "bind":
-                raise records.StoreAway
-        return record
-
-    rig.script(busy_for_s=1000)
-    with monkeypatch.context() as outage:
-        outage.setattr(rig.store.real, "put_if_absent", put_and_go_away)
-        first = asyncio.create_task(rig.ask(chat(), "id"))
-        await asyncio.wait_for(has_written.wait(), PATIENCE_S)
-        if how == "hang up":
-            first.cancel()
-        else:
-            assert (await first)[0] == (503 if how == "bind" else 429)
-        await rig.until_metric("open_requests", 0)
-    rig.store.away = False
-    await until_void(rig)
-    rig.script(busy_for_s=None)
-    assert (await rig.ask(chat("other words"), "id", front=1))[0] == 200
-
-
-@pytest.mark.parametrize("was_freed_before", [False, True])
-async def test_a_bindings_write_that_arrives_after_its_id_was_freed_binds_nothing(
-    rig: Rig, monkeypatch, was_freed_before
-):
-    """The kernel goes on sending what a closed connection had been given."""
-    if was_freed_before:
-        rig.script(busy_for_s=1000)
-        assert (await rig.ask(chat(), "id"))[0] == 429
-        rig.script(busy_for_s=None)
-    name, under_way = "cas" if was_freed_before else "put_if_absent", []
-    write = getattr(rig.store.real, name)
-
-    async def delay(key, *more):
-        if not key.startswith("request/"):
-            return await write(key, *more)
-        under_way.append((key, *more))
-        raise records.StoreAway
-
-    with monkeypatch.context() as cut:
-        cut.setattr(rig.store.real, name, delay)
-        assert (await rig.ask(chat(), "id"))[1]["error"]["code"] == "store_away"
-    await until(lambda: not (rig.roles[0].settings.dir / "unsaved" / "unwanted").exists())
-    await write(*under_way[0])
-    rig.serve(rig.models[1])
-    assert (await rig.ask(chat(), "id"))[0] == 200
-
-
-async def test_a_retry_whose_id_is_freed_under_it_binds_it_anew(rig: Rig, monkeypatch):
-    confirm = records.Records.confirm
-
-    async def confirm_too_late(self, key, binding):
-        await self.void(key, binding)
-        return await confirm(self, key, binding)
-
-    rig.script(busy_for_s=1000)
-    with monkeypatch.context() as slow:
-        slow.setattr(records.Records, "void", lambda *arguments: asyncio.sleep(0))
-        assert (await rig.ask(chat(), "id"))[0] == 429
-    rig.script(busy_for_s=None)
-    monkeypatch.setattr(records.Records, "confirm", confirm_too_late)
-    assert (await rig.ask(chat(), "id", front=1))[0] == 200
 
 
 async def test_an_id_is_not_bound_to_a_version_that_went_while_it_was_prepared(rig: Rig, monkeypatch):

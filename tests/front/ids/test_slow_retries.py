@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from shoal.front.requests.grammars import Grammars
 from tests.front.scripted import Rig, chat, until
 
@@ -34,23 +32,3 @@ async def test_a_retry_keeps_its_version_while_it_is_prepared(rig: Rig, monkeypa
     may_go.set()
     assert (await asked)[1]["system_fingerprint"] == old.version
     await until(lambda: rig.roles[1].busy_versions() == [])
-
-
-@pytest.mark.parametrize("is_store_away", [False, True])
-async def test_a_new_request_goes_on_after_the_look_at_its_id(rig: Rig, monkeypatch, is_store_away):
-    may_go, records, has_looked = slow_down(monkeypatch), rig.fronts[0]._records, []
-    binding = records.binding
-
-    async def look(key):
-        rig.store.away = is_store_away
-        try:
-            return await binding(key)
-        finally:
-            rig.store.away = False
-            has_looked.append(key)
-
-    monkeypatch.setattr(records, "binding", look)
-    asked = asyncio.create_task(rig.ask(chat(), "id"))
-    await until(lambda: has_looked)
-    may_go.set()
-    assert (await asked)[0] == 200

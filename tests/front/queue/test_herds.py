@@ -59,7 +59,7 @@ async def test_a_herd_is_taken_over_many_turns_and_all_of_it_is_served(rig: Rig,
 async def test_a_queue_that_moves_is_not_the_stores_absence(rig: Rig, monkeypatch):
     monkeypatch.setattr(records, "STORE_PATIENCE_S", 1.0)
     SlowBinds(rig, 0.01).may_go.set()
-    assert await codes(rig.ask(chat()) for _ in range(300)) == {"ok": 300}
+    assert await codes(rig.ask(chat(), f"id-{number}") for number in range(300)) == {"ok": 300}
 
 
 async def test_a_store_that_fails_a_call_is_away_though_it_answers_others(rig: Rig, monkeypatch):
@@ -69,12 +69,12 @@ async def test_a_store_that_fails_a_call_is_away_though_it_answers_others(rig: R
         raise StoreAway("the disk is full")
 
     rig.store.put_if_absent = fail
-    assert await codes([rig.ask(chat(), X_Deadline_Seconds="30")]) == {"store_away": 1}
+    assert await codes([rig.ask(chat(), "id", X_Deadline_Seconds="30")]) == {"store_away": 1}
 
 
 async def test_a_fronts_own_pause_is_not_the_stores_absence(rig: Rig, monkeypatch):
     monkeypatch.setattr(records, "STORE_PATIENCE_S", 1.0)
-    binds, reply = SlowBinds(rig, 0.01), asyncio.create_task(rig.ask(chat()))
+    binds, reply = SlowBinds(rig, 0.01), asyncio.create_task(rig.ask(chat(), "id"))
     await until(lambda: binds.asked)
     time.sleep(1.2)
     binds.may_go.set()
@@ -84,7 +84,7 @@ async def test_a_fronts_own_pause_is_not_the_stores_absence(rig: Rig, monkeypatc
 async def test_a_crowd_at_the_port_does_not_hide_that_the_store_is_away(rig: Rig, monkeypatch):
     monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.3)
     SlowBinds(rig)
-    crowd_port(rig, reply := asyncio.create_task(rig.ask(chat())))
+    crowd_port(rig, reply := asyncio.create_task(rig.ask(chat(), "id")))
     assert await codes([reply]) == {"store_away": 1}
 
 
@@ -104,14 +104,14 @@ async def test_what_could_not_be_bound_in_time_is_refused_and_never_reaches_the_
     stop_line(rig)
     monkeypatch.setattr(line, "HERD", 0)
     binds = SlowBinds(rig)
-    assert await codes([rig.ask(chat(), X_Deadline_Seconds="6")]) == {"overloaded": 1}
+    assert await codes([rig.ask(chat(), "id", X_Deadline_Seconds="6")]) == {"overloaded": 1}
     assert not binds.asked
 
 
 async def test_a_herd_hears_that_a_silent_store_is_away(rig: Rig, monkeypatch):
     monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.5)
     SlowBinds(rig)
-    assert await codes(rig.ask(chat()) for _ in range(100)) == {"store_away": 100}
+    assert await codes(rig.ask(chat(), f"id-{number}") for number in range(100)) == {"store_away": 100}
 
 
 async def test_a_reply_that_has_begun_holds_no_slot(rig: Rig, monkeypatch):
@@ -142,12 +142,12 @@ async def test_a_front_refuses_a_deadline_that_it_has_no_moment_for(rig: Rig, mo
 
 async def test_a_deadline_names_the_body_or_the_start_that_it_waited_for(rig: Rig):
     SlowBinds(rig)
-    head = HEAD.replace(b"Host:", b"X-Deadline-Seconds: 2\r\nHost:")
+    head = HEAD.replace(b"Host:", b"X-Deadline-Seconds: 2\r\nIdempotency-Key: id\r\nHost:")
     with await connect(rig, "unaccepted") as cut, await connect(rig, "unaccepted") as whole:
         cut.sendall(head + BODY[:1])
         whole.sendall(head + BODY)
         assert b"while its body was arriving" in await receive(cut)
-        assert b"its id bound" in await receive(whole)
+        assert b"to bind its id" in await receive(whole)
 
 
 def crowd_port(rig: Rig, until_done: asyncio.Future) -> None:

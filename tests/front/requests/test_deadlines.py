@@ -12,7 +12,7 @@ import pytest
 from shoal import chores
 from shoal.cluster import arrival
 from shoal.front.engines.chat import RemoteChat
-from shoal.front.requests.exchange import MAX_EARLY_S, Exchange, allowed_s
+from shoal.front.requests.exchange import MAX_EARLY_S, allowed_s
 from tests.front.scripted import PATIENCE_S, Rig, chat, events, until
 
 BODY = json.dumps(chat()).encode()
@@ -91,16 +91,16 @@ def test_the_way_there_and_back_counts_and_so_does_the_opening(monkeypatch, leas
 async def test_a_streams_error_does_not_wait_for_its_chats_to_stop_and_nothing_follows_it(
     rig: Rig, monkeypatch
 ):
-    run, has_error = Exchange._run, asyncio.Event()
+    run, has_error = RemoteChat.answer, asyncio.Event()
 
-    async def stop_slowly(exchange, chat, seal):
+    async def stop_slowly(chat):
         try:
-            return await run(exchange, chat, seal)
+            return await run(chat)
         finally:
             await has_error.wait()
             chat.on_piece("late", None)
 
-    monkeypatch.setattr(Exchange, "_run", stop_slowly)
+    monkeypatch.setattr(RemoteChat, "answer", stop_slowly)
     rig.script(automatic=False)
     chunks = []
     async with (
@@ -129,13 +129,13 @@ async def test_a_burst_of_scored_tokens_is_read_over_many_turns(rig: Rig, monkey
 
 
 async def test_a_scored_reply_does_not_wait_for_anothers_burst(rig: Rig, monkeypatch):
-    read_by_each_end, finish = [], RemoteChat._finish
+    read_by_each_end, finish = [], RemoteChat.close
 
     def note_end(ending):
         read_by_each_end.append(rig.roles[0].read_metrics()["streamed_tokens_total"])
         finish(ending)
 
-    monkeypatch.setattr(RemoteChat, "_finish", note_end)
+    monkeypatch.setattr(RemoteChat, "close", note_end)
     monkeypatch.setattr(chores, "TURN_S", 0)
     rig.script(automatic=False)
     long = asyncio.create_task(rig.ask(chat(max_tokens=3000, logprobs=True)))

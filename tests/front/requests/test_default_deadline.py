@@ -79,7 +79,7 @@ async def test_our_client_does_not_wait_out_a_second_default_deadline_for_a_hold
     stream = await rig.next_stream()
     stream.link.send(Waiting(stream.start.stream, "a slice"))
     (exchange,) = rig.fronts[0]._completions.open
-    await until(lambda: exchange.waiting_for and attempts[0].events)
+    await until(lambda: exchange.attempt.waiting_for and attempts[0].events)
     await wait(DEFAULT_DEADLINE_S - 4)
     await until(lambda: asked.done() or len(attempts) > 1)
     assert len(attempts) == 1

@@ -80,7 +80,7 @@ class Caller:
 
     @property
     def is_running(self) -> bool:
-        return any(each.running for each in self.rig.fronts[0]._completions.open)
+        return any(each.running and each.heading for each in self.rig.fronts[0]._replies.open)
 
 
 async def completed_and_replayed(caller: Caller):

@@ -6,10 +6,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from shoal.front.accounts.keys import ANONYMOUS
 from shoal.front.errors import ApiError
 from shoal.front.ids import records
-from shoal.front.ids.records import request_key
 from shoal.front.requests import grammars
 from shoal.front.requests.grammars import Grammars
 from shoal.model.text.grammar import ParsersLost
@@ -38,10 +36,8 @@ async def test_a_request_that_gives_up_on_a_shared_read_does_not_break_those_tha
     assert await waiting == "found"
 
 
-@pytest.mark.parametrize("slow", ["a", "b"])
-async def test_all_who_wait_for_one_grammar_hear_that_its_parsers_were_lost(rig: Rig, monkeypatch, slow):
+async def test_all_who_wait_for_one_grammar_hear_that_its_parsers_were_lost(rig: Rig, monkeypatch):
     check, waiting, all_wait = Grammars.check, [], threading.Event()
-    slow_waits = asyncio.Event()
 
     async def count_and_check(*arguments):
         waiting.append(None)
@@ -53,17 +49,8 @@ async def test_all_who_wait_for_one_grammar_hear_that_its_parsers_were_lost(rig:
         all_wait.wait(PATIENCE_S)
         raise ParsersLost()
 
-    async def look_up(self, key):
-        """One request is refused while the other still waits for the store."""
-        if key == request_key(ANONYMOUS.name, slow):
-            slow_waits.set()
-            await asyncio.wait(asked, return_when=asyncio.FIRST_COMPLETED)
-        else:
-            await slow_waits.wait()
-
     monkeypatch.setattr(Grammars, "check", count_and_check)
     monkeypatch.setattr(grammars, "check_grammar", lose)
-    monkeypatch.setattr(records.Records, "binding", look_up)
     body = chat(response_format={"type": "json_object"})
     asked = [asyncio.create_task(rig.ask(body, id)) for id in "ab"]
     async with asyncio.timeout(PATIENCE_S):

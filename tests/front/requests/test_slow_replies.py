@@ -7,7 +7,7 @@ from pathlib import Path
 import openai
 import pytest
 
-from shoal.front.requests import exchange
+from shoal.front.requests import senders
 from tests.front.scripted import Rig, chat, until
 
 TIMEOUT_S = 6
@@ -16,7 +16,7 @@ WHOLE_JS = Path(__file__).parents[2] / "js" / "whole.js"
 
 @pytest.fixture(autouse=True)
 def speaks_soon(monkeypatch, rig: Rig):
-    monkeypatch.setattr(exchange, "SILENT_S", 0.1)
+    monkeypatch.setattr(senders, "SILENT_S", 0.1)
     rig.script(automatic=False)
 
 

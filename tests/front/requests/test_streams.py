@@ -17,10 +17,10 @@ from aiohttp.test_utils import TestServer
 from shoal.client import Client, RequestFailed, SecondAnswer
 from shoal.cluster.local import SHOAL
 from shoal.front import errors, server
+from shoal.front.engines.chat import RemoteChat
 from shoal.front.engines.choice import EngineLoad, Wish, choose, mirror_of, rank
-from shoal.front.requests import admission, completions
 from shoal.front.requests import events as event_stream
-from shoal.front.requests.exchange import Exchange
+from shoal.front.requests import replies
 from shoal.wire.chat_messages import Failed, Load, Queued, Started, Waiting
 from shoal.wire.cluster_map import Process
 from tests.front.scripted import PATIENCE_S, Rig, ScriptedEngine, Stream, chat, events, text_of, until
@@ -134,20 +134,14 @@ async def test_overload_is_refused_before_binding_but_a_retry_is_let_in(rig: Rig
         assert retry.status == 200
 
 
-@pytest.fixture
-def no_usual_lookups(monkeypatch):
-    monkeypatch.setattr(admission, "OVERLOAD_LOOKUPS", 0)
-
-
-async def test_a_refusal_spares_the_store_unless_a_coordinator_is_lost(no_usual_lookups, rig: Rig):
+async def test_a_full_fleet_lets_a_retry_in_however_many_it_has_refused(rig: Rig):
     rig.script(automatic=False)
     async with await rig.post(chat(stream=True), "id"):
         await rig.next_stream()
         rig.script(room=0)
         await rig.until_metric("room", 0)
-        assert (await rig.ask(chat(), "id", front=1))[0] == 429
-        rig.engines[2].die()
-        await rig.until_metric("engines_reached", 2)
+        for number in range(400):
+            assert (await rig.ask(chat(), f"new-{number}", front=1))[0] == 429
         async with await rig.post(chat(stream=True), "id", front=1) as retry:
             assert retry.status == 200
         assert (await rig.ask(chat(), "new", front=1))[0] == 429
@@ -238,7 +232,7 @@ async def test_a_reader_that_never_reads_is_dropped_and_holds_up_nobody(rig: Rig
 
 
 async def test_a_front_that_is_cut_off_sends_a_stalled_client_elsewhere(rig: Rig, monkeypatch):
-    monkeypatch.setattr(completions, "CUT_OFF_STALL_S", 0.1)
+    monkeypatch.setattr(replies, "CUT_OFF_STALL_S", 0.1)
     rig.script(automatic=False)
     rig.engines[1].die()
     rig.engines[2].die()
@@ -260,7 +254,7 @@ async def stall_without_peers(rig: Rig, news) -> tuple[asyncio.Task[Any], Stream
     stream.send(1)
     stream.link.send(news(stream.start.stream))
     (exchange,) = rig.fronts[0]._completions.open
-    await until(lambda: exchange._note() != "keep-alive" or exchange.waiting_for)
+    await until(lambda: exchange._note() != "keep-alive" or exchange.attempt.waiting_for)
     return asked, stream
 
 
@@ -269,7 +263,7 @@ async def test_a_reply_that_has_a_cause_to_wait_outlasts_the_other_coordinators(
     news = partial(Queued, wait_s=1.0) if is_in_line else partial(Waiting, slice_name="a slice")
     rig.roles[0].confirmed_at = -math.inf if is_in_line else math.inf
     asked, stream = await stall_without_peers(rig, news)
-    for later_s in (0, 2 * completions.CUT_OFF_STALL_S):
+    for later_s in (0, 2 * replies.CUT_OFF_STALL_S):
         rig.fronts[0]._completions.tick(time.monotonic() + later_s)
     stream.send()
     assert (await asked)[0] == 200
@@ -285,7 +279,7 @@ async def test_a_front_that_reaches_only_the_store_gives_a_stalled_chat_up_in_th
 
 @pytest.mark.parametrize(("store_answers", "code"), [(False, "unavailable"), (True, "slice_uncovered")])
 async def test_a_front_that_is_cut_off_blames_no_slice(rig: Rig, monkeypatch, store_answers, code):
-    monkeypatch.setattr(completions, "CUT_OFF_STALL_S", 600.0)
+    monkeypatch.setattr(replies, "CUT_OFF_STALL_S", 600.0)
     rig.roles[0].confirmed_at = math.inf if store_answers else -math.inf
     asked, _ = await stall_without_peers(rig, partial(Waiting, slice_name="a slice"))
     monkeypatch.setattr("shoal.front.requests.exchange.DEFAULT_DEADLINE_S", 0.0)
@@ -373,14 +367,14 @@ async def test_our_client_notices_a_second_answer_when_the_binding_is_lost_after
 
 
 async def test_a_reply_that_ends_at_its_deadline_is_finished_or_failed_but_not_both(rig: Rig, monkeypatch):
-    run = Exchange._run
+    run = RemoteChat.answer
 
-    async def run_until_the_deadline(exchange, *arguments):
-        answer = await run(exchange, *arguments)
-        time.sleep(exchange.deadline_s)  # The deadline then strikes in the loop's next turn.
+    async def run_until_the_deadline(chat):
+        answer = await run(chat)
+        time.sleep(1)  # The deadline then strikes in the loop's next turn.
         return answer
 
-    monkeypatch.setattr(Exchange, "_run", run_until_the_deadline)
+    monkeypatch.setattr(RemoteChat, "answer", run_until_the_deadline)
     response = await rig.post(chat(stream=True), X_Deadline_Seconds="1")
     chunks = [chunk async for chunk in events(response)]
     finishes = [choice for chunk in chunks for choice in chunk.get("choices", []) if choice["finish_reason"]]
@@ -408,7 +402,7 @@ async def test_a_long_prompt_outlasts_the_engines_of_other_coordinators(rig: Rig
     await rig.until_metric("engines_reached", 1)
     async with await rig.post(chat(stream=True)) as response:
         stream = await rig.next_stream()
-        for later_s in (0, 2 * completions.CUT_OFF_PROMPT_S):
+        for later_s in (0, 2 * replies.CUT_OFF_PROMPT_S):
             rig.fronts[0]._completions.tick(time.monotonic() + later_s)
         stream.send()
         assert "shoal" in [chunk async for chunk in events(response)][-1]
@@ -559,7 +553,7 @@ async def test_a_prompt_that_moves_before_its_first_token_does_not_count_as_cach
     rig.script(automatic=False)
     asking = asyncio.create_task(rig.ask({"prompt": [7] * 100, "max_tokens": 2}))
     first = await rig.next_stream()
-    await until(lambda: any(exchange.running for exchange in rig.fronts[0]._completions.open))
+    await until(lambda: any(attempt.heading for attempt in rig.fronts[0]._replies.open))
     first.engine.die()
     mirror = await rig.next_stream()
     mirror.link.send(Started(mirror.start.stream, cached_tokens=99))
@@ -575,8 +569,8 @@ async def test_a_takeover_goes_to_the_mirror_even_if_the_chat_once_left_it(rig: 
         second = await rig.next_stream()
         second.send(1)
         await until(lambda: rig.roles[0].read_metrics()["streamed_tokens_total"] == 1)
-        ((running,),) = (exchange.running for exchange in rig.fronts[0]._completions.open)
-        running._copies[1] = first.engine.name  # As when its mirror was lost, and replaced.
+        ((running,),) = (attempt.running for attempt in rig.fronts[0]._replies.open)
+        running.placement.copies[1] = first.engine.name  # As when its mirror was lost, and replaced.
         second.engine.die()
         assert (await rig.next_stream()).engine is first.engine
 

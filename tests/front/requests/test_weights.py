@@ -16,7 +16,7 @@ from shoal.front.accounts.keys import Account
 from shoal.front.engines.chat import RemoteChat
 from shoal.front.errors import ApiError
 from shoal.front.ids.sealing import Seal
-from shoal.front.requests import admission, completions, events, exchange, prompts
+from shoal.front.requests import admission, events, prompts, replies, senders
 from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
 from shoal.model.text import completion
 from tests.front.scripted import PATIENCE_S, chat, until
@@ -35,10 +35,10 @@ async def test_a_request_past_the_limit_is_refused_at_once_and_binds_no_id(rig):
     "body", [chat(n=3, max_tokens=200, **SCORED), {"prompt": ["a b", "c"], "echo": True, "logprobs": 2}]
 )
 async def test_a_reply_that_is_sent_as_it_is_made_is_the_same(rig, monkeypatch, body):
-    monkeypatch.setattr(exchange, "LARGE_BYTES", 1 << 40)
+    monkeypatch.setattr(senders, "LARGE_BYTES", 1 << 40)
     at_once = await (await rig.post(body, "same")).read()
     await rig.until_answers_kept(1)
-    monkeypatch.setattr(exchange, "LARGE_BYTES", 0)
+    monkeypatch.setattr(senders, "LARGE_BYTES", 0)
     monkeypatch.setattr(events, "TURN_BYTES", 100)
     response = await rig.post(body, "same", front=1)
     assert response.content_length is None and await response.read() == at_once
@@ -46,7 +46,7 @@ async def test_a_reply_that_is_sent_as_it_is_made_is_the_same(rig, monkeypatch, 
 
 @pytest.mark.parametrize("body", [chat(n=3, max_tokens=200, **SCORED), chat(stream=True)])
 async def test_a_reply_without_a_length_ends_its_http_1_0_connection(rig, monkeypatch, body):
-    monkeypatch.setattr(exchange, "LARGE_BYTES", 0)
+    monkeypatch.setattr(senders, "LARGE_BYTES", 0)
     reader, writer = await asyncio.open_connection("127.0.0.1", rig.roles[0].public_port)
     data = json.dumps(body).encode()
     head = b"POST /v1/chat/completions HTTP/1.0\r\nConnection: keep-alive\r\nContent-Length: %d\r\n\r\n"
@@ -96,7 +96,7 @@ async def test_only_the_choices_that_run_have_a_chat(rig, monkeypatch, stream):
     monkeypatch.setattr(admission, "RemoteChat", make)
     async with await rig.post(chat(n=128, stream=stream)) as response:
         assert response.status == 200 and b'"error"' not in await response.read()
-    assert len(counts) == 128 and max(counts) <= 2 * completions.MAX_LANES
+    assert len(counts) == 128 and max(counts) <= 2 * replies.MAX_LANES
 
 
 async def test_attempts_that_end_together_seal_and_save_their_answer_once(rig, monkeypatch):

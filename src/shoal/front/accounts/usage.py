@@ -1,31 +1,49 @@
-"""What each account has used in all. A front adds its part every few seconds, which a crash loses."""
+"""What each account has used in all. A front adds its part every few seconds, from a file on its disk."""
 
 import asyncio
 import contextlib
 import secrets
-from collections import Counter, defaultdict
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
 import msgspec
 
+from shoal.durable import write_private
 from shoal.store.base import Store, StoreAway, scan_all, upsert
 
 PREFIX = "usage/"
 WRITE_EVERY_S = 10.0
+SAVE_PAUSE_S = 0.1  # Between writes to the disk, so a kill loses at most about this much.
 WRITES_AT_ONCE = 16
 UNUSED = {"requests": 0, "tokens": 0}
 
 
-class Usage:
-    def __init__(self, store: Store, front: str) -> None:
-        self._store, self._mark = store, f"batch of {front}"
-        self._batches: dict[str, tuple[int, Counter[str]]] = {}  # Numbered, until they are known to be added.
-        self._writing = asyncio.Lock()
-        self._unwritten = defaultdict[str, Counter[str]](Counter)
+class _Batch(msgspec.Struct, array_like=True):
+    number: int
+    requests: int = 0
+    tokens: int = 0
 
-    def add(self, account: str, **amounts: int) -> None:
-        self._unwritten[account].update(amounts)
+
+class Usage:
+    def __init__(self, store: Store, front: str, folder: Path) -> None:
+        self._store, self._mark = store, f"batch of {front}"
+        self._path = folder / f"{front.rpartition('/')[2]}.usage"
+        self._batches: dict[str, list[_Batch]] = {}  # By account, oldest first, until known to be added.
+        self._open: dict[str, _Batch] = {}  # The last of those, if no write has had it yet.
+        self._writing, self._has_changed = asyncio.Lock(), asyncio.Event()
+        self._disk = ThreadPoolExecutor(1)  # Its own, since the disk may hang.
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            self._batches = msgspec.json.decode(self._path.read_bytes(), type=dict[str, list[_Batch]])
+
+    def add(self, account: str, requests: int = 0, tokens: int = 0) -> None:
+        if (batch := self._open.get(account)) is None:
+            batch = self._open[account] = _Batch(secrets.randbits(52))
+            self._batches.setdefault(account, []).append(batch)
+        batch.requests += requests
+        batch.tokens += tokens
+        self._has_changed.set()
 
     async def read_all(self) -> dict[str, dict[str, int]]:
         await self.write()
@@ -33,35 +51,54 @@ class Usage:
         return {key.removeprefix(PREFIX): _totals(record.value) async for key, record in records}
 
     async def write_forever(self) -> None:
-        while True:
-            await asyncio.sleep(WRITE_EVERY_S)
-            await self.write()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._save_forever())
+            while True:
+                await asyncio.sleep(WRITE_EVERY_S)
+                await self.write()
 
     async def write(self) -> None:
         async def lane(accounts: Iterator[str]) -> None:
             with contextlib.suppress(StoreAway):
                 for account in accounts:
-                    await self._write_batch(account)
-                    if used := self._unwritten.pop(account, None):
-                        self._batches[account] = secrets.randbits(52), used
-                        await self._write_batch(account)
+                    await self._write_batches(account)
 
         async with self._writing:
-            accounts = iter([*self._batches.keys() | self._unwritten.keys()])
+            accounts = iter(list(self._batches))
             await asyncio.gather(*(lane(accounts) for _ in range(WRITES_AT_ONCE)))
 
-    async def _write_batch(self, account: str) -> None:
-        if account in self._batches:
-            await upsert(self._store, PREFIX + account, partial(self._added, *self._batches[account]))
+    async def _write_batches(self, account: str) -> None:
+        self._open.pop(account, None)
+        batches = list(self._batches[account])
+        await upsert(self._store, PREFIX + account, partial(self._added, batches))
+        del self._batches[account][: len(batches)]
+        if not self._batches[account]:
             del self._batches[account]
+        self._has_changed.set()
 
-    def _added(self, number: int, used: Counter[str], value: bytes) -> bytes:
+    def _added(self, batches: list[_Batch], value: bytes) -> bytes:
         """A write that seemed to fail may have landed, so the record names each front's last batch."""
-        stored = _read(value)
-        if stored.get(self._mark) == number:
-            return value
-        sums = {name: stored[name] + used[name] for name in UNUSED}
-        return msgspec.json.encode(stored | sums | {self._mark: number})
+        stored, numbers = _read(value), [batch.number for batch in batches]
+        new = (
+            batches[numbers.index(stored[self._mark]) + 1 :] if stored.get(self._mark) in numbers else batches
+        )
+        stored["requests"] += sum(batch.requests for batch in new)
+        stored["tokens"] += sum(batch.tokens for batch in new)
+        return msgspec.json.encode(stored | {self._mark: numbers[-1]})
+
+    async def _save_forever(self) -> None:
+        while True:
+            await self._has_changed.wait()
+            self._has_changed.clear()
+            await asyncio.wrap_future(self._disk.submit(self._save, msgspec.json.encode(self._batches)))
+            await asyncio.sleep(SAVE_PAUSE_S)
+
+    def _save(self, data: bytes) -> None:
+        try:
+            write_private(self._path, data)
+        except OSError:  # A file that stayed behind would have its batches added again.
+            with contextlib.suppress(OSError):
+                self._path.unlink()
 
 
 def _read(value: bytes) -> dict[str, int]:

@@ -50,7 +50,6 @@ def _coordinator(front: str) -> str:
 class Bulletins:
     def __init__(self, front: str, engines: Engines) -> None:
         self._front, self._engines = front, engines
-        self.revisions: dict[str, int | None] = {_coordinator(front): REVISION}  # As last heard.
         self._homes, self._orphans = Homes(), Orphans()
         self._untold: list[Placed] = []
         self._windows: dict[str, tuple[float, RecentTraffic]] = {}  # Each with its expiry.
@@ -90,9 +89,7 @@ class Bulletins:
 
     def heirs(self) -> Iterator[Heir]:
         """A front of each other coordinator. The next is always the one that was heard last."""
-        left = {
-            name for name in self._windows if self.revisions[_coordinator(name)]
-        }  # Older ones take no bequest.
+        left = set(self._windows)
         name = self._front  # Siblings share a disk, and a fate.
         while left := {each for each in left if _coordinator(each) != _coordinator(name)}:
             name = max(left, key=lambda each: self._windows[each][0])
@@ -135,7 +132,6 @@ class Bulletins:
         news, now_s = msgspec.msgpack.decode(data, type=_News), time.monotonic()
         if news.front == self._front:
             return
-        self.revisions[_coordinator(news.front)] = news.revision
         for placed in news.placed:
             self._homes.note(placed, now_s)
         if news.orphaned:

@@ -3,13 +3,13 @@
 import itertools
 import logging
 import math
+import time
 from collections.abc import Callable, Mapping
 from typing import Protocol
 
 from shoal.front.engines.choice import EngineLoad, rank
 from shoal.model.format import Model
 from shoal.wire.chat_messages import (
-    FOREIGN,
     Bulletin,
     Failed,
     FromEngine,
@@ -28,25 +28,23 @@ from shoal.wire.peers import Dialer, Link, Security
 
 log = logging.getLogger(__name__)
 
-FOREIGN_OBSTACLE = "some coordinators still run release 0.1.0, which this one can't work with"
 STRANDED_S = 5.0  # As long as an engine waits itself, so one that can still hand its chats over is first.
 
 
 class StreamListener(Protocol):
-    def on_queued(self, wait_s: float) -> None: ...
-    def on_started(self, started: Started) -> None: ...
-    def on_token(self, token: Token) -> None: ...
+    def on_queued(self, wait_s: float, now_s: float) -> None: ...
+    def on_started(self, started: Started, now_s: float) -> None: ...
+    def on_token(self, token: Token, now_s: float) -> None: ...
     def on_waiting(self, slice_name: str) -> None: ...
     def on_failed(self, failure: Failed) -> None: ...
-    def on_lost(self) -> None: ...
-    def on_unmapped(self) -> None: ...
+    def on_lost(self, now_s: float) -> None: ...
+    def move_on(self) -> None: ...
 
 
 class RemoteEngine(EngineLoad):
     def __init__(self, process: Process, security: Security, on_bulletin: Callable[[bytes], None]) -> None:
         super().__init__(process.name, process.coordinator)
         self.work_tokens = 0  # Since this front began to watch it.
-        self.is_foreign = False  # It answers, but is never up.
         self.contexts: dict[str, int] = {}  # By version, also while it restarts and loads them again.
         self.is_behind = False  # It lacks more layers than another does.
         self.is_stranded = False  # It has for long been behind.
@@ -107,16 +105,20 @@ class RemoteEngine(EngineLoad):
         link.send(Watch())
 
     def _on_close(self, link: Link) -> None:
-        self.up = self.is_foreign = False
+        self.up = False
         if self._listeners:
             log.warning("lost engine %s; moving its %d streams", self.name, len(self._listeners))
         for stream in list(self._listeners):
-            if listener := self._forget(stream):
-                (listener.on_unmapped if self._is_unmapped else listener.on_lost)()
+            listener = self._forget(stream)
+            if listener and self._is_unmapped:  # The engine may be well, so this is no chat's doing.
+                listener.move_on()
+            elif listener:
+                listener.on_lost(time.monotonic())
 
     def _on_message(self, link: Link, message: FromEngine) -> None:
-        if isinstance(message, Load) and message.revision == FOREIGN:
-            self.is_foreign = True
+        if isinstance(message, Token):
+            if listener := self._listeners.get(message.stream):
+                listener.on_token(message, time.monotonic())
         elif isinstance(message, Load):
             self.work_tokens += message.work_tokens - self.load.work_tokens if self.up else 0
             self.contexts |= message.context
@@ -124,9 +126,7 @@ class RemoteEngine(EngineLoad):
         elif isinstance(message, Bulletin):
             self._on_bulletin(message.data)
         elif listener := self._listeners.get(message.stream):
-            if isinstance(message, Token):
-                listener.on_token(message)
-            elif isinstance(message, Waiting):
+            if isinstance(message, Waiting):
                 listener.on_waiting(message.slice_name)
             elif isinstance(message, Failed):
                 self._forget(message.stream)
@@ -138,9 +138,9 @@ class RemoteEngine(EngineLoad):
         if message.stream in self._unanswered:
             self.confirm(self._unanswered.pop(message.stream))
         if isinstance(message, Queued):
-            listener.on_queued(message.wait_s)
+            listener.on_queued(message.wait_s, time.monotonic())
         else:
-            listener.on_started(message)
+            listener.on_started(message, time.monotonic())
 
 
 class Engines:
@@ -160,8 +160,7 @@ class Engines:
                 self._engines[process] = RemoteEngine(process, self._security, self.on_bulletin)
 
     def tick(self, now_s: float) -> None:
-        """Earlier releases don't say what they lack."""
-        said = [engine.load.lacking_layers for engine in self.reached if engine.load.revision >= 2]
+        said = [engine.load.lacking_layers for engine in self.reached]
         for engine in self._engines.values():
             engine.review(min(said, default=math.inf), self._serving, now_s)
 
@@ -184,20 +183,19 @@ class Engines:
     def reached(self) -> list[RemoteEngine]:
         return [engine for engine in self._engines.values() if engine.up]
 
-    def revisions(self, by_coordinator: Mapping[str, int]) -> set[int]:
+    def revisions(self, by_coordinator: Mapping[str, int], oldest: int) -> set[int]:
         """As last reported. An engine that is away still counts, and one that was never heard may be old."""
         reported = [(engine.load.revision, engine.coordinator) for engine in self._engines.values()]
-        return {by_coordinator.get(name, 0) if said == FOREIGN else said for said, name in reported}
+        return {said if said > 0 else by_coordinator.get(name, oldest) for said, name in reported}
 
-    @property
-    def has_foreign(self) -> bool:
-        return any(engine.is_foreign for engine in self._engines.values())
+    def have_room(self, version: str, revision: int, tokens: int) -> bool:
+        return any(
+            each.room > 0 and each.knows(revision) and each.fits(version, tokens) for each in self.reached
+        )
 
     @property
     def obstacle(self) -> str | None:
         """Why no engine could run any chat."""
-        if self.has_foreign:
-            return FOREIGN_OBSTACLE
         return None if self.reached else "no engine can be reached"
 
     @property

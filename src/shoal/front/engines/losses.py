@@ -16,6 +16,7 @@ SUSPECT_ALIKE = 3  # At one place.
 SUSPECT_SETBACKS = 5  # Anywhere. If all those were at one place, the next one there is proof.
 MOST_SETBACKS = 12  # Then the attempt is given up, though nothing is known against the request.
 SIT_OUT_S = (3.0, 10.0)
+SETTLE_S = 1.0  # By then, engines that were lost together are all known to be.
 AHEAD_TOKENS, AHEAD_S = 64, 2.0  # The most that an engine may be beyond the last token that it sent.
 
 ANYWHERE = 0, math.inf
@@ -25,6 +26,8 @@ class Losses:
     def __init__(self) -> None:
         self.in_a_row = 0
         self.is_proven = False
+        self.last_s = self.rests_until_s = -math.inf  # Its last loss, and when it may have another engine.
+        self._is_suspect = False  # Its engine was surely alive when it took the chat.
         self._setbacks = 0  # Since it last got further than ever.
         self._furthest = 0
         self._place: tuple[int, float] = ANYWHERE  # Between these positions is its present engine.
@@ -49,8 +52,21 @@ class Losses:
         is_suspect = self.in_a_row >= SUSPECT_LOSSES or self._alike >= SUSPECT_ALIKE
         return random.uniform(*SIT_OUT_S) if is_suspect or self._setbacks >= SUSPECT_SETBACKS else 0.0
 
-    def on_moved(self) -> None:
-        self._place = ANYWHERE
+    def are_settled(self, now_s: float) -> bool:
+        return now_s >= max(self.last_s + SETTLE_S, self.rests_until_s)
+
+    def on_lost(self, now_s: float, is_idle: bool) -> None:
+        self.last_s = now_s
+        if self.in_a_row and not self._is_suspect:  # This engine may have gone with the last.
+            self.rests_until_s = now_s + SETTLE_S
+        elif not is_idle:
+            self.rests_until_s = now_s + self.add()
+
+    def on_moved(self, now_s: float) -> None:
+        self._place, self._is_suspect = ANYWHERE, now_s - self.last_s >= SETTLE_S
+
+    def on_started(self) -> None:
+        self._is_suspect = True
 
     def on_progress(self, position: int) -> None:
         """An engine has read or held so many tokens, from the prompt's start. Its next step may be longer."""

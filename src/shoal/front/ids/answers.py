@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from shoal.durable import write_private
 from shoal.front import errors
 from shoal.front.cache import Cache
-from shoal.front.ids.records import STORE_RETRY_S, Binding, patiently
+from shoal.front.ids.records import STORE_RETRY_S, Binding, Gather, patiently
 from shoal.front.ids.sealing import Seal
 from shoal.front.weights import echoed_bytes
 from shoal.model.text.transcript import ChoiceAnswer
@@ -47,6 +47,7 @@ class _Kept(msgspec.Struct, frozen=True, omit_defaults=True):
     clock_s: float = 0.0
     sealed: bytes | None = None  # None in a record of release 0.1, which is itself one plain `ChoiceAnswer`.
     parts: list[str] = []  # Of an answer that no one record holds: how the keys of its records end.
+    binding: Binding | None = None  # Of a signed id, which has no record of its own.
 
 
 class _Large(msgspec.Struct, frozen=True, array_like=True):
@@ -58,12 +59,12 @@ _Unsaved = list[tuple[str, _Kept]]  # By key, in the order of writing.
 Heir = Callable[[bytes, float], Awaitable[bool]]  # Whether it has a record safe, within so many seconds.
 
 
-def _answer_key(key: str, binding: Binding) -> str:
+def _answer_key(key: str, created_s: float) -> str:
     # In order of age, so that a sweep reads little more than it deletes.
-    return f"answer/{int(binding.created_s):012d}/{key}"
+    return f"answer/{int(created_s):012d}/{key}"
 
 
-def _close(store_key: str, seal: Seal, answers: list[ChoiceAnswer]) -> _Unsaved:
+def _close(store_key: str, seal: Seal, answers: list[ChoiceAnswer], binding: Binding | None) -> _Unsaved:
     echoes = [answer.pieces[0] if answer.echoed else None for answer in answers]
     repeats = [at for at in range(1, len(answers)) if echoes[at] and echoes[at] == echoes[at - 1]]
     lean = [
@@ -71,13 +72,13 @@ def _close(store_key: str, seal: Seal, answers: list[ChoiceAnswer]) -> _Unsaved:
     ]
     plain, now_s = _encode(_Large(lean, repeats)), time.time()
     if len(plain) + echoed_bytes(echoes) <= WHOLE_BYTES:
-        return [(store_key, _Kept(now_s, sealed=seal.close(_encode(answers), _PURPOSE)))]
+        return [(store_key, _Kept(now_s, sealed=seal.close(_encode(answers), _PURPOSE), binding=binding))]
     # Two attempts differ in their usage, so their parts must not mix.
     attempt, parts = uuid.uuid4().hex, {}
     for start in range(0, len(plain), PART_BYTES):
         name = f"/{attempt}/{start}"
         parts[name] = _Kept(now_s, sealed=seal.close(plain[start : start + PART_BYTES], name.encode()))
-    head = _Kept(now_s, sealed=b"", parts=list(parts))
+    head = _Kept(now_s, sealed=b"", parts=list(parts), binding=binding)
     return [*((store_key + name, part) for name, part in parts.items()), (store_key, head)]
 
 
@@ -93,8 +94,14 @@ def _open_large(plain: bytes) -> list[ChoiceAnswer]:
 
 
 class Answers:
-    def __init__(self, store: Store, unsaved_dir: Path, heirs: Callable[[], Iterable[Heir]] = list) -> None:
-        self._store, self._unsaved_dir, self._heirs = store, unsaved_dir, heirs
+    def __init__(
+        self,
+        store: Store,
+        unsaved_dir: Path,
+        heirs: Callable[[], Iterable[Heir]] = list,
+        gather: Gather | None = None,
+    ) -> None:
+        self._store, self._unsaved_dir, self._heirs, self._gather = store, unsaved_dir, heirs, gather
         self._confirming: set[asyncio.Task[None]] = set()
         self._saving: dict[asyncio.Task[None], int] = {}  # Each with its size in bytes.
         self._safe: dict[str, asyncio.Event] = {}  # Of those, by key.
@@ -104,7 +111,7 @@ class Answers:
 
     async def find(self, key: str, binding: Binding, seal: Seal) -> list[ChoiceAnswer]:
         """One for each choice, or none."""
-        store_key = _answer_key(key, binding)
+        store_key = _answer_key(key, binding.created_s)
         record = await patiently(lambda: self._store.get(store_key))
         if record is None:
             return []
@@ -117,13 +124,23 @@ class Answers:
         plain = seal.open(kept.sealed, _PURPOSE)
         return msgspec.msgpack.decode(plain, type=list[ChoiceAnswer]) if plain else []
 
+    async def binding(self, key: str, created_s: float) -> Binding | None:
+        record = await patiently(lambda: self._store.get(_answer_key(key, created_s)))
+        return msgspec.msgpack.decode(record.value, type=_Kept).binding if record else None
+
     async def keep(
-        self, key: str, binding: Binding, seal: Seal, answers: list[ChoiceAnswer], most_s: float
+        self,
+        key: str,
+        binding: Binding,
+        seal: Seal,
+        answers: list[ChoiceAnswer],
+        most_s: float,
+        with_binding: bool = False,
     ) -> None:
         """Returns once they are safe. The store gets up to `most_s` first. Cancelling ends only the wait."""
-        store_key = _answer_key(key, binding)
+        store_key = _answer_key(key, binding.created_s)
         if store_key not in self._safe:
-            unsaved = _close(store_key, seal, answers)
+            unsaved = _close(store_key, seal, answers, binding if with_binding else None)
             patience_s = min(WAIT_S + WAIT_S_PER_BYTE * _size_bytes(unsaved), most_s)
             self._begin(unsaved, patience_s, heir_s=most_s - patience_s)
         await self._safe[store_key].wait()
@@ -214,6 +231,8 @@ class Answers:
         heir_s: float | None,
     ) -> None:
         async def write() -> None:
+            if self._gather:
+                await self._gather()
             await self._write(unsaved)
             safe.set()  # Also while this disk hangs.
 

@@ -5,13 +5,14 @@ someone who has the request already, even if that someone has the secret too.
 """
 
 import hashlib
-from collections.abc import Iterator
+import hmac
 from typing import NamedTuple
 
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
+from shoal.front.ids.signed import SIGNATURE_BYTES, SignedId
 from shoal.model.text.body import Request
 
 SEED_BITS = 53  # JavaScript holds no larger integer.
@@ -39,31 +40,49 @@ class Content(NamedTuple):
     seal: Seal
 
 
+def _pack(key: str, request: Request) -> bytes:
+    # Unlike MessagePack, JSON takes any integer that a client may send.
+    return msgspec.json.encode([key, *request.content()])
+
+
+def _hash(packed: bytes, secret: bytes) -> bytes:
+    return hashlib.blake2b(packed, key=secret, digest_size=16).digest()
+
+
+def _seal(packed: bytes, secret: bytes) -> Seal:
+    return Seal(hashlib.blake2b(packed, key=secret, person=b"seal").digest())
+
+
+def _signature(account: str, signed: SignedId, request: Request, secret: bytes) -> bytes:
+    packed = _pack(f"{signed.unsigned} {account}", request)
+    return hashlib.blake2b(packed, key=secret, person=b"id", digest_size=SIGNATURE_BYTES).digest()
+
+
 class Sealing:
     def __init__(self, content_secrets: list[bytes], seed_secret: bytes) -> None:
         """The first of `content_secrets` is for new requests. The others are from before rotations."""
         self._content_secrets, self._seed_secret = content_secrets, seed_secret
 
-    @property
-    def lowest_revision(self) -> int:
-        """Before revision 1, a front knew only the founding secret's hashes."""
-        return int(len(self._content_secrets) > 1)
-
     def content(self, key: str, request: Request) -> Content:
         """Of the request before it is tokenized, so that a publish can't change it."""
-        return next(self._contents(key, request))
+        packed, secret = _pack(key, request), self._content_secrets[0]
+        return Content(_hash(packed, secret), _seal(packed, secret))
 
     def seal_of_retry(self, key: str, request: Request, bound_hash: bytes) -> Seal | None:
         """None unless this is the request that was bound."""
-        return next((each.seal for each in self._contents(key, request) if each.hash == bound_hash), None)
+        packed = _pack(key, request)
+        matching = (secret for secret in self._content_secrets if _hash(packed, secret) == bound_hash)
+        return next((_seal(packed, secret) for secret in matching), None)
 
-    def _contents(self, key: str, request: Request) -> Iterator[Content]:
-        # Unlike MessagePack, JSON takes any integer that a client may send.
-        packed = msgspec.json.encode([key, *request.content()])
+    def sign(self, account: str, unsigned: SignedId, request: Request) -> SignedId:
+        return unsigned._replace(signature=_signature(account, unsigned, request, self._content_secrets[0]))
+
+    def hash_of_signed(self, account: str, signed: SignedId, key: str, request: Request) -> bytes | None:
+        """As `content` first gave it. None unless the id was made for this account and request."""
         for secret in self._content_secrets:
-            content_hash = hashlib.blake2b(packed, key=secret, digest_size=16)
-            seal_key = hashlib.blake2b(packed, key=secret, person=b"seal")
-            yield Content(content_hash.digest(), Seal(seal_key.digest()))
+            if hmac.compare_digest(_signature(account, signed, request, secret), signed.signature):
+                return _hash(_pack(key, request), secret)
+        return None
 
     def seed(self, key: str) -> int:
         """Derived, not drawn, so a retry gets the same one even from a store that has lost its binding."""

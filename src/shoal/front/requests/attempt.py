@@ -1,0 +1,136 @@
+"""One attempt at a request, and who hears its reply. Neither knows of HTTP."""
+
+import enum
+import math
+from collections.abc import Container
+
+from shoal.front import errors
+from shoal.front.accounts.keys import Account
+from shoal.front.engines.chat import OnPiece, RemoteChat, Status
+from shoal.front.errors import ApiError
+from shoal.front.ids.records import request_key
+from shoal.front.ids.signed import SignedId, new_nonce
+from shoal.front.weights import Weight
+from shoal.model.text.body import Request
+from shoal.model.text.completion import Heading
+from shoal.model.text.fields import RequestError
+from shoal.model.text.transcript import ChoiceAnswer, Transcript
+
+
+class Step(enum.Enum):
+    """What an attempt waits for, in the order in which a new one does."""
+
+    LOOKUP = "the store, to look its id up"
+    PROMPT = "its prompt to be tokenized and checked"
+    ENGINE = "an engine to take it"
+    BINDING = "the store, to bind its id"
+    QUEUE = "its turn in an engine's line"
+    PREFILL = "its prompt to be read"
+    DECODE = "its next token"
+    READER = "its client to read"
+    SAVING = "the store, to keep its answer"
+
+
+def quota_key(account: Account, request_id: str) -> str:
+    """The same for all attempts at a request, even the first, which has only the nonce of its signed id."""
+    signed = SignedId.read(request_id)
+    return request_key(account.name, signed.nonce if signed else request_id)
+
+
+class Attempt:
+    def __init__(
+        self,
+        account: Account,
+        request_id: str | None,
+        request: Request,
+        body: bytes,
+        deadline_s: float,
+        ends_s: float,
+        *,
+        is_batch: bool = False,
+        nonce: str | None = None,
+        refusal: RequestError | None = None,
+    ) -> None:
+        self.account, self.request, self.body, self.is_batch = account, request, body, is_batch
+        self.request_id = request_id  # Without one, the front makes one from the nonce.
+        self.nonce = nonce or new_nonce()
+        self.deadline_s, self.ends_s = deadline_s, ends_s  # How long it was given, and when that is up.
+        self.refusal = refusal  # Of its body, by this release. Then `request` is as earlier ones read it.
+        self.heading: Heading | None = None  # Once its id is bound,
+        self.weight = Weight(0, 0)  # and so is this.
+        self.is_replay = False  # Its answer was stored.
+        self.version: str | None = None  # While it needs one, which must not retire.
+        self.running: list[RemoteChat] = []  # One that broke off stays, to say what it was waiting for.
+        self.step = Step.LOOKUP  # Its stage while no chat runs.
+        self.finished_s = -math.inf  # When the last of its finished choices did.
+        self.is_cut_off = False  # Then its front can't know which slices have holders.
+        self.uncovered: Container[str] = ()  # The slices that have none, by the leader's word.
+
+    @property
+    def stage(self) -> Step:
+        if not self.running:
+            return self.step
+        slowest = min(self.running, key=lambda chat: chat.status)
+        if slowest.status < Status.QUEUED:
+            return Step.ENGINE
+        if slowest.expected_wait_s is not None:
+            return Step.QUEUE
+        return Step.DECODE if slowest.tokens else Step.PREFILL
+
+    @property
+    def progressed_s(self) -> float:
+        return max([self.finished_s, *(chat.progressed_s for chat in self.running)])
+
+    @property
+    def waiting_for(self) -> str | None:
+        """A slice without a holder."""
+        return next(filter(None, (chat.missing_slice(self.uncovered) for chat in self.running)), None)
+
+    @property
+    def expected_wait_s(self) -> float | None:
+        """In an engine's line."""
+        waits_s = [chat.expected_wait_s for chat in self.running if chat.expected_wait_s is not None]
+        return min(waits_s, default=None)
+
+    def note(self) -> str:
+        """Why no text comes, if that is known."""
+        if self.waiting_for and not self.is_cut_off:
+            return f"waiting for a device to hold {self.waiting_for}"
+        wait_s = self.expected_wait_s
+        return "" if wait_s is None else f"waiting in line, about {math.ceil(wait_s)} s"
+
+    def overdue(self, stalled_s: float | None = None) -> ApiError:
+        """The error for its deadline, or for so long without progress. Ask before it is cancelled."""
+        if self.waiting_for:
+            return errors.cut_off() if self.is_cut_off else errors.uncovered(self.waiting_for)
+        if stalled_s is None:
+            fault = f"was not finished within its deadline of {self.deadline_s:g} s"
+        else:
+            fault = f"has made no progress for {stalled_s:g} s"
+        return ApiError(504, "deadline", f"The reply {fault}. It was waiting for {self.stage.value}.")
+
+
+class Listener:
+    """Hears a reply, in the order of these calls. Several choices may be under way at once."""
+
+    async def wait(self, heading: Heading) -> None:
+        """No engine has answered for a while. The id is not yet bound, so nothing of a reply may be shown."""
+
+    async def open(self, heading: Heading) -> None:
+        """The id is bound."""
+
+    async def begin(self, index: int, so_far: Transcript | ChoiceAnswer) -> OnPiece | None:
+        """`so_far` has the choice's pieces, and gains the later ones. Returns who hears of each of those."""
+        return None
+
+    def start(self, index: int) -> None:
+        """The choice has left its engine's line. A stored one never does."""
+
+    async def catch_up(self, index: int) -> None:
+        """The choice has all its pieces. The next one waits for this."""
+
+    def end(self, index: int, answer: ChoiceAnswer) -> None:
+        """The last choice ends only once the whole answer is safe."""
+
+    async def close(self, answers: list[ChoiceAnswer]) -> None:
+        """The account holds the answers' memory until this returns."""

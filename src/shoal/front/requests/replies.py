@@ -1,0 +1,263 @@
+"""Runs an attempt, from its admission to its stored answer, with or without a connection.
+
+An id is bound after an engine has taken its first chat, and before anything is shown. So a refusal has
+written nothing, and of two fronts that race, the one that loses has shown nothing.
+"""
+
+import asyncio
+import math
+import time
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from shoal.cluster.role import Role
+from shoal.front import errors
+from shoal.front.accounts.quotas import Bill, Lanes, Quotas
+from shoal.front.engines.chat import ChatSurroundings, RemoteChat, Status
+from shoal.front.engines.isolation import Isolation
+from shoal.front.errors import ApiError
+from shoal.front.ids.answers import Answers
+from shoal.front.ids.checkpoints import Checkpoints
+from shoal.front.ids.records import Records
+from shoal.front.requests.admission import Admission, Plan
+from shoal.front.requests.attempt import Attempt, Listener, Step, quota_key
+from shoal.model.format import Model
+from shoal.model.text.transcript import ChoiceAnswer
+from shoal.tracebacks import drop_locals
+
+MAX_LANES = 16  # How many of one request's choices run at once.
+ENGINE_ANSWER_S = 2.0  # How long a request's status waits to hear whether an engine takes the chat.
+SAVE_S = 0.25  # The least that the store gets for an answer, and what the disk is left before the deadline.
+CUT_OFF_STALL_S = 5.0
+CUT_OFF_PROMPT_S = 30.0
+UNMAPPING_S = 10.0  # After `away_s`, for a map without the coordinators that are gone.
+
+
+class _Choices:
+    """A chat exists only while it runs. Those of many attempts at a large `n` would slow collections."""
+
+    def __init__(self, attempt: Attempt, plan: Plan, listener: Listener, checkpoints: Checkpoints) -> None:
+        self.used_tokens = 0  # By the chats that are closed.
+        self.answers: dict[int, ChoiceAnswer] = {}  # In the order in which they end.
+        self._attempt, self._plan, self._listener, self._checkpoints = attempt, plan, listener, checkpoints
+        self._chats: dict[int, RemoteChat] = {}
+        self._refusals: dict[int, str] = {}  # The lowest choice's is the request's, so retries get the same.
+
+    async def offer_first(self) -> RemoteChat:
+        """Returns once an engine has taken it."""
+        chat = self._open(0)
+        self._attempt.running.append(chat)
+        try:
+            async with asyncio.timeout(ENGINE_ANSWER_S):
+                await chat.until_taken()
+        except TimeoutError as late:
+            drop_locals(late)
+            await self._listener.wait(self._plan.heading)
+            await chat.until_taken()
+        self._attempt.running.remove(chat)
+        return chat
+
+    async def run(self, lanes: Lanes) -> None:
+        waiting = iter(range(self._plan.choices))
+        if lanes.count == 1:
+            await self._run_lane(waiting, lanes)
+            return
+        try:
+            async with asyncio.TaskGroup() as group:
+                for _ in range(lanes.count):
+                    group.create_task(self._run_lane(waiting, lanes))
+        except ExceptionGroup as failures:
+            for other in failures.exceptions[1:]:
+                drop_locals(other)
+            raise failures.exceptions[0] from None
+        except asyncio.CancelledError as cancelled:
+            drop_locals(cancelled)  # Python 3.11's task group leaves it in a cycle.
+            raise
+
+    def close(self) -> None:
+        for index in list(self._chats):
+            self._close(index)
+
+    async def _run_lane(self, waiting: Iterator[int], lanes: Lanes) -> None:
+        answers, refusals = self.answers, self._refusals
+        for index in waiting:
+            await self._run_choice(index)
+            if refusals and all(earlier in answers for earlier in range(min(refusals))):
+                raise errors.value_refused(refusals[min(refusals)])
+            if refusals:
+                break
+            if len(answers) < self._plan.choices:
+                self._listener.end(index, answers[index])
+        lanes.close_one()
+
+    async def _run_choice(self, index: int) -> None:
+        attempt, chat = self._attempt, self._open(index)
+        chat.on_piece = await self._listener.begin(index, chat.transcript)
+        attempt.running.append(chat)
+        answer = None
+        try:
+            with self._checkpoints.following(chat.start.key, self._plan.seal, chat.progress):
+                if await chat.has_started():
+                    self._listener.start(index)
+                answer = await chat.answer()
+        except ApiError as error:
+            if error.code != errors.VALUE_REFUSED:
+                raise
+            self._refusals[index] = str(error)
+            drop_locals(error)
+        attempt.running.remove(chat)
+        attempt.finished_s = max(attempt.finished_s, chat.progressed_s)
+        if answer:
+            await self._listener.catch_up(index)
+            self.answers[index] = answer
+        self._close(index)
+
+    def _open(self, index: int) -> RemoteChat:
+        if index not in self._chats:
+            assert self._plan.make_chat
+            self._chats[index] = self._plan.make_chat(index)
+        return self._chats[index]
+
+    def _close(self, index: int) -> None:
+        chat = self._chats.pop(index)
+        chat.close()
+        self.used_tokens += chat.used_tokens
+
+
+class Replies:
+    def __init__(
+        self,
+        role: Role,
+        around: ChatSurroundings,
+        admission: Admission,
+        records: Records,
+        answers: Answers,
+        checkpoints: Checkpoints,
+        quotas: Quotas,
+        isolation: Isolation,
+    ) -> None:
+        self.open: set[Attempt] = set()
+        self.chats = 0  # Those that had tokens at the last tick.
+        self._role, self._engines, self._traffic = role, around.engines, around.traffic
+        self._admission, self._records, self._answers = admission, records, answers
+        self._checkpoints, self._quotas, self._isolation = checkpoints, quotas, isolation
+
+    async def run(self, attempt: Attempt, listener: Listener) -> list[ChoiceAnswer]:
+        """Raises `ApiError` or `RequestError`. It keeps no time: its caller cancels it at the deadline."""
+        bill = Bill(attempt.account, quota_key(attempt.account, attempt.request_id or attempt.nonce))
+        choices = None
+        self.open.add(attempt)
+        try:
+            plan = await self._admission.plan(attempt, bill)
+            while not plan.stored:
+                choices = _Choices(attempt, plan, listener, self._checkpoints)
+                with self._quotas.holding(attempt.account, bill.key, plan.weight):
+                    first = await choices.offer_first()
+                    attempt.step, (engine, mirror) = Step.BINDING, first.placement.copies
+                    bound = own = replace(plan.binding, engine=engine or "", mirror=mirror)
+                    if plan.is_proposal:
+                        bound = await self._records.bind(plan.key, own)
+                    if bound.has_same_chat(own):
+                        return await self._compute(
+                            attempt, plan._replace(binding=bound), listener, choices, first
+                        )
+                choices.close()  # Another attempt was first, so this one is a retry of that.
+                choices = None
+                plan = await self._admission.plan_retry(attempt, bill, bound)
+            return await self._replay(attempt, plan, listener, bill)
+        finally:
+            self.open.remove(attempt)
+            if choices:
+                choices.close()
+            self._quotas.settle(bill, choices.used_tokens if choices else 0, time.monotonic())
+
+    async def check(self, attempt: Attempt) -> Model:
+        """Returns the serving version, or raises what that has against the request's content."""
+        return await self._admission.check(attempt)
+
+    def busy_versions(self) -> list[str]:
+        """A retry that is being prepared, or a choice that waits for its reader, is at no engine yet."""
+        return list({attempt.version for attempt in self.open if attempt.version})
+
+    def tick(self, now_s: float) -> None:
+        """Once a second, for all chats together: one timer, in place of thousands."""
+        self._engines.tick(now_s)
+        self._isolation.tick(now_s)
+        self._admission.versions.tick(now_s)
+        reaches_none, reached = self._engines.cut_off, self._engines.reached
+        is_cut_off, uncovered = self._isolation.is_cut_off, set(self._role.uncovered)
+        names = {engine.name for engine in reached}
+        can_mirror = len({engine.coordinator for engine in reached}) > 1
+        self._traffic.stuck.clear()
+        self.chats = 0
+        for attempt in self.open:
+            attempt.is_cut_off, attempt.uncovered = is_cut_off, uncovered
+            for chat in attempt.running:
+                self.chats += bool(chat.tokens)
+                chat.leave_stranded_engine(now_s)
+                if chat.waiting_for and not is_cut_off and (missing := chat.missing_slice(uncovered)):
+                    self._traffic.stuck[missing] += 1
+                if reaches_none or chat.status is Status.UNPLACED:
+                    self._rescue(chat, now_s)
+                elif can_mirror:
+                    chat.replace_lost_mirror(names)
+
+    async def _compute(
+        self, attempt: Attempt, plan: Plan, listener: Listener, choices: _Choices, first: RemoteChat
+    ) -> list[ChoiceAnswer]:
+        attempt.heading, attempt.weight, attempt.step = plan.heading, plan.weight, Step.READER
+        if first.status is Status.ENDED and not first.tokens:
+            await first.answer()  # So that its failure has a status of its own.
+        with self._quotas.lanes(attempt.account, min(plan.choices, MAX_LANES)) as lanes:
+            await listener.open(plan.heading)
+            await choices.run(lanes)
+        attempt.version, attempt.step = None, Step.SAVING
+        answers = [choices.answers[index] for index in range(plan.choices)]
+        most_s = max(attempt.ends_s - time.monotonic() - SAVE_S, SAVE_S)
+        await self._answers.keep(
+            plan.key, plan.binding, plan.seal, answers, most_s, with_binding=plan.is_signed
+        )
+        # Nothing is awaited from here to a stream's end, so no deadline can fail a reply that has ended.
+        listener.end(*choices.answers.popitem())
+        await listener.close(answers)
+        return answers
+
+    async def _replay(
+        self, attempt: Attempt, plan: Plan, listener: Listener, bill: Bill
+    ) -> list[ChoiceAnswer]:
+        attempt.heading, attempt.weight, attempt.step = plan.heading, plan.weight, Step.READER
+        attempt.version, attempt.is_replay = None, True
+        self._quotas.settle(bill, 0, time.monotonic())
+        with self._quotas.holding(attempt.account, bill.key, plan.weight):
+            await listener.open(plan.heading)
+            for index, answer in enumerate(plan.stored):
+                await listener.begin(index, answer)
+                await listener.catch_up(index)
+                listener.end(index, answer)
+            await listener.close(plan.stored)
+        return plan.stored
+
+    def _rescue(self, chat: RemoteChat, now_s: float) -> None:
+        """Keep-alives hold a client here, so a chat that would do better elsewhere must be ended."""
+        stalled_s = now_s - max(chat.heard_s, chat.progressed_s, self._isolation.since_s)
+        is_unplaced, version = chat.status is Status.UNPLACED, chat.start.version
+        if stalled_s > CUT_OFF_STALL_S and stalled_s > self._patience_s(chat):
+            chat.fail(errors.cut_off())
+        elif is_unplaced and self._role.map and version not in self._role.map.versions:
+            chat.fail(errors.unavailable(f"it no longer has version {version}"))
+        elif is_unplaced:
+            chat.try_all_again(now_s)
+
+    def _patience_s(self, chat: RemoteChat) -> float:
+        """For a chat that stands still, while no other coordinator's engine is reached."""
+        if self._isolation.is_stranded:
+            return CUT_OFF_STALL_S
+        is_due = bool(chat.tokens or chat.waiting_for)
+        patience_s = CUT_OFF_STALL_S if is_due else CUT_OFF_PROMPT_S
+        if self._role.obstacle():
+            return patience_s
+        if chat.status is not Status.UNPLACED and (chat.expected_wait_s is not None or not is_due):
+            return math.inf  # A chat may wait in line, or be read, for long.
+        # If the store still answers, the others are more likely gone, and the map will say so.
+        return patience_s if self._isolation.is_alone else self._role.settings.away_s + UNMAPPING_S

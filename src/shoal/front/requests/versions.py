@@ -1,0 +1,94 @@
+"""The version and the revision that a new id is bound to, and whether an old one's may still run."""
+
+import math
+
+import msgspec
+
+from shoal.cluster.role import MAP_TRUSTED_S, Role
+from shoal.front import errors
+from shoal.front.engines.chat import ChatSurroundings
+from shoal.front.engines.old_versions import OldVersions
+from shoal.front.ids.records import OLDEST_REVISION, patiently
+from shoal.model.text.body import REVISION, Request
+from shoal.store.base import StoreAway
+
+MAY_RETURN_S = 3600.0  # A front of another release that has left the map may only be away.
+
+
+class Versions:
+    def __init__(self, role: Role, around: ChatSurroundings) -> None:
+        self.old = OldVersions(role.settings.old_version_s)
+        self._role, self._engines, self._bulletins = role, around.engines, around.bulletins
+        self._mixed_s = -math.inf  # When a front of another release was last in the map.
+
+    async def serving(self, request: Request) -> str:
+        version = await patiently(self._role.serving)
+        if version is None:
+            raise errors.unavailable("it has no model to serve yet")
+        if not version.startswith(request.pinned_version or ""):
+            raise errors.model_not_found(f"That version is not served. Version {version} is.")
+        return version
+
+    def to_stay_on(
+        self, account: str, request: Request, serving: str, tokens: int, now_s: float
+    ) -> str | None:
+        """The old version that ran this conversation's last turn, unless it is time to move."""
+
+        def ran_last_turn(version: str) -> bool:
+            return self._bulletins.ran_last_turn(account, version, request)
+
+        old = next(filter(ran_last_turn, self.usable_old(now_s)), None)
+        if not old or request.pinned_version or ran_last_turn(serving):
+            return None
+        return None if self.old.should_move(old, tokens, self._engines.reached, now_s) else old
+
+    def usable_old(self, now_s: float) -> list[str]:
+        is_map_trusted = now_s - self._role.confirmed_at < MAP_TRUSTED_S
+        return self.old.usable(self._engines.reached, now_s) if is_map_trusted else []
+
+    async def runnable(self, beginning: str) -> str:
+        """This coordinator's map leaves out what is not ready here, so only the leader can say "gone"."""
+        if version := self._mapped(beginning):
+            return version
+        cause = f"it is still copying or checking version {beginning}"
+        try:
+            running = msgspec.json.decode(await self._role.status())["versions"]
+            if not any(each.startswith(beginning) for each in running):
+                raise errors.version_gone(beginning)
+        except StoreAway:
+            cause = f"no leader can be reached, to say whether version {beginning} may still run"
+        if version := self._mapped(beginning):  # A map may have come meanwhile.
+            return version
+        raise errors.unavailable(cause if self._role.map else "it is starting")
+
+    def check_revision(self, revision: int, may_be_retried: bool) -> None:
+        """An older front would end a retry of a later revision for good, so it gets the first attempt too."""
+        if may_be_retried and self._role.map and self.are_fronts_mixed:
+            others = self._engines.revisions(self._role.map.revisions, OLDEST_REVISION)
+            if min(others, default=revision) < revision:
+                cause = "until that ends, a request like this one needs an older coordinator"
+                raise errors.other_release(cause)
+        if (reached := self._engines.reached) and not any(engine.knows(revision) for engine in reached):
+            raise errors.other_release("no engine of this release can be reached")
+
+    @property
+    def are_fronts_mixed(self) -> bool:
+        if (cluster := self._role.map) is None:
+            return True
+        return any(cluster.revisions.get(each.name) != REVISION for each in cluster.coordinators if each.url)
+
+    def tick(self, now_s: float) -> None:
+        if self._role.map and self.are_fronts_mixed:
+            self._mixed_s = now_s
+
+    def may_sign(self, now_s: float) -> bool:
+        """A front that can't read a signed id would bind it afresh, and might give a second answer."""
+        return not self.are_fronts_mixed and now_s - self._mixed_s > MAY_RETURN_S
+
+    def _mapped(self, beginning: str) -> str | None:
+        if (cluster := self._role.map) is None:
+            return None
+        version = next((each for each in cluster.versions if each.startswith(beginning)), None)
+        if version in cluster.closing:
+            raise errors.unavailable(f"version {version} is about to retire")
+        return version
