@@ -55,6 +55,9 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [Real machines](real-machines.md)
 - [Replies first, and how far the main job is from its limits](replies-first.md)
 - [Request ids](request-ids.md)
+- [Binding an id after an engine takes it](binding-late.md)
+- [What a request and a token cost a front](front-cost.md)
+- [What the store's CPU goes to](store-cost.md)
 - [Restores, rotation and growth](operators.md)
 - [Split proofs](split-proofs.md)
 - [Tests that were changed for 0.2.1 and 0.3.0](changed-tests.md)

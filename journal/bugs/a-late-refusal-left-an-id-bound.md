@@ -11,6 +11,6 @@ A late error does not wait for the store: the claim goes into `<dir>/unsaved/unw
 
 The id stays bound if a stream has shown its echo, if its client left after status 200 and so never heard otherwise, or if [an older front could run it](an-id-was-freed-behind-an-older-front.md).
 
-**Tests.** `tests/front/ids/test_late_refusals.py`. The black-box check took every status 200 for a lasting binding, so its judge [changed](../changed-tests.md).
+**Tests.** `tests/front/ids/test_binding.py`, since [a refusal no longer binds](../binding-late.md). The black-box check took every status 200 for a lasting binding, so its judge [changed](../changed-tests.md).
 
 **Cost.** For each such error, a line in a file, for which it waits at most 50 ms, and then a read and a write of the store. The opening event of such a stream names a version that its retry may not have.

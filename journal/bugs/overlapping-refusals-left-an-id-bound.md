@@ -11,6 +11,6 @@
 Any doubt leaves the id bound: an attempt that hung up or whose front died, more than 16 attempts, or a retry across releases. An earlier release does not read the list, so its bindings and its retries still get the lasting mark.
 For the same reason, lines in `<dir>/unsaved/unwanted` now have a form that it passes over.
 
-**Tests.** `tests/front/ids/test_overlapping_attempts.py`.
+**Tests.** `tests/front/ids/test_binding.py`, since [a refusal no longer binds](../binding-late.md).
 
 **Cost.** A binding gains a field. A read and a write for each of an id's first 16 retries without a checkpoint, where only the first had them, and as much for a refused one.

@@ -71,7 +71,7 @@ async def test_beside_a_front_that_reads_no_signature_the_store_has_the_binding(
     assert essence((await rig.ask(chat(), id, front=1))[1]) == essence(first)
 
 
-async def test_a_request_without_an_id_is_answered_while_the_store_is_away(rig: Rig):
+async def test_a_request_without_an_id_needs_no_store_to_begin(rig: Rig):
     rig.store.away = True
     status, first = await rig.ask(chat())
     rig.store.away = False

@@ -1,0 +1,60 @@
+# Binding an id after an engine takes it
+
+## The problem
+
+A front used to [bind an id](request-ids.md) first and ask an engine second. Every refusal then had a write to undo, in a store that might be away,
+beside other attempts that might be running. Three bugs came of that ([1](bugs/id-gone-though-it-never-ran.md), [2](bugs/a-late-refusal-left-an-id-bound.md),
+[3](bugs/overlapping-refusals-left-an-id-bound.md)), and each added a mechanism: void records, a file of ids to free, a list of attempts in the binding.
+One case stayed open, since a dead front frees nothing.
+
+Every request also left about 340 bytes for good, or 20 GB a month at 23 requests a second (derived), though OpenAI's clients send no id and never retry under the front's.
+
+## The order now
+
+1. Look the id up, with a read that costs no write and may be stale.
+2. Give the first chat to an engine. A refusal ends here, and has written nothing.
+3. Put the binding if absent. The prompt is read meanwhile, and tokens wait in the transcript.
+4. If another binding won, stop the chat and go on as its retry. Otherwise show the reply.
+
+Only step 3 decides. So a stale look-up costs a chat that is stopped again, and two fronts that race across a publish show one answer.
+
+| option | a new id | a retry | verdict |
+| --- | --- | --- | --- |
+| Bind first, and undo | 1 write | 1 or 2 writes, tokenized up to twice | The old way |
+| No look-up: start a chat, and let the write tell | 1 write | Starts and stops a chat, even for a stored answer | A lost front's retries would all do that at once |
+| A linearizable look-up | 2 writes, since MongoDB logs one for such a read | 1 write | It [costs the store](store-cost.md) as much as the binding |
+| **A look-up that may be stale** | 1 write and a cheap read | No write | Chosen |
+
+These are counts. Only the first and the last were built. With a cheap look-up, the allowance of look-ups under overload could go, which had refused
+retries after 300 others. So did the second look-up beside a slow prompt.
+
+## Ids that the front makes
+
+| option | verdict |
+| --- | --- |
+| Delete their bindings after a day | A later retry would get a second answer, or an error where the manual promises the same one |
+| Store nothing, and refuse them as ids | It breaks clients that resume by `X-Request-Id`, and the front's own adoption of a hung-up reply |
+| **The id carries the binding** | Chosen |
+
+Such an id has a nonce, the time, the version's first 12 digits, the revision, the default length, and a 56-bit keyed hash of those with the account and the content.
+The seed derives from the id, as before. The version's name and defaults don't fit, so the stored answer has a copy of the binding.
+Once both the answer and the version are gone, other content gets 410 and not 409.
+
+0.2.1 would bind such an id afresh. So while one of its fronts is in the map, and for an hour after, a front makes plain ids and stores them.
+
+Ids that clients give still stay for good, since the manual promises that. `shoal.client` gives one for each request.
+
+## Beside 0.2.1
+
+Its fronts still void their own bindings after a refusal, unless they are marked as retried. `Records.pin` marks one before a retry runs it,
+and a void record counts as absent. Its file `unsaved/unwanted` is no longer read: an id in it stays bound, as it did when its front died.
+
+## What changed for a client
+
+- A stream that no engine has answered after 2 s gets its headers and keep-alives as before, but no event until it is bound. If its client leaves then, the id is free.
+- A request without an id needs no store of its own. After 4 s of an outage it still gets 503, since the front then asks the store which version serves.
+- A write that lands after its 503 binds the id. An engine had taken that request, and its retry runs on that version.
+
+## A wrong guess
+
+Revision 2 looked like a floor that only the undoing needed. Without it, a test found that an id of revision 0 hashes no message's thought, so other content passed for a retry.
