@@ -32,7 +32,7 @@ from shoal.front.errors import ApiError
 from shoal.front.ids.answers import Answers
 from shoal.front.ids.checkpoints import Checkpoints
 from shoal.front.ids.records import Records
-from shoal.front.jobs.replies import Replies as JobReplies
+from shoal.front.jobs.requester import Requester
 from shoal.front.jobs.service import Jobs
 from shoal.front.queue.line import Line
 from shoal.front.requests.admission import Admission
@@ -85,8 +85,8 @@ class Front:
             role, around, admission, self._records, answers, checkpoints, quotas, isolation
         )
         self._completions = Completions(role, around, accounts, self._replies, quotas, line)
-        replies = JobReplies(accounts, quotas, self._replies)
-        self._jobs = Jobs(role, store, accounts, self._bulletins, replies, self._obstacle)
+        requester = Requester(role, accounts, quotas, self._replies)
+        self._jobs = Jobs(role, store, accounts, self._bulletins, requester, self._obstacle)
         self._completions.accept_job = self._jobs.responses.accept
         credits = Credits(store, lambda: role.bans)
         self._deeds = Deeds(store, credits, role.secret("cluster id"))

@@ -240,3 +240,14 @@ async def test_uploads_of_unknown_length_take_only_the_room_that_they_need(rig):
             return response.status
 
     assert await asyncio.gather(*(upload() for _ in range(12))) == [200] * 12
+
+
+@pytest.mark.parametrize("settings", [{"old_version_s": 0}])
+async def test_a_line_is_the_lowest_class_of_work_and_keeps_no_old_version(rig, here):
+    rig.script(automatic=False)
+    batch, starved = await submit(here, jsonl([line("a")])), await rig.next_stream()
+    assert starved.start.is_batch
+    rig.script(automatic=True)
+    rig.serve(rig.models[1], rig.models[0])
+    (good,), _ = await outcome(here, batch)
+    assert starved.stopped and good["response"]["body"]["system_fingerprint"] == rig.models[1].version

@@ -28,7 +28,7 @@ class Progress:
         self.started = asyncio.Event()  # An engine has let some attempt in.
         self.transcript: Transcript | None = None  # A later attempt's may be shorter, but never differs.
         self.note: Callable[[], str] = str  # What its present attempt waits for, if anything.
-        self.refusal = ""  # Why it has no attempt.
+        self.refusal = ""  # The last, until an engine takes it.
         self.listeners: set[asyncio.Event] = set()
 
     def wake(self, *_: object) -> None:
@@ -67,13 +67,16 @@ class Turns:
             own.free()
             common.free()
 
-        progress.on_taken = free_both
+        def on_taken() -> None:
+            progress.refusal = ""
+            free_both()
+
+        progress.on_taken = on_taken
         try:
             while True:
                 await own.hold()
                 await common.hold()
                 try:
-                    progress.refusal = ""
                     return await attempt()
                 except Exception as failure:
                     error = as_api_error(failure)

@@ -14,7 +14,7 @@ from shoal.front.jobs.attempts import Progress, Turns
 from shoal.front.jobs.files import Room, read_lines
 from shoal.front.jobs.lines import Entries, Entry
 from shoal.front.jobs.records import BatchJob, Ticket
-from shoal.front.jobs.replies import Replies, Reply
+from shoal.front.jobs.requester import Reply, Requester
 from shoal.front.jobs.storage import PART_BYTES, Storage, not_found
 from shoal.model.text.body import Kind
 from shoal.model.text.response import format_of
@@ -36,8 +36,8 @@ _EXPIRED = ApiError(504, "batch_expired", "The batch's time ran out before this 
 
 
 class BatchRuns:
-    def __init__(self, storage: Storage, replies: Replies, room: Room) -> None:
-        self.storage, self.replies, self.room, self.turns = storage, replies, room, Turns()
+    def __init__(self, storage: Storage, requester: Requester, room: Room) -> None:
+        self.storage, self.requester, self.room, self.turns = storage, requester, room, Turns()
         self._slots = weakref.WeakValueDictionary[tuple[str, int], asyncio.Semaphore]()
 
     async def work(self, ticket: Ticket, progress: Progress) -> BatchJob | None:
@@ -52,7 +52,7 @@ class BatchRuns:
             progress.listeners.remove(run.has_news)
 
     async def slots(self, account: str) -> asyncio.Semaphore:
-        count = min((await self.replies.account(account)).chats or MAX_RUNNING_LINES, MAX_RUNNING_LINES)
+        count = min((await self.requester.account(account)).chats or MAX_RUNNING_LINES, MAX_RUNNING_LINES)
         return self._slots.setdefault((account, count), asyncio.Semaphore(count))
 
 
@@ -140,7 +140,7 @@ class _Run:
 
         async def attempt() -> Reply:
             kind = KINDS[batch.endpoint]
-            return await self._runs.replies.run(batch.account, id, kind, entry.body, progress, is_batch=True)
+            return await self._runs.requester.run_line(batch.account, kind, entry.body, progress)
 
         outcome = await self._runs.turns.insist(batch.account, progress, attempt)
         if isinstance(outcome, ApiError):

@@ -158,12 +158,15 @@ def batch_object(batch: BatchJob) -> Json:
 
 
 def line_id(batch: BatchJob, index: int) -> str:
-    """It is that line's request id too, so every attempt has the same seed."""
     return "batch_req_" + hashlib.sha256(f"{batch.id}/{index}".encode()).hexdigest()[:32]
 
 
 def answered_line(id: str, custom_id: str | None, status: int, body: Json) -> bytes:
-    response = {"status_code": status, "request_id": id, "body": body}
+    response = {
+        "status_code": status,
+        "request_id": body.get("shoal", {}).get("request_id", id),
+        "body": body,
+    }
     return _encode({"id": id, "custom_id": custom_id, "response": response, "error": None}) + b"\n"
 
 

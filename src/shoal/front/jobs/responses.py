@@ -18,7 +18,7 @@ from shoal.front.http import json_response
 from shoal.front.jobs import objects
 from shoal.front.jobs.attempts import Progress, Turns, is_final
 from shoal.front.jobs.records import Name, ResponseJob, Ticket, key_of
-from shoal.front.jobs.replies import Replies, Reply
+from shoal.front.jobs.requester import Reply, Requester
 from shoal.front.jobs.runner import Runner
 from shoal.front.jobs.storage import Storage, even_if_cancelled, not_found
 from shoal.front.jobs.streams import Streams
@@ -38,8 +38,8 @@ def _overdue(progress: Progress) -> ApiError:
 
 
 class Responses:
-    def __init__(self, storage: Storage, runner: Runner, replies: Replies, id_secret: bytes) -> None:
-        self._storage, self._runner, self._replies, self._id_secret = storage, runner, replies, id_secret
+    def __init__(self, storage: Storage, runner: Runner, requester: Requester, id_secret: bytes) -> None:
+        self._storage, self._runner, self._requester, self._id_secret = storage, runner, requester, id_secret
         self._turns, self._rejoining = Turns(), Turns()
         self._repeats: dict[str, Allowance] = {}
         self.streams = Streams(runner, self._refresh)
@@ -55,7 +55,7 @@ class Responses:
         content = hashlib.sha256(msgspec.json.encode(parsed.content())).digest()
         if not (exchange.given_id and (job := await self._storage.find(ResponseJob, key))):
             self._runner.check_room("response", account.name)
-            heading = await self._replies.check(account, request_id, parsed, body)
+            heading = await self._requester.check(account, request_id, parsed, body)
             queued = objects.queued_response(heading, id, now_s)
             self._charge_repeats(account, len(queued) - ORDINARY_BYTES, time.monotonic())
             job = ResponseJob(
@@ -162,10 +162,10 @@ class Responses:
             job = await self._storage.read(ResponseJob, ticket.name)
             if job is None or job.final:
                 raise not_found("response")
-            return await self._replies.run(job.account, job.request_id, "response", job.body, progress)
+            return await self._requester.run_response(job, progress)
 
         turns = self._rejoining if ticket.has_started else self._turns
-        async with self._replies.as_chat(ticket):
+        async with self._requester.as_chat(ticket):
             return await turns.insist(ticket.account, progress, attempt)
 
     async def _note_start(self, ticket: Ticket, progress: Progress) -> None:

@@ -13,7 +13,7 @@ from shoal.front.http import SITES, bearer_key
 from shoal.front.jobs.batch_runs import BatchRuns
 from shoal.front.jobs.batches import Batches
 from shoal.front.jobs.files import Files, Room
-from shoal.front.jobs.replies import Replies
+from shoal.front.jobs.requester import Requester
 from shoal.front.jobs.responses import Responses
 from shoal.front.jobs.runner import Runner
 from shoal.front.jobs.storage import Storage
@@ -31,18 +31,18 @@ class Jobs:
         store: Store,
         accounts: Accounts,
         bulletins: Bulletins,
-        replies: Replies,
+        requester: Requester,
         obstacle: Callable[[], str | None],
     ) -> None:
-        self._accounts, self._replies = accounts, replies
+        self._accounts, self._requester = accounts, requester
         self.storage = storage = Storage(store, role.secrets.derive_all("jobs"))
         self.runner = runner = Runner(role.name, storage, bulletins.tell_of_jobs, obstacle)
         bulletins.on_jobs = runner.hear
         room = Room(storage)
-        self.responses = Responses(storage, runner, replies, role.secret("seeds"))
+        self.responses = Responses(storage, runner, requester, role.secret("seeds"))
         self._files = Files(storage, room)
         self._batches = Batches(storage, runner, self._files, room)
-        runner.works["batch"] = BatchRuns(storage, replies, room).work
+        runner.works["batch"] = BatchRuns(storage, requester, room).work
 
     def routes(self) -> list[web.RouteDef]:
         responses, files, batches = self.responses, self._files, self._batches
@@ -64,6 +64,7 @@ class Jobs:
 
     def tick(self) -> None:
         self.runner.tick()
+        self._requester.tick()
         self.responses.streams.tick(time.monotonic())
 
     async def hand_over(self) -> None:
@@ -76,5 +77,5 @@ class Jobs:
             raise refusal
         account = await self._accounts.authenticate(bearer_key(request))
         if handler in (self._files.create, self._batches.create):
-            self._replies.count_request(account)
+            self._requester.count_request(account)
         return await handler(request, account)

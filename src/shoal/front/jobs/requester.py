@@ -10,13 +10,15 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from shoal.client import MAX_DEADLINE_S
+from shoal.cluster.role import Role
+from shoal.front import errors
 from shoal.front.accounts.keys import Account, Accounts
 from shoal.front.accounts.quotas import Quotas
 from shoal.front.engines.chat import OnPiece
 from shoal.front.jobs.attempts import Progress
-from shoal.front.jobs.records import Ticket
-from shoal.front.requests import replies
+from shoal.front.jobs.records import ResponseJob, Ticket
 from shoal.front.requests.attempt import Attempt, Listener
+from shoal.front.requests.replies import Replies
 from shoal.model.text.body import Kind, Request, parse_request
 from shoal.model.text.completion import Heading
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
@@ -46,6 +48,10 @@ class _Reporter(Listener):
         self._progress.wake()
 
 
+def _parse(body: bytes, kind: Kind) -> Request:
+    return replace(parse_request(body, kind), stream=False)
+
+
 def _attempt(
     account: Account, request_id: str | None, request: Request, body: bytes, is_batch: bool
 ) -> Attempt:
@@ -53,10 +59,19 @@ def _attempt(
     return Attempt(account, request_id, request, body, MAX_DEADLINE_S, ends_s, is_batch=is_batch)
 
 
-class Replies:
-    def __init__(self, accounts: Accounts, quotas: Quotas, replies: replies.Replies) -> None:
-        self.account, self._quotas, self._replies = accounts.named, quotas, replies
+class Requester:
+    def __init__(self, role: Role, accounts: Accounts, quotas: Quotas, replies: Replies) -> None:
+        self.account = accounts.named
+        self._role, self._quotas, self._replies = role, quotas, replies
+        self._spare: dict[Attempt, asyncio.Timeout] = {}
         self._lines = weakref.WeakValueDictionary[str, asyncio.Lock]()
+
+    def tick(self) -> None:
+        """A line that gets no capacity would keep an old version from retiring for a day."""
+        serving = self._role.map and self._role.map.serving
+        for attempt, timeout in self._spare.items():
+            if serving and attempt.version not in (None, serving) and timeout.when() is None:
+                timeout.reschedule(asyncio.get_running_loop().time() + self._role.settings.old_version_s)
 
     def count_request(self, account: Account) -> None:
         self._quotas.count_request(account, time.monotonic())
@@ -82,18 +97,28 @@ class Replies:
         finally:
             self._quotas.leave(account, ticket.name.key)
 
-    async def run(
-        self,
-        name: str,
-        request_id: str | None,
-        kind: Kind,
-        body: bytes,
-        progress: Progress,
-        is_batch: bool = False,
-    ) -> Reply:
-        request = replace(parse_request(body, kind), stream=False)
-        attempt = _attempt(await self.account(name), request_id, request, body, is_batch)
+    async def run_response(self, job: ResponseJob, progress: Progress) -> Reply:
+        account, request = await self.account(job.account), _parse(job.body, "response")
+        return await self._run(_attempt(account, job.request_id, request, job.body, False), progress)
+
+    async def run_line(self, name: str, kind: Kind, body: bytes, progress: Progress) -> Reply:
+        """Nothing of it is shown until its batch has stored it, so it needs no id that is bound for good."""
+        attempt = _attempt(await self.account(name), None, _parse(body, kind), body, True)
+        try:
+            async with asyncio.timeout(None) as timeout:
+                self._spare[attempt] = timeout
+                return await self._run(attempt, progress)
+        except TimeoutError:
+            raise errors.unavailable("its version is about to retire") from None
+        finally:
+            del self._spare[attempt]
+
+    async def _run(self, attempt: Attempt, progress: Progress) -> Reply:
         progress.note = attempt.note
-        answers = await self._replies.run(attempt, _Reporter(progress))
+        try:
+            answers = await self._replies.run(attempt, _Reporter(progress))
+        except Exception:
+            progress.note = str  # The attempt has the body, which a waiting job must not hold.
+            raise
         assert attempt.heading
         return Reply(attempt.heading, answers)
