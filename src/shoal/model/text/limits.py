@@ -15,6 +15,7 @@ from shoal.model.text.parsing.schemas import Document, Keywords, Schema, kind_of
 from shoal.model.text.parsing.strings import FORMATS
 
 _CHARACTERS_A_WORD = 14  # English has about 6, and a model overshoots.
+_SHORTEST_PROSE = 30  # Characters.
 _FORMAT_HINTS = {
     "date": "YYYY-MM-DD",
     "time": "hh:mm:ssZ",
@@ -203,8 +204,9 @@ def _hint(part: Keywords) -> str:
     """A model can't count characters, and forgets the parts of a format that people leave out."""
     if part.format in _FORMAT_HINTS:
         return f", written as {_FORMAT_HINTS[part.format]}"
-    words = (part.maxLength or 0) // _CHARACTERS_A_WORD
-    if words < 3 or part.pattern or part.format or part.minLength > words:
+    most = part.maxLength or 0
+    words = max(most // _CHARACTERS_A_WORD, 3)
+    if most < _SHORTEST_PROSE or part.pattern or part.format or part.minLength > words:
         return ""
     return f", so keep it very short: {'one sentence, ' if 10 < words <= 30 else ''}under {words} words"
 
