@@ -20,7 +20,10 @@ This replaced the held quote, the held comma, seven patterns for the starts of v
 I had believed, as the earlier page did, that a takeover also forbids the comparison. It forbids only steering. The second value is held until it is whole, and only its first token is steered.
 Whoever takes over after that token draws the same rest, which has passed already. A call's first try stays in the reply, so there every token can be dictated.
 
-An object after a list of several is refused if its first key is one of the first item's, or if its schema has no place for a list. Otherwise it is taken to hold the list, which is not compared.
+An object after a list of several is refused if its first key is one of the first item's, if its schema has no place for a list, or if it ends before a second item.
+Its items are then the model's own, and are not compared with the list's.
+
+My first version also dictated an enum's word that the model had to choose, and so turned `Austria` into `Australia` again. No scripted test saw it. Granite's `--prompts gaps` did, by falling from four errors to none.
 
 ## What a second reading found
 
@@ -57,6 +60,17 @@ A wrong reply has a wrong fact, most often from calling the wrong tool.
 
 The lowest count of errors is a trap. Shown a shape, Granite copied it: `XXX` for a currency. `HH:MM` turned 7:20 into `20:20`, and "nothing else" turned `PAY-392` into `PATCH-392`.
 So I kept the last row without those two hints. No wording helped lists. Numbers are never drawn again, since that had invented some.
+
+| errors, and right facts | before | after |
+| --- | --- | --- |
+| `unseen`, 312 replies, written before the changes and first run after them | 14; 196 of 240 | 11; 198 |
+| The three earlier sets, 468 replies | 19; 312 of 390 | 12; 314 |
+| `labels`, 360 replies | 9 | 8 |
+
+**The aim of 1% is still missed,** at 3.5% of the unseen replies, and a fall from 14 to 11 may be chance. Those errors showed that I had lost the hint for prose of 30 to 41 characters.
+With it back they are 8, or 2.6%, which is no longer an unseen figure. In all eight the value does break its schema: `7:15`, `9:30`, `11-2026`, a colour that does not begin with `#`, a word repeated without end.
+Padding would be a guess again, and a wrong one for `7:15`, which was in the evening. Three were right at temperature 0, but drawn before the tool's name, where no grammar holds them yet.
+Taking such draws back is the next thing to try. No larger model was measured.
 
 On 28 replies whose fact breaks its pattern, such as a postcode of four digits, the model itself wrote a fitting value 3 times before and 4 times after. Each was `USD` for `USDT`.
 

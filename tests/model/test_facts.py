@@ -223,6 +223,8 @@ def test_a_calls_arguments_are_values_too(monkeypatch, dialect, wish):
         (TEXT, "null", '"Bob"'),
         (TEXT, '["x", "y"]', '"x"'),
         ({"enum": ["x"]}, "null", '"x"'),
+        ({"enum": ["Australia", "Mali"]}, '"Austria"', '"Austria"'),
+        ({"enum": ["Niger"]}, '"Nigeria"', '"Nigeria"'),
         (INTEGERS, "null", []),
         (closed(x=DOSE), "null", '{"x": 1}'),
         ({"enum": [[1, 2]]}, [1, 3], [1, 2]),

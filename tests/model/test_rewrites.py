@@ -98,6 +98,15 @@ def test_a_list_of_answers_does_not_become_its_first(monkeypatch, schema, before
     assert "the answer" in refusal(held_to(schema))
 
 
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [('["x", "y"]', '{"a": "x"}'), ('["x", "y"]', '{"a": ["x"]}'), ('[{"b": 1}, {}]', '{"a": 1, "c": 2}')],
+)
+def test_nor_does_it_under_other_keys(monkeypatch, first, second):
+    wishing(monkeypatch, first, second)
+    assert "the answer" in refusal(held_to({"type": "object"}))
+
+
 @pytest.mark.parametrize("between", [", ", "\n"])
 def test_a_second_answer_is_not_dropped(monkeypatch, between):
     wishing(monkeypatch, '{"a": 1}' + between + '{"a": 2}')
@@ -106,7 +115,12 @@ def test_a_second_answer_is_not_dropped(monkeypatch, between):
 
 @pytest.mark.parametrize(
     ("first", "second"),
-    [('[{"a": 1}]', '{"a": 1}'), ("[Note] So.", '{"a": 1}'), ('[{"a": 1}, {}]', '{"all": [{"a": 1}, {}]}')],
+    [
+        ('[{"a": 1}]', '{"a": 1}'),
+        ('["x", "y"]', '{"a": "x", "b": "y"}'),
+        ("[Note] So.", '{"a": 1}'),
+        ('[{"a": 1}, {}]', '{"all": [{"a": 1}, {}]}'),
+    ],
 )
 def test_a_bracket_that_loses_nothing_gives_way_to_an_object(monkeypatch, first, second):
     wishing(monkeypatch, first, second)

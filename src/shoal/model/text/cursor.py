@@ -43,6 +43,10 @@ class Cursor:
         """Of the value that it is before, in or after."""
         return path_in(self.container)
 
+    @property
+    def is_in_quotes(self) -> bool:
+        return self.state in ("key", "string")
+
     def pass_over(self, text: str) -> None:
         """Text that need not be a part of the JSON."""
         if self.last_string:
@@ -51,7 +55,7 @@ class Cursor:
     def feed(self, text: str) -> None:
         for piece in _PIECE.findall(text):
             self.pass_over(piece)
-            if self.state in ("key", "string"):
+            if self.is_in_quotes:
                 self._quoted(piece)
             else:
                 self._unquoted(piece)

@@ -127,7 +127,7 @@ class Place:
 
     @property
     def is_in_quotes(self) -> bool:
-        return self._cursor.state in ("key", "string")
+        return self._cursor.is_in_quotes
 
     @property
     def _begins_value(self) -> bool:

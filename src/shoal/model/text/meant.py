@@ -47,6 +47,11 @@ class Meant:
     def is_written(self, cursor: Cursor, text: bytes) -> bool:
         return any(self._is_over(*move) for move in self._moves(cursor, text.decode(errors="replace")))
 
+    def is_choosing(self, cursor: Cursor) -> bool:
+        """Whether the cursor is in an enum's word, in place of one that the enum lacks."""
+        listed = enum_words(self.fields.at(cursor.path)) if cursor.state == "string" else []
+        return bool(listed) and _letters(str(_single(self._at(cursor.path)))) not in map(_letters, listed)
+
     def _moves(self, cursor: Cursor, text: str) -> Iterator[tuple[Cursor, Cursor]]:
         """Before and after each character, until the value is over."""
         for character in text:
@@ -148,12 +153,25 @@ class Several(Meant):
     """A list of answers, where the whole answer is one object. That may hold them, but not be one."""
 
     def _is_over(self, was: Cursor, now: Cursor) -> bool:
-        return (was.state == "key" and now.state != "key") or now.state == "after"
+        """It has ended, or has got to a second answer."""
+        if not (was.container and now.container):
+            return now.state == "after"
+        is_comma = now.container.outer is was.container.outer and now.container.commas > was.container.commas
+        is_after_bracket = not was.written
+        return is_comma and (now.container.is_list or is_after_bracket or not self._item_keys)
 
     def _miss(self, was: Cursor, now: Cursor) -> Path | None:
-        item_keys = self._value[0] if isinstance(self._value[0], dict) else ()
-        is_item = not now.container or now.container.key in item_keys
-        return [] if self._is_over(was, now) and is_item else None
+        if not now.container:
+            return [] if now.state == "after" else None
+        is_item = not now.container.outer and any(key in self._item_keys for key in now.container.keys[:1])
+        return [] if is_item else None
+
+    def _may_begin(self, cursor: Cursor, more: bytes = b"") -> bool:
+        return True
+
+    @property
+    def _item_keys(self) -> list[str]:
+        return list(self._value[0]) if isinstance(self._value[0], dict) else []
 
 
 class Rewrite(NamedTuple):
@@ -162,6 +180,10 @@ class Rewrite(NamedTuple):
     meant: Meant
     cursor: Cursor
     begun: bytes  # A part of a character that the cursor has not had.
+
+    @property
+    def is_choosing(self) -> bool:
+        return self.meant.is_choosing(self.cursor)
 
     def miss(self, text: bytes) -> Path | None:
         return self.meant.miss(self.cursor, self.begun + text)

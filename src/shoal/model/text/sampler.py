@@ -132,10 +132,13 @@ class Sampler:
                 self.doubts.note_unlucky([*reply, token], string + self._vocabulary.spell(token))
         rewrite = self.doubts.rewrites.get(position)
         second_try = self._facts.second_try(reply) if self._facts else None
-        if not (left[token] or rewrite or self._changes(token, second_try)):
+        is_dictated = rewrite or (
+            second_try and self._changes(token, second_try) and not second_try.is_choosing
+        )
+        if not (left[token] or is_dictated):
             token = self._or_replaced(token, left, logits, reply, position)
             self.doubts.check_push(tokens, position, float(logits.max() - logits[token]))
-        if rewrite or self._changes(token, second_try):
+        if is_dictated or (left[token] and self._changes(token, second_try)):
             token = self._as_meant(token, left, logits, [each for each in (rewrite, second_try) if each])
         self.doubts.check(tokens, position, token)
         if token in self._end_tokens and has_long_steps(self._options.grammar):  # Also for a toy.
@@ -193,10 +196,7 @@ class Sampler:
         first, candidates = rewrites[0], np.flatnonzero(allowed)
         ranked = candidates[np.argsort(-logits[candidates], kind="stable")]
         for token in map(int, [*ranked[:_TRIED_TOKENS], *ranked[self._vocabulary.single_bytes[ranked]]]):
-            is_padding = self._vocabulary.spell(token).isspace() and first.cursor.state not in (
-                "key",
-                "string",
-            )
+            is_padding = self._vocabulary.spell(token).isspace() and not first.cursor.is_in_quotes
             if not (is_padding or any(self._changes(token, each) for each in rewrites)):
                 return token
         path = first.miss(self.doubts.spell([wanted]))
