@@ -330,6 +330,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [What a constraint cannot tell (open)](bugs/what-a-constraint-cannot-tell.md)
 - [Workers ignored their cell's new dispatchers](bugs/workers-ignore-new-dispatchers.md)
 - [A primary took no new connection, and calls waited for one](bugs/a-primary-took-no-new-connection.md)
+- [A restore into three members was slow](bugs/a-slow-restore.md)
 - [A primary whose disk hung stopped the store's writes](bugs/a-hung-disk-kept-its-primary.md)
 - [Settings, templates and request values were taken and ignored](bugs/values-taken-and-ignored.md)
 - [Another field's bound cut a listed 150% to 1](bugs/a-bound-cut-a-listed-number.md)

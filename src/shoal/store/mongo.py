@@ -12,9 +12,10 @@ from urllib.parse import unquote_plus
 
 import pymongo
 from bson import ObjectId
-from pymongo import UpdateOne
+from pymongo import InsertOne, UpdateOne
 from pymongo.errors import (
     BulkWriteError,
+    ClientBulkWriteException,
     ConfigurationError,
     OperationFailure,
     PyMongoError,
@@ -185,19 +186,24 @@ class MongoStore:
         for each in values.items():
             check_size(*each)
         # This changes nothing if the record matches. Otherwise it fails, and so ends the ordered command.
-        fence = UpdateOne({"_id": key, "revision": revision}, {"$setOnInsert": {"_id": 0}}, upsert=True)
-        inserts = [
-            UpdateOne({"_id": name}, {"$setOnInsert": Record(value, first_revision())._asdict()}, upsert=True)
-            for name, value in values.items()
-        ]
+        match, records = {"_id": key, "revision": revision}, self._records.full_name
+        fence = UpdateOne(match, {"$setOnInsert": {"_id": 0}}, upsert=True, namespace=records)
 
         async def attempt() -> None:
+            present = set(await self._records.distinct("_id", {"_id": {"$in": list(values)}}))
+            inserts = [  # Upserts take several times as long.
+                InsertOne({"_id": name, "value": value, "revision": first_revision()}, namespace=records)
+                for name, value in values.items()
+                if name not in present
+            ]
             try:
                 # The record is earlier in this very member's log, so no member has these without it.
-                await self._records.bulk_write([fence, *inserts])
-            except BulkWriteError as error:
+                await self._client.bulk_write([fence, *inserts])
+            except ClientBulkWriteException as error:
+                if error.error:
+                    raise Overtaken(brief(error.error)) from None
                 if [each["code"] for each in error.details["writeErrors"]] != [IMMUTABLE_FIELD]:
-                    raise
+                    raise BulkWriteError(error.details) from None
 
         await self._alone(attempt)
 
