@@ -82,6 +82,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     lease_s: Annotated[float, Meta(ge=0.5, le=3600)] = 30.0
     away_s: Annotated[float, Meta(ge=3, le=86400)] = 30.0
     drain_s: Annotated[float, Meta(ge=0, le=86400)] = 600.0
+    default_max_tokens: Annotated[int, Meta(ge=1, le=2**20)] | None = None
     old_version_s: Annotated[float, Meta(ge=0, le=86400)] = 600.0
     # More cells share a layer among dispatchers; the gain is not measured. Each has fewer near devices,
     # so raise it only when one layer fills a dispatcher's core (journal/dispatchers.md).

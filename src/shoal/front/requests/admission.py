@@ -150,6 +150,7 @@ class Admission:
         assert attempt.request_id
         attempt.step, attempt.version = Step.LOOKUP, binding.version
         request_id, request = attempt.request_id, _as_read(attempt, binding.read_as)
+        request = replace(request, default_max_tokens=binding.defaults.max_tokens)
         key = request_key(attempt.account.name, request_id)
         seal = self._sealing.seal_of_retry(key, request.with_defaults(binding.defaults), binding.content)
         if seal is None or not binding.version.startswith(request.pinned_version or ""):
@@ -187,10 +188,11 @@ class Admission:
         return (await self._prepare(attempt, attempt.request, version)).vocabulary.model
 
     async def _plan_new(self, attempt: Attempt, bill: Bill) -> Plan:
-        account, request = attempt.account, attempt.request
+        account, most = attempt.account, self._role.settings.default_max_tokens or 0
+        request = replace(attempt.request, default_max_tokens=most)
         await self._quotas.until_sure(bill)
         self._quotas.check_tokens(account, time.monotonic())
-        prompt = await self._prepare_new(attempt)
+        prompt = await self._prepare_new(attempt, request)
         await self._quotas.until_sure(bill)  # Nothing is awaited from here until its first chat is sent.
         model, weight = prompt.vocabulary.model, _weigh(request, prompt)
         revision = max(lowest_revision(request, prompt.vocabulary.text), CONFIRMING_REVISION)
@@ -201,10 +203,10 @@ class Admission:
         self._quotas.reserve(bill, prompt.tokens, time.monotonic(), len(prompt.batch))
 
         is_signed = not attempt.request_id and self.versions.may_sign(time.monotonic())
-        defaults, created_s = Defaults.of(model.manifest, REVISION if is_signed else revision), time.time()
-        filled = request.with_defaults(defaults)
+        defaults = Defaults.of(model.manifest, REVISION if is_signed else revision, most)
+        filled, created_s = request.with_defaults(defaults), time.time()
         if is_signed:
-            unsigned = SignedId(attempt.nonce, int(created_s), model.version, REVISION, 0)
+            unsigned = SignedId(attempt.nonce, int(created_s), model.version, REVISION, most)
             attempt.request_id = self._sealing.sign(account.name, unsigned, filled).text
         request_id = attempt.request_id = attempt.request_id or attempt.nonce
         attempt.version, key = model.version, request_key(account.name, request_id)
@@ -221,15 +223,14 @@ class Admission:
         if binding := await self._answers.binding(key, signed.created_s):
             return binding
         model = (await self._prompts.load(await self.versions.runnable(signed.version))).model
-        defaults = Defaults.of(model.manifest, signed.revision)
+        defaults = Defaults.of(model.manifest, signed.revision, signed.max_tokens)
         filled = _as_read(attempt, signed.revision).with_defaults(defaults)
         if (content := self._sealing.hash_of_signed(attempt.account.name, signed, key, filled)) is None:
             raise errors.id_reused()
         seed = self._sealing.seed(key) if filled.seed is None else filled.seed
         return Binding.of(content, model, seed, signed.created_s, defaults, signed.revision)
 
-    async def _prepare_new(self, attempt: Attempt) -> Prompt:
-        request = attempt.request
+    async def _prepare_new(self, attempt: Attempt, request: Request) -> Prompt:
         version = await self._version_to_bind(attempt)
         prompt = await self._prepare(attempt, request, version)
         old = self.versions.to_stay_on(
