@@ -5,6 +5,7 @@ from __future__ import annotations
 from time import monotonic
 from typing import TYPE_CHECKING
 
+from shoal.lab.fleet.backlog import LEAST_TRIP_S
 from shoal.lab.fleet.tap import Tap, TappedCall
 from shoal.lab.fleet.world import World
 from shoal.wire import frames, messages, sockets
@@ -19,9 +20,12 @@ class EmulatedConnection:
     goes on reading, and the frames wait here."""
 
     __slots__ = (
+        "_backlog",
         "_charges",
+        "_dated",
         "_device",
         "_has_queued",
+        "_rtt_s",
         "_socket",
         "_socket_open",
         "_tally",
@@ -40,6 +44,8 @@ class EmulatedConnection:
         self.holding: frozenset[str] = frozenset()
         self._device, self._timeline, self._url, self._worker = device, device.timeline, url, worker
         self._timers, self._tally, self._charges = world.timers, world.tally, world.charges
+        self._backlog, self._rtt_s = world.backlog, device.profile.rtt_s
+        self._dated: list[tuple[bytes, float]] = []  # Its calls in the backlog. No later frame passes them.
         self._socket_open = True
         self._has_queued = False  # A call or a claim.
         self._unread: list[tuple[bytes, TappedCall | None]] = []
@@ -58,9 +64,23 @@ class EmulatedConnection:
         self._device.sessions.append(self)
 
     def on_frame(self, frame: bytes) -> None:
+        now = monotonic()
+        self._dated.append((frame, now))
+        if frame[0] == frames.CALL and self._rtt_s > LEAST_TRIP_S:
+            self._backlog.add(self._catch_up, now + self._rtt_s)
+            self._timers.fire()
+        else:
+            self._catch_up()
+
+    def _catch_up(self) -> None:
+        dated, self._dated = self._dated, []
+        for frame, read_at in dated:
+            self._take(frame, read_at)
+
+    def _take(self, frame: bytes, now: float) -> None:
         if not self._socket_open:
             return
-        now, call = monotonic(), None
+        call = None
         if frame[0] == frames.CALL:
             call = self.tap.on_call(frame, now)
         else:
@@ -75,6 +95,7 @@ class EmulatedConnection:
         self._timers.fire()
 
     def on_close(self) -> None:
+        self._catch_up()
         self._socket_open = False
         self.note_holding()
         if not self._device.absences:
@@ -114,6 +135,7 @@ class EmulatedConnection:
     def wake(self) -> None:
         """Sends what was on its way, then lets the worker read what came meanwhile."""
         now = monotonic()
+        self._dated = [(frame, now) for frame, _ in self._dated]
         unsent, unread, self._unsent, self._unread = self._unsent, self._unread, [], []
         for waiting in unsent:
             if isinstance(waiting, TappedCall):

@@ -39,12 +39,13 @@ class LeaseRecord:
     """The leases of one connection. Each message is dated when it arrives, later than the dispatcher
     dates it, so a lease that has ended here has surely ended there."""
 
-    __slots__ = ("_ended", "_expires_at", "_live", "hashes", "term_s")
+    __slots__ = ("_covered", "_ended", "_expires_at", "_live", "hashes", "term_s")
 
     def __init__(self) -> None:
         self.term_s = 0.0
         self.hashes: dict[int, str] = {}
         self._live: frozenset[int] = frozenset()
+        self._covered: bytes | None = None  # The last packed ids that were all live.
         self._ended: set[int] = set()
         self._expires_at = -math.inf
 
@@ -64,11 +65,13 @@ class LeaseRecord:
         return True
 
     def covers(self, lease_ids: bytes, now: float) -> bool:
-        return now <= self._expires_at and self._live.issuperset(frames.unpack_lease_ids(lease_ids))
+        if lease_ids != self._covered and self._live.issuperset(frames.unpack_lease_ids(lease_ids)):
+            self._covered = lease_ids
+        return now <= self._expires_at and lease_ids == self._covered
 
     def _keep_only(self, hashes: dict[int, str]) -> None:
         self._ended |= self._live.difference(hashes)
-        self.hashes, self._live = hashes, frozenset(hashes)
+        self.hashes, self._live, self._covered = hashes, frozenset(hashes), None
 
 
 class Dues:

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import aiohttp
 
+from shoal.lab.fleet.backlog import Backlog
 from shoal.lab.fleet.charges import Charges
 from shoal.lab.fleet.origin import EmulatedOrigin, SliceLibrary
 from shoal.lab.fleet.plan import FleetFolder, FleetPlan
@@ -21,5 +22,5 @@ class World:
         self.charges = Charges(plan.scenario.model)
         self.library = SliceLibrary(http)
         self.origin = EmulatedOrigin(plan, shard, FleetFolder(folder).download_counts)
-        self.timers = Timers()
+        self.timers, self.backlog = Timers(), Backlog()
         self.tally = Tally()
