@@ -36,11 +36,13 @@ class Asker:
         self.rows.append(random_row(self.rig.rng, experts))
         return self.rows[-1]
 
-    def ask(self, *rows, prompt_tokens=0, may_run_ahead=True, is_reply=True):
+    def ask(self, *rows, prompt_tokens=0, may_run_ahead=True, is_reply=True, is_batch=False):
         job = next(self._ids)
         self.asked_at[job] = self.rig.now
         priority = Priority.REPLY if is_reply and not prompt_tokens else Priority.PROMPT
-        self.tell(Rows(job, toy().version, 0, priority, may_run_ahead, b"".join(rows), prompt_tokens))
+        self.tell(
+            Rows(job, toy().version, 0, priority, may_run_ahead, b"".join(rows), prompt_tokens, 0.0, is_batch)
+        )
         return job
 
     def chat(self, count):

@@ -98,10 +98,8 @@ class Traffic:
     def _load(self, pool, count):
         rng, layer, head = self.rng, pool.layer, self.tables.rows.claim(count)
         data = b"".join(make_row(rng.sample(range(layer.experts), layer.top_k)) for _ in range(count))
-        self.kernels.load(
-            self.tables.bound, pool.bound, head, data, self.now + rng.randrange(2), rng.random() < 0.9
-        )
-        self.kernels.note_job(self.tables.bound, head, count, (head, count), rng.random() < 0.5)
+        job, order = (head, count) if rng.random() < 0.9 else None, self.now + rng.randrange(2)
+        self.kernels.load(self.tables.bound, pool.bound, head, data, order, job, rng.random() < 0.5)
         if rng.random() < 0.1:
             self.kernels.move_rows(self.tables.bound, head, count, Move.SPARED)
 
@@ -112,7 +110,7 @@ class Traffic:
             self.rng.random() < 0.3,
         )
         self.kernels.write_call(self.tables.bound, pool.bound, call, seat, wants, items, is_reply, self.now)
-        self.kernels.note_sent(self.tables.bound, call, items, b"run", 0)
+        self.kernels.note_sent(self.tables.bound, call, items, b"run", 0, self.now)
         self.owed.append((call, wants, items))
 
     def _answer(self, call, wants, items):

@@ -158,12 +158,12 @@ def test_waiting_rows_are_found_by_pool_and_in_order():
 def test_no_overdue_call_is_overlooked_while_the_table_grows_and_shrinks():
     rng, tables, counts = random.Random(1), Tables(), Counter()
     calls, pool = tables.calls, make_pool(tables, 1, 1, 1, 1, Rules())
-    _kernels.load(tables.bound, pool.bound, 0, make_row([0]), 0.0, True)
+    _kernels.load(tables.bound, pool.bound, 0, make_row([0]), 0.0, "job", True)
     for now in range(3000):
         for _ in range(rng.randrange(20 if now < 1000 else 2)):
             slot, tables.seats.trip_s[0] = calls.claim(), rng.uniform(1, 200)
             _kernels.write_call(tables.bound, pool.bound, slot, 0, 1, pack_items([0], [1]), False, now)
-            _kernels.note_sent(tables.bound, slot, slot, b"", 0)
+            _kernels.note_sent(tables.bound, slot, slot, b"", 0, now)
             if rng.random() < 0.3:
                 _kernels.note_answer(tables.bound, slot, 0.0, now)
                 calls.taken[slot] = False
@@ -195,7 +195,9 @@ def test_rows_of_an_unserved_slice_block_no_others_and_only_a_few_are_tried():
     seats.handicap_s[0] = 0  # It is back, so a row of its slice is placed if it is tried.
     experts = [1, *[0] * rules.most_passed_over, 1, 2]
     head = tables.rows.claim(len(experts))
-    _kernels.load(tables.bound, pool.bound, head, b"".join(make_row([each]) for each in experts), 1.0, True)
+    _kernels.load(
+        tables.bound, pool.bound, head, b"".join(make_row([each]) for each in experts), 1.0, "job", True
+    )
     rows = np.arange(head, head + len(experts))
     _kernels.cover(tables.bound, pool.bound, rows, len(rows), -1, 1.0)
     assert rows[tables.rows.unplaced[rows] == 0].tolist() == [rows[0], rows[-1]]

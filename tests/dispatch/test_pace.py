@@ -29,7 +29,7 @@ class Bench:
     def __init__(self, seed=0, probe_s=0.02):
         self.tables, self.rng, self.now, self.overdue = Tables(), random.Random(seed), 0.0, []
         self.seats, self.pool = self.tables.seats, make_pool(self.tables, 1, 1, 10, 10, RULES)
-        _kernels.load(self.tables.bound, self.pool.bound, 0, 2 * make_row(range(10)), 0.0, True)
+        _kernels.load(self.tables.bound, self.pool.bound, 0, 2 * make_row(range(10)), 0.0, "job", True)
         self.pace = Pace(self.seats, self.seats.claim(), RULES)
         self.pace.on_pong(TRIP_S)
         self.pace.on_probe(TRIP_S + probe_s, 4, 1.0)

@@ -40,7 +40,7 @@ class Layer:
     def _place(self, kernel, rows, argument):
         """For each seat that gets any work, its picks of each row."""
         tables, pool, head = self.tables, self.pool, self.tables.rows.claim(rows)
-        _kernels.load(tables.bound, pool.bound, head, rows * self._row, NOW, True)
+        _kernels.load(tables.bound, pool.bound, head, rows * self._row, NOW, "job", True)
         calls, _ = kernel(tables.bound, pool.bound, head + np.arange(rows), rows, argument, NOW)
         picks = {}
         for place, items in calls:

@@ -111,6 +111,18 @@ def test_a_short_prompt_passes_a_long_one_and_a_reply_passes_both():
     assert asker.answered_at[reply] - asker.asked_at[reply] < 0.05
 
 
+def test_a_batch_job_goes_after_even_a_long_prompt():
+    rig = Rig()
+    throttle(rig.device(), 0.001)
+    rig.warm_up()
+    asker = Asker(rig)
+    batch = asker.ask(*(asker.row() for _ in range(100)), prompt_tokens=100, is_batch=True)
+    rig.run(0.05)
+    long = asker.ask(*(asker.row() for _ in range(100)), prompt_tokens=4000)
+    rig.run_until(lambda: len(asker.checked_at) == 2)
+    assert list(asker.answered_at) == [long, batch]
+
+
 @pytest.mark.parametrize("short_tokens", [(20,), (10, 60, 120), (10,) * 9 + (250,)])
 def test_short_prompts_that_fill_the_fleet_pass_long_ones_but_leave_them_about_a_quarter(short_tokens):
     """Each kind keeps a window of passes in flight, as at a door."""

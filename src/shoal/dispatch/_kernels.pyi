@@ -17,11 +17,17 @@ BoundPool = NewType("BoundPool", object)
 
 def bind_tables(tables: object, /) -> BoundTables: ...
 def bind_pool(pool: object, lineup: object, layer: object, rules: object, /) -> BoundPool: ...
-def load(tables: BoundTables, pool: BoundPool, head: int, data: bytes, order: float, wanted: bool, /) -> None:
-    """Fills the rows from `head` on. Those that are not `wanted` are a probe's, and need no sums."""
-
-def note_job(tables: BoundTables, head: int, count: int, job: Job, is_reply: bool, /) -> None:
-    """The rows that were loaded there are this job's."""
+def load(
+    tables: BoundTables,
+    pool: BoundPool,
+    head: int,
+    data: bytes,
+    order: float,
+    job: Job | None,
+    is_reply: bool,
+    /,
+) -> None:
+    """Fills the rows from `head` on. Those without a job are a probe's, and need no sums."""
 
 def move(tables: BoundTables, items: bytes, move: Move, /) -> None: ...
 def move_rows(tables: BoundTables, first: int, count: int, move: Move, /) -> None: ...
@@ -31,8 +37,8 @@ def find_waiting(tables: BoundTables, wait: Wait, /) -> list[tuple[int, bytes]]:
 def take_overdue(tables: BoundTables, by: float, /) -> tuple[list[Call], float]:
     """Each is returned once. Also returns the earliest `overdue_at` that there was."""
 
-def take_totals(tables: BoundTables, head: int, count: int, add: Callable[..., bytes], /) -> list[bytes]:
-    """Each row's one part, or `add` of its parts."""
+def take_totals(tables: BoundTables, head: int, count: int, add: Callable[..., bytes], /) -> bytes:
+    """Each row's one part, or `add` of its parts, back to back."""
 
 def judge_sums(tables: BoundTables, /) -> list[tuple[int, int, int]]:
     """Frees the sums whose proofs are in. Returns each wrong one's call, row, and picks if it was used."""
@@ -86,7 +92,7 @@ def write_call(
 ) -> tuple[bytes, int, int, float]:
     """Books a call, and queues the proofs of its sums. Returns its work, pieces, id and `overdue_at`."""
 
-def note_sent(tables: BoundTables, call: int, owed: Call, run: bytes, first: int, /) -> None: ...
+def note_sent(tables: BoundTables, call: int, owed: Call, run: bytes, first: int, now: float, /) -> None: ...
 def note_answer(tables: BoundTables, call: int, unread_s: float, now: float, /) -> bool:
     """It is owed no more. Within the last `unread_s`, it counts as having come as punctually as it can have.
 

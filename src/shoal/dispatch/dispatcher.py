@@ -196,8 +196,8 @@ class Dispatcher:
             "reply_jobs_total": jobs.replies,
             "reply_seconds_total": jobs.replies_s + jobs.platoons.held_s,
             "reply_queued_seconds_total": self._planner.queued_s + jobs.platoons.held_s,
-            "sum_calls_total": self._results.sum_calls,
-            "sum_call_seconds_total": self._results.sum_calls_s,
+            "sum_calls_total": self._tables.sum_calls.item(0),
+            "sum_call_seconds_total": self._tables.sum_calls.item(1),
         }
 
     def _set_timer(self, now: float) -> None:
@@ -281,7 +281,8 @@ class Dispatcher:
         pools = [policy.pool for policy in self._planner.policies.values()]
         rules, held = self._rules, [pool for pool in pools if pool.lineup.holders]
         self._unit_s = min([rules.review_s, *(pool.lineup.unit_s for pool in held)])
-        self._jobs.crowding.review(row_s := min((pool.lineup.reply_s for pool in held), default=0.0))
+        row_s = min((pool.lineup.reply_s for pool in held), default=0.0)
+        self._jobs.crowding.review([client.trips for client in self._jobs.clients.values()], row_s)
         self.lag.review(row_s)
         cpu_s, elapsed_s = self._cpu_clock(), now - self._reported_at
         share = min((cpu_s - self._cpu_s) / max(elapsed_s, self._rules.tick_s), 1.0)

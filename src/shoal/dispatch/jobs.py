@@ -3,7 +3,7 @@
 import msgspec
 
 from shoal.dispatch import _kernels
-from shoal.dispatch.crowding import Crowding
+from shoal.dispatch.crowding import Crowding, Trips
 from shoal.dispatch.outbox import Link, Outbox, Platoons
 from shoal.dispatch.planning.pool import Pool
 from shoal.dispatch.rules import Rules
@@ -17,6 +17,7 @@ class EngineClient(Outbox):
     def __init__(self, link: Link) -> None:
         super().__init__(link)
         self.jobs: dict[int, Job] = {}  # Those that it still wants, oldest first.
+        self.trips = Trips()
 
 
 class Job(msgspec.Struct, gc=False):
@@ -42,28 +43,31 @@ class Jobs:
         self._tables, self._rules = tables, rules
 
     def open(self, client: EngineClient, request: Rows, pool: Pool, now: float) -> Job:
-        rules, rows, order = self._rules, self._tables.rows, now
-        count = len(request.rows) // pool.layer.row_bytes
-        if len(request.rows) % pool.layer.row_bytes or not count or request.job in client.jobs:
+        tables, is_reply = self._tables, not request.priority
+        count, rest = divmod(len(request.rows), pool.layer.row_bytes)
+        if rest or not count or request.job in client.jobs:
             raise ValueError(f"job {request.job} is open already, or is not whole rows of its layer")
-        if request.prompt_tokens:
-            length = min(request.prompt_tokens / rules.long_prompt_tokens, 1.0)
-            order += length * rules.long_prompt_units * pool.lineup.unit_s
-        head, is_reply = rows.claim(count), not request.priority
-        _kernels.load(self._tables.bound, pool.bound, head, request.rows, order, True)
+        head, order = tables.rows.claim(count), now
+        if request.is_batch:
+            order += self._rules.batch_job_units * pool.lineup.unit_s
+        elif request.prompt_tokens:
+            length = min(request.prompt_tokens / self._rules.long_prompt_tokens, 1.0)
+            order += length * self._rules.long_prompt_units * pool.lineup.unit_s
         job = Job(client, request.job, pool, head, count, now, is_reply, request.may_run_ahead)
-        client.jobs[job.id] = job
-        _kernels.note_job(self._tables.bound, head, count, job, is_reply)
-        client.replies_owed += is_reply
+        _kernels.load(tables.bound, pool.bound, head, request.rows, order, job, is_reply)
+        client.jobs[request.job] = job
+        if is_reply:
+            client.replies_owed += 1
         if request.sent_at:
-            self.crowding.on_trip(client, now - request.sent_at)
+            client.trips.recent_s.append(now - request.sent_at)
         pool.recent_jobs.append(request.rows)
         if head in pool.long_heads:
             del pool.long_heads[head]
-        if request.prompt_tokens >= rules.long_prompt_tokens:
-            pool.long_heads[head] = None
-        elif request.prompt_tokens:
-            self._take_along(pool, count, now)
+        if request.prompt_tokens and not request.is_batch:
+            if request.prompt_tokens >= self._rules.long_prompt_tokens:
+                pool.long_heads[head] = None
+            else:
+                self._take_along(pool, count, now)
         return job
 
     def _take_along(self, pool: Pool, passing_rows: int, now: float) -> None:
@@ -98,13 +102,8 @@ class Jobs:
 
     def detach(self, link: Link) -> None:
         if client := self.clients.pop(link, None):
-            self.crowding.quickest_s.pop(client, None)
             for job in list(client.jobs.values()):
                 self.drop(job)
-
-    def on_summed(self, job: Job, now: float) -> None:
-        if job.may_run_ahead:
-            self._answer(job, False, now)
 
     def take_back(self, row: int, picks: int) -> None:
         """A sum that is in use is wrong."""
@@ -125,7 +124,7 @@ class Jobs:
             if job.answered:
                 job.client.held.append(Verdict(job.id, True))
             else:
-                self._answer(job, True, now)
+                self.answer(job, True, now)
         for client in self.clients.values():
             if client.held and not client.replies_owed:
                 client.flush()
@@ -150,13 +149,18 @@ class Jobs:
                         client.send(Stuck(job.id, ""))
                 self.has_stuck |= job.lacks is not None
 
-    def _answer(self, job: Job, checked: bool, now: float) -> None:
-        job.answered = True
-        totals = _kernels.take_totals(self._tables.bound, job.head, job.count, job.pool.layer.add_sums)
-        job.client.held.append(Mixed(job.id, checked, b"".join(totals)))
-        if job.is_reply:
-            self.replies += 1
-            self.replies_s += now - job.arrived_at
-            self.platoons.join(job.client, job.pool.lineup.reply_s, now)
+    def answer(self, job: Job, checked: bool, now: float) -> None:
+        """Each of its picks has a sum."""
+        job.answered, client = True, job.client
+        totals = _kernels.take_totals(self._tables.bound, job.head, job.count, job.pool.add_sums)
+        client.held.append(Mixed(job.id, checked, totals))
+        if not job.is_reply:
+            self.platoons.release(client, now)
+            return
+        self.replies += 1
+        self.replies_s += now - job.arrived_at
+        client.replies_owed -= 1
+        if self.crowding.network.level or client.platoon:
+            self.platoons.join(client, job.pool.lineup.reply_s, now)
         else:
-            self.platoons.release(job.client, now)
+            client.flush()

@@ -45,8 +45,8 @@ class Outbox:
         for message in self.held:
             self._link.send(message)
         self.held.clear()
-        self.platoon.clear()
-        self.held_until = inf
+        if self.platoon:
+            self.platoon, self.held_until = [], inf
 
 
 class Platoons:
@@ -59,11 +59,7 @@ class Platoons:
 
     def join(self, engine: Outbox, row_s: float, now: float) -> None:
         """A reply's answer has been put in its outbox. `row_s` is what an idle row takes."""
-        engine.replies_owed -= 1
         crowding = self._network.level
-        if not (crowding or engine.platoon):
-            engine.flush()
-            return
         engine.platoon.append(now)
         if not (crowding and engine.replies_owed and len(engine.platoon) < self._rules.platoon_jobs):
             self.release(engine, now)

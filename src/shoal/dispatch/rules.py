@@ -42,6 +42,7 @@ class Rules:
     # Work waits in order of arrival, and a long prompt's as if it had come this much later.
     long_prompt_tokens: int = 256
     long_prompt_units: float = 240.0
+    batch_job_units: float = 480.0  # The same, for work that nobody waits for.
     passing_rows: int = 3  # For so many rows of shorter prompts, one of a long prompt goes along.
     most_rows_a_serve: int = 128
     most_passed_over: int = 32

@@ -157,6 +157,7 @@ class Calls(Table):
     pieces: Ints = column(np.int32)
 
     # What was predicted, and what it took. That is 0 once it has been learned from.
+    tick_at: Floats = column(float)  # When the tick that sent it began.
     sent_at: Floats = column(float)
     compute_s: Floats = column(float)
     send_s: Floats = column(float)
@@ -238,6 +239,8 @@ class Sums(Table):
 class Tables:
     def __init__(self) -> None:
         self.width = 8
+        # How many were answered, and their seconds from tick to tick, of which each counts 1 at most.
+        self.sum_calls = np.zeros(2)
         self.seats, self.calls = Seats(self.width, self._bind), Calls(self.width, self._bind)
         self.rows, self.sums = Rows(self.width, self._bind), Sums(self.width, self._bind)
         self._bind()

@@ -29,6 +29,7 @@ TICKET_BYTES = INTERVAL.size + AUTHENTICATOR_BYTES
 
 _CALL = struct.Struct(f"<BBHI{TICKET_BYTES}s")
 _RESULT = struct.Struct("<BxxxII")
+_SUMS_AT = _RESULT.size
 _CLAIM = struct.Struct(f"<BxHI{TICKET_BYTES}sII")
 
 Bytes = TypeVar("Bytes", bytes, memoryview)
@@ -79,9 +80,11 @@ def pack_result(call: int, sums: bytes, proofs: bytes) -> bytes:
 
 def unpack_result(frame: Bytes) -> tuple[int, Bytes, Bytes]:
     """The arguments of `pack_result`."""
-    _, call, sums_size = _header(_RESULT, frame, "result")
-    proofs_at = _RESULT.size + sums_size
-    return call, frame[_RESULT.size : proofs_at], frame[proofs_at:]
+    if len(frame) < _SUMS_AT:
+        raise BadInput(f"a result frame has at least {_SUMS_AT} bytes, not {len(frame)}")
+    _, call, sums_size = _RESULT.unpack_from(frame)
+    proofs_at = _SUMS_AT + sums_size
+    return call, frame[_SUMS_AT:proofs_at], frame[proofs_at:]
 
 
 def pack_claim(claim: Claim) -> bytes:

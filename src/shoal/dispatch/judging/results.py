@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from shoal.dispatch import _kernels
+from shoal.dispatch._kernels import note_answer, note_proofs, note_sums
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.health import COUNTING, IN_DOUBT, TAKING_CALLS, Event, Patience, State
 from shoal.dispatch.jobs import Jobs
@@ -13,11 +13,12 @@ from shoal.dispatch.planning.pool import Holder
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import ITEM_BYTES, Fate, Tables
 from shoal.model.experts.work import PROOFS, SUMS
-from shoal.wire import frames
+from shoal.wire.frames import unpack_result
 
 # Plain names and numbers, since an enum's members are slow to look up and to store.
 USED, LATE, STALE, PROBES = int(Fate.USED), int(Fate.LATE), int(Fate.STALE), int(Fate.PROBES)
 SERVING = State.SERVING
+COPIED_BYTES = 8192  # A smaller result costs less to copy than to view.
 
 
 class Results:
@@ -33,53 +34,52 @@ class Results:
     ) -> None:
         self._tables, self._planner, self._caller, self._jobs = tables, planner, planner.caller, jobs
         self._credit, self._patience, self._rules, self._on_proven = credit, patience, rules, on_proven
-        self.sum_calls, self.sum_calls_s = 0, 0.0  # From tick to tick, so with the dispatcher's own lag.
+        self._lag = planner.caller.lag
 
     def take(self, device: ConnectedDevice, frame: bytes, now: float) -> bool:
         """Proofs are checked now, and sums once their proofs are in. Returns False if it was not owed."""
-        call_id, sums, proofs = frames.unpack_result(memoryview(frame))
+        call_id, sums, proofs = (
+            unpack_result(frame) if len(frame) < COPIED_BYTES else unpack_result(memoryview(frame))
+        )
         call = device.owed.pop(call_id, None)
         if call is None:
             self._credit.on_stray(device, call_id)
             return False
-        tables, calls, slot = self._tables, self._tables.calls, call.slot
-        holder, items, is_copy = call.holder, call.items, call.purpose is TRIAL or call.purpose is PROBE
-        if call.wants & SUMS:
-            self.sum_calls += 1
-            self.sum_calls_s += took_s if (took_s := now - call.tick_at) < 1.0 else 1.0
+        tables, slot, holder, purpose = self._tables, call.slot, call.holder, call.purpose
         # Nothing can be expected of a device before its probes.
-        unread_s = 0.0 if call.purpose is PROBE else self._caller.lag.unread_s
-        is_newest = _kernels.note_answer(tables.bound, slot, unread_s, now)
+        is_newest = note_answer(tables.bound, slot, 0.0 if purpose is PROBE else self._lag.unread_s, now)
+        is_copy = purpose is TRIAL or purpose is PROBE
         if is_copy or call.overdue or device.state is not SERVING or device.conduct.misses:
             self._appraise(call, is_newest, now)
 
-        checker = holder.pool.layer.checker
-        terms = checker.terms(holder.keys, call.work, proofs, call.binding) if call.wants & PROOFS else []
-        parts = checker.read_sums(sums, len(items) // ITEM_BYTES) if call.wants & SUMS else []
+        checker, items, wants = holder.checker, call.items, call.wants
+        terms = () if wants == SUMS else checker.terms(holder.keys, call.work, proofs, call.binding)
+        parts = () if wants == PROOFS else checker.read_sums(sums, len(items) // ITEM_BYTES)
         live = device.leases.honours(holder.lease_ids, now)  # The fence.
         if terms and parts and not live:  # Its proofs may vouch for nothing but its own credit.
-            parts = [] if checker.check(holder.keys, call.work, sums, proofs) else None
+            parts = () if checker.check(holder.keys, call.work, sums, proofs) else None
         if terms is None or parts is None:
-            self._credit.refuse(slot, now, is_probe=call.purpose is PROBE)
+            self._credit.refuse(slot, now, is_probe=purpose is PROBE)
             self._planner.pass_on(call, now)
             return True
-        used, lacking = live and bool(terms) and _kernels.note_proofs(tables.bound, items, terms), False
+        used = lacking = False
+        if terms and live:
+            used = note_proofs(tables.bound, items, terms)
         if parts:
             first = tables.sums.claim(len(parts))
-            summed, used, lacking = _kernels.note_sums(
-                tables.bound, slot, first, items, parts, live and not is_copy
-            )
+            summed, used, lacking = note_sums(tables.bound, slot, first, items, parts, live and not is_copy)
             for job in summed:
-                self._jobs.on_summed(job, now)
-        if call.purpose is PROBE:
-            calls.fate[slot] = PROBES
+                if job.may_run_ahead:
+                    self._jobs.answer(job, False, now)
+        if purpose is PROBE:
+            tables.calls.fate[slot] = PROBES
             if live:
                 self._on_proven(holder, now)
         elif not live:
-            calls.fate[slot] = STALE
+            tables.calls.fate[slot] = STALE
             device.needs_a_visit()
         elif not used:
-            calls.fate[slot] = LATE
+            tables.calls.fate[slot] = LATE
         if lacking or not live:
             self._planner.pass_on(call, now)
         return True

@@ -11,10 +11,11 @@ KERNEL(load) {
     Tables *t;
     Pool *l;
     Size head;
-    PyObject *data;
+    PyObject *data, *job;
     double order;
-    bool wanted;
-    if (!PARSE("TPnSdp", &t, &l, &head, &data, &order, &wanted)) return NULL;
+    bool is_reply;
+    if (!PARSE("TPnSdOp", &t, &l, &head, &data, &order, &job, &is_reply)) return NULL;
+    const bool wanted = job != Py_None;
     const Size count = PyBytes_GET_SIZE(data) / row_bytes(l);
     const uint8_t *bytes = (const uint8_t *)PyBytes_AS_STRING(data);
     if (!fits(t, l) || !within(head, Py_MAX(count, 1), t->rows.size)) return NULL;
@@ -36,18 +37,8 @@ KERNEL(load) {
         if (wanted) move_picks(t, (Item){row, all_picks(l->top_k)}, OPENED);
         else move_picks(t, (Item){row, all_picks(l->top_k)}, TO_PROVE);
     }
-    t->rows.unsummed_rows[head] = (int32_t)count;
-    Py_RETURN_NONE;
-}
-
-KERNEL(note_job) {
-    Tables *t;
-    Size head, count;
-    PyObject *job;
-    bool is_reply;
-    if (!PARSE("TnnOp", &t, &head, &count, &job, &is_reply) || !within(head, Py_MAX(count, 1), t->rows.size))
-        return NULL;
-    t->rows.is_head[head] = true, t->rows.is_reply[head] = is_reply, t->rows.job_rows[head] = (int32_t)count;
+    t->rows.unsummed_rows[head] = t->rows.job_rows[head] = (int32_t)count;
+    t->rows.is_head[head] = wanted, t->rows.is_reply[head] = is_reply;
     Py_SETREF(t->rows.job[head], Py_NewRef(job));
     Py_RETURN_NONE;
 }
@@ -140,8 +131,9 @@ KERNEL(note_sent) {
     Tables *t;
     Size call, first;
     PyObject *owed, *run;
-    if (!PARSE("TnOSn", &t, &call, &owed, &run, &first) || !within(call, 1, t->calls.size)) return NULL;
-    t->calls.first[call] = first;
+    double now;
+    if (!PARSE("TnOSnd", &t, &call, &owed, &run, &first, &now) || !within(call, 1, t->calls.size)) return NULL;
+    t->calls.first[call] = first, t->calls.tick_at[call] = now;
     Py_SETREF(t->calls.owed[call], Py_NewRef(owed));
     Py_SETREF(t->calls.run[call], Py_NewRef(run));
     Py_RETURN_NONE;
@@ -152,6 +144,7 @@ KERNEL(note_answer) {
     Size call;
     double unread_s, now;
     if (!PARSE("Tndd", &t, &call, &unread_s, &now) || !within(call, 1, t->calls.size)) return NULL;
+    if (t->calls.wants[call] & SUMS) t->sum_calls[0]++, t->sum_calls[1] += fmin(now - t->calls.tick_at[call], 1);
     now = fmin(later(t->calls.sent_at[call] + t->calls.expected_s[call], now - unread_s), now);
     t->calls.fate[call] = USED;
     Py_SETREF(t->calls.owed[call], Py_NewRef(Py_None));

@@ -60,6 +60,7 @@ static PyObject *bind_tables(PyObject *Py_UNUSED(module), PyObject *tables) {
     if (!t) return PyErr_NoMemory();
     const Size width = t->width = (Size)number(tables, "width");
     if (width < 1 || width > MAX_PICKS) refuse("a row has 1 to 64 picks");
+    t->sum_calls = hold(&t->views, tables, "sum_calls", sizeof(double), 2);
     BIND(seats, SEATS) BIND(calls, CALLS) BIND(rows, ROWS) BIND(sums, SUMS_TO_JUDGE)
     return seal(&t->views, TABLES);
 }

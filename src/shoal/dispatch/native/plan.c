@@ -39,7 +39,7 @@ static void give(Plan *p, Size holder, Item item) {
 static bool cover_row(Plan *p, Item item) {
     const Pool *l = p->l;
     const double call_cost_s = l->call_cost_rows * l->reply_s, longest_s = l->longest_queue_units * l->unit_s;
-    double earliest_s[MAX_PICKS], deadline_s = INFINITY;
+    double earliest_s[MAX_PICKS], latest_s = INFINITY, deadline_s = INFINITY;
     Size earliest[MAX_PICKS], found = 0;
     int pieces[MAX_PICKS]; /* That share the pick's slice. */
     EACH_PICK(pick, item.picks) {
@@ -52,14 +52,14 @@ static bool cover_row(Plan *p, Item item) {
         if (!held || l->seats[holder] == p->avoided_seat) continue;
         if (isinf(SEAT(handicap_s, holder)) || (queue_s(p, holder) > longest_s && !joins_freely(p, holder))) continue;
         p->candidates[found++] = (Candidate){holder, held};
-        bool improved = false;
+        if (finish_s(p, holder, 1) >= latest_s) continue;
         EACH_PICK(pick, held) {
             const double takes_s = finish_s(p, holder, pieces[pick]);
-            if (takes_s < earliest_s[pick]) earliest_s[pick] = takes_s, earliest[pick] = holder, improved = true;
+            if (takes_s < earliest_s[pick]) earliest_s[pick] = takes_s, earliest[pick] = holder;
         }
-        if (!improved) continue;
-        deadline_s = 0;
-        EACH_PICK(pick, item.picks) deadline_s = later(deadline_s, l->deadline_stretch * earliest_s[pick]);
+        latest_s = 0;
+        EACH_PICK(pick, item.picks) latest_s = later(latest_s, earliest_s[pick]);
+        deadline_s = l->deadline_stretch * latest_s;
     }
     if (isinf(deadline_s)) return false;
 

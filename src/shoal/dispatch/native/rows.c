@@ -39,10 +39,11 @@ KERNEL(take_totals) {
     Size head, count;
     PyObject *add;
     if (!PARSE("TnnO", &t, &head, &count, &add) || !within(head, count, t->rows.size)) return NULL;
+    if (count == 1) return take_total(t, head, add);
     PyObject *totals = PyList_New(0);
     for (Size row = head; totals && row < head + count; row++)
         if (!append(totals, take_total(t, row, add))) Py_CLEAR(totals);
-    return totals;
+    return totals ? PyObject_CallMethod((PyObject *)&PyBytes_Type, "join", "yN", "", totals) : NULL;
 }
 
 KERNEL(judge_sums) {

@@ -31,7 +31,7 @@ typedef struct {
     X(uint8_t, wants, 1) X(int32_t, in_flight, 1) X(double, sent_at, 1) X(double, compute_s, 1)            \
     X(double, send_s, 1) X(double, cpu_done_at, 1) X(double, expected_s, 1) X(double, cpu_share, 1)        \
     X(double, overdue_at, 1) X(double, took_s, 1) X(int32_t, unjudged_sums, 1) X(uint8_t, fate, 1)       \
-    X(double, run_overdue_at, 1) X(Object, owed, 1) X(Object, run, 1) X(int64_t, first, 1)
+    X(double, run_overdue_at, 1) X(Object, owed, 1) X(Object, run, 1) X(int64_t, first, 1) X(double, tick_at, 1)
 #define ROWS(X)                                                                                           \
     X(Object, data, 1) X(int64_t, offset, 1) X(int32_t, head, 1) X(int32_t, pool, 1) X(double, order, 1)   \
     X(int32_t, unsummed_rows, 1) X(Picks, unplaced, 1) X(Picks, unsummed, 1) X(Picks, unasked, 1)          \
@@ -73,6 +73,7 @@ typedef struct {
 typedef struct {
     Views views;
     Size width;
+    double *sum_calls;
     struct { Size size; SEATS(ARRAY) } seats;
     struct { Size size; CALLS(ARRAY) } calls;
     struct { Size size; ROWS(ARRAY) } rows;
@@ -109,7 +110,7 @@ static inline bool within(Size first, Size count, Size size) {
 }
 
 #define KERNELS(X)                                                                                        \
-    X(load) X(note_job) X(write_call) X(note_sent) X(note_answer) X(note_proofs) X(note_sums)              \
+    X(load) X(write_call) X(note_sent) X(note_answer) X(note_proofs) X(note_sums)                          \
     X(move) X(move_rows) X(take_totals) X(judge_sums) X(take_checked) X(find_waiting) X(take_overdue)      \
     X(cover) X(fill) X(deal) X(soonest_prover)
 #define KERNEL(name) PyObject *name(PyObject *Py_UNUSED(module), PyObject *const *args, Size arg_count)

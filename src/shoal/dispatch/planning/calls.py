@@ -40,9 +40,8 @@ class Call(msgspec.Struct, gc=False):
     items: bytes
     work: bytes
     purpose: Purpose
-    is_hedge: bool
-    tick_at: float  # When the tick that sent it began.
-    binding: bytes  # Its nonce and its ticket, if its proofs may be compact.
+    is_hedge: bool = False
+    binding: bytes = b""  # Its nonce and its ticket, if its proofs may be compact.
     overdue: bool = False
     passed_on: bool = False  # It is no longer responsible for its picks.
 
@@ -65,43 +64,28 @@ class Caller:
         hedged: Call | None = None,
     ) -> None:
         """`hedged` is the call that this one stands in for."""
-        calls, device = self._tables.calls, holder.device
-        slot, is_probe, is_hedge = calls.claim(), purpose is PROBE, hedged is not None
-        sent_at = self.lag.clock()
+        tables, device, is_probe = self._tables, holder.device, purpose is PROBE
+        slot, sent_at = tables.calls.claim(), self.lag.clock() or now
         work, pieces, call_id, overdue_at = _kernels.write_call(
-            self._tables.bound,
-            holder.pool.bound,
-            slot,
-            holder.seat,
-            wants,
-            items,
-            purpose is REPLY,
-            sent_at if sent_at > now else now,
+            tables.bound, holder.pool.bound, slot, holder.seat, wants, items, purpose is REPLY, sent_at
         )
         run, first = self._number_pieces(device.id, pieces)
-        ticket = holder.tickets.issue(run, first, pieces, work, is_probe)
-        nonce = binding = b""
-        if (
-            wants == PROOFS
-            and pieces >= holder.pool.compact_from
-            and not self._tables.seats.next_door[holder.seat]
-        ):
+        ticket, flags, nonce = holder.tickets.issue(run, first, pieces, work, is_probe), 0, b""
+        call = device.owed[call_id] = Call(slot, call_id, holder, wants, items, work, purpose)
+        _kernels.note_sent(tables.bound, slot, call, run, first, now)
+        if wants == PROOFS and pieces >= holder.pool.compact_from and not device.pace.is_next_door:
             nonce = secrets.token_bytes(frames.NONCE_BYTES)  # A device that foresaw it could forge a proof.
-            binding = nonce + ticket
-        call = device.owed[call_id] = Call(
-            slot, call_id, holder, wants, items, work, purpose, is_hedge, now, binding
-        )
-        _kernels.note_sent(self._tables.bound, slot, call, run, first)
-        if hedged and hedged.is_hedge:
-            least_s = self.lag.next_wait_s(now - calls.sent_at.item(hedged.slot))
-            overdue_at = calls.overdue_at[slot] = max(overdue_at, now + least_s)
+            call.binding = nonce + ticket
+        if hedged is not None:
+            call.is_hedge, flags = True, frames.HEDGE
+            if hedged.is_hedge:
+                least_s = self.lag.next_wait_s(now - tables.calls.sent_at.item(hedged.slot))
+                overdue_at = tables.calls.overdue_at[slot] = max(overdue_at, now + least_s)
         if is_probe:
-            calls.overdue_at[slot] = inf
+            tables.calls.overdue_at[slot] = inf
         elif overdue_at < self.alarm_at:
             self.alarm_at = overdue_at
-        device.connection.send(
-            frames.pack_call(call_id, frames.HEDGE * is_hedge, ticket, holder.packed_ids, work, nonce)
-        )
+        device.connection.send(frames.pack_call(call_id, flags, ticket, holder.packed_ids, work, nonce))
 
     def take_overdue(self, by: float) -> list[Call]:
         overdue, self.alarm_at = _kernels.take_overdue(self._tables.bound, by)

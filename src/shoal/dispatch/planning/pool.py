@@ -18,7 +18,18 @@ from shoal.wire.frames import pack_lease_ids
 class Holder:
     """A device, with its leases on some of a pool's slices. A call is made, and fenced, under them all."""
 
-    __slots__ = ("device", "holds", "keys", "lease_ids", "packed_ids", "pool", "seat", "slices", "tickets")
+    __slots__ = (
+        "checker",
+        "device",
+        "holds",
+        "keys",
+        "lease_ids",
+        "packed_ids",
+        "pool",
+        "seat",
+        "slices",
+        "tickets",
+    )
 
     def __init__(self, device: ConnectedDevice, pool: "Pool", slices: list[int], secret: bytes) -> None:
         layer = pool.layer
@@ -27,7 +38,7 @@ class Holder:
         self.device, self.seat, self.pool, self.slices = device, device.seat, pool, frozenset(slices)
         self.holds = bytes(at in self.slices for at in range(len(layer.slices)))
         self.lease_ids, self.packed_ids = frozenset(ids), pack_lease_ids(ids)
-        self.keys = tuple(layer.keys[at] for at in slices)
+        self.checker, self.keys = layer.checker, tuple(layer.keys[at] for at in slices)
         self.tickets = Tickets(secret, device.id, bytes.fromhex("".join(hashes)))
 
 
@@ -36,7 +47,7 @@ class Pool:
 
     def __init__(self, number: int, key: PoolKey, layer: ServedLayer, seats: Seats, rules: Rules) -> None:
         self.number, self.key, self.layer = number, key, layer
-        slices = len(layer.slices)
+        slices, self.add_sums = len(layer.slices), layer.add_sums
         is_compact = rules.compact_proofs and layer.rounded
         self.compact_from = rules.least_compact_pieces if is_compact else inf  # Proofs in one call.
         self.proof_growth = 1.0  # A batch takes up to so many times its usual proofs, if they already wait.
