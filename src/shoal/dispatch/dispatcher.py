@@ -76,6 +76,7 @@ class Dispatcher:
         self._step_at = self._learn_at = self._chore_at = -inf
         self._timer_at = inf  # When the last tick asked for this one.
         self._unit_s = rules.least_unit_s  # Of the quickest pool that has work.
+        self._long_unit_s = self._unit_s  # It grows with the strain, as batches of proofs do.
         self._cpu_clock, self._cpu_s, self._busy, self._reported_at = cpu_clock, cpu_clock(), 0.0, 0.0
 
     @property
@@ -98,8 +99,7 @@ class Dispatcher:
         if type(message) is Rows:
             client = self._jobs.clients[link]
             if policy := self._planner.policies.get((message.cell, message.version)):
-                opened = self._jobs.open(client, message, policy.pool, now)
-                self._planner.place(policy, opened.head, opened.count, opened.is_reply)
+                self._planner.place(policy, self._jobs.open(client, message, policy.pool, now))
                 self.due_at = -inf
             else:
                 client.send(Stuck(message.job, "", dropped=True))
@@ -136,15 +136,9 @@ class Dispatcher:
 
     def tick(self, now: float) -> None:
         """What replies wait for: hedges, new rows, and answers that were held."""
-        rules, planner, overdue_by = self._rules, self._planner, now
-        if now > self._timer_at + rules.least_slack_s:
-            overdue_by = self._timer_at  # Results may lie unread, and their calls are not late.
-            if now > self._timer_at + rules.review_s / 2:
-                self._patience.stalled_until = now
-        overdue_by = earlier(overdue_by, self.lag.read_until) - self.lag.grace_s
-        if overdue_by >= planner.caller.alarm_at:
-            self._results.hedge_overdue(overdue_by, now)
-        planner.serve_new(now)
+        if now >= self._timer_at:
+            self._hedge(now)
+        self._planner.serve_new(now)
         self._set_timer(now)
 
     def work(self, now: float) -> bool:
@@ -200,6 +194,16 @@ class Dispatcher:
             "sum_call_seconds_total": self._tables.sum_calls.item(1),
         }
 
+    def _hedge(self, now: float) -> None:
+        rules, overdue_by = self._rules, now
+        if now > self._timer_at + rules.least_slack_s:
+            overdue_by = self._timer_at  # Results may lie unread, and their calls are not late.
+            if now > self._timer_at + rules.review_s / 2:
+                self._patience.stalled_until = now
+        overdue_by = earlier(overdue_by, self.lag.read_until) - self.lag.grace_s
+        if overdue_by >= self._planner.caller.alarm_at:
+            self._results.hedge_overdue(overdue_by, now)
+
     def _set_timer(self, now: float) -> None:
         """Platoons that are due leave first. A tick or a step may have begun others."""
         release_at = self._jobs.platoons.release_due(now)
@@ -228,7 +232,7 @@ class Dispatcher:
             yield from self._planner.serve_waiting(now)
 
     def _step(self, now: float) -> Parts:
-        self._step_at = now + self._unit_s / self._rules.steps_a_unit
+        self._step_at = now + self._long_unit_s / self._rules.steps_a_unit
         if now >= self._learn_at:
             self._learn(now)
             now = yield
@@ -251,7 +255,7 @@ class Dispatcher:
         self._lessor.free_seats()
 
     def _learn(self, now: float) -> None:
-        calls, self._learn_at = self._tables.calls, now + self._unit_s
+        calls, self._learn_at = self._tables.calls, now + self._long_unit_s
         if len(answered := np.flatnonzero(calls.took_s > 0)):
             is_fair = (calls.sent_at[answered] > self._patience.stalled_until) & ~calls.misleads[answered]
             fair = answered[is_fair]
@@ -268,7 +272,11 @@ class Dispatcher:
         for at, policy in enumerate(self._planner.policies.values(), self._chores):
             pool, lacks_holders = policy.pool, policy.pool.lineup.lacks_holders
             is_urgent = pool.has_changed and (lacks_holders or pool.waiting_replies)
-            is_due = self._tables.rows.in_use or pool.has_changed or now > pool.arranged_at + rules.round_s
+            is_due = (
+                (self._tables.rows.in_use and pool.has_work)
+                or pool.has_changed
+                or now > pool.arranged_at + rules.round_s
+            )
             if is_urgent or (at % CHORES_A_REVIEW == 0 and (is_due or lacks_holders)):
                 pool.arrange(now, max(crowding.network.level, self.lag.level), crowding.anywhere.level)
                 policy.trials.review(now - self._lessor.heartbeat_s)
@@ -284,6 +292,7 @@ class Dispatcher:
         row_s = min((pool.lineup.reply_s for pool in held), default=0.0)
         self._jobs.crowding.review([client.trips for client in self._jobs.clients.values()], row_s)
         self.lag.review(row_s)
+        self._long_unit_s = self._unit_s * (1 + rules.strained_steps * self._jobs.crowding.anywhere.level)
         cpu_s, elapsed_s = self._cpu_clock(), now - self._reported_at
         share = min((cpu_s - self._cpu_s) / max(elapsed_s, self._rules.tick_s), 1.0)
         self._busy += elapsed_s / (elapsed_s + self._rules.round_s) * (share - self._busy)

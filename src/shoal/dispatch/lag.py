@@ -56,8 +56,8 @@ class Lag:
 
     def on_turn(self, frames: int, unread_s: float, read_until: float) -> None:
         self.unread_s, self.read_until = unread_s if unread_s > self._rules.least_slack_s else 0.0, read_until
-        late_s = self.unread_s + self.grace_s
-        self._queueing.add(min(late_s, self._rules.longest_lag_s) if late_s else 0.0, frames)
+        late_s, most_s = self.unread_s + self.grace_s, self._rules.longest_lag_s
+        self._queueing.add(late_s if late_s < most_s else most_s, frames)
 
     def next_wait_s(self, waited_s: float) -> float:
         """For a hedge's hedge. So these are few even while no answer comes to show that all are late."""

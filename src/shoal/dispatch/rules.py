@@ -12,6 +12,7 @@ class Rules:
     # How often things are done.
     tick_s: float = 0.001  # What an event loop's timers can resolve.
     least_turn_s: float = 2e-4  # Of work that no reply waits for, between two looks at the sockets.
+    work_share: float = 1.0
     serves_a_unit: float = 16.0  # While rows wait, all that waits is offered to holders.
     steps_a_unit: float = 3.0  # Sums are held against their proofs, and proofs are dealt.
     review_s: float = 0.2  # Pools are arranged, tables swept, and engines and the market told.
@@ -90,6 +91,7 @@ class Rules:
     # It also grows once frames queue anywhere for this share of an idle row's time; wholly at twice that.
     strain_rows: float = 0.1
     strained_batch_s: float = 1 / 3  # With longer ones, checks outlast the engines' release buffer.
+    strained_steps: float = 1.0  # Steps and learning then take up to so much longer to come round.
     linger_batches: float = 0.25  # Proofs wait this long for a batch to fill.
     kept_for_sums: float = 3.0  # The largest holders, up to so many times what sums have lately needed.
     rank_units: float = 4.0  # Proofs wait this long, times its rank, before one of those is asked.

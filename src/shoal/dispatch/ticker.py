@@ -39,19 +39,16 @@ class Ticker:
         """A device's frame or a peer's message; or None when its connection has ended."""
         if not self._inbox:
             self._read_at = clock.now()
+            if not self._is_called:
+                self._is_called = True
+                self._loop.call_soon(self._turn)
         self._inbox.append((source, item))
-        if not self._is_called:
-            self._call_turn()
 
     def metrics(self) -> dict[str, float]:
         return self._dispatcher.metrics() | {
             "frames_total": self._frames,
             "frame_seconds_total": self._frames_s,
         }
-
-    def _call_turn(self) -> None:
-        self._is_called = True
-        self._loop.call_soon(self._turn)
 
     def _on_timer(self) -> None:
         self._timer_at = inf
@@ -62,30 +59,43 @@ class Ticker:
         inbox, self._inbox, dispatcher, now = self._inbox, [], self._dispatcher, clock.now()
         if self.failure.done():
             return
-        frames, outgoing = len(inbox), self._outgoing
-        self._note_lag(frames, now)
+        self._note_lag(len(inbox), now)
         try:
             self._take(inbox, now)
-            outgoing.is_due = True
             dispatcher.tick(now)
-            worked_s = clock.now() - now
+            ticked_at = ended_at = clock.now()
             if dispatcher.due_at <= now:
-                until = now + worked_s + max(worked_s, self._rules.least_turn_s)
-                while dispatcher.work(now) and clock.now() < until:
-                    pass
-            outgoing.flush()
+                ended_at = self._work(now, ticked_at)
         except Exception as error:
             self.failure.set_exception(error)
             return
-        self._note_waits(frames, now, worked_s)
-        self._is_called, tick_s = False, self._rules.tick_s
-        if dispatcher.due_at <= now or self._inbox:
-            self._call_turn()
-        elif dispatcher.due_at < self._timer_at - tick_s and now + tick_s < self._timer_at - tick_s:
-            due_at = max(dispatcher.due_at, now + tick_s)
+        # If the last turn had only just ended, these frames came while it ran, on average halfway.
+        follows = now - self._ended_at < self._ended_at - self._began_at
+        self._frames += len(inbox)
+        self._frames_s += len(inbox) * (ticked_at - ((self._began_at + now) / 2 if follows else now))
+        self._began_at, self._ended_at = now, ended_at
+        self._plan_next(dispatcher.due_at, now)
+
+    def _work(self, now: float, ticked_at: float) -> float:
+        """Returns when it ended."""
+        until = ticked_at + max(self._rules.work_share * (ticked_at - now), self._rules.least_turn_s)
+        self._outgoing.is_due = True
+        while self._dispatcher.work(now) and clock.now() < until:
+            pass
+        self._outgoing.flush()
+        return clock.now()
+
+    def _plan_next(self, due_at: float, now: float) -> None:
+        if due_at <= now or self._inbox:
+            self._is_called, self._sleeps_until = True, -inf
+            self._loop.call_soon(self._turn)
+            return
+        tick_s = self._rules.tick_s
+        if due_at < self._timer_at - tick_s and now + tick_s < self._timer_at - tick_s:
+            due_at = max(due_at, now + tick_s)
             self._timer.cancel()
             self._timer, self._timer_at = self._loop.call_later(due_at - now, self._on_timer), due_at
-        self._sleeps_until = -inf if self._is_called else self._timer_at + self._rules.least_slack_s
+        self._is_called, self._sleeps_until = False, self._timer_at + self._rules.least_slack_s
 
     def _note_lag(self, frames: int, now: float) -> None:
         """Frames may have lain there since the last look. But they would have ended a sleep."""
@@ -111,8 +121,7 @@ class Ticker:
             except Exception:
                 log.exception("a connection is ended, since its message could not be handled")
                 source.close()
-        if self._outgoing.links:
-            self._outgoing.flush()
+        self._outgoing.flush()
 
     def _on_close(self, source: Session | peers.Link, now: float) -> None:
         if isinstance(source, Session):

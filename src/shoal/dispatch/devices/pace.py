@@ -1,5 +1,7 @@
 """How fast each device is: guessed from its first pongs and probes, and then learned from real answers."""
 
+from math import exp
+
 import numpy as np
 
 from shoal.dispatch.rules import Rules
@@ -69,8 +71,8 @@ class Pace:
 
     def on_overdue(self, in_flight: int) -> None:
         rules, slack = self._rules, self._seats.slack
-        growth = np.exp(rules.slack_gain * (1 - rules.overdue_share) / in_flight)
-        slack[self._seat] = min(slack[self._seat] * growth, rules.most_slack)
+        growth = exp(rules.slack_gain * (1 - rules.overdue_share) / in_flight)
+        slack[self._seat] = min(slack.item(self._seat) * growth, rules.most_slack)
 
     def _note_trip(self, took_s: float) -> float:
         seats, seat = self._seats, self._seat

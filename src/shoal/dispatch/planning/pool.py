@@ -77,6 +77,17 @@ class Pool:
             return min(self.layer.max_proofs, self._rules.most_compact_pieces)
         return self.layer.max_pieces
 
+    @property
+    def has_work(self) -> bool:
+        """Now or lately. A standby's has none."""
+        return bool(
+            self.rows_sent
+            or self.waiting_replies
+            or self.waiting_prompts
+            or self.booked_per_s.sum() > 1
+            or self.queued.any()
+        )
+
     def add(self, holder: Holder) -> None:
         self._holders[holder], self.has_changed = None, True
 
