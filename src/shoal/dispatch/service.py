@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import random
 import resource
 import time
 from collections.abc import Callable
@@ -28,6 +27,7 @@ from shoal.dispatch.ticker import Ticker
 from shoal.dispatch.unstored import Unstored
 from shoal.ledger.writer import CreditWriter
 from shoal.model.experts import expert
+from shoal.store import cadence
 from shoal.store.base import StoreAway
 from shoal.wire import peers, sockets
 from shoal.wire.cluster_map import ClusterMap
@@ -90,7 +90,7 @@ class DispatcherService:
             except StoreAway as error:
                 log.warning("credit waits for the store: %s", error)
             self._blocks.forget_idle(clock.now())
-            await asyncio.sleep(self._rules.round_s * random.uniform(0.8, 1.2))
+            await cadence.rest(self._rules.round_s)
 
     async def settle(self, unstored: Unstored) -> None:
         self._dispatcher.sweep(clock.now())
