@@ -57,6 +57,8 @@ ENVIRONMENT = {
     "OMP_NUM_THREADS": "1",
     "TOKENIZERS_PARALLELISM": "false",
 }
+# A dispatcher often waits for memory, and each miss costs less in a huge page.
+DEFAULTS_BY_KIND = {"dispatcher": {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}}
 
 
 class Child:
@@ -118,7 +120,12 @@ class Child:
                 *self._command,
                 stdin=theirs.fileno(),
                 pass_fds=lent or (),
-                env={**os.environ, **ENVIRONMENT, **(lent.environment if lent else {})},
+                env={
+                    **DEFAULTS_BY_KIND.get(self.kind, {}),
+                    **os.environ,
+                    **ENVIRONMENT,
+                    **(lent.environment if lent else {}),
+                },
             )
             vigil = asyncio.create_task(self._kill_when_hung(self._process, ours))
             try:

@@ -15,6 +15,9 @@ from shoal.dispatch.tables import Ints, Move, Wait
 BoundTables = NewType("BoundTables", object)
 BoundPool = NewType("BoundPool", object)
 
+def use_huge_pages() -> None:
+    """For the objects that Python makes from now on, where the system has them."""
+
 def bind_tables(tables: object, /) -> BoundTables: ...
 def bind_pool(pool: object, lineup: object, layer: object, rules: object, /) -> BoundPool: ...
 def load(

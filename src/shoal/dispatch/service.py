@@ -11,7 +11,7 @@ from functools import partial
 
 from shoal.cluster.library import Library
 from shoal.cluster.role import Role
-from shoal.dispatch import clock, limits
+from shoal.dispatch import _kernels, clock, limits
 from shoal.dispatch.bouncer import Bouncer
 from shoal.dispatch.devices.blocks import Block, Blocks
 from shoal.dispatch.devices.domains import Domains
@@ -107,6 +107,7 @@ async def main(
     make_policy: MakePolicy = Policy,
     make_ticker: type[Ticker] = Ticker,
 ) -> None:
+    _kernels.use_huge_pages()
     expert.self_test()
     settings, rules = role.settings, rules or Rules()
     honoured = role.secrets.derive_all("check")[1 : 1 + role.secrets.honoured]
