@@ -99,7 +99,8 @@ class Dispatcher:
         if type(message) is Rows:
             client = self._jobs.clients[link]
             if policy := self._planner.policies.get((message.cell, message.version)):
-                self._planner.place(policy, self._jobs.open(client, message, policy.pool, now))
+                opened = self._jobs.open(client, message, policy.pool, now)
+                self._planner.place(policy, opened.head, opened.count, opened.is_reply)
                 self.due_at = -inf
             else:
                 client.send(Stuck(message.job, "", dropped=True))

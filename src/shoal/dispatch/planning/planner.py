@@ -5,7 +5,6 @@ from collections.abc import Callable, Generator
 import numpy as np
 
 from shoal.dispatch import _kernels
-from shoal.dispatch.jobs import Job
 from shoal.dispatch.planning.calls import BATCH, REPLY, Call, Caller
 from shoal.dispatch.planning.layer import PoolKey, ServedLayer
 from shoal.dispatch.planning.policy import Policy
@@ -44,12 +43,12 @@ class Planner:
         policy = self.policies.get(pool.key)
         return policy if policy and policy.pool is pool else None
 
-    def place(self, policy: Policy, job: Job) -> None:
-        rows = policy.new_replies if job.is_reply else policy.new_prompts
-        if job.count == 1:
-            rows.append(job.head)
+    def place(self, policy: Policy, head: int, count: int, is_reply: bool) -> None:
+        rows = policy.new_replies if is_reply else policy.new_prompts
+        if count == 1:
+            rows.append(head)
         else:
-            rows.extend(range(job.head, job.head + job.count))
+            rows.extend(range(head, head + count))
         self._with_new_rows[policy] = None
 
     def pass_on(self, call: Call, now: float) -> None:
