@@ -55,6 +55,19 @@ class Trunk:
         return np.zeros((sum(len(mixed) // (4 * HIDDEN) for _, mixed in lasts), 2), np.float32)
 
 
+def idle_version(layers):
+    return SimpleNamespace(
+        id="",
+        shape=SimpleNamespace(layers=layers, hidden=HIDDEN, vocab=2, context=1 << 20),
+        layers=layers,
+        width=HIDDEN,
+        trunk=Trunk(),
+        vocabulary=SimpleNamespace(end_tokens=lambda options: []),
+        head_weight=1,
+        is_wide=False,
+    )
+
+
 class World:
     def __init__(self, options):
         self.options, self.now, self.rng = options, 0.0, random.Random(options.seed)
@@ -65,20 +78,7 @@ class World:
             **{name: json.loads(value) for name, value in (rule.split("=") for rule in options.rule)}
         )
         self.engine = Engine(1 << 30, rules, self if options.acceptance else None)
-        shape = SimpleNamespace(layers=LAYERS, hidden=HIDDEN, vocab=2, context=1 << 20)
-        words = SimpleNamespace(end_tokens=lambda options: [])
-        self.engine.add_version(
-            SimpleNamespace(
-                id="",
-                shape=shape,
-                layers=LAYERS,
-                width=HIDDEN,
-                trunk=Trunk(),
-                vocabulary=words,
-                head_weight=1,
-                is_wide=False,
-            )
-        )
+        self.engine.add_version(idle_version(LAYERS))
         self.engine.follow({""}, [Cell(layer, ("d",)) for layer in range(LAYERS)], 1, 0.0)
         self._dispatcher = Link(self._take_rows)
         self.engine.on_dispatcher("d", self._dispatcher)

@@ -1,0 +1,206 @@
+"""A scenario in virtual time: the real engine, before a real dispatcher with one layer's emulated devices.
+
+    python -m benchmarks.engine.scheduler scenarios/drafted-tenth.toml --cpu 0.6
+    python -m benchmarks.engine.scheduler scenarios/fifth.toml --batch 1000
+    python -m benchmarks.engine.scheduler 7 --load 0.3 --bursts
+
+A number is a seed of the family. The engine is one of as many as there are layers, and hears its own report as
+the others'. Its rows of every layer go to the one dispatcher, which thus has a layer's load. The trunk
+computes nothing, and takes no time. Figures are for the whole cluster.
+"""
+
+import argparse
+import itertools
+import json
+import random
+import tempfile
+from collections import defaultdict
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from benchmarks.dispatch.one_layer import WARM_UP_S, Chats
+from benchmarks.dispatch.one_layer_fleet import gather_devices, inflict
+from benchmarks.engine.busy_world import BusyWorld
+from benchmarks.engine.chains import RIGHT, WRONG, ZEROS, idle_version
+from shoal.dispatch.planning.policy import Policy
+from shoal.dispatch.rules import Rules as DispatchRules
+from shoal.engine.drafter import Guess
+from shoal.engine.engine import Engine
+from shoal.engine.rules import TICK_S, Rules
+from shoal.lab.bench.models import make_versions
+from shoal.lab.family import draw_scenario
+from shoal.lab.load.timing import SHORT_PROMPT_TOKENS, WINDOW_S
+from shoal.lab.scenario import DeviceEvent, Scenario, load_scenario
+from shoal.model.format import Model
+from shoal.wire.chat_messages import Start, Token
+from shoal.wire.cluster_map import Cell
+from shoal.wire.row_messages import Health, Mixed, Rows
+from tests.engine.hosting import Link, step
+
+LINK_S = 0.0002  # Each way, between the engine and the dispatcher.
+
+
+class Player:
+    """The engine's host, its clients and its drafter."""
+
+    def __init__(self, world, scenario, layer, rules):
+        self.world, self.scenario, self.layers = world, scenario, scenario.model.layers
+        self.zero, self.replies, self.gauges = WARM_UP_S + scenario.ramp_s, [], defaultdict(list)
+        self._layer, self._counts, self._streams, self._due_at = layer, {}, itertools.count(), np.inf
+        self._busy = self._busy_s = 0.0
+        self.engine = Engine(1 << 40, rules, self if scenario.drafts else None)
+        self.engine.add_version(idle_version(self.layers))
+        self.engine.follow({""}, [Cell(at, ("d",)) for at in range(self.layers)], self.layers, 0.0)
+        self._take = self.engine.on_dispatcher("d", Link(self._ask))
+        self._others = [Link(None) for _ in range(self.layers - 1)]
+        world.at(WARM_UP_S - 1, self._tick)
+
+    def seat(self, kind, number, is_batch=False):
+        rng = self.scenario.stream("seat", kind.name, number, is_batch)
+
+        def turn():
+            if kind.stop_s is not None and self.world.now - self.zero >= kind.stop_s:
+                return
+            prompt, tokens = [WRONG] * kind.prompt_tokens.draw_count(rng), kind.reply_tokens.draw_count(rng)
+            times, key = [self.world.now - self.zero], str(next(self._streams))
+
+            def hear(message):
+                if isinstance(message, Token):
+                    times.append(self.world.now - self.zero)
+                    if len(times) > tokens and not is_batch:
+                        self.world.at(self.world.now + kind.think_s.draw(rng), turn)
+
+            self.replies.append((is_batch, len(prompt), times))
+            start = Start(0, key.encode(), key, "", prompt, 0, 0.0, 1.0, tokens, [], b"", None)
+            self.engine.handle(Link(hear), replace(start, party="all", is_batch=is_batch), self.world.now)
+            self._step_at(self.world.now)
+
+        return turn
+
+    def open(self, request):
+        return self
+
+    def close(self):
+        pass
+
+    def guess(self, tokens, most, bar, offer):
+        chance = self.scenario.drafts.acceptance
+        offer([Guess(RIGHT if random.random() < chance else WRONG, chance) for _ in range(most)])
+
+    def send(self, message):
+        self.world.at(self.world.now + LINK_S, self._hear, message)
+
+    def _ask(self, message):
+        if isinstance(message, Rows):
+            self._counts[message.job] = count = len(message.rows)
+            rows = b"".join(random.choices(self._layer._rows, k=count))
+            message = replace(message, version=self._layer.version, cell=0, rows=rows)
+        self.world.at(self.world.now + LINK_S, self.world.tell, self, message)
+
+    def _hear(self, message):
+        if isinstance(message, Mixed):
+            message.totals = ZEROS * self._counts.pop(message.job)
+        elif isinstance(message, Health) and message.cells:
+            self.health = cell = replace(message.cells[0], busy=self._busy)
+            message = Health([replace(cell, cell=at) for at in range(self.layers)])
+            if self.world.now > self.zero:
+                for name in "fullness", "busy":
+                    self.gauges[name].append(getattr(cell, name))
+        self._take([message], self.world.now)
+        self._step_at(self.world.now)
+
+    def _step_at(self, due_at):
+        if due_at < self._due_at:
+            self._due_at = due_at
+            self.world.at(due_at, self._step)
+
+    def _step(self):
+        if (now := self.world.now) == self._due_at:
+            step(self.engine, now)
+            self._due_at = np.inf
+            self._step_at(max(min(self.engine.release(now), self.engine.prompts_due_at()), now) + LINK_S)
+
+    def _tick(self):
+        world = self.world
+        self._busy, self._busy_s = (1 - TICK_S) * self._busy + world.busy_s - self._busy_s, world.busy_s
+        self.engine.tick(world.now)
+        load = self.engine.load()
+        for other in self._others:
+            self.engine.handle(other, load, world.now)
+        self._step_at(world.now)
+        world.at(world.now + TICK_S, self._tick)
+
+
+def figures(player):
+    seconds, chats = player.scenario.duration_s, [each[1:] for each in player.replies if not each[0]]
+    ends = np.concatenate([times[2:] for _, times in chats])
+    gaps = np.concatenate([np.diff(times[1:]) for _, times in chats])
+    firsts = {True: [], False: []}
+    for tokens, times in chats:
+        if (first := [*times, seconds][1]) > 0:
+            firsts[tokens <= SHORT_PROMPT_TOKENS].append(first - times[0])
+    replied = sum(time > 0 for _, times in chats for time in times[1:])
+    read = sum(tokens for tokens, times in chats if times[1:] > [0])
+    batch = sum(n + len(times) - 1 for is_batch, n, times in player.replies if is_batch and times[1:])
+    windows = [gaps[ends // WINDOW_S == at] for at in range(int(np.ceil(seconds / WINDOW_S)))]
+    found = {
+        "tokens_per_s": replied * player.layers // seconds,
+        "work_per_s": (replied + read) * player.layers // seconds,
+        "batch_per_s": batch * player.layers // seconds,
+        "gap_p50_s": np.median(gaps[ends > 0]),
+        "gap_p99_s": [np.quantile(window, 0.99) for window in windows if len(window)],
+        "first_p50_p99_s": np.quantile(firsts[True] or [0], [0.5, 0.99]),
+        "first_long_p99_s": np.quantile(firsts[False] or [0], 0.99),
+        **{name: np.mean(values) for name, values in player.gauges.items()},
+    }
+    return {name: np.round(value, 3).tolist() for name, value in found.items()}
+
+
+def run(scenario, rules, cpu, batch):
+    random.seed(scenario.seed)
+    with tempfile.TemporaryDirectory() as folder:
+        model = Model.open(make_versions(scenario, Path(folder))[0])
+        world = BusyWorld(cpu, scenario, model, DispatchRules(), Policy)
+        layer = Chats(world, scenario, model)
+    devices, player = gather_devices(world, scenario, layer.demand), Player(world, scenario, layer, rules)
+    for kind in scenario.chats:
+        for seat in range(0, kind.sessions, player.layers):
+            at_s = scenario.ramp_s * (seat / kind.sessions - 1) if kind.start_s is None else kind.start_s
+            world.at(player.zero + at_s, player.seat(kind, seat))
+    for seat in range(0, batch, player.layers):
+        world.at(player.zero, player.seat(scenario.chats[0], seat, is_batch=True))
+    for event in scenario.events:
+        if isinstance(event, DeviceEvent):
+            world.at(player.zero + event.at_s, inflict, world, devices, event, event.for_s)
+    world.run(player.zero + scenario.duration_s)
+    return figures(player)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("scenario", help="a file, or a seed of the family")
+    parser.add_argument("--load", type=float, default=0.5, help="for a seed: demand, as a share of the bound")
+    parser.add_argument("--bursts", action="store_true", help="for a seed: long prompts, and then a wave")
+    parser.add_argument("--seed", type=int, help="for a file: in place of its own")
+    parser.add_argument("--seconds", type=float, help="in place of the scenario's")
+    parser.add_argument("--cpu", type=float, default=0.8, help="a dispatcher's costs, over those of 0.2.1")
+    parser.add_argument("--batch", type=int, default=0, help="so many requests come as batch work")
+    parser.add_argument("--rule", action="append", default=[], metavar="NAME=VALUE")
+    options = parser.parse_args()
+    if options.scenario.isdigit():
+        tables = draw_scenario(int(options.scenario), options.load, options.bursts)
+        scenario = msgspec.convert(tables, Scenario)
+    else:
+        scenario = load_scenario(Path(options.scenario), seed=options.seed)
+    if options.seconds:
+        events = [event for event in scenario.events if event.at_s < options.seconds]
+        scenario = replace(scenario, duration_s=options.seconds, events=events)
+    rules = Rules(**{name: json.loads(value) for name, value in (rule.split("=") for rule in options.rule)})
+    print(json.dumps(run(scenario, rules, options.cpu, options.batch)))
+
+
+if __name__ == "__main__":
+    main()
