@@ -52,13 +52,18 @@ class Rules:
     paced: bool = True
     longest_first_delay_s: float = 1.0  # Whatever the fleet did lately. Later tokens may wait twice that.
     checked_quantile: float = 0.995
-    buffer_deviations: float = 5.0
-    stretch_deviations: float = 0.5  # How much longer than the mean a gap is while the buffer fills,
-    most_stretch: float = 0.4  # and by what share more while it is too small for the checks.
-    stretch_memory: float = 0.98  # What is left of that after each review.
-    first_burst_strides: float = 1.5  # Where drafts bring tokens in bursts, the delays grow by these,
+    buffer_strides: float = 32.0  # The most that a reply's buffer holds, beyond the time of a check.
+    pace_memory: float = 0.9  # What is left of the pace after each review,
+    pace_range: float = 1.3  # though it stays within this factor of what was last measured.
+    least_stretch: float = 0.03  # By this share, tokens leave more slowly than they are made.
+    late_share: float = 0.007  # While more gaps than this are late, the stretch grows
+    stretch_gain: float = 0.2  # by this times the excess, in each review,
+    most_stretch: float = 0.4  # up to this.
+    stretch_credit: float = 0.05
+    stretch_memory: float = 0.99
+    first_burst_strides: float = 1.0  # Where drafts bring tokens in bursts, the delays grow by these,
     burst_strides: float = 3.0
-    burst_stretch: float = 0.15  # and the gap by this share.
+    burst_stretch: float = 0.03  # and the gap by this share.
     longest_stride_s: float = 3.0  # That counts for those delays.
     ending_haste: float = 8.0  # A reply that is all checked leaves at so many times its usual pace.
 

@@ -1,9 +1,8 @@
 """Keeps the uneven timing of proofs, hedges and drafts out of the gaps between tokens.
 
-Each token is held a steady delay after its sampling, long enough for nearly every check. The delay doubles
-as a buffer: a token that was sampled late leaves sooner, and the following ones make that up. A first token
-waits only as long as checks take, and slightly longer gaps then fill the buffer. A stride is the time of
-one pass, and a burst the tokens that it yields.
+A first token waits as long as nearly any check takes. Later ones leave at one steady pace, a little slower
+than they are made, so a buffer builds up through the reply, and hides slow spells. The pace slows further
+only while too many tokens are late. A stride is the time of one pass, and a burst the tokens that it yields.
 
 Once a reply's last token is checked, the buffer has nothing left to hide, and empties quickly.
 """
@@ -54,12 +53,12 @@ class Cadence:
         self.strides = Recent()
         self.unpaced_gaps = Recent()  # Between the checks of a chat's tokens.
         self.stride_s = 0.0  # The median of the latest.
-        self.delay_s = self.first_delay_s = 0.0  # Without drafts.
+        self.delay_s = self.first_delay_s = 0.0  # The longest hold, and a first token's, without drafts.
         self.mean_burst = 1.0
         self._rules = rules
         self._bursts = 0
-        self._long_stride_s = 0.0
-        self._stretch = 0.0  # More, while the buffer is too small for the checks.
+        self._steady_stride_s = 0.0
+        self._stretch = 0.0  # Of the pace. Below 0, it is credit from a time when no token was late.
         self._gaps = self._late_gaps = 0
 
     def add_stride(self, chat: Chat, stride_s: float, burst: int, now: float) -> float:
@@ -71,12 +70,13 @@ class Cadence:
         weight = 1 / LEAST_SAMPLES
         chat.timing.mean_burst += max(weight, 1 / (self._bursts + 1)) * (burst - chat.timing.mean_burst)
         self._bursts += 1
-        self.mean_burst += max(weight / 8, 1 / self._bursts) * (burst - self.mean_burst)
+        self.mean_burst += max(1 / MOST_SAMPLES, 1 / self._bursts) * (burst - self.mean_burst)
         return stride_s
 
     def add_gap(self, chat: Chat, was_held: bool, now: float) -> None:
         self._gaps += 1
-        self._late_gaps += not was_held and now - chat.timing.released_at > self._longest_gap_s(chat)
+        if not was_held and now - chat.timing.released_at > self._pace_s(chat):
+            self._late_gaps += 1
 
     def review(self, now: float) -> None:
         rules = self._rules
@@ -85,21 +85,23 @@ class Cadence:
         lags_s, strides_s = self.lags.sorted(), self.strides.sorted()
         self.stride_s = self.strides.median_since(now - 2 * self.stride_s)
         # A fault's pause is no jitter.
-        strides_s = strides_s.clip(max=2 * quantile(strides_s, 0.5))
-        lags_s = lags_s.clip(max=3 * quantile(lags_s, 0.5) + self.stride_s)
-        lag_s, deviation_s = quantile(lags_s, rules.checked_quantile), float(strides_s.std())
-        # Tokens that need not wait for a check are not held for the buffer's sake.
-        buffer_s = rules.buffer_deviations * deviation_s if lag_s else 0.0
-        self.delay_s = min(lag_s + buffer_s, 2 * rules.longest_first_delay_s)
+        mean_s = float(strides_s.clip(max=2 * quantile(strides_s, 0.5)).mean())
+        lag_s = min(quantile(lags_s, rules.checked_quantile), 3 * quantile(lags_s, 0.5) + self.stride_s)
         self.first_delay_s = min(lag_s, rules.longest_first_delay_s)
-        long_s, last_s = float(strides_s.mean()) + rules.stretch_deviations * deviation_s, self._long_stride_s
-        # The buffer hides short slow spells, so gaps follow only longer ones.
-        self._long_stride_s = long_s - FADING * (long_s - last_s) if 0 < last_s < long_s else long_s
-        # Where over 1% of gaps are late, a slower pace has the shorter p99. One stall moves it little.
-        excess = min((self._late_gaps - self._gaps / 100) / max(self._gaps, LEAST_SAMPLES), 0.1)
-        self._stretch = min(
-            max(rules.stretch_memory * self._stretch + rules.most_stretch * excess, 0.0), rules.most_stretch
-        )
+        # Tokens that need not wait for a check are not held for the buffer's sake.
+        buffer_s = rules.buffer_strides * self.stride_s if lag_s else 0.0
+        self.delay_s = min(lag_s + buffer_s, 2 * rules.longest_first_delay_s)
+        # The buffer hides a short spell, so the pace follows only a long or a large change.
+        steady_s = mean_s + rules.pace_memory * (self._steady_stride_s - mean_s) if self._steady_stride_s else mean_s
+        self._steady_stride_s = min(max(steady_s, mean_s / rules.pace_range), mean_s * rules.pace_range)
+        self._review_stretch()
+
+    def _review_stretch(self) -> None:
+        """Where over 1% of gaps are late, a slower pace has the shorter p99. One stall moves it little."""
+        rules = self._rules
+        excess = (self._late_gaps - rules.late_share * self._gaps) / max(self._gaps, LEAST_SAMPLES)
+        stretch = rules.stretch_memory * self._stretch + rules.stretch_gain * min(excess, 0.1)
+        self._stretch = min(max(stretch, -rules.stretch_credit), rules.most_stretch)
         self._gaps = self._late_gaps = 0
 
     def release_at(self, chat: Chat, is_complete: bool) -> float:
@@ -122,8 +124,11 @@ class Cadence:
         else:
             delay_s = self.delay_s + rules.burst_strides * burst_s
         sampled_at = tape.sampled_at[tape.released - tape.prompt_tokens]
-        return max(soonest, min(sampled_at + delay_s, last_at + self._longest_gap_s(chat)))
+        return max(soonest, min(sampled_at + delay_s, last_at + self._pace_s(chat)))
 
-    def _longest_gap_s(self, chat: Chat) -> float:
-        stretch = 1 + self._stretch + min(chat.timing.mean_burst - 1, 1) * self._rules.burst_stretch
-        return self._long_stride_s * stretch / chat.timing.mean_burst
+    def _pace_s(self, chat: Chat) -> float:
+        """A chat's drafts are taken to do as well as the others', unless its record is clearly different."""
+        rules, own_gain = self._rules, chat.timing.mean_burst - 1
+        gain = min(max(self.mean_burst - 1, own_gain / rules.pace_range), own_gain * rules.pace_range)
+        stretch = rules.least_stretch + max(self._stretch, 0.0) + min(gain, 1) * rules.burst_stretch
+        return self._steady_stride_s * (1 + stretch) / (1 + gain)
