@@ -32,7 +32,9 @@ class BusyWorld(World):
         self._free_at = max(self._free_at, self.now) + self._cpu * seconds
 
     def _set_timer(self, least_s):
-        due_at = max(self.now if self._inbox else max(self.dispatcher.due_at, self.now + TIMER_S), self._free_at)
+        due_at = max(
+            self.now if self._inbox else max(self.dispatcher.due_at, self.now + TIMER_S), self._free_at
+        )
         if due_at < self._tick_at:
             self._tick_at = due_at
             self.at(due_at, self._tick)

@@ -44,7 +44,7 @@ from shoal.wire.row_messages import Attach, CellHealth, Health, Mixed, Priority,
 
 ENGINES, HOST, SECURITY = 2, "127.0.0.1", peers.Security(b"benchmark")
 HIDDEN, TEMPERATURE, WARM_UP_S = 64, 0.7, 10.0
-OPEN_WINDOW = {"first_share": 0.4, "most_slowdown": 10.0}  # The histories must be read in the warm-up.
+OPEN_WINDOW = {"least_believed": 1.0, "full_slowdown": 10.0}  # The histories must be read in the warm-up.
 PROMPT_TOKENS, REPLY_TOKENS, HISTORY_TOKENS = (16, 60), (50, 160), 450
 TICK_S, REPLY_S, SPREAD_S, PROMPT_S, CHECK_S, VERDICTS_EVERY = 0.001, 0.011, 0.003, 0.04, 0.4, 40
 

@@ -4,8 +4,8 @@
     python -m benchmarks.engine.scheduler scenarios/fifth.toml --batch 1000
     python -m benchmarks.engine.scheduler 7 --load 0.3 --bursts
 
-A number is a seed of the family. The engine is one of as many as there are layers, and hears its own report as
-the others'. Its rows of every layer go to the one dispatcher, which thus has a layer's load. The trunk
+A number is a seed of the family. The engine is one of as many as there are layers, and hears its own report
+as the others'. Its rows of every layer go to the one dispatcher, which thus has a layer's load. The trunk
 computes nothing, and takes no time. Figures are for the whole cluster.
 """
 
@@ -14,7 +14,6 @@ import itertools
 import json
 import random
 import tempfile
-from collections import defaultdict
 from pathlib import Path
 
 import msgspec
@@ -48,7 +47,7 @@ class Player:
 
     def __init__(self, world, scenario, layer, rules):
         self.world, self.scenario, self.layers = world, scenario, scenario.model.layers
-        self.zero, self.replies, self.gauges = WARM_UP_S + scenario.ramp_s, [], defaultdict(list)
+        self.zero, self.replies, self.gauges = WARM_UP_S + scenario.ramp_s, [], []
         self._layer, self._counts, self._streams, self._due_at = layer, {}, itertools.count(), np.inf
         self._busy = self._busy_s = 0.0
         self.engine = Engine(1 << 40, rules, self if scenario.drafts else None)
@@ -60,12 +59,14 @@ class Player:
 
     def seat(self, kind, number, is_batch=False):
         rng = self.scenario.stream("seat", kind.name, number, is_batch)
+        system = self.scenario.stream("system", kind.name).randbytes(kind.system_tokens)
 
         def turn():
             if kind.stop_s is not None and self.world.now - self.zero >= kind.stop_s:
                 return
-            prompt, tokens = [WRONG] * kind.prompt_tokens.draw_count(rng), kind.reply_tokens.draw_count(rng)
-            times, key = [self.world.now - self.zero], str(next(self._streams))
+            prompt = list(rng.randbytes(kind.prompt_tokens.draw_count(rng)))
+            tokens = kind.reply_tokens.draw_count(rng)
+            times, key = [self.world.now - self.zero], b"%d" % next(self._streams)
 
             def hear(message):
                 if isinstance(message, Token):
@@ -74,8 +75,10 @@ class Player:
                         self.world.at(self.world.now + kind.think_s.draw(rng), turn)
 
             self.replies.append((is_batch, len(prompt), times))
-            start = Start(0, key.encode(), key, "", prompt, 0, 0.0, 1.0, tokens, [], b"", None)
-            self.engine.handle(Link(hear), replace(start, party="all", is_batch=is_batch), self.world.now)
+            start = Start(
+                0, key, "", "", [*system, *prompt], 0, 0.0, 1.0, tokens, [], b"", None, is_batch=is_batch
+            )
+            self.engine.handle(Link(hear), start, self.world.now)
             self._step_at(self.world.now)
 
         return turn
@@ -104,11 +107,11 @@ class Player:
         if isinstance(message, Mixed):
             message.totals = ZEROS * self._counts.pop(message.job)
         elif isinstance(message, Health) and message.cells:
-            self.health = cell = replace(message.cells[0], busy=self._busy)
+            cell = replace(message.cells[0], busy=self._busy)
             message = Health([replace(cell, cell=at) for at in range(self.layers)])
             if self.world.now > self.zero:
-                for name in "fullness", "busy":
-                    self.gauges[name].append(getattr(cell, name))
+                drafts = self.engine.metrics()["drafts_a_pass"]
+                self.gauges.append((cell.fullness, cell.busy, 1000 * cell.queue_s, drafts))
         self._take([message], self.world.now)
         self._step_at(self.world.now)
 
@@ -154,7 +157,7 @@ def figures(player):
         "gap_p99_s": [np.quantile(window, 0.99) for window in windows if len(window)],
         "first_p50_p99_s": np.quantile(firsts[True] or [0], [0.5, 0.99]),
         "first_long_p99_s": np.quantile(firsts[False] or [0], 0.99),
-        **{name: np.mean(values) for name, values in player.gauges.items()},
+        **dict(zip(("fullness", "busy", "queue_ms", "drafts"), np.mean(player.gauges, 0), strict=True)),
     }
     return {name: np.round(value, 3).tolist() for name, value in found.items()}
 

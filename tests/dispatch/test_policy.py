@@ -14,7 +14,7 @@ from tests.dispatch.asking import Asker
 from tests.promises.invariants import check_tables
 from tests.promises.lies import add_to_sums
 from tests.promises.rig import Rig
-from tests.promises.toys import TOP_K, toy
+from tests.promises.toys import LAYERS, TOP_K, toy
 
 
 def pieces(devices, wants):
@@ -106,7 +106,7 @@ def test_a_short_prompt_passes_a_long_one_and_a_reply_passes_both():
     rig.run(0.2)
     assert asker.health.backlog_s == pytest.approx(2.2, rel=0.3)
     rig.run_until(lambda: len(asker.checked_at) == 3)
-    assert asker.health.rows_per_s == pytest.approx(1 / (2 * TOP_K * 0.001), rel=0.3)
+    assert asker.health.rows_per_s == pytest.approx(1 / (2 * TOP_K * LAYERS * 0.001), rel=0.3)
     assert list(asker.checked_at) == [reply, short, long]
     assert asker.answered_at[reply] - asker.asked_at[reply] < 0.05
 

@@ -5,7 +5,7 @@ import pytest
 from shoal.engine.rules import WARM_S
 from shoal.wire.row_messages import Priority
 from tests.engine.fleet import Fleet
-from tests.engine.test_door import ask
+from tests.engine.test_admission import ask
 from tests.engine.test_memory import pages_bytes
 from tests.promises.toys import Reply
 

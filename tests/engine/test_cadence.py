@@ -14,6 +14,7 @@ from tests.promises.rig import Rig
 from tests.promises.toys import Reply
 
 STRIDE_S = 0.2
+CALM_GAP_S = STRIDE_S * (1 + Rules().least_stretch)
 
 
 def release_at(cadence, sampled_at, last_released_at):
@@ -47,7 +48,16 @@ def play(cadence, tokens, rng):
 def test_late_tokens_are_evened_out_at_a_bounded_delay():
     sampled, released = play(Cadence(Rules()), 1200, random.Random(0))
     assert np.quantile(np.diff(released), 0.99) < 1.1 * STRIDE_S < np.quantile(np.diff(sampled), 0.99)
-    assert max(released - sampled) < 0.40
+    assert max(released - sampled) <= 2 * Rules().longest_first_delay_s + 1e-9
+
+
+def test_the_buffer_that_a_reply_has_built_up_hides_a_slow_spell():
+    cadence = cadence_after([STRIDE_S] * 100, [0.3] * 100)
+    sampled = np.cumsum([STRIDE_S] * 60 + [1.5 * STRIDE_S] * 3 + [STRIDE_S] * 10)
+    released = [math.inf]
+    for sampled_at in sampled:
+        released.append(max(release_at(cadence, sampled_at, released[-1]), sampled_at + 0.3))
+    assert max(np.diff(released[1:])) < 1.05 * STRIDE_S
 
 
 def test_tokens_that_need_no_check_are_not_held():
@@ -69,10 +79,11 @@ def test_gaps_stretch_while_many_are_late_and_hardly_after_one_stall():
             cadence.review(0)
         return release_at(cadence, 7.0, 7.0) - 7.0
 
-    assert gap_after([0.01] * 50) == pytest.approx(STRIDE_S)
-    assert gap_after([1.0]) < 1.05 * STRIDE_S
-    assert gap_after([0.1] * 10) > 1.3 * STRIDE_S
-    assert gap_after([0.1] * 10 + [0.0] * 100) == pytest.approx(STRIDE_S)
+    assert gap_after([0.01, 0.0] * 25) == pytest.approx(CALM_GAP_S)
+    assert gap_after([1.0]) < 1.03 * CALM_GAP_S
+    assert gap_after([0.0] * 50 + [1.0]) == pytest.approx(CALM_GAP_S)
+    assert gap_after([0.1] * 20) > 1.3 * STRIDE_S
+    assert gap_after([0.1] * 10 + [0.0] * 100) == pytest.approx(CALM_GAP_S)
 
 
 def test_a_reply_that_is_all_checked_empties_a_buffer_of_eight_tokens_within_a_stride():

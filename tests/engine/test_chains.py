@@ -6,16 +6,14 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from shoal.engine.drafter import Guess
 from shoal.engine.plan.drafting import Conditions, Drafting
-from shoal.engine.rules import Rules
+from shoal.engine.rules import FULL_QUEUE_ROWS, Rules
 from shoal.model.experts.work import read_rows
 from shoal.wire.row_messages import Priority
 from tests.engine.drafters import Oracle, true_tokens
 from tests.engine.fleet import TURN_S, Fleet, Pair
-from tests.engine.hosting import Link
 from tests.engine.test_memory import pages_bytes
 from tests.promises.toys import HIDDEN, LAYERS, TEMPERATURE, TOP_P, Reply, toy
 
@@ -70,11 +68,17 @@ def test_a_perfect_chain_is_one_job_of_seven_tokens():
 
 
 @pytest.mark.parametrize(
-    ("chats", "reply_s", "is_split"), [(1, 0.01, True), (12, 0.01, False), (1, 0.001, False)]
+    ("chats", "health", "is_split"),
+    [
+        (1, {}, True),
+        (12, {}, True),
+        (12, {"busy": 1.0, "queue_s": 0.001}, False),
+        (1, {"reply_s": 0.001}, False),
+    ],
 )
-def test_a_chain_is_split_only_where_jobs_are_cheap(chats, reply_s, is_split):
+def test_a_chain_is_split_only_where_jobs_are_cheap(chats, health, is_split):
     fleet = drafted_fleet()
-    fleet.health["reply_s"] = reply_s
+    fleet.health |= health
     replies = [fleet.start(Reply([5], 200, seed)) for seed in range(chats)]
     fleet.run(0.5)
     fleet.asked.clear()
@@ -129,22 +133,23 @@ def test_nonsense_from_a_drafter_is_not_sent(guess):
 
 def test_chains_shorten_as_the_fleet_fills_down_to_none():
     drafts = []
-    for fullness in 0.0, 0.7, 0.85, 0.97:
+    for fullness in 0.0, 0.7, 0.85, 0.99:
         fleet = drafted_fleet(acceptance=0.7, chance=0.7, split_trunk_share=0.0)
         fleet.health["fullness"] = fullness
-        fleet.pass_time(10)
+        fleet.run(10)
         fleet.finish(fleet.start(Reply(max_tokens=200)))
         drafts.append(fleet.metric("drafts_total") / passes(fleet))
     assert drafts == sorted(drafts, reverse=True)
     assert drafts[0] > 4 and 0 < drafts[2] < 2 and drafts[3] == 0
 
 
-@pytest.mark.parametrize("gauge", ["fullness", "busy"])
-@pytest.mark.parametrize(("level", "drafts"), [(0.76, 1), (0.92, 1), (0.95, 0.5)])
-def test_a_loaded_fleet_gets_one_draft_a_pass_and_then_fewer_by_degrees(gauge, level, drafts):
+@pytest.mark.parametrize("gauge", ["fullness", "queue_s"])
+@pytest.mark.parametrize(("level", "drafts"), [(0.8, 2), (0.9, 1), (0.94, 0.5)])
+def test_a_loaded_fleet_gets_two_drafts_a_pass_and_then_fewer_by_degrees(gauge, level, drafts):
     fleet = drafted_fleet(acceptance=0.7, chance=0.7, split_trunk_share=0.0)
-    fleet.health[gauge] = level
-    fleet.pass_time(10)
+    queue_s = level**2 * FULL_QUEUE_ROWS[1] * fleet.health["reply_s"]
+    fleet.health |= {"busy": 1.0, gauge: level if gauge == "fullness" else queue_s}
+    fleet.run(10)
     fleet.finish(fleet.start(Reply(max_tokens=200)))
     assert fleet.metric("drafts_total") / passes(fleet) == pytest.approx(drafts, abs=0.05)
 
@@ -169,7 +174,7 @@ def test_a_network_that_is_slow_only_under_load_does_not_shut_drafts_out():
         for _ in range(600):
             fleet.now += 1.5 * TURN_S
             fleet.turn()
-        assert fleet.engine._budget.headroom.of_idle > 2
+        assert fleet.engine._chats.admission.headroom.of_idle > 2
         return sum(len(reply.tokens) for reply in replies)
 
     assert tokens_of(drafted_fleet(acceptance=0.8, chance=0.8)) > 1.5 * tokens_of(Fleet())
@@ -186,17 +191,7 @@ def test_where_a_pass_is_mostly_computing_only_a_chat_or_two_get_drafts(chats, i
     assert (fleet.metric("drafts_total") > before) == is_drafted
 
 
-@pytest.mark.parametrize(("wait_s", "is_drafted"), [(0.01, True), (60.0, False)])
-def test_drafts_give_way_only_to_prompts_that_wait_for_long(wait_s, is_drafted):
-    fleet = drafted_fleet()
-    fleet.engine.handle(Link(None), replace(fleet.engine.load(), wait_s=wait_s), fleet.now)
-    fleet.finish(fleet.start(Reply(max_tokens=1000)))
-    before = fleet.metric("drafts_total")
-    fleet.finish(fleet.start(Reply(max_tokens=50, seed=2)))
-    assert (fleet.metric("drafts_total") > before) == is_drafted
-
-
-@pytest.mark.parametrize("scarce", ["fullness", "busy", "the engine"])
+@pytest.mark.parametrize("scarce", ["fullness", "queue_s", "backlog_s", "the engine"])
 def test_a_drafter_hears_of_no_chat_while_something_is_scarce(scarce):
     fleet = drafted_fleet()
     if scarce == "the engine":
@@ -207,7 +202,7 @@ def test_a_drafter_hears_of_no_chat_while_something_is_scarce(scarce):
     reply = fleet.start(Reply(max_tokens=200))
     fleet.run_until(lambda: len(reply.tokens) > 20)
     assert fleet.oracle.open_chats == 0
-    fleet.busy = fleet.health["fullness"] = fleet.health["busy"] = 0.0
+    fleet.busy = fleet.health["fullness"] = fleet.health["queue_s"] = fleet.health["backlog_s"] = 0.0
     fleet.finish(reply)
     assert fleet.metric("drafts_kept_total")
 
@@ -237,7 +232,7 @@ def test_the_bar_rises_to_what_a_draft_costs_its_own_pass(slowing, least, most):
         drafting.add_stride(
             SimpleNamespace(drafts=SimpleNamespace(count=drafts)), 1 + slowing * drafts + rng.gauss(0, 0.2)
         )
-    drafting.review(Conditions(6.0, 1.0, 1.0, 0.0, 0.0))
+    drafting.review(Conditions(6.0, 1.0, 1.0, 0.0, 0.0, 0.0))
     assert least < drafting.bar < most
 
 

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from tests.engine.fleet import Fleet
-from tests.engine.test_door import ask, narrow_fleet, run_out
+from tests.engine.test_admission import ask, narrow_fleet, run_out
 from tests.engine.test_memory import pages_bytes
 from tests.promises.toys import Reply
 
@@ -66,3 +66,12 @@ def test_a_long_wait_does_not_turn_others_away(cause):
     assert late.failure is None
     fleet.rows_a_turn = 16
     fleet.finish(holder, *waiting, late)
+
+
+def test_chats_that_wait_for_memory_are_told_when_running_replies_will_have_ended():
+    fleet = Fleet(kv_bytes=pages_bytes(4))
+    running = [ask(fleet, 5, max_tokens=120) for _ in range(2)]
+    fleet.run_until(lambda: len(running[0].tokens) > 40)
+    began, last = fleet.now, [ask(fleet, 5, max_tokens=120) for _ in range(6)][-1]
+    fleet.run_until(lambda: last.cached_tokens is not None)
+    assert 0.7 < last.waits_s[0] / (fleet.now - began) < 1.4

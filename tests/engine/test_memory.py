@@ -121,3 +121,12 @@ def test_abandoned_prompts_are_kept_only_within_the_budget(read_s):
     for each in (fleet, pair.heir):
         kept_tokens = sum(sequence.known for sequence in each.engine._chats.pages.by_key.values())
         assert kept_tokens * HOLDER_BYTES / PAGE_TOKENS <= pages_bytes(16)
+
+
+def test_the_end_of_a_system_prompt_is_awaited_too_and_its_reader_goes_before_other_prompts():
+    fleet = Fleet()
+    first, *others = [fleet.start(Reply([*range(100), *[seed] * 9], 2)) for seed in range(5)]
+    fleet.run_until(lambda: fleet.asked)
+    assert {rows.prompt_tokens for rows in fleet.asked} == {0}
+    fleet.finish(first, *others)
+    assert [reply.cached_tokens for reply in others] >= [96] * 4

@@ -310,7 +310,8 @@ class Dispatcher:
         """One for each cell that is covered, of whichever version."""
         covered = (policy.pool for policy in self._planner.policies.values() if policy.pool.lineup.strength)
         strongest = {pool.key[0]: pool for pool in sorted(covered, key=lambda pool: pool.lineup.strength)}
-        return Health([read_health(pool, self._busy) for pool in strongest.values()], self.limp.grade)
+        cells = read_health(list(strongest.values()), self._busy, self._jobs.crowding.anywhere.mean_s)
+        return Health(cells, self.limp.grade)
 
     def _retire(self, keys: set[PoolKey]) -> None:
         self._keyring.forget()

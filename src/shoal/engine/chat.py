@@ -36,7 +36,7 @@ class Turn(NamedTuple):
     """Prompts are computed in this order."""
 
     kind: Kind = Kind.SHORT
-    due: float = 0.0  # On its lane's clock.
+    due: float = 0.0  # On its queue's clock.
     since: float = 0.0  # When it began to wait, at any engine.
 
 
@@ -58,12 +58,12 @@ class GuessRecord:
 
 
 class Status(enum.Enum):
-    """Only the door sets it. A reply that outgrows its memory waits again."""
+    """Only admission sets it. A reply that outgrows its memory waits again."""
 
     OUTSIDE = enum.auto()  # It is new, or has ended.
-    QUEUED = enum.auto()  # In its lane.
-    NEEDS_MEMORY = enum.auto()  # In its lane, where it has been first and did not fit.
-    AWAITS_PREFIX = enum.auto()  # In no lane, while another chat reads what it starts with.
+    QUEUED = enum.auto()  # In its queue.
+    NEEDS_MEMORY = enum.auto()  # In its queue, where it has been first and did not fit.
+    AWAITS_PREFIX = enum.auto()  # In no queue, while another chat reads what it starts with.
     RUNNING = enum.auto()  # Only now it has passes, and memory is promised to it.
 
 
@@ -93,8 +93,8 @@ class Timing(msgspec.Struct, gc=False):
 class Chat:
     """While it runs, sequence.settled <= fed <= tape.drafted, and its passes end at `fed` without a hole.
 
-    `read_until` stays as it was when the chat was let in. The door feeds it up to `feed_until`, which is
-    the same, except in batch work: there each token of the reply waits for the door too.
+    `read_until` stays as it was when the chat was let in. Admission feeds it up to `feed_until`, which is
+    the same, except in batch work: there each token of the reply waits for admission too.
     """
 
     def __init__(self, request: Start, sequence: Sequence) -> None:
@@ -116,7 +116,7 @@ class Chat:
 
         self.status = Status.OUTSIDE
         self.turn = Turn()
-        self.new_tokens = 0  # Those that had no KV when it joined its lane, or was let in.
+        self.new_tokens = 0  # Those that had no KV when it joined its queue, or was let in.
         self.cached_tokens = 0
         self.read_until = 0  # Passes before this position are the prompt's.
         self.feed_until = 0
@@ -156,10 +156,11 @@ class Chat:
 
     @property
     def rank_tokens(self) -> int:
-        """Dispatchers serve prompts with fewer first. A reply under way has a reader who waits now."""
+        """Prompts with fewer are served first. Those that hold up a reply or other chats go before all."""
         if self.request.is_batch:
             return self.version.shape.context
-        return 0 if self.is_under_way else self.new_tokens
+        is_awaited = self.sequence.is_awaited and self.turn.kind is Kind.SHORT
+        return 0 if self.is_under_way or is_awaited else self.new_tokens
 
     def say(self, message: Callable[[int], Message]) -> None:
         """Sends each listener the message for its stream."""

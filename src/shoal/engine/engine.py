@@ -1,4 +1,4 @@
-"""The one door to an engine's logic, which does no I/O and takes the time as an argument.
+"""The one way into an engine's logic, which does no I/O and takes the time as an argument.
 
 Its host passes in links, messages and ticks. Then it schedules a batch, runs it anywhere, and updates the
 engine with it, as plan/scheduler.py tells. Replies and prompts have a thread each, so a reply waits for no
@@ -76,7 +76,7 @@ class Engine:
     def follow(self, versions: set[str], cells: list[Cell], engines: int, now: float) -> None:
         """The cluster's map has changed."""
         self._chats.retire(versions, now)
-        self._budget.window.engines = max(engines, 1)
+        self._budget.engines = max(engines, 1)
         self._routes.follow(cells)
 
     def on_dispatcher(self, name: str, link: Link) -> Callable[[list[FromDispatcher], float], None]:
@@ -123,26 +123,25 @@ class Engine:
             self._review(now)
 
     def load(self) -> Load:
-        chats, door = self._chats, self._chats.door
+        chats, admission = self._chats, self._chats.admission
         return Load(
             chats=len(chats.interactive),
-            room=math.floor(max(min(door.room, 1 << 20), 0)) if chats.versions else 0,
+            room=math.floor(max(min(admission.room, 1 << 20), 0)) if chats.versions else 0,
             versions=sorted({chat.version.id for chat in chats.by_key.values()}),
             context={version.id: chats.pages.context(version) for version in chats.versions.values()},
-            waiting=len(chats.interactive) - door.running,
-            backlog_tokens=door.backlog_tokens,
-            wait_s=door.longest_wait_s,
-            retry_after_s=self._budget.headroom.wait_s(door.room),
+            waiting=len(chats.interactive) - admission.running,
+            backlog_tokens=admission.backlog_tokens,
+            wait_s=admission.longest_wait_s,
+            retry_after_s=admission.headroom.wait_s(admission.room),
             work_tokens=chats.scheduler.passes.work_tokens,
             capacity_tokens_per_s=self._gauge.tokens_per_s,
             layer_s=[self._jobs.layer_s[layer] for layer in range(self._gauge.layers)],
             busy=self._busy,
-            slowdown=self._budget.window.slowdown,
-            is_holding=self._budget.window.is_holding,
+            of_idle=self._budget.slowdown,
+            is_holding=self._budget.is_holding,
             stride_s=chats.pace.stride_s,
             is_slow=chats.pace.is_slow,
-            share=self._budget.window.share,
-            lacks_memory=door.lacks_memory,
+            lacks_memory=admission.lacks_memory,
             idle_layer_s=self._gauge.row_s,
             fullness=self._routes.fullness(),
             dispatchers_busy=self._routes.busy(),

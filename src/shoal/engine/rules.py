@@ -15,36 +15,39 @@ class Rules:
     inline_prompts_s: float = 0.0005  # Less, since replies wait for what runs on the event loop.
     most_unchecked_tokens: int = 64
 
-    # The door.
+    # Admission.
     short_prompt_tokens: int = 512  # New ones. Such a prompt passes those that are longer.
-    long_share: float = 0.25  # Long prompts' pace over short ones', and what those must leave them.
+    long_share: float = 0.25  # Long prompts' least pace over short ones', and the same for memory.
     promised_tokens: int = 1024  # How much of a reply's memory is set aside at a time.
     longest_wait_s: float = 600.0
     most_idle_gaps: float = 4.0  # A gap longer than this many of an idle fleet's is wrecked,
     readable_gap_s: float = 0.5  # unless it is still easy to read along with.
     hiccup_gaps: float = 8.0  # For so many wrecked gaps, new chats wait for room and are not refused.
-    few_chats: int = 8  # There is always room for so many, and jobs are cheap for them.
+    few_chats: int = 8  # There is always room for so many.
 
-    # The window, as a share of the fleet's capacity.
-    usual_share: float = 0.4  # What a burst may take before it has shown that it does no harm,
-    first_share: float = 1 / 80  # and what the first one beside replies starts from.
-    most_share: float = 1.2
-    most_slowdown: float = 1.25  # Of replies. Beyond it, the share shrinks.
-    calm_memory_s: float = 5.0  # Of their usual pace.
-    lasting_s: float = 16.0  # A queue that stands for so long, and hardly drains, is no burst.
-    lasting_slowdown: float = 2.0  # It may slow replies to so many times an idle fleet's pace.
-    most_backlog_units: float = 15.0  # The share also shrinks while more than this waits at any layer.
-    least_of_replies: float = 0.5  # Long prompts may always take so many tokens for each of a reply.
-    window_units: float = 5.0  # A prompt's time in flight at each layer. Its last check takes two more.
-
-    # Batch work.
-    batch_fullness: float = 0.5  # Beside replies, it may fill the fleet, dispatchers and engines so far.
-    batch_of_replies: float = 0.02  # It may always take so many tokens for each of a reply.
+    # The budget. A ceiling is a load of the fleet, which is 1 when it is full, and more while work queues.
+    short_ceiling: float = 2.0
+    long_ceilings: tuple[float, ...] = 0.8, 0.9, 1.15  # After prompts have been held for
+    long_waits_s: tuple[float, ...] = 0.0, 5.0, 20.0  # so long. Where no reply runs, the last holds at once.
+    batch_ceiling: float = 0.55
+    draft_loads: tuple[float, ...] = 0.35, 0.8, 0.9, 0.98  # At which a pass has the most, two, one and none.
+    drafts_delays: float = 3.0  # They return so many times more slowly than they go.
+    full_slowdown: float = (
+        2.5  # For prompts, it is also full once replies take so many times their idle time.
+    )
+    least_idle_stride_s: float = 0.025  # No reader minds a few times this.
+    least_believed: float = 0.1  # Beside replies, this share of the capacity that dispatchers report counts,
+    most_of_seen: float = 4.0  # and so many times what the fleet has lately carried.
+    kept_share: float = 0.9  # Of what an engine spends. The rest is dealt anew, so that shares even out.
+    long_of_replies: float = 0.5  # However full it is, long prompts get so many tokens for each of a reply,
+    lasting_of_replies: float = 3.0  # or so many once their queue lasts, unless the devices are full,
+    batch_of_replies: float = 0.02  # and batch work so many.
+    flight_units: float = 5.0  # A prompt's time in flight at each layer. Its last check takes two more.
 
     # Waiting for others.
     unheard_s: float = 2.0  # A front that only stalled is soon back, so its chats outlast its link.
     stranded_s: float = 5.0  # For a layer that another engine reaches. Then its chats are given up.
-    place_kept_s: float = 10.0  # At the door, for a retry.
+    place_kept_s: float = 10.0  # In a queue, for a retry.
     notice_period_s: float = 2.0
     idle_kept_s: float = 3600.0
 
@@ -70,11 +73,9 @@ class Rules:
     # Drafts.
     most_drafts: int = 6
     least_bar: float = 0.05  # The chance that a whole chain is right, on an idle fleet.
-    # By how full the fleet, its dispatchers or the engine are: chains shorten to one draft, then to none.
-    chains_shorten: tuple[float, float] = (0.35, 0.75)
-    drafts_end: tuple[float, float] = (0.93, 0.97)
-    full_wait_strides: float = 4.0  # The fleet counts as full once prompts wait for so long.
-    split_trunk_share: float = 1 / 100  # With few chats and so light a trunk, each draft has its own pass.
+    split_trunk_share: float = 1 / 100  # With so light a trunk, each draft has its own job,
+    split_load: float = 0.75  # while dispatchers' load and the engine's are below this,
+    split_slowdown: float = 2.5  # and a pass takes under so many times an idle one.
     computing_share: float = 1 / 8  # Once the trunk's batch takes this share of the devices' time,
     computing_chats: int = 2  # there are drafts only with so few chats.
 
@@ -101,7 +102,15 @@ QUIET_TICKS = 4  # A dispatcher reports about every other tick. One that misses 
 ENOUGH_STRENGTH = 0.85  # A primary that has just started takes over once it has this share of the devices.
 HUNG_S, HUNG_FACTOR = 120.0, 100  # A batch has hung after so long, plus so many times its expected time.
 JAM_S = 10.0
+LEAST_AWAITED_TOKENS = 16  # A chat reads fewer itself, and does not wait for another that is reading them.
 WARM_S = 60.0  # For so long after a turn, batch work does not take its conversation's memory.
+
+FULL_BACKLOG_UNITS = 15.0  # A layer is full once so much work waits there.
+# A dispatcher is once frames queue for this share of a row's time: if it uses half of its core, and if 90%.
+FULL_QUEUE_ROWS = 0.6, 0.15
+LEAST_ROW_S = 0.005  # That time counts as at least this.
+REPORT_UNITS = 16.0  # Dispatchers report the devices' mean over so long a time.
+FELT_S = 1.0  # Frames and replies take at least so long to show a change.
 
 REMEMBERED_S = 30.0  # Of how fast chats end and prompts are read. A backlog of this length is logged.
 LEAST_SAMPLES, MOST_SAMPLES = 32, 1024  # That an estimate rests on.

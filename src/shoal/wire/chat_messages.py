@@ -64,16 +64,16 @@ class Load(Message):
     versions: list[str]  # Those that have chats.
     # By version, the most tokens of prompt and reply that can ever fit.
     context: dict[str, int] = msgspec.field(default_factory=dict)
-    waiting: int = 0  # How many of the chats are at the door.
+    waiting: int = 0  # How many of the chats wait for admission.
     backlog_tokens: int = 0  # Of prompts, waiting or running, that are not yet read.
-    wait_s: float = 0.0  # What a long prompt that came now would wait at the door.
+    wait_s: float = 0.0  # What a long prompt that came now would wait for admission.
     retry_after_s: float = 0.0  # While there is no room, when there should be.
     work_tokens: int = 0  # Of prompts and replies, computed since the engine started.
     capacity_tokens_per_s: float = 0.0  # What the whole fleet can compute.
     layer_s: list[float] = msgspec.field(default_factory=list)  # A reply's row at each layer, lately.
     busy: float = 0.0  # The share of its processors' time that the engine uses.
-    slowdown: float = 0.0  # What its replies, if any, take at a layer, over what they usually take.
-    is_holding: bool = False  # Prompts wait for its window.
+    slowdown: float = 0.0  # Unused.
+    is_holding: bool = False  # Prompts wait for its budget.
     # For the status:
     lacks_memory: bool = False  # A chat waits for room in the KV cache.
     idle_layer_s: float = 0.0  # What a reply's row would take if nothing queued.
@@ -82,18 +82,18 @@ class Load(Message):
     # For evening out the engines:
     stride_s: float = 0.0  # What a reply's pass has lately taken.
     is_slow: bool = False  # That is clearly longer than at other engines.
-    # For other engines' windows:
-    share: float = 0.0  # Of the fleet, that its window gives to long prompts.
+    share: float = 0.0  # Unused.
     revision: int = 0  # Of what requests come to.
     lacking_layers: int = 0  # Those for which it reaches no dispatcher that has every slice.
     # The versions that need such a layer, while a dispatcher of it is unheard. Another engine may run them.
     unreached: list[str] = msgspec.field(default_factory=list)
     stalled: list[str] = msgspec.field(default_factory=list)  # The versions whose chats wait for a slice.
     batch_chats: int = 0  # Running or waiting. The other counts and waits leave them out.
+    of_idle: float = 0.0  # What its replies, if any, take at a layer, over what they would on an idle fleet.
 
 
 class Queued(Message):
-    """The chat waits at the door. This is repeated every few seconds until `Started`."""
+    """The chat waits for admission. This is repeated every few seconds until `Started`."""
 
     stream: int
     wait_s: float  # How much longer it should take.

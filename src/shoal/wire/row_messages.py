@@ -70,9 +70,10 @@ class CellHealth(msgspec.Struct, array_like=True):
     reply_s: float  # What a reply's row would take if nothing queued.
     unit_s: float = 0.0  # The mean time of a holder's smallest call, weighted by how much each can carry.
     rows_per_s: float = 0.0  # What the holders could carry, for all engines together.
-    backlog_s: float = 0.0  # The rows and proofs that wait here, at that rate.
+    backlog_s: float = 0.0  # The rows and proofs that wait here, if its holders did nothing else.
     fullness: float = 0.0  # The share of it that has been in use lately.
     busy: float = 0.0  # The dispatcher's own share of a core.
+    queue_s: float = 0.0  # How long engines' frames have lately waited for it, or on their way.
 
 
 class Health(Message):

@@ -77,7 +77,7 @@ def test_short_conversations_move_first_and_none_stays_beyond_the_limit():
     def moves_at(tokens):
         return next(at for at in range(600) if versions.should_move("old", tokens, [engine], at))
 
-    assert 0 == moves_at(1000) < moves_at(10_000) < moves_at(100_000)
+    assert 0 == moves_at(500) < moves_at(10_000) < moves_at(100_000)
     engine.reserve(9000)
-    assert moves_at(1000) > 0
+    assert moves_at(500) > 0
     assert [versions.usable([engine], at) for at in (599, 600)] == [["old"], []]

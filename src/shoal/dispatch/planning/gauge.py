@@ -6,14 +6,21 @@ import numpy as np
 
 from shoal.dispatch.devices.health import TAKING_CALLS
 from shoal.dispatch.planning.pool import Pool
-from shoal.dispatch.tables import Floats, Rows
+from shoal.dispatch.tables import Floats, Ints, Rows
 from shoal.wire.row_messages import CellHealth
 
 log = logging.getLogger(__name__)
 
 
-def read_health(pool: Pool, busy: float) -> CellHealth:
+def read_health(pools: list[Pool], busy: float, queue_s: float) -> list[CellHealth]:
+    """A device that serves several of the pools gives each a share of its time."""
+    served = np.bincount(np.concatenate([pool.lineup.seats for pool in pools] or [np.zeros(0, np.int32)]))
+    return [_health(pool, served[pool.lineup.seats], busy, queue_s) for pool in pools]
+
+
+def _health(pool: Pool, served: Ints, busy: float, queue_s: float) -> CellHealth:
     layer, lineup = pool.layer, pool.lineup
+    pieces_per_s = float((lineup.each_per_s / served).sum()) or 1.0
     brought = layer.top_k * lineup.next_door_share  # Those proofs come with their sums.
     row_pieces = layer.top_k - brought + (pool.sum_pieces or layer.proofs_a_sum + brought)
     waiting_pieces = (pool.waiting_replies + pool.waiting_prompts) * row_pieces + int(pool.queued.sum())
@@ -22,10 +29,11 @@ def read_health(pool: Pool, busy: float) -> CellHealth:
         strength=lineup.strength,
         reply_s=lineup.reply_s,
         unit_s=lineup.unit_s,
-        rows_per_s=lineup.pieces_per_s / row_pieces,
+        rows_per_s=pieces_per_s / row_pieces,
         backlog_s=waiting_pieces / lineup.pieces_per_s,
-        fullness=min(float(pool.booked_per_s.sum()) / lineup.pieces_per_s, 1.0),
+        fullness=min(float(pool.booked_per_s.sum()) / pieces_per_s, 1.0),
         busy=busy,
+        queue_s=queue_s,
     )
 
 
@@ -66,7 +74,7 @@ def _log_jam(pool: Pool, waited_s: float) -> None:
         waited_s,
         sum(holder.device.state in TAKING_CALLS for holder in pool.lineup.holders),
         len(pool.lineup.holders),
-        100 * read_health(pool, 0.0).fullness,
+        100 * read_health([pool], 0.0, 0.0)[0].fullness,
         pool.waiting_replies,
         pool.queued.max(),
         pool.layer.slices[pool.queued.argmax()].name,

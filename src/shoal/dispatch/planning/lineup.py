@@ -68,11 +68,11 @@ class Lineup:
         largest = np.argsort(-self._sizes, kind="stable")
         serves_replies = now < self._table.short_until[self.seats]
         is_kept = serves_replies.copy()
-        is_kept[largest] |= self._each_per_s[largest].cumsum() - self._each_per_s[largest] < kept_per_s
+        is_kept[largest] |= self.each_per_s[largest].cumsum() - self.each_per_s[largest] < kept_per_s
         tiers = self._sizes * is_kept
         batch_s = self._table.trip_s[self.seats] + self._rules.probe_pieces * self.piece_s
         self.provers = np.lexsort((batch_s, serves_replies, tiers)).astype(np.int32)
-        below = np.concatenate(([0.0], np.bincount(tiers, self._each_per_s).cumsum())) / self.pieces_per_s
+        below = np.concatenate(([0.0], np.bincount(tiers, self.each_per_s).cumsum())) / self.pieces_per_s
         self.ranks = below[tiers[self.provers]]
         self.lowest_rank = np.ones(len(self.uncovered))
         if len(ready := np.flatnonzero(self._ready[self.provers])):
@@ -83,7 +83,7 @@ class Lineup:
         table, seat, top_k = self._table, self.seats, self._layer.top_k
         proof_s, expert_s = table.proof_s[seat], table.expert_s[seat]
         self.piece_s = proof_s + expert_s
-        per_s = self._each_per_s = counts / np.maximum(proof_s, expert_s)
+        per_s = self.each_per_s = counts / np.maximum(proof_s, expert_s)
         self.pieces_per_s = float(per_s.sum()) or 1.0
         self.next_door_share = float(per_s @ table.next_door[seat]) / self.pieces_per_s
         # What a slice is owed by its demand, unless its own holders can't give that much.

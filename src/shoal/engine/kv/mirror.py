@@ -127,7 +127,7 @@ class Mirrors:
         if copying.ended and (link is None or not sequence.settled):
             del self._copyings[sequence.key]
             return 0
-        if not (sequence.running or copying.ended):  # It waits at the door.
+        if not (sequence.running or copying.ended):  # It waits for admission.
             return 0
         if link is None or link.unsent_bytes > self._rules.most_unsent_bytes:
             return 0

@@ -4,6 +4,7 @@ from bisect import bisect_left, insort
 from operator import attrgetter
 
 from shoal.engine.kv.sequence import Sequence, SharedPage, pages_for
+from shoal.engine.rules import LEAST_AWAITED_TOKENS
 from shoal.model.text.sampler import Pick
 from shoal.model.trunk.forward import PAGE_TOKENS
 from shoal.model.trunk.sampling import FIRST_DIGEST
@@ -82,13 +83,20 @@ class Prefixes:
                 del self._readers[prefix]
 
     def is_being_read(self, sequence: Sequence) -> bool:
-        """Whether another is computing the whole of the next page that this one lacks."""
+        """Whether another is computing enough of what this one lacks next. That one is then awaited."""
         page = (sequence.settled + 1) // PAGE_TOKENS
-        end = (page + 1) * PAGE_TOKENS
+        start, end = page * PAGE_TOKENS, (page + 1) * PAGE_TOKENS
         reader = self._readers.get(sequence.prefix(page + 1)) if end < sequence.known else None
-        if reader is None or (reader.is_batch and not sequence.is_batch):
+        if reader is None and (reader := self._readers.get(sequence.prefix(page))):
+            # A system prompt seldom ends with a page.
+            end = min(end, len(reader.given) - 1, len(sequence.given) - 1)
+            end = start + common_length(reader.given[start:end], sequence.given[start:end])
+            if end - sequence.settled < LEAST_AWAITED_TOKENS:
+                return False
+        if reader is None or reader.settled >= end or (reader.is_batch and not sequence.is_batch):
             return False
-        return reader.settled < end
+        reader.is_awaited = True
+        return True
 
 
 def common_length(some: list[int], others: list[int]) -> int:

@@ -24,7 +24,7 @@ class SharedPage:
 
 
 class Sequence:
-    """It is running while its chat computes. At the door, as a mirror's copy and afterwards, it is idle."""
+    """It is running while its chat computes. In a queue, as a mirror's copy and afterwards, it is idle."""
 
     def __init__(
         self, key: bytes, account: str, version: Version, prompt: list[int], options: Options = PLAIN
@@ -39,6 +39,7 @@ class Sequence:
         self.told = 0  # How many of its reply's tokens have gone to some front.
         self.running = False
         self.is_batch = False  # Then its memory is the first to be taken.
+        self.is_awaited = False  # Others wait for a prefix that it reads.
         self.promised_pages = 0
         self.used_at = 0.0
         # Scored pages are kept apart, so that all that one finds have the scores that it needs.

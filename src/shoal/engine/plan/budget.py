@@ -1,4 +1,14 @@
-"""What an engine may ask of the fleet: how many chats, how many tokens of prompts, and how many drafts."""
+"""The one budget: the capacity that dispatchers say is spare, and who gets it.
+
+Each kind of work may fill the fleet up to its own ceiling. It gets what it has lately spent, and its engine's
+share of what is left below that ceiling. So work with a higher ceiling pushes the others out:
+
+    Replies        have no ceiling.
+    Short prompts  may make work queue.
+    Long prompts   start below drafts, and pass them as they wait. So only a burst is spread out.
+    Drafts         shorten as the fleet fills, down to none.
+    Batch work     stays low while anybody chats.
+"""
 
 import math
 from collections.abc import Collection
@@ -8,72 +18,155 @@ from typing import NamedTuple
 import numpy as np
 
 from shoal.engine.chat import Kind
-from shoal.engine.plan.headroom import Headroom, Strides
-from shoal.engine.plan.window import Allowance, PromptWindow, Replies
 from shoal.engine.remote.gauge import FleetUnits
-from shoal.engine.rules import Rules
+from shoal.engine.rules import FELT_S, PAUSE_STRIDES, Rules
 from shoal.wire.chat_messages import Load
 
 
 class Usage(NamedTuple):
-    """What an engine has running and waiting, and what that has lately taken."""
+    chats: int = 0  # Without batch work.
+    replies: int = 0  # Those of them whose prompts are read.
+    reply_jobs: int = 0  # So far,
+    reply_jobs_s: float = 0.0  # and their time, away and inside.
+    idle_stride_s: float = 0.0
+    busy: float = 0.0  # The share of its processors' time that the engine uses.
 
-    running: int
-    starting: int  # Chats that wait for nothing but room.
-    queued_tokens: int  # Unread ones, if any prompt waits.
-    wait_s: float  # For a prompt that came now.
-    busy: float  # The share of its processors' time.
-    reply_jobs: int  # So far,
-    reply_jobs_s: float  # and their time, away and inside.
-    strides: Strides
+
+class Allowance:
+    """A pace, so that a long prompt reaches each layer evenly and not as one lump, and a limit in flight."""
+
+    def __init__(self, rules: Rules) -> None:
+        self.tokens_per_s = self.most_flying_tokens = 0.0
+        self.spent_per_s = 0.0  # Lately.
+        self._rules = rules
+        self._spent_tokens = 0  # Since the last review.
+        self._owed_tokens, self._spent_at = 0.0, -math.inf  # As of its last pass. Below 0, it has saved some.
+
+    def opens_at(self, flying_tokens: float) -> float:
+        """When the next pass may start, if nothing settles before."""
+        if flying_tokens >= self.most_flying_tokens:
+            return math.inf
+        return self._spent_at + self._owed_tokens / self.tokens_per_s
+
+    def spend(self, tokens: int, now: float) -> None:
+        self._spent_tokens += tokens
+        if self.tokens_per_s:
+            # It may save up for two passes, or for the time that a timer may be late.
+            most_saved = max(2 * self._rules.pass_tokens, self._rules.prompt_budget_s * self.tokens_per_s)
+            owed = self._owed_tokens - (now - self._spent_at) * self.tokens_per_s
+            self._owed_tokens, self._spent_at = min(max(owed, -most_saved), 0.0) + tokens, now
+
+    def review(self, weight: float, elapsed_s: float) -> None:
+        self.spent_per_s += weight * (self._spent_tokens / elapsed_s - self.spent_per_s)
+        self._spent_tokens = 0
 
 
 class Budget:
     def __init__(self, rules: Rules) -> None:
-        self.headroom = Headroom(rules)
-        self.window = PromptWindow(rules)
-        self.batch = Allowance(rules)
+        self.engines = 1  # Those that share the fleet.
+        self.fleet = FleetUnits()
+        self.allowances = {kind: Allowance(rules) for kind in Kind}
         self.drafts_a_pass = float(rules.most_drafts)
+        self.slowdown = 0.0  # Its replies' time at a layer, over an idle fleet's. 0 without replies.
+        self._held_reviews = 0  # Through so many in a row, prompts have waited for it here,
+        self._held_s = 0.0  # and for so long at any engine, less the time that none has.
         self._rules = rules
-        self._reply_jobs = 0
-        self._fullness = 0.0  # Of whatever is fullest.
+        self._was_free = True
+        self._usage = Usage()
+        self._replies_per_s = 0.0
+        self._is_beside_replies = False  # At any engine.
+        self._drafts_load = 0.0
 
-    def review(self, gauge: FleetUnits, usage: Usage, others: Collection[Load], elapsed_s: float) -> None:
-        self.headroom.review(gauge, usage.strides, usage.running, usage.starting, elapsed_s)
-        replies = Replies(usage.reply_jobs, usage.reply_jobs_s, self.headroom.idle_stride_s)
-        self.window.review(gauge, replies, usage.queued_tokens, others, elapsed_s)
-        self._allow_drafts(gauge, usage, others, elapsed_s)
-        self._allow_batch(gauge, usage, others, elapsed_s)
+    @property
+    def is_holding(self) -> bool:
+        return self._held_reviews > 0
 
-    def allowance(self, kind: Kind) -> Allowance:
-        return self.batch if kind is Kind.BATCH else self.window.allowances[kind]
+    def on_free(self) -> None:
+        """No prompt waits for it."""
+        self._was_free = True
 
-    def _allow_batch(
-        self, gauge: FleetUnits, usage: Usage, others: Collection[Load], elapsed_s: float
-    ) -> None:
-        rules, batch, long = self._rules, self.batch, self.window.allowances[Kind.LONG]
-        jobs, self._reply_jobs = usage.reply_jobs - self._reply_jobs, usage.reply_jobs
-        whole_per_s = gauge.tokens_per_s / self.window.engines
-        if not (whole_per_s and long.tokens):
-            return
-        if usage.running or any(load.chats for load in others):
-            spare = rules.batch_fullness - self._fullness
+    def review(self, fleet: FleetUnits, usage: Usage, others: Collection[Load], elapsed_s: float) -> None:
+        self._held_reviews = 0 if self._was_free else self._held_reviews + 1
+        self.fleet, self._was_free = fleet, False
+        elapsed_s = max(elapsed_s, self._rules.prompt_budget_s)
+        self._note_replies(usage, elapsed_s)
+        self._allow_drafts(max(fleet.load, usage.busy), elapsed_s)
+        if fleet.unit_s and fleet.tokens_per_s:
+            self._allow_tokens(self._spare(usage, others, elapsed_s), elapsed_s)
         else:
-            spare = 1 - gauge.backlog_s / (rules.most_backlog_units * gauge.unit_s)
-        least_per_s = rules.batch_of_replies * jobs / gauge.layers / (elapsed_s or math.inf)
-        batch.tokens_per_s = max(spare * whole_per_s, least_per_s)
-        batch.tokens = batch.tokens_per_s * long.tokens / long.tokens_per_s
+            self.allowances = {kind: Allowance(self._rules) for kind in Kind}
 
-    def _allow_drafts(
-        self, gauge: FleetUnits, usage: Usage, others: Collection[Load], elapsed_s: float
-    ) -> None:
+    def _note_replies(self, usage: Usage, elapsed_s: float) -> None:
+        last, self._usage, layers = self._usage, usage, self.fleet.layers
+        jobs, jobs_s = usage.reply_jobs - last.reply_jobs, usage.reply_jobs_s - last.reply_jobs_s
+        self._replies_per_s = jobs / layers / elapsed_s if layers else 0.0
+        if jobs and usage.idle_stride_s:
+            idle_stride_s = max(usage.idle_stride_s, self._rules.least_idle_stride_s)
+            slowdown = min(layers * jobs_s / jobs / idle_stride_s, PAUSE_STRIDES)
+            self.slowdown += (slowdown - self.slowdown) / 2
+        elif not usage.replies:
+            self.slowdown = 0.0
+
+    def _spare(self, usage: Usage, others: Collection[Load], elapsed_s: float) -> dict[Kind, float]:
+        """By what share of the fleet each kind may grow here. Below 0, it must shrink."""
+        rules, holding = self._rules, sum(other.is_holding for other in others)
+        held_s = self._held_s + (elapsed_s if holding or self.is_holding else -elapsed_s)
+        self._held_s = min(max(held_s, 0.0), rules.long_waits_s[-1])
+        # Dispatchers can't see devices that share cores with each other or the trunk. Only replies show that.
+        slowdowns = [each for each in (self.slowdown, *(other.of_idle for other in others)) if each]
+        load = max(self.fleet.load, fmean(slowdowns or [0.0]) / rules.full_slowdown)
+        self._is_beside_replies = bool(slowdowns)
+        long_ceiling, sharers = rules.long_ceilings[-1], 1 + holding
+        if self._is_beside_replies:
+            long_ceiling = float(np.interp(self._held_s, rules.long_waits_s, rules.long_ceilings))
+            if self._held_reviews < 2:  # The others have had no time to say whether they want their shares.
+                sharers = self.engines
+        batch_spare = rules.long_ceilings[-1] - load
+        if usage.chats or any(other.chats for other in others):
+            batch_spare = rules.batch_ceiling - max(load, usage.busy)
+        return {
+            Kind.SHORT: (rules.short_ceiling - load) / sharers,
+            Kind.LONG: min(long_ceiling - load, 1.0) / sharers,
+            Kind.BATCH: batch_spare / self.engines,
+        }
+
+    def _allow_tokens(self, spare: dict[Kind, float], elapsed_s: float) -> None:
+        rules, fleet = self._rules, self.fleet
+        flight_s = (fleet.layers + 2) * rules.flight_units * fleet.unit_s
+        least_per_s = max(rules.long_of_replies * self._replies_per_s, rules.pass_tokens / flight_s)
+        # Replies may be slow whatever prompts do. So a queue that lasts gets more, while devices have room.
+        lasting = np.interp(self._held_s, rules.long_waits_s[1:], (0.0, rules.lasting_of_replies))
+        room = np.interp(fleet.devices_load, (rules.long_ceilings[0], 1.0), (1.0, 0.0))
+        lasting_per_s = float(lasting * room) * self._replies_per_s
+        beside_short_per_s = rules.long_share * self.allowances[Kind.SHORT].spent_per_s
+        floors_per_s = {
+            Kind.SHORT: least_per_s / rules.long_share,
+            Kind.LONG: max(least_per_s, lasting_per_s, beside_short_per_s),
+            Kind.BATCH: rules.batch_of_replies * self._replies_per_s,
+        }
+        delay_s = max(fleet.delay_s, FELT_S) if self._is_beside_replies else fleet.delay_s
+        for kind, allowance in self.allowances.items():
+            allowance.review(-math.expm1(-elapsed_s / delay_s), elapsed_s)
+            capacity_per_s = fleet.tokens_per_s
+            if (
+                self._is_beside_replies
+            ):  # Then it is believed only as far as the fleet has been seen to carry.
+                seen_per_s = self.engines * (allowance.spent_per_s + self._replies_per_s)
+                capacity_per_s = min(
+                    rules.most_of_seen * seen_per_s + rules.least_believed * capacity_per_s, capacity_per_s
+                )
+            tokens_per_s = rules.kept_share * allowance.spent_per_s + spare[kind] * capacity_per_s
+            most_share = rules.short_ceiling if kind is Kind.SHORT else rules.long_ceilings[-1]
+            tokens_per_s = min(tokens_per_s, most_share * fleet.tokens_per_s)
+            allowance.tokens_per_s = max(tokens_per_s, floors_per_s[kind])
+            allowance.most_flying_tokens = allowance.tokens_per_s * flight_s
+
+    def _allow_drafts(self, load: float, elapsed_s: float) -> None:
         """They fade and never switch off at once, since every reader would then wait for a whole pass."""
-        rules, stride_s = self._rules, usage.strides.median_s
-        wait_s = fmean([usage.wait_s, *(load.wait_s for load in others)])
-        waiting = wait_s / (rules.full_wait_strides * stride_s or math.inf)
-        rise = min(max(gauge.fullness, gauge.busy, usage.busy, waiting), 1.0) - self._fullness
-        # A change shows a stride later. Drafts return slowly, or the window would blame prompts for them.
-        memory_s = 2 * stride_s + (rules.calm_memory_s if rise < 0 else 0.0)
-        self._fullness += rise * elapsed_s / (elapsed_s + memory_s or 1)
-        turns = [*rules.chains_shorten, *rules.drafts_end]
-        self.drafts_a_pass = float(np.interp(self._fullness, turns, [rules.most_drafts, 1, 1, 0]))
+        rules, delay_s = self._rules, max(self.fleet.delay_s, FELT_S)
+        if load < self._drafts_load:
+            delay_s *= rules.drafts_delays
+        weight = elapsed_s / (elapsed_s + delay_s)
+        self._drafts_load += weight * (min(load, 1.0) - self._drafts_load)
+        drafts = np.interp(self._drafts_load, rules.draft_loads, [rules.most_drafts, 2, 1, 0])
+        self.drafts_a_pass = min(float(drafts), rules.most_drafts)

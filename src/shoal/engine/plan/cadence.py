@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.engine.chat import Chat
-from shoal.engine.rules import FADING, LEAST_SAMPLES, MOST_SAMPLES, PAUSE_STRIDES, Rules
+from shoal.engine.rules import LEAST_SAMPLES, MOST_SAMPLES, PAUSE_STRIDES, Rules
 
 
 class Recent:
@@ -92,7 +92,9 @@ class Cadence:
         buffer_s = rules.buffer_strides * self.stride_s if lag_s else 0.0
         self.delay_s = min(lag_s + buffer_s, 2 * rules.longest_first_delay_s)
         # The buffer hides a short spell, so the pace follows only a long or a large change.
-        steady_s = mean_s + rules.pace_memory * (self._steady_stride_s - mean_s) if self._steady_stride_s else mean_s
+        steady_s = (
+            mean_s + rules.pace_memory * (self._steady_stride_s - mean_s) if self._steady_stride_s else mean_s
+        )
         self._steady_stride_s = min(max(steady_s, mean_s / rules.pace_range), mean_s * rules.pace_range)
         self._review_stretch()
 

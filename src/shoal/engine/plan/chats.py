@@ -1,9 +1,10 @@
 """An engine's chats, from their start to their end: joining, resuming, refusing and stopping them."""
 
+import math
 from collections.abc import Callable, Collection, Mapping
 from typing import Literal
 
-from shoal.engine.chat import Chat, Recipient
+from shoal.engine.chat import Chat, Kind, Recipient
 from shoal.engine.drafter import Drafter
 from shoal.engine.kv.mirror import Copies, FirstCopy, Holds, Mirrors, NextCopy
 from shoal.engine.kv.pages import Pages
@@ -33,7 +34,7 @@ class Chats:
         self.mirrors = Mirrors(rules)
         self._copies = Copies(self.pages, self.versions)
         self.scheduler = scheduler = Scheduler(rules, routes, self.pages, drafter, self.interactive, self)
-        self.door, self._cadence = scheduler.door, scheduler.cadence
+        self.admission, self._cadence = scheduler.admission, scheduler.cadence
         self.outlet = Outlet(self._cadence, self._end)
         self.pace = Pace(rules)
         self._rules, self._wake = rules, wake
@@ -55,7 +56,7 @@ class Chats:
             return
         is_new = request.key not in self.pages.by_key
         chat = self._open(request, version, now)
-        if (retry_after_s := self.door.refusal_s(chat, now)) is not None:
+        if (retry_after_s := self.admission.refusal_s(chat, now)) is not None:
             self._refusals += 1
             if is_new:
                 self.pages.forget(chat.sequence)
@@ -70,7 +71,7 @@ class Chats:
             chat.tell()
             self._end(chat, now)
         else:
-            self.door.enter(chat, now)
+            self.admission.enter(chat, now)
             chat.tell()
 
     def stop(self, link: Link, stop: Stop, now: float) -> None:
@@ -111,7 +112,7 @@ class Chats:
             self._fail(chat, "version", now)
         for version in self.versions.keys() - kept:
             del self.versions[version]
-        self.door.retire(kept)
+        self.admission.retire(kept)
         self.pages.retire(kept)
 
     def review(
@@ -128,7 +129,7 @@ class Chats:
 
     def even_out(self, others: Mapping[Link, Load], elapsed_s: float, now: float) -> None:
         """Those move that have just had a token, since a move costs the reader a whole pass."""
-        moves = self.pace.review(self._cadence.stride_s, self.door.running, others.values(), elapsed_s)
+        moves = self.pace.review(self._cadence.stride_s, self.admission.running, others.values(), elapsed_s)
         if not moves:
             return
         heirs = {
@@ -153,27 +154,30 @@ class Chats:
 
     def metrics(self) -> dict[str, float]:
         unpaced_gaps_s = self._cadence.unpaced_gaps.sorted()
+        budget = self.scheduler.budget
+        long = budget.allowances[Kind.LONG]
         return {
             "chats": len(self.interactive),
-            "waiting_chats": len(self.interactive) - self.door.running,
+            "waiting_chats": len(self.interactive) - self.admission.running,
             "batch_chats": len(self.by_key) - len(self.interactive),
             "refusals_total": self._refusals,
-            "door_wait_seconds": self.door.longest_wait_s,
-            "window_tokens": self.scheduler.budget.window.allowances[True].tokens,
-            "window_share": self.scheduler.budget.window.share,
-            "reply_slowdown": self.scheduler.budget.window.slowdown,
+            "door_wait_seconds": self.admission.longest_wait_s,
+            "fleet_load": budget.fleet.load,
+            "window_tokens": long.most_flying_tokens,
+            "window_share": long.tokens_per_s / (budget.fleet.tokens_per_s or math.inf),
+            "reply_slowdown": budget.slowdown,
             "kv_bytes": self.pages.used_bytes,
             "kv_promised_bytes": self.pages.promised_bytes,
             "tokens_total": self.outlet.released_tokens,
             "work_tokens_total": self.scheduler.passes.work_tokens,
-            "recomputed_tokens_total": self.door.recomputed_tokens,
+            "recomputed_tokens_total": self.admission.recomputed_tokens,
             "rollbacks_total": self.scheduler.passes.rollbacks,
             "layer_jobs_total": self.scheduler.jobs.reply_jobs,
             "layer_away_seconds_total": self.scheduler.jobs.away_s,
             "layer_inside_seconds_total": self.scheduler.jobs.inside_s,
             "drafts_total": self.scheduler.drafting.drafts,
             "drafts_kept_total": self.scheduler.drafting.kept_drafts,
-            "drafts_a_pass": self.scheduler.budget.drafts_a_pass,
+            "drafts_a_pass": budget.drafts_a_pass,
             "draft_bar": min(self.scheduler.drafting.bar, 1.0),
             "stride_seconds": self._cadence.stride_s,
             "stride_lateness": self.pace.lateness,
@@ -187,8 +191,8 @@ class Chats:
 
     def on_outgrown(self, chat: Chat, now: float) -> None:
         """It waits at the head of the queue for more. Its KV stays, unless running chats need the room."""
-        self.door.leave(chat, now)
-        self.door.enter(chat, now)
+        self.admission.leave(chat, now)
+        self.admission.enter(chat, now)
 
     def on_grammar_failed(self, chat: Chat, now: float) -> None:
         last = chat.passes[0]
@@ -223,7 +227,7 @@ class Chats:
         if chat.sequence.running:
             listener.link.send(Started(listener.stream, chat.cached_tokens, is_shared=True))
         else:
-            listener.link.send(Queued(listener.stream, self.door.wait_s(chat)))
+            listener.link.send(Queued(listener.stream, self.admission.wait_s(chat)))
         chat.tell()
 
     def _listen(self, chat: Chat, listener: Recipient, request: Start) -> None:
@@ -251,7 +255,7 @@ class Chats:
         for listener in chat.listeners:
             del self._listening[listener]
         self.outlet.stop(chat)
-        self.door.leave(chat, now)
+        self.admission.leave(chat, now)
         self.mirrors.end(chat.sequence)
         if chat.sequence.settled:
             self.pages.count_tail(chat.sequence, chat.sequence.settled)

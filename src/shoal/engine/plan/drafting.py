@@ -46,6 +46,7 @@ class Conditions(NamedTuple):
     burst: float  # The tokens that a stride yields.
     row_share: float  # The trunk's time for a lone row, over the devices',
     batch_share: float  # and its time for a batch.
+    jobs_load: float  # Of those that pay by the job: dispatchers, or the engine.
 
 
 class Drafting:
@@ -70,8 +71,9 @@ class Drafting:
         # Where a pass is mostly computing, other chats fill its batches better than guesses, and for free.
         self._most_chats = rules.computing_chats if seen.batch_share > rules.computing_share else math.inf
         # A chain in one job waits for its slowest row at every layer, even if its first draft is wrong.
-        is_cheap = len(self._chats) <= rules.few_chats and seen.row_share < rules.split_trunk_share
-        self.splits_chains = is_cheap and seen.drafts_a_pass > rules.most_drafts / 2
+        is_light = seen.row_share < rules.split_trunk_share
+        has_room = seen.jobs_load < rules.split_load and seen.of_idle < rules.split_slowdown
+        self.splits_chains = is_light and has_room
 
     def add_stride(self, chat: Chat, of_usual: float) -> None:
         self._slowing.add(chat.drafts.count, min(of_usual, self._rules.most_drafts + 1))

@@ -19,7 +19,7 @@ class Strides(NamedTuple):
 class Headroom:
     def __init__(self, rules: Rules) -> None:
         self.most_chats = math.inf
-        self.idle_stride_s = 0.0
+        self.gap_s = self.idle_stride_s = 0.0
         self.of_idle = 1.0  # A stride, over an idle fleet's. A few chats are not taken to crowd any.
         self.is_overloaded = False  # There has been no room for too long to call it a hiccup.
         self._rules = rules
@@ -50,7 +50,7 @@ class Headroom:
         self.idle_stride_s = idle_gap_s = max(gauge.layers * gauge.row_s, min(self._quickest_s, lucky_s))
         self.of_idle = stride_s / idle_gap_s if chats > rules.few_chats and idle_gap_s else 1.0
         wrecked_s = max(rules.most_idle_gaps * idle_gap_s, rules.readable_gap_s)
-        gap_s = stride_s / strides.burst
+        self.gap_s = gap_s = stride_s / strides.burst
         if gap_s < wrecked_s / 2:
             self.most_chats = math.inf
         else:

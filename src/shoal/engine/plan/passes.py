@@ -44,14 +44,14 @@ class Passes:
     ) -> None:
         self.ready = Ready(rules)
         self.jobs = Jobs(routes, self, self.ready.add)
-        self.moved: set[Chat] = set()  # Their prompts have, so the door may be able to send more.
+        self.moved: set[Chat] = set()  # Their prompts have, so admission may be able to send more.
         self.rollbacks = 0
         self.work_tokens = 0
         self._rules, self._pages, self._cadence = rules, pages, cadence
         self._drafting, self._events = drafting, events
 
     def begin(self, chat: Chat, now: float) -> None:
-        """A chat is let in. The door feeds its prompt, unless that is little enough to go as a reply."""
+        """A chat is let in. Admission feeds its prompt, unless that is little enough to go as a reply."""
         settled = chat.sequence.settled
         chat.fed, chat.said_read, chat.new_tokens = settled, settled, chat.unread_tokens
         is_reply = chat.new_tokens <= (self._rules.pass_tokens if chat.is_under_way else 1)

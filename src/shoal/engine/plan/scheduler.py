@@ -2,23 +2,24 @@
 
 Five times a second, `review` turns the dispatchers' reports into one budget. It is spent in this order:
 
-    1. Replies        A running chat's next token never waits. The budget only limits how many chats run.
-    2. Short prompts  Admission starts their passes at the budget's pace,
-    3. Long prompts   and these in what they leave, which is at least a quarter.
-    4. Drafts         The likeliest guesses fill what is still free, and give way to prompts that wait.
+    1. Replies        A running chat's next token never waits. Admission only limits how many chats run.
+    2. Short prompts  Admission starts their prefill at the budget's pace.
+    3. Drafts, and long prompts, which pass them as they wait.
+    4. Batch work     Its prefill and each of its tokens take what is still spare.
 
 A pass that has started is never held back again. `schedule` batches those whose experts have answered.
 `update` sends each one's rows to the next layer's dispatcher, or samples its tokens after the last.
 """
 
 import math
-from collections.abc import Collection, Sized
+from collections.abc import Collection
 
+from shoal.engine.chat import Chat
 from shoal.engine.drafter import Drafter
 from shoal.engine.kv.pages import Pages
+from shoal.engine.plan.admission import Admission
 from shoal.engine.plan.budget import Budget, Usage
 from shoal.engine.plan.cadence import Cadence
-from shoal.engine.plan.door import Door
 from shoal.engine.plan.drafting import Conditions, Drafting
 from shoal.engine.plan.headroom import Strides
 from shoal.engine.plan.passes import Events, Passes
@@ -36,14 +37,15 @@ class Scheduler:
         routes: Routes,
         pages: Pages,
         drafter: Drafter | None,
-        chats: Sized,
+        chats: Collection[Chat],
         events: Events,
     ) -> None:
+        self._chats = chats
         self.budget = Budget(rules)
         self.cadence = Cadence(rules)
         self.drafting = Drafting(rules, drafter, chats)
         self.passes = Passes(rules, routes, pages, self.cadence, self.drafting, events)
-        self.door = Door(rules, pages, self.passes, self.budget)
+        self.admission = Admission(rules, pages, self.passes, self.budget)
         self.ready, self.jobs = self.passes.ready, self.passes.jobs
         self.update = self.passes.commit
 
@@ -51,37 +53,38 @@ class Scheduler:
         """A batch of replies, which is urgent, or of prompts. One of each kind may be out at a time."""
         if is_urgent:
             return self.ready.plan_replies()
-        if self.door.due_at <= now or self.passes.moved:
-            self.door.admit(now)
+        if self.admission.due_at <= now or self.passes.moved:
+            self.admission.admit(now)
         return self.ready.plan_prompts() if self.ready.prompts else None
 
     def prompts_due_at(self) -> float:
-        return -math.inf if self.ready.prompts or self.passes.moved else self.door.due_at
+        return -math.inf if self.ready.prompts or self.passes.moved else self.admission.due_at
 
     def review(
         self, gauge: FleetUnits, busy: float, others: Collection[Load], elapsed_s: float, now: float
     ) -> None:
         """`busy` is the share of its processors' time that the engine uses."""
-        cadence, door, jobs = self.cadence, self.door, self.jobs
+        cadence, admission, jobs = self.cadence, self.admission, self.jobs
         cadence.review(now)
         batch_s = self.ready.costs[True].batch_s
+        strides = Strides(cadence.stride_s, cadence.mean_burst, jobs.quickest_s, batch_s)
+        admission.headroom.review(gauge, strides, admission.running, admission.starting, elapsed_s)
         usage = Usage(
-            running=door.running,
-            starting=door.starting,
-            queued_tokens=door.backlog_tokens if door.waiting or self.budget.window.is_holding else 0,
-            wait_s=door.longest_wait_s,
-            busy=busy,
+            chats=len(self._chats),
+            replies=sum(chat.is_under_way for chat in self._chats),
             reply_jobs=jobs.reply_jobs,
             reply_jobs_s=jobs.away_s + jobs.inside_s,
-            strides=Strides(cadence.stride_s, cadence.mean_burst, jobs.quickest_s, batch_s),
+            idle_stride_s=admission.headroom.idle_stride_s,
+            busy=busy,
         )
         self.budget.review(gauge, usage, others, elapsed_s)
         seen = Conditions(
             self.budget.drafts_a_pass,
-            self.budget.headroom.of_idle,
+            admission.headroom.of_idle,
             cadence.mean_burst,
             self.ready.trunk_share(gauge.row_s),
             batch_s / (gauge.row_s or math.inf),
+            max(gauge.dispatchers_load, busy),
         )
         self.drafting.review(seen)
-        door.review(elapsed_s, now)
+        admission.review(elapsed_s, now)

@@ -1,8 +1,12 @@
 """The fleet's own units, from what its dispatchers report."""
 
+from math import sqrt
 from statistics import fmean
 from typing import NamedTuple, Self
 
+import numpy as np
+
+from shoal.engine.rules import FULL_BACKLOG_UNITS, FULL_QUEUE_ROWS, LEAST_ROW_S, REPORT_UNITS
 from shoal.wire.row_messages import CellHealth
 
 
@@ -14,10 +18,32 @@ class FleetUnits(NamedTuple):
     backlog_s: float = 0.0  # The work that waits at the layer that is furthest behind.
     fullness: float = 0.0  # The share of the devices' time that is booked.
     busy: float = 0.0  # The share of a core that a dispatcher uses.
+    queue_s: float = 0.0  # How long a frame waits for a dispatcher, or on its way there.
+
+    @property
+    def dispatchers_load(self) -> float:
+        """Not their share of a core: one that falls behind does less for each row, so it has more to give."""
+        full_rows = float(np.interp(self.busy, (0.5, 0.9), FULL_QUEUE_ROWS))
+        return sqrt(self.queue_s / (full_rows * max(self.row_s, LEAST_ROW_S)))
+
+    @property
+    def devices_load(self) -> float:
+        backlog = self.backlog_s / (FULL_BACKLOG_UNITS * self.unit_s) if self.unit_s else 0.0
+        return max(self.fullness, backlog)
+
+    @property
+    def load(self) -> float:
+        """Of whatever is scarcest. It is 1 when that is full, and more while work queues."""
+        return max(self.devices_load, self.dispatchers_load)
+
+    @property
+    def delay_s(self) -> float:
+        """Until work that is sent now shows in the devices' load."""
+        return (REPORT_UNITS + self.layers / 2) * self.unit_s
 
     @classmethod
     def read(cls, layers: list[list[CellHealth]]) -> Self:
-        """Layers without a holder are left out: their rows wait, whatever the door does."""
+        """Layers without a holder are left out: their rows wait, whatever admission does."""
         covered = [cells for layer in layers if (cells := [cell for cell in layer if cell.strength])]
         if not covered:
             return cls(len(layers))
@@ -30,4 +56,5 @@ class FleetUnits(NamedTuple):
             backlog_s=max(cell.backlog_s for cell in cells),
             fullness=fmean(cell.fullness for cell in cells),
             busy=fmean(cell.busy for cell in cells),
+            queue_s=fmean(cell.queue_s for cell in cells),
         )

@@ -110,7 +110,8 @@ class Jobs:
             job = self._jobs[job_id]
             if job.source:
                 is_last = job.layer + 1 == pass_.version.layers
-                job.source.send(Keep(job_id, pass_.scored - rejected if is_last else pass_.end - pass_.start))
+                rows = pass_.scored - rejected if is_last else pass_.end - pass_.start
+                job.source.held.append(Keep(job_id, rows))
 
     def _on_stuck(self, peer: Peer, stuck: Stuck) -> None:
         job = self._jobs.get(stuck.job)
@@ -179,6 +180,8 @@ class Jobs:
         if not pass_.is_reply:
             rows.prompt_tokens, rows.is_batch = pass_.chat.rank_tokens, pass_.chat.request.is_batch
         peer.send(rows)
+        if peer.held:
+            peer.send_held()
 
     def _leave_to(self, job: SentJob, answerer: Peer) -> None:
         """Another's verdict would be on its own answer."""
@@ -209,4 +212,4 @@ class Jobs:
         job.pass_.jobs.remove(job.id)
         for peer in job.peers:
             if peer is not answerer:
-                peer.send(Drop(job.id))
+                peer.held.append(Drop(job.id))

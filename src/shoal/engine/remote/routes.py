@@ -14,6 +14,7 @@ class Peer:
 
     def __init__(self, send: Callable[[Message], None]) -> None:
         self.send, self.alone = send, (self,)
+        self.held: list[Message] = []  # What only saves it work goes with the next job, or at the next tick.
         self.cells: dict[int, CellHealth] = {}
         self.quiet_ticks = self.limp = 0
         self.busy: float | None = None  # As last reported: the busier it is, the more often it is quiet.
@@ -21,6 +22,11 @@ class Peer:
     @property
     def is_quiet(self) -> bool:
         return self.quiet_ticks >= QUIET_TICKS
+
+    def send_held(self) -> None:
+        held, self.held = self.held, []
+        for message in held:
+            self.send(message)
 
     def strength(self, cell: int) -> int:
         return self.cells[cell].strength if cell in self.cells else 0
@@ -57,6 +63,7 @@ class Routes:
         """Ten times a second. Returns the dispatchers that have just fallen quiet."""
         for peer in self.peers.values():
             peer.quiet_ticks += 1
+            peer.send_held()
         quiet = [peer for peer in self.peers.values() if peer.quiet_ticks == QUIET_TICKS]
         for peer in quiet:
             self._take(peer, [])

@@ -9,7 +9,7 @@ from collections.abc import Collection
 from shoal.front.engines.choice import EngineLoad
 from shoal.wire.cluster_map import ClusterMap
 
-QUICK_READ_S = 0.5  # At all of the fleet's spare capacity, of which a prompt gets about half.
+QUICK_READ_S = 0.15  # At all of the fleet's spare capacity, of which one prompt gets a small part.
 
 
 class OldVersions:

@@ -1,62 +1,70 @@
 """Who is let in, and when. A chat waits here, holding no memory, until the fleet can read its prompt.
 
-Only a window of prompt tokens is in flight, so prompts finish in order, and not all late.
-Short ones have their own lane and a quicker pace, and leave long ones a share. Batch work has a third,
+Only the budget's prompt tokens are in flight, so prompts finish in order, and not all late.
+Short ones have their own queue and a quicker pace, and leave long ones a share. Batch work has a third,
 and is preempted when another chat needs its memory.
 """
 
+import heapq
 import math
 from typing import NamedTuple
 
 from shoal.engine.chat import Chat, Kind, Status, Turn
 from shoal.engine.kv.pages import Pages
 from shoal.engine.plan.budget import Budget
-from shoal.engine.plan.lane import Lane
+from shoal.engine.plan.headroom import Headroom
 from shoal.engine.plan.passes import Passes
+from shoal.engine.plan.queue import Queue
 from shoal.engine.rules import Rules
 from shoal.wire.chat_messages import Queued
 
 
-class Lanes(NamedTuple):
-    short: Lane
-    long: Lane
-    batch: Lane
+class Queues(NamedTuple):
+    short: Queue
+    long: Queue
+    batch: Queue
 
 
-class Door:
+class Admission:
     def __init__(self, rules: Rules, pages: Pages, passes: Passes, budget: Budget) -> None:
+        self.headroom = Headroom(rules)
         self.due_at = math.inf  # When `admit` may be able to do more.
-        self.running = 0  # Without batch work, as are all its other figures.
         self.lacks_memory = False  # At the last review.
         self.waiting: dict[Chat, float] = {}  # With when each was last told.
         self.recomputed_tokens = 0  # Whose KV was not here when a reply under way was let in.
         self._rules, self._pages, self._passes, self._budget = rules, pages, passes, budget
-        self._lanes: dict[str, Lanes] = {}  # By version, so that one without holders holds up no other.
+        self._queues: dict[str, Queues] = {}  # By version, so that one without holders holds up no other.
         self._sharing: list[Chat] = []  # Those that await a prefix.
         self._kept: dict[bytes, tuple[float, Turn]] = {}  # For a retry, each with its expiry.
+        self._running: set[Chat] = set()
         self._batch: dict[Chat, None] = {}  # The batch work that runs, the oldest first.
         pages.preempt = self._preempt
 
     @property
+    def running(self) -> int:
+        """Without batch work, as are all its other figures."""
+        return len(self._running)
+
+    @property
     def starting(self) -> int:
         """Those that wait for little but room."""
-        return sum(len(lanes.short.waiting) for lanes in self._lanes.values())
+        return sum(len(queues.short.waiting) for queues in self._queues.values())
 
     @property
     def room(self) -> float:
         """How many more chats it would not refuse."""
-        headroom = self._budget.headroom
+        headroom = self.headroom
         return headroom.most_chats - self.running - self.starting if headroom.is_overloaded else math.inf
 
     @property
     def backlog_tokens(self) -> int:
-        return sum(lane.tokens_ahead(math.inf) + lane.flying_tokens for lane in self._chats_lanes())
+        return sum(queue.tokens_ahead(math.inf) + queue.flying_tokens for queue in self._chats_queues())
 
     @property
     def longest_wait_s(self) -> float:
         """For a prompt that came now."""
         return max(
-            (self._time_s(lane, lane.tokens_ahead(math.inf)) for lane in self._chats_lanes()), default=0
+            (self._time_s(queue, queue.tokens_ahead(math.inf)) for queue in self._chats_queues()), default=0
         )
 
     def refusal_s(self, chat: Chat, now: float) -> float | None:
@@ -65,10 +73,10 @@ class Door:
         if patience_s == math.inf or chat.is_under_way:
             return None
         if self.room < 1:
-            return self._budget.headroom.wait_s(self.room)
+            return self.headroom.wait_s(self.room)
         chat.turn = self._turn(chat, now)
-        lane = self._lane(chat)
-        wait_s = self._time_s(lane, lane.tokens_ahead(chat.turn.due))
+        queue = self._queue(chat)
+        wait_s = self._time_s(queue, queue.tokens_ahead(chat.turn.due))
         excess_s = wait_s - max(min(patience_s, self._rules.longest_wait_s), 0)
         return excess_s if excess_s > 0 else None
 
@@ -92,54 +100,57 @@ class Door:
             if status is Status.AWAITS_PREFIX:
                 self._sharing.remove(chat)
             else:
-                self._lane(chat).leave(chat)
+                self._queue(chat).leave(chat)
         elif status is Status.RUNNING:
             self._passes.stop(chat)
             self._pages.rest(chat.sequence, now)
-            self._lane(chat).recount(chat)
+            self._queue(chat).recount(chat)
             if chat.request.is_batch:
                 del self._batch[chat]
             else:
-                self.running -= 1
-                self._budget.headroom.on_end()
+                self._running.remove(chat)
+                self.headroom.on_end()
         self._try_again()
 
     def wait_s(self, chat: Chat) -> float:
-        lane = self._lane(chat)
+        queue = self._queue(chat)
         if chat.status is Status.AWAITS_PREFIX:
-            return self._time_s(lane, chat.unread_tokens)
-        return self._time_s(lane, lane.tokens_ahead(chat.turn.due) - chat.new_tokens)
+            return self._time_s(queue, chat.unread_tokens)
+        reading_s = self._time_s(queue, queue.tokens_ahead(chat.turn.due) - chat.new_tokens)
+        return max(reading_s, self._memory_waits_s(queue)[queue.place(chat)])
 
     def admit(self, now: float) -> None:
         self.due_at, moved = math.inf, self._passes.moved
         while moved:
             chat = moved.pop()
-            self._lane(chat).recount(chat)
+            self._queue(chat).recount(chat)
         sharing, self._sharing = self._sharing, []
         for chat in sharing:
             self._reuse(chat, now)
             self._join(chat, now)
         is_held = False
-        for short, long, _ in self._lanes.values():
-            is_held |= self._fill(long, short.flying_tokens, now) | self._fill(short, 0, now)
+        for short, long, _ in self._queues.values():
+            is_held |= self._fill(long, now) | self._fill(short, now)
         if not is_held:
-            self._budget.window.on_free()
-        for lanes in self._lanes.values():
-            self._fill(lanes.batch, 0, now)
+            self._budget.on_free()
+        for queues in self._queues.values():
+            self._fill(queues.batch, now)
 
     def review(self, elapsed_s: float, now: float) -> None:
         self._kept = {key: kept for key, kept in self._kept.items() if kept[0] >= now}
-        self.lacks_memory = any(lane.lacks_memory for lane in self._chats_lanes())
+        self.lacks_memory = any(queue.lacks_memory for queue in self._chats_queues())
         stale_at = now - self._rules.notice_period_s
-        for lane in self._every_lane():
-            lane.review(elapsed_s, self._budget.allowance(lane.kind).tokens)
-            for chat, ahead in lane.with_tokens_ahead():
+        for queue in self._every_queue():
+            queue.review(elapsed_s, self._budget.allowances[queue.kind].most_flying_tokens)
+            for (chat, ahead), memory_s in zip(
+                queue.with_tokens_ahead(), self._memory_waits_s(queue), strict=True
+            ):
                 if self.waiting[chat] <= stale_at:
-                    self._tell(chat, self._time_s(lane, ahead), now)
+                    self._tell(chat, max(self._time_s(queue, ahead), memory_s), now)
                     # This keeps its prefix from being let go. If more is known by now, it may be short.
                     self._reuse(chat, now)
                     if chat.unread_tokens < chat.new_tokens:
-                        lane.leave(chat)
+                        queue.leave(chat)
                         self._join(chat, now)
         for chat in self._sharing:
             if self.waiting[chat] <= stale_at:
@@ -147,53 +158,54 @@ class Door:
         self._try_again()
 
     def retire(self, versions: set[str]) -> None:
-        self._lanes = {version: lanes for version, lanes in self._lanes.items() if version in versions}
+        self._queues = {version: queues for version, queues in self._queues.items() if version in versions}
 
-    def _fill(self, lane: Lane, beside_tokens: int, now: float) -> bool:
-        """Starts passes while the window allows, beside others in flight. Returns whether any is held."""
-        rules, allowance = self._rules, self._budget.allowance(lane.kind)
-        least_tokens = rules.pass_tokens * (2, 1, 0)[lane.kind]  # These never wait for the window.
-        taken_tokens = min(beside_tokens, (1 - rules.long_share) * allowance.tokens)
-        while lane.waiting or lane.unfed:
-            opens_at = allowance.opens_at(taken_tokens + lane.flying_tokens)
-            if opens_at > now and lane.flying_tokens >= least_tokens:
+    def _fill(self, queue: Queue, now: float) -> bool:
+        """Starts passes while the budget allows. Returns whether any is held."""
+        rules, allowance = self._rules, self._budget.allowances[queue.kind]
+        least_tokens = rules.pass_tokens * (2, 1, 0)[queue.kind]  # These never wait for the budget.
+        while queue.waiting or queue.unfed:
+            opens_at = allowance.opens_at(queue.flying_tokens)
+            if opens_at > now and queue.flying_tokens >= least_tokens:
                 self.due_at = min(self.due_at, opens_at)
                 return True
-            if not (chat := self._next_to_read(lane, now)):
+            if not (chat := self._next_to_read(queue, now)):
                 break
             fed = self._passes.read(chat)
-            lane.on_fed(chat, fed)
+            queue.on_fed(chat, fed)
             allowance.spend(fed, now)
         return False
 
-    def _next_to_read(self, lane: Lane, now: float) -> Chat | None:
+    def _next_to_read(self, queue: Queue, now: float) -> Chat | None:
         """A long prompt that waits for the trunk is not passed, since that would not be any quicker."""
         can_read = self._passes.can_read
-        first = next((chat for chat in lane.unfed if lane.kind is not Kind.SHORT or can_read(chat)), None)
-        while lane.waiting and not lane.lacks_memory and not (first and first.turn <= lane.waiting[0].turn):
-            chat = lane.waiting[0]
-            short, long, batch = self._lanes[chat.version.id]
-            if lane is batch and any(other.lacks_memory for other in self._chats_lanes()):
+        first = next((chat for chat in queue.unfed if queue.kind is not Kind.SHORT or can_read(chat)), None)
+        while (
+            queue.waiting and not queue.lacks_memory and not (first and first.turn <= queue.waiting[0].turn)
+        ):
+            chat = queue.waiting[0]
+            short, long, batch = self._queues[chat.version.id]
+            if queue is batch and any(other.lacks_memory for other in self._chats_queues()):
                 break
-            if self.running + 1 > self._budget.headroom.most_chats and not chat.is_under_way:
+            if self.running + 1 > self.headroom.most_chats and not chat.is_under_way:
                 break
-            if lane is short and long.lacks_memory and self._is_starving(long) and not chat.is_under_way:
+            if queue is short and long.lacks_memory and self._is_starving(long) and not chat.is_under_way:
                 break
-            if lane is long and self._must_yield(long, short):
-                lane.lacks_memory = True
+            if queue is long and self._must_yield(long, short):
+                queue.lacks_memory = True
                 break
             self._reuse(chat, now)
             if self._pages.prefixes.is_being_read(chat.sequence):
-                lane.leave(chat)
+                queue.leave(chat)
                 self._await_prefix(chat)
             elif self._let_in(chat, now):
-                lane.leave(chat)
+                queue.leave(chat)
                 del self.waiting[chat]
-                lane.passed_tokens = 0
+                queue.passed_tokens = 0
                 long.passed_tokens += long.lacks_memory * self._tokens_to_promise(chat)
                 return chat
             else:
-                lane.lacks_memory, chat.status = True, Status.NEEDS_MEMORY
+                queue.lacks_memory, chat.status = True, Status.NEEDS_MEMORY
         return first if first and can_read(first) else None
 
     def _reuse(self, chat: Chat, now: float) -> None:
@@ -203,7 +215,7 @@ class Door:
         if chat.tape.released > released:
             chat.tell()
 
-    def _is_starving(self, long: Lane) -> bool:
+    def _is_starving(self, long: Queue) -> bool:
         """Whether short chats must stop taking the memory that the first long one waits for."""
         if not long.waiting:
             return False
@@ -211,7 +223,7 @@ class Door:
         is_passed = long.passed_tokens * self._rules.long_share > self._tokens_to_promise(first)
         return is_passed or first.is_under_way
 
-    def _must_yield(self, long: Lane, short: Lane) -> bool:
+    def _must_yield(self, long: Queue, short: Queue) -> bool:
         """The same the other way round. A chat with few new tokens may need the most memory of all."""
         if not (short.waiting and short.waiting[0].status is Status.NEEDS_MEMORY):
             return False
@@ -229,13 +241,13 @@ class Door:
         if is_batch:
             self._batch[chat] = None
         else:
-            self.running += 1
+            self._running.add(chat)
         chat.cached_tokens = min(sequence.settled, len(sequence.given))
         if chat.is_under_way:
             self.recomputed_tokens += chat.unread_tokens - 1
         chat.say_started()
         self._passes.begin(chat, now)
-        self._lane(chat).recount(chat)
+        self._queue(chat).recount(chat)
         return True
 
     def _preempt(self) -> bool:
@@ -250,7 +262,7 @@ class Door:
         return True
 
     def _join(self, chat: Chat, now: float) -> None:
-        """The lane that suits what it still lacks, unless another chat is reading that."""
+        """The queue that suits what it still lacks, unless another chat is reading that."""
         if self._pages.prefixes.is_being_read(chat.sequence):
             self._await_prefix(chat)
             return
@@ -258,7 +270,7 @@ class Door:
             chat.turn = self._turn(chat, now)
         if chat.status is not Status.NEEDS_MEMORY:
             chat.status = Status.QUEUED
-        self._lane(chat).join(chat)
+        self._queue(chat).join(chat)
 
     def _await_prefix(self, chat: Chat) -> None:
         chat.status = Status.AWAITS_PREFIX
@@ -266,41 +278,58 @@ class Door:
 
     def _turn(self, chat: Chat, now: float) -> Turn:
         kind, request = self._kind(chat), chat.request
-        if chat.version.id not in self._lanes:
-            self._lanes[chat.version.id] = Lanes(*map(Lane, Kind))
+        if chat.version.id not in self._queues:
+            self._queues[chat.version.id] = Queues(*map(Queue, Kind))
         if chat.is_under_way:
             return Turn(kind, 0.0, now)
         if (kept := self._kept.get(request.key)) and kept[1].kind is kind:
             return kept[1]
-        lane, since = self._lanes[chat.version.id][kind], now - request.waited_s
-        due = lane.next_due(request.in_line_as, self._tokens_to_promise(chat) - chat.sequence.settled)
-        return Turn(kind, min(due, lane.due_of_later(since)) if request.waited_s else due, since)
+        queue, since = self._queues[chat.version.id][kind], now - request.waited_s
+        due = queue.next_due(request.in_line_as, self._tokens_to_promise(chat) - chat.sequence.settled)
+        return Turn(kind, min(due, queue.due_of_later(since)) if request.waited_s else due, since)
 
-    def _lane(self, chat: Chat) -> Lane:
-        return self._lanes[chat.version.id][chat.turn.kind]
+    def _queue(self, chat: Chat) -> Queue:
+        return self._queues[chat.version.id][chat.turn.kind]
 
     def _kind(self, chat: Chat) -> Kind:
         if chat.request.is_batch:
             return Kind.BATCH
         return Kind.LONG if chat.unread_tokens > self._rules.short_prompt_tokens else Kind.SHORT
 
-    def _chats_lanes(self) -> list[Lane]:
-        return [lane for short, long, _ in self._lanes.values() for lane in (short, long)]
+    def _chats_queues(self) -> list[Queue]:
+        return [queue for short, long, _ in self._queues.values() for queue in (short, long)]
 
-    def _every_lane(self) -> list[Lane]:
-        return [lane for lanes in self._lanes.values() for lane in lanes]
+    def _every_queue(self) -> list[Queue]:
+        return [queue for queues in self._queues.values() for queue in queues]
 
     def _try_again(self) -> None:
         self.due_at = -math.inf
-        for lane in self._every_lane():
-            lane.lacks_memory = False
+        for queue in self._every_queue():
+            queue.lacks_memory = False
 
     def _tokens_to_promise(self, chat: Chat) -> int:
         return min(chat.most_tokens, chat.sequence.known + self._rules.promised_tokens)
 
-    def _time_s(self, lane: Lane, tokens: int) -> float:
-        tokens_per_s = self._budget.window.gauge.tokens_per_s
-        return tokens * max(lane.token_s, 1 / tokens_per_s if tokens_per_s else 0.0)
+    def _time_s(self, queue: Queue, tokens: int) -> float:
+        tokens_per_s = self._budget.fleet.tokens_per_s
+        return tokens * max(queue.token_s, 1 / tokens_per_s if tokens_per_s else 0.0)
+
+    def _memory_waits_s(self, queue: Queue) -> list[float]:
+        """For each place in it. While memory is short, a chat is taken to start as another ends."""
+        waits_s = [0.0] * len(queue.waiting)
+        if not (queue.waiting and queue.waiting[0].status is Status.NEEDS_MEMORY):
+            return waits_s
+        most = self._rules.promised_tokens
+        # For each running reply, in tokens: when it ends, and how long each that follows it will be.
+        ends = sorted(
+            (min(chat.most_tokens - chat.tape.checked, most), min(chat.request.max_tokens, most))
+            for chat in (*self._running, *self._batch)
+        )
+        for place in range(len(waits_s) if ends else 0):
+            end, length = ends[0]
+            heapq.heapreplace(ends, (end + length, length))
+            waits_s[place] = end * self.headroom.gap_s
+        return waits_s
 
     def _tell(self, chat: Chat, wait_s: float, now: float) -> None:
         self.waiting[chat] = now

@@ -1,4 +1,4 @@
-"""One queue at the door, and the prompts that it has let in.
+"""One queue for admission, and the prompts that it has let in.
 
 Accounts share it by tokens, and each account's chats keep their order. A prompt is due when its account would
 have been served that much, were all served side by side. The first to be due is read, even if one that is
@@ -16,13 +16,13 @@ from shoal.engine.rules import REMEMBERED_S
 _turn_of = attrgetter("turn")
 
 
-class Lane:
+class Queue:
     def __init__(self, kind: Kind) -> None:
         self.kind = kind
         self.waiting: list[Chat] = []  # By their turns.
         self.unfed: list[Chat] = []  # The same for those that were let in, until their last pass has started.
         self.flying_tokens = 0  # Fed, and not yet settled.
-        self.passed_tokens = 0  # Of the other lane, let in while its first has lacked memory.
+        self.passed_tokens = 0  # Of the other queue, let in while its first has lacked memory.
         self.lacks_memory = False
         self._flying: dict[Chat, int] = {}
         self._clock = 0.0  # It counts tokens.
@@ -34,7 +34,7 @@ class Lane:
 
     @property
     def token_s(self) -> float:
-        """How long the lane has lately taken for each token."""
+        """How long the queue has lately taken for each token."""
         return self._busy_s / (self._fed_tokens + 1)
 
     def next_due(self, account: str, tokens: int) -> float:
@@ -51,7 +51,10 @@ class Lane:
         insort(self.waiting, chat, key=_turn_of)
 
     def leave(self, chat: Chat) -> None:
-        del self.waiting[self.waiting.index(chat, bisect_left(self.waiting, chat.turn, key=_turn_of))]
+        del self.waiting[self.place(chat)]
+
+    def place(self, chat: Chat) -> int:
+        return self.waiting.index(chat, bisect_left(self.waiting, chat.turn, key=_turn_of))
 
     def tokens_ahead(self, due: float) -> int:
         """Those that would be fed before a chat that joined with this."""
@@ -84,7 +87,7 @@ class Lane:
         self.recount(chat)
 
     def review(self, elapsed_s: float, window_tokens: float) -> None:
-        """A lane that uses half of its window could read twice as fast, so it counts as half busy."""
+        """A queue that uses half of its window could read twice as fast, so it counts as half busy."""
         has_work = bool(self.waiting or self.unfed)
         if has_work and not self._has_fed:
             # A wait for memory or for a holder says nothing of the pace until it is over.
