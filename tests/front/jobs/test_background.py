@@ -1,6 +1,7 @@
 """Background responses at two fronts, through OpenAI's client."""
 
 import asyncio
+import gc
 import json
 import time
 
@@ -13,6 +14,7 @@ from shoal.front.jobs import responses, runner
 from shoal.front.jobs.objects import BROKEN_OFF_NUMBER
 from shoal.front.jobs.responses import KEPT_S
 from shoal.front.jobs.storage import TICKETS, Storage
+from shoal.store.base import StoreAway
 from tests.front.jobs.clients import job, once, sweep_after, take
 from tests.front.scripted import until
 
@@ -203,6 +205,21 @@ async def test_a_job_ends_once_the_store_is_back(rig, here, there):
     rig.store.away = False
     rig.script(automatic=True)
     await once(there.responses.retrieve, id, "incomplete")
+
+
+async def test_a_cancel_that_fails_after_its_client_has_left_logs_nothing(rig, here, monkeypatch, caplog):
+    async def fail_late(*_):
+        await asyncio.sleep(0.5)
+        raise StoreAway
+
+    rig.script(automatic=False)
+    id, _ = (await here.responses.create(**job())).id, await rig.next_stream()
+    monkeypatch.setattr(Storage, "change", fail_late)
+    with pytest.raises(openai.APIError):
+        await here.responses.cancel(id, timeout=0.2)
+    await asyncio.sleep(0.6)
+    gc.collect()
+    assert "StoreAway" not in caplog.text
 
 
 async def test_a_front_that_stops_hands_its_jobs_on(rig, here, there):

@@ -26,7 +26,7 @@ from shoal.store.base import Store, scan_all, update
 
 TICKETS, HEADS, PARTS = "jobs/active/", "jobs/head/", "jobs/part/"
 PART_BYTES = 1 << 20
-PARTS_A_PAGE = 8
+DELETED_AT_ONCE = 32
 SWEPT = "clock/jobs"
 MAX_SWEEP_S = 300  # Sweeps come every minute, so they catch up after the cluster was stopped.
 
@@ -149,8 +149,9 @@ class Storage:
         return self._open(key, record.value)
 
     async def delete_parts(self, name: Name, content: Content) -> None:
-        for part in content.parts:
-            await self._store.delete(_part_key(name, part))
+        keys = [_part_key(name, part) for part in content.parts]
+        for start in range(0, len(keys), DELETED_AT_ONCE):
+            await asyncio.gather(*map(self._store.delete, keys[start : start + DELETED_AT_ONCE]))
 
     async def sweep(self, now_s: float) -> None:
         """Its time is stored, and moves only so far at once. So a wrong clock does not delete everything."""
@@ -161,11 +162,13 @@ class Storage:
         swept = await self._store.put_if_absent(SWEPT, b"%d" % now_s)
         now_s = min(now_s, int(swept.value) + MAX_SWEEP_S)
         await self._store.cas(SWEPT, swept.revision, b"%d" % now_s)
-        while page := await self._store.scan(PARTS, "", PARTS_A_PAGE):
+        count = 1  # A scan reads whole parts.
+        while page := await self._store.scan(PARTS, "", count):
             expired = [key for key, _ in page if key < f"{PARTS}{int(now_s):012d}"]
             await asyncio.gather(*map(self._expire, expired))
-            if len(expired) < PARTS_A_PAGE:
+            if len(expired) < count:
                 return
+            count = min(2 * count, DELETED_AT_ONCE)
 
     async def _expire(self, part_key: str) -> None:
         expires_s, nonce, part, key = part_key.removeprefix(PARTS).split("/", 3)
