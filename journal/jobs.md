@@ -53,6 +53,40 @@ A test makes two fronts run one batch throughout, and finds each line once. The 
 Of 49 ways to save a small file, none crashed or was misread. 14 gave the clean file's result, 18 got an error that named the cause, and 17 changed a prompt or a
 parameter, and so the reply. UTF-16 is named and refused, not decoded.
 
+## What it costs
+
+One run of `python -m benchmarks.front.jobs`: three coordinators, their three `mongod`s and the client all shared two cores of a crowded machine.
+Engines computed nothing. The fronts' CPU includes what all three use when idle.
+
+| | time | fronts' CPU |
+| --- | --- | --- |
+| Accept a short job; one of 1 MB | 69 ms; 90 ms | 28 ms; 38 ms |
+| Fetch it at another front | 8 ms; 15 ms | 2.5 ms; 5.5 ms |
+| Cancel it there | 42 ms; 73 ms | 13 ms; 20 ms |
+| A reply of 40 tokens: an ordinary stream; a streamed job; a job with no client | | 35 ms; 67 ms; 64 ms |
+| A line of one token, in a batch of 1,000 | 13 ms | 8 ms |
+| 200 MiB in 50,000 lines: upload and start; cancel; download | 10.9 s; 6.3 s; 2.9 s | 2.7 s; 2.7 s; 0.9 s |
+| Delete that file, one part at a time. It now takes 32 at once, which was not timed | 11.5 s | 1.7 s |
+| From a front's pause to the end of its job, of which the tokens take 1.5 s | 6.1 s | |
+
+`/healthz` waited 0.23 s at most meanwhile. A job makes six writes more than a request with an id, and none for a token.
+
+**Beside chats, a batch is not yet harmless.** The aim is a p99 gap within 1.1 times. `scenarios/speed/batch-smoke.toml` ran alternately with `smoke.toml`, on two cores.
+Each p99 rests on about 700 gaps. `scenarios/speed/batch.toml`, the full size, has not been run.
+
+| seed | p99 gap without; with | median gap | first token's p99 | the batch's tokens a second |
+| --- | --- | --- | --- | --- |
+| 10501 | 0.158 s; 0.224 s | 0.136 s; 0.135 s | 1.5 s; 2.0 s | 17 |
+| 10502 | 0.148 s; 0.265 s | 0.132 s; 0.130 s | 1.5 s; 1.9 s | 24 |
+
+As ordinary requests, the same lines took the p99 gap to 0.51 s, on another seed.
+
+## Under faults
+
+[jobs-in-the-check.patch](jobs-in-the-check.patch) adds jobs to the black-box check. Its clients and judge ran by themselves against three coordinators, through ten kills and pauses
+of fronts and of whole coordinators. All 66 jobs ended once, and all 99 texts were the reference's. The whole check needs six cores. On two it completed 13 of about 900 chats,
+and failed many checks, the patch's `jobs: kept` too. So the patch is not applied: it needs a passing run of `tests/checks/test_local.py` first.
+
 ## What went wrong
 
 - An upload of unknown length reserved the whole 200 MiB. OpenAI's JavaScript client sends a file stream so, and 7 of 12 parallel uploads of 605 bytes were told that the store was full.
@@ -63,3 +97,4 @@ parameter, and so the reply. UTF-16 is named and refused, not decoded.
 - A front that was not ready ended all its streams, even those that still had tokens coming. It now ends only stalled ones.
 - When 3,000 waiting jobs were let go together, a fetch failed. I did not catch its error, and guessed at their writes, of which now only 16 run at once. In the next run none failed.
 - A cancel whose client had hung up logged an exception when the store was away. The black-box check found that.
+- Each line of a batch bound an id for good, and a line that got no capacity kept its version from retiring. Lines now have no id of their own, and begin again on the new version.
