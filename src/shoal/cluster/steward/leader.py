@@ -16,6 +16,7 @@ from shoal.ledger.folding import fold_forever
 from shoal.market.service import MarketService
 from shoal.model.format import Manifest
 from shoal.model.picks import Picks
+from shoal.store import cadence
 from shoal.store.base import Store, StoreAway
 
 log = logging.getLogger(__name__)
@@ -51,7 +52,7 @@ class Leader:
                     await self._round(min(elapsed_s, MAX_COUNTED_ROUND_S))
                 except StoreAway as error:
                     log.debug("the store is away: %s", error)
-                await asyncio.sleep(round_s(self._state))
+                await cadence.rest(round_s(self._state))
 
     @property
     def heir(self) -> str | None:
