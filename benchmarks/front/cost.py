@@ -3,7 +3,7 @@
     python -m benchmarks.front.cost PYTHON     # That of an environment with 0.2.1
 
 One real front on SQLite stands before `benchmarks.front.paced_engine`. The releases take turns, three times.
-Requests come from 64 kept connections as fast as they are answered, each with its own prompt, and stream
+Requests come with a key on 64 kept connections, back to back. Each has its own prompt, and streams
 five tokens. They are timed with ids of the client's, and without. Tokens go to 5,000 streams, 4,000 a second.
 journal/front-cost.md has the figures.
 """
@@ -22,6 +22,9 @@ import psutil
 
 from benchmarks.front.paced_engine import GAP_S, SHORT_TOKENS
 from benchmarks.front.three_fronts import child, three_fronts
+from shoal.cluster.local import LocalCoordinator
+from shoal.cluster.secrets import admin_key
+from shoal.wire.bearer import bearer
 from shoal.wire.tls import client_context
 
 ROUNDS, CONNECTIONS, STREAMS = 3, 64, 5000
@@ -53,6 +56,15 @@ class Load:
         raise AssertionError("a stream ended")
 
 
+async def add_key(session: aiohttp.ClientSession, coordinator: LocalCoordinator) -> None:
+    account, admin = (
+        {"name": "ada", "chats": 0, "requests_per_minute": 0},
+        bearer(admin_key(coordinator.settings)),
+    )
+    async with session.post(f"{coordinator.url}/v1/accounts", json=account, headers=admin) as response:
+        session.headers.update(bearer((await response.json())["key"]))
+
+
 async def cpu_us(front: psutil.Process, count: Callable[[], int], tasks: list[asyncio.Task[None]]) -> float:
     await asyncio.sleep(WARM_S)
     before_s, before = sum(front.cpu_times()[:2]), count()
@@ -65,10 +77,11 @@ async def cpu_us(front: psutil.Process, count: Callable[[], int], tasks: list[as
 
 
 async def measure() -> dict[str, float]:
-    async with three_fronts(tls=True, count=1) as [coordinator]:
+    async with three_fronts(tls=True, count=1, api_keys=True) as [coordinator]:
         front, figures = child(coordinator, "shoal.front"), {}
         connector = aiohttp.TCPConnector(limit=0, ssl=client_context(coordinator.settings.ca_file))
         async with aiohttp.ClientSession(connector=connector) as session:
+            await add_key(session, coordinator)
             load = Load(session, coordinator.url)
             for name, has_id in ("request with an id", True), ("request without", False):
                 asking = [asyncio.create_task(load.ask_forever(has_id)) for _ in range(CONNECTIONS)]

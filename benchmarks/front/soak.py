@@ -21,6 +21,7 @@ from pathlib import Path
 
 import aiohttp
 
+from benchmarks.front.cost import add_key
 from benchmarks.front.paced_engine import GAP_S, SHORT_TOKENS
 from benchmarks.front.three_fronts import child, three_fronts
 from shoal.wire.tls import client_context
@@ -57,7 +58,7 @@ async def chat(session: aiohttp.ClientSession, url: str, number: int) -> str:
 
 
 async def main() -> None:
-    async with three_fronts(tls=True, count=1) as [coordinator]:
+    async with three_fronts(tls=True, count=1, api_keys=True) as [coordinator]:
         front, ca = child(coordinator, "shoal.front"), coordinator.settings.ca_file
         endings, sizes_mib = Counter[str](), list[int]()
         spawn = multiprocessing.get_context("spawn")
@@ -74,6 +75,7 @@ async def main() -> None:
 
         connector = aiohttp.TCPConnector(limit=0, ssl=client_context(ca))
         async with aiohttp.ClientSession(connector=connector) as session:
+            await add_key(session, coordinator)
             numbers = iter(range(CHATS))
             await asyncio.gather(*(converse(session, numbers) for _ in range(OPEN)))
         assert prober.is_alive()

@@ -37,7 +37,8 @@ class Cache(Generic[T]):
         self._reads[key] = last, before
         if len(self._reads) > self._capacity:
             del self._reads[next(iter(self._reads))]
-        return await asyncio.shield(before.task if before and not last.task.done() else last.task)
+        task = before.task if before and not last.task.done() else last.task
+        return task.result() if task.done() else await asyncio.shield(task)
 
     def __contains__(self, key: Hashable) -> bool:
         return key in self._reads and time.monotonic() < self._reads[key][0].expiry_s

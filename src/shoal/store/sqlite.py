@@ -16,6 +16,7 @@ from shoal.threads import WatchedThreads
 BUSY_TIMEOUT_S = 5.0
 PATIENCE_S = 7.0
 TURN_POLL_S = 0.002
+CROWD_PAUSE_S = 0.005  # Before a commit that has several writes, so that the next has more.
 BATCH_CALLS, BATCH_BYTES = 128, 1 << 20
 # The first key comes from the index, and the second from the row that it points to.
 _SCAN = "SELECT key, (SELECT key FROM records WHERE rowid = hit.rowid), value, revision FROM records AS hit"
@@ -37,7 +38,7 @@ class SqliteStore:
         self._inode = self._served = 0
         self._turn = sqlite_file.turn(self._path, BUSY_TIMEOUT_S)
         self._reads: Turns[Work, Any] = Turns(partial(self._on_thread, self._read_all), lanes=1)
-        self._writes: Turns[Work, Any] = Turns(partial(self._on_thread, self._write_all), lanes=1)
+        self._writes: Turns[Work, Any] = Turns(self._commit, lanes=1)
 
     async def get(self, key: str) -> Record | None:
         return await self._read(lambda db: _get(db, key))
@@ -128,6 +129,11 @@ class SqliteStore:
         if self._path.stat().st_ino != self._inode:  # SQLite would go on with a file that has no name.
             raise sqlite3.DatabaseError("another file has taken its place: restart the coordinator")
         return self._connection
+
+    async def _commit(self, works: list[Work]) -> list[Any]:
+        if 1 < len(works) < BATCH_CALLS // 2:
+            await asyncio.sleep(CROWD_PAUSE_S)
+        return await self._on_thread(self._write_all, works)
 
     async def _on_thread(self, serve: Callable[[list[Work]], list[Any]], works: list[Work]) -> list[Any]:
         return await asyncio.get_running_loop().run_in_executor(self._thread, serve, works)

@@ -59,6 +59,7 @@ class OpenResponse:
         self._drain, self._protocol = request.writer.drain, request.protocol
         self._quiet_ticks = self._turn_bytes = self._unread_bytes = self._seen_taken_bytes = 0
         self._has_failed = False
+        self._held: list[bytes] | None = None
         self._reset_on_close(True)
         self._allow_pause(0)  # It has its own bounds.
 
@@ -79,13 +80,28 @@ class OpenResponse:
     def write(self, data: bytes) -> None:
         self._quiet_ticks = 0
         self._turn_bytes += len(data)
-        if not (self._has_failed or self._transport.is_closing()):
+        if self._held is not None:
+            self._held.append(data)
+        elif not (self._has_failed or self._transport.is_closing()):
             self._transport.write(b"%x\r\n%b\r\n" % (len(data), data) if self._chunked else data)
+
+    def hold(self) -> None:
+        """What is written in the rest of this turn of the loop goes out as one chunk."""
+        if self._held is None:
+            self._held = []
+            asyncio.get_running_loop().call_soon(self._flush)
+
+    def _flush(self) -> None:
+        held, self._held, turn_bytes = self._held, None, self._turn_bytes
+        if held:
+            self.write(b"".join(held))
+            self._turn_bytes = turn_bytes
 
     async def pace(self) -> None:
         """After a turn's worth of writes, waits for the reader, and lets other replies go on."""
         if self._turn_bytes < TURN_BYTES and not self.is_full:
             return
+        self._flush()
         self._turn_bytes = 0
         try:
             async with patience(LAST_READ_S, self._taken_bytes):
@@ -116,6 +132,7 @@ class OpenResponse:
 
     def fail(self, error: Json) -> None:
         """Nothing follows it, though the reply may take some turns of the loop to stop."""
+        self._flush()
         self._send_error(error)
         self._has_failed = True
 
@@ -123,6 +140,7 @@ class OpenResponse:
         raise NotImplementedError
 
     async def close(self) -> None:
+        self._flush()
         if self._is_old and self._chunked and not self._transport.is_closing():
             self._transport.write(b"0\r\n\r\n")
         most_s = LAST_READ_S + self._transport.get_write_buffer_size() / LAST_BYTES_PER_S

@@ -57,6 +57,10 @@ class _Backlog:
         self._sent = 0
 
     def on_piece(self, text: str, scored: Scored | None) -> None:
+        if self._sent + 1 == len(self._pieces) and not self._events.is_full:
+            self._sent += 1
+            self._send(text, scored)
+            return
         last = min(self._sent + PIECES_A_TOKEN, len(self._pieces))
         while self._sent < last and not self._events.is_full:
             self._send_next()
@@ -64,6 +68,7 @@ class _Backlog:
     async def send_all(self) -> None:
         while self._sent < len(self._pieces):
             if not self._events.is_full:
+                self._events.hold()
                 self._send_next()
             await self._events.pace()
 
@@ -95,6 +100,7 @@ class StreamSender(Listener):
         await self.wait(heading)
         self.response = self._events.response
         self._format = self._exchange.format = format_of(heading)
+        self._events.hold()
         self._events.send(self._format.opening())
 
     async def begin(self, index: int, so_far: Transcript | ChoiceAnswer) -> OnPiece:

@@ -1,6 +1,7 @@
 """The version and the revision that a new id is bound to, and whether an old one's may still run."""
 
 import math
+import time
 
 import msgspec
 
@@ -22,7 +23,8 @@ class Versions:
         self._mixed_s = -math.inf  # When a front of another release was last in the map.
 
     async def serving(self, request: Request) -> str:
-        version = await patiently(self._role.serving)
+        trusted = self._role.map if self._is_map_trusted(time.monotonic()) else None
+        version = trusted.serving if trusted else await patiently(self._role.serving)
         if version is None:
             raise errors.unavailable("it has no model to serve yet")
         if not version.startswith(request.pinned_version or ""):
@@ -43,8 +45,7 @@ class Versions:
         return None if self.old.should_move(old, tokens, self._engines.reached, now_s) else old
 
     def usable_old(self, now_s: float) -> list[str]:
-        is_map_trusted = now_s - self._role.confirmed_at < MAP_TRUSTED_S
-        return self.old.usable(self._engines.reached, now_s) if is_map_trusted else []
+        return self.old.usable(self._engines.reached, now_s) if self._is_map_trusted(now_s) else []
 
     async def runnable(self, beginning: str) -> str:
         """This coordinator's map leaves out what is not ready here, so only the leader can say "gone"."""
@@ -84,6 +85,9 @@ class Versions:
     def may_sign(self, now_s: float) -> bool:
         """A front that can't read a signed id would bind it afresh, and might give a second answer."""
         return not self.are_fronts_mixed and now_s - self._mixed_s > MAY_RETURN_S
+
+    def _is_map_trusted(self, now_s: float) -> bool:
+        return now_s - self._role.confirmed_at < MAP_TRUSTED_S
 
     def _mapped(self, beginning: str) -> str | None:
         if (cluster := self._role.map) is None:
