@@ -8,7 +8,9 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from shoal.cluster.secrets import admin_key
 from shoal.front.ids import checkpoints
+from shoal.wire.bearer import bearer
 from tests.front.scripted import Rig, chat, events, text_of, until
 
 RELEASED = json.loads(Path(__file__).with_name("released_records.json").read_text())
@@ -156,3 +158,25 @@ async def test_own_local_and_named_sites_may_call_and_read_errors(rig: Rig, head
 async def test_with_keys_or_by_choice_any_site_may_call(rig: Rig, status):
     async with await rig.post(chat(), Origin="https://other.example", Host="any.example") as response:
         assert (response.status, response.headers["Access-Control-Allow-Origin"]) == (status, "*")
+
+
+async def test_only_the_operator_learns_the_volunteers_networks(rig: Rig):
+    named = {
+        "networks": {"192.0.0.0/16": 1, "AS64496": 9},
+        "distrusted_networks": ["198.51.0.0/16", "AS64496"],
+    }
+    numbered = {
+        "networks": {"network 1": 9, "network 2": 1},
+        "distrusted_networks": ["network 3", "network 1"],
+    }
+    rig.status |= named
+    assert numbered.items() <= (await rig.get("/v1/status"))[1].items()
+    assert (await rig.get("/v1/status?name_networks"))[0] == 401
+    admin = bearer(admin_key(rig.roles[0].settings))
+    async with rig.session.get(f"{rig.urls[0]}/v1/status?name_networks", headers=admin) as response:
+        assert named.items() <= (await response.json()).items()
+
+
+async def test_another_sites_page_can_tell_that_its_stream_opened_early(rig: Rig):
+    async with await rig.post(chat(stream=True), Origin="http://localhost:3000") as response:
+        assert "X-Stream-Early" in response.headers["Access-Control-Expose-Headers"]

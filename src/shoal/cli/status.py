@@ -8,7 +8,7 @@ from typing import Any
 
 import click
 
-from shoal.cli.remote import ca_option, call, echo_table, json_option, url_option
+from shoal.cli.remote import admin_key_option, ca_option, call, echo_table, json_option, url_option
 from shoal.terminal import printable
 
 SHORT_VERSION = 12
@@ -19,9 +19,14 @@ SHORT_VERSION = 12
 @ca_option
 @json_option
 @click.option("--top", type=click.IntRange(min=0), default=10, help="How many slices and networks to list.")
-def command(url: str, ca: Path | None, as_json: bool, top: int) -> None:
+@click.option("--name-networks", is_flag=True, help="In place of numbers. This needs the admin key.")
+@admin_key_option
+def command(
+    url: str, ca: Path | None, as_json: bool, top: int, name_networks: bool, admin_key: str | None
+) -> None:
     """Show how chats are doing and why, and then coverage, slices, devices, coordinators and versions."""
-    status = call("GET", f"{url}/v1/status", ca, "uncovered_slices")
+    query, key = ("?name_networks", admin_key) if name_networks else ("", None)
+    status = call("GET", f"{url}/v1/status{query}", ca, "uncovered_slices", key)
     if as_json:
         click.echo(json.dumps(status))
         return

@@ -45,7 +45,7 @@ class AdminRoutes:
             ),
         ]
 
-    async def _check(self, request: web.Request) -> None:
+    async def check(self, request: web.Request) -> None:
         key = bearer_key(request)
         if not key.isascii() or not hmac.compare_digest(key, self._admin_key()):
             raise ApiError(401, "invalid_admin_key", "This needs the cluster's admin key.")
@@ -53,27 +53,27 @@ class AdminRoutes:
             raise ApiError(401, "invalid_admin_key", REPLACED)
 
     async def _list(self, request: web.Request) -> web.Response:
-        await self._check(request)
+        await self.check(request)
         used, accounts = await self._usage.read_all(), await self._accounts.describe_all()
         listed = [{**each, **used.get(str(each["name"]), UNUSED)} for each in accounts]
         return json_response({"accounts": listed})
 
     async def _create(self, request: web.Request) -> web.Response:
-        await self._check(request)
+        await self.check(request)
         return json_response({"key": await self._accounts.create(await read_json(request, Account))})
 
     async def _rotate(self, request: web.Request) -> web.Response:
-        await self._check(request)
+        await self.check(request)
         limits = await read_json(request, Limits)
         return json_response({"key": await self._accounts.rotate(request.match_info["name"], limits)})
 
     async def _revoke(self, request: web.Request) -> web.Response:
-        await self._check(request)
+        await self.check(request)
         await self._accounts.revoke(request.match_info["name"])
         return json_response({"revoked": True})
 
     async def _terms(self, request: web.Request) -> web.Response:
-        await self._check(request)
+        await self.check(request)
         if is_order := request.method in ("POST", "DELETE"):
             terms = await read_json(request, ShareTerms) if request.method == "POST" else None
             await self._accounts.set_terms(terms)
@@ -83,14 +83,14 @@ class AdminRoutes:
         return response
 
     async def _list_bans(self, request: web.Request) -> web.Response:
-        await self._check(request)
+        await self.check(request)
         record = await self._store.get(bans.KEY)
         return json_response(read_bans(record.value if record else b""))
 
     async def _change_bans(
         self, change: Callable[[Bans, str, bool], Bans], request: web.Request
     ) -> web.Response:
-        await self._check(request)
+        await self.check(request)
         subject, holds = (await read_json(request, _Named)).subject, request.method == "POST"
         await upsert(
             self._store, bans.KEY, lambda value: msgspec.json.encode(change(read_bans(value), subject, holds))

@@ -11,6 +11,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from shoal.cluster.role import Role
 from shoal.front import errors
+from shoal.front.accounts.admin import AdminRoutes
 from shoal.front.accounts.keys import Accounts
 from shoal.front.cache import Cache
 from shoal.front.engines.chat import ChatSurroundings
@@ -29,19 +30,33 @@ STATUS_FRESH_S = 0.25
 DIRECTORY_DISPATCHERS = 8
 
 
+def _numbered_networks(status: dict[str, msgspec.Raw]) -> dict[str, msgspec.Raw]:
+    """A network's name says where its volunteers live. The largest gets the number 1."""
+    sizes = msgspec.json.decode(status.get("networks", b"{}"), type=dict[str, int])
+    distrusted = msgspec.json.decode(status.get("distrusted_networks", b"[]"), type=list[str])
+    ranked = sorted(dict.fromkeys([*sizes, *distrusted]), key=lambda name: -sizes.get(name, 0))
+    labels = {name: f"network {number}" for number, name in enumerate(ranked, 1)}
+    numbered = {
+        "networks": {labels[name]: sizes[name] for name in ranked if name in sizes},
+        "distrusted_networks": [labels[name] for name in distrusted],
+    }
+    return {field: msgspec.Raw(msgspec.json.encode(numbered[field])) for field in numbered if field in status}
+
+
 class ReadRoutes:
     def __init__(
         self,
         role: Role,
         around: ChatSurroundings,
         accounts: Accounts,
+        admin: AdminRoutes,
         prompts: Prompts,
         completions: Completions,
         obstacle: Callable[[], str | None],
     ) -> None:
         self._role, self._accounts, self._prompts, self._completions = role, accounts, prompts, completions
         self._engines, self._bulletins, self._traffic, _ = around
-        self._obstacle = obstacle
+        self._admin, self._obstacle = admin, obstacle
         self._statuses: Cache[bytes] = Cache(STATUS_FRESH_S)
         self._totals = Totals(self._traffic, role.counts)
 
@@ -96,6 +111,10 @@ class ReadRoutes:
         leaders = msgspec.json.decode(
             await self._statuses.get(self._role.status), type=dict[str, msgspec.Raw]
         )
+        if "name_networks" in request.query:
+            await self._admin.check(request)
+        else:
+            leaders |= _numbered_networks(leaders)
         return json_response({"chats": self._overview(), **leaders})
 
     async def _recent_traffic(self, request: web.Request) -> web.Response:
