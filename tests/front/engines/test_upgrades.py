@@ -49,7 +49,7 @@ async def test_a_changed_request_runs_and_is_mirrored_only_on_engines_of_its_rel
 
 
 async def test_where_only_older_engines_are_left_only_changed_requests_get_503(rig: Rig):
-    await age(rig, 0, 0, 1, 2)
+    await age(rig, 3, 0, 1, 2)
     assert error_of(await rig.ask(chat(**JSON))) == (503, "unavailable")
     assert rig.started.empty()
     assert (await rig.ask(chat(top_k=3), "id"))[0] == 200
@@ -66,7 +66,7 @@ async def test_an_older_engine_does_not_take_over_a_changed_reply(rig: Rig, monk
     assert rig.started.empty()
 
 
-@pytest.mark.parametrize("revision", [0, 1])
+@pytest.mark.parametrize("revision", [3, 4])
 async def test_no_id_is_bound_that_a_serving_front_would_refuse_for_good(rig: Rig, revision):
     await add_old_coordinator(rig, revision)
     assert error_of(await rig.ask(chat(**JSON), "changed")) == (503, "unavailable")
