@@ -109,7 +109,9 @@ def p99_gap_s(streams: list[Chat], from_s: float, until_s: float) -> float:
 def report(streams: list[Chat], herd: list[Chat], probes: list[Chat], herd_s: float) -> bool:
     for name, chats in ("streams", streams), ("herd", herd), ("short deadlines", probes):
         print(f"{name}: {dict(Counter(c.outcome for c in chats))}; {sum(c.is_late for c in chats)} late")
-    firsts_s = np.quantile([each.tokens_s[0] - each.sent_s for each in herd if each.tokens_s], [0.5, 0.99])
+    firsts_s = np.quantile(
+        [each.tokens_s[0] - each.sent_s for each in herd if each.tokens_s] or [np.nan], [0.5, 0.99]
+    )
     print(f"the herd came within {max(each.sent_s for each in herd) - herd_s:.2f} s")
     print(f"its first tokens: median {firsts_s[0]:.2f} s, p99 {firsts_s[1]:.2f} s")
     calm_s = p99_gap_s(streams, herd_s - CALM_S / 2, herd_s)

@@ -41,6 +41,11 @@ class FairQueue(Generic[P, T]):
     def next_due_s(self) -> float:
         return self._resting[0][0] if self._resting else math.inf
 
+    @property
+    def is_contended(self) -> bool:
+        """Whether a party waits that is not resting."""
+        return bool(self._round)
+
     def try_take(self, party: P, now_s: float) -> bool:
         """Takes a slot, if the party need not wait for one."""
         if party in self.lines or not self._has_room(party) or self._due_s(party) > now_s:

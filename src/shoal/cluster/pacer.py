@@ -38,6 +38,11 @@ class Pacer:
         self._alarm: asyncio.TimerHandle | None = None
         self._is_look_set = False
 
+    @property
+    def backlog(self) -> int:
+        """How many wait for the loop itself. It is none while all that wait are resting."""
+        return self._queue.waiting if self._queue.is_contended else 0
+
     def let(self, step: Step, party: Hashable) -> bool:
         """Takes the step now, and says so, or else in a later turn."""
         if self._try_take(party):

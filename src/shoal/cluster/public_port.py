@@ -24,14 +24,15 @@ from shoal.cluster.strangers import MAX_CONNECTIONS, ORDINARY_REQUEST_BYTES, Str
 log = logging.getLogger(__name__)
 
 BACKLOG = 4096
-ACCEPTS_A_TURN = 32  # Few, so that a herd is shared among the processes of a port.
+ACCEPTS_A_TURN = 64  # Few, so that a herd is shared among the processes of a port.
 HANDSHAKE_S = 10.0
 IDLE_CONNECTION_S = 75.0
 UNREAD_S = 60.0  # The kernel ends a connection whose peer takes nothing for this long.
 SWEEP_S = 1.0
 # Slots in a turn of the loop, for all addresses together. A step reads a request, tells of a hang-up,
 # decrypts one TLS record of a stranger's large message, or runs a stranger's handler until it next waits.
-STEPS_A_TURN, HANDSHAKES_A_TURN = 32, 8
+STEPS_A_TURN, HANDSHAKES_A_TURN = 16, 4
+BEHIND = 64  # Steps and handshakes that wait.
 # What the process spends outside the code that is timed.
 HANDSHAKE_CPU_S, CONNECTION_CPU_S, RESPONSE_CPU_S = 0.0003, 0.00005, 0.00005
 WRONG_KEY_CPU_S = 0.003
@@ -49,6 +50,9 @@ class PublicPort:
         self._steps, self._handshakes = Pacer(STEPS_A_TURN), Pacer(HANDSHAKES_A_TURN)
         self._tls: ssl.SSLContext | None = None
         self._x25519_tls: ssl.SSLContext | None = None
+
+    def is_behind(self) -> bool:
+        return self._steps.backlog + self._handshakes.backlog > BEHIND
 
     @web.middleware
     async def pace(self, request: web.Request, handler: Handler) -> web.StreamResponse:

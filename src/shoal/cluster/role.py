@@ -48,7 +48,8 @@ STORE_MISSED_S = 15.0  # Longer than the store takes to choose a new primary.
 THREAD_HUNG_S = 90.0
 MAP_TRUSTED_S = 4.0  # Half of the least time from a version's last request to its retirement.
 # A collection holds up every chat of the process. It begins when the heap has grown by so many objects.
-GC_THRESHOLDS = 20_000, 10, 100
+# A herd's objects all survive, so the middle generation is kept small too.
+GC_THRESHOLDS = 5000, 1, 2000
 # Rows in flight leave no cycles, but come and go by the hundred thousand, and scanning them took a quarter
 # of a busy dispatcher's time.
 ROW_GC_THRESHOLDS = 1_000_000, 10, 100

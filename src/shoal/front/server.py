@@ -80,7 +80,7 @@ class Front:
         self._isolation = isolation = Isolation(role, engines, store)
         admission = Admission(role, around, self._records, answers, checkpoints, prompts, quotas, isolation)
         self._old_versions = admission.versions.old
-        line = self._line = Line()
+        line = self._line = Line(lambda: self._port.is_behind())
         self._replies = Replies(
             role, around, admission, self._records, answers, checkpoints, quotas, isolation
         )
@@ -184,7 +184,7 @@ class Front:
         self._completions.tick(time.monotonic())
         self._line.tick(time.monotonic())
         self._reports.tick()
-        self._is_ready = not self._obstacle()
+        self._is_ready = not (self._completions.draining or self._obstacle())
         self._role.counts.held.set("ready at", time.monotonic() if self._is_ready else 0)
         self._jobs.tick()
 

@@ -6,7 +6,7 @@ import pytest
 
 from shoal.front.errors import ApiError
 from shoal.front.queue import deadlines
-from shoal.front.queue.line import HERD, PACE_TICKS, SLOT_S, SLOTS, Line, Place
+from shoal.front.queue.line import HERD, PACE_TICKS, SLOT_S, SLOTS, STARTS_A_TICK, Line, Place
 
 
 def has_slot(place: Place) -> bool:
@@ -61,6 +61,17 @@ def test_a_short_line_refuses_nobody_however_slow_it_is_even_after_a_herd(monkey
     for place in herd:
         line.leave(place, 5)
     assert not play(line, [line.join("few", 1, 5 + left_s, 5) for _ in range(HERD)], [0] * 5, tick_s=10)
+
+
+def test_a_herd_starts_slowly_until_the_port_has_heard_it_all():
+    is_behind = True
+    line = Line(lambda: is_behind)
+    herd = [line.join("herd", 1, 1000, 0) for _ in range(500)]
+    play(line, herd, [SLOTS // 2])
+    assert sum(map(has_slot, herd)) == SLOTS // 2 + STARTS_A_TICK and has_slot(line.join("other", 1, 1000, 1))
+    is_behind = False
+    play(line, herd, [len(herd)])
+    assert all(map(has_slot, herd))
 
 
 def test_slots_that_are_held_for_long_stop_nobody_else():

@@ -3,12 +3,15 @@
 That is the dear part of taking a request, and only so many are in it at once. So a herd waits here, where it
 costs nothing and can still be refused, and never at the store or the engines. Accounts take turns.
 
+Hearing a herd comes before starting it, since a request that has not been read can't even be refused in time.
+
 Only a herd is refused. A short line that stands still is waiting for the store or for a core, so its
 requests keep their places until their deadlines.
 """
 
 import asyncio
 from collections import Counter, deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from shoal.cluster.fair_queue import FairQueue, has_room
@@ -18,8 +21,8 @@ from shoal.front.errors import ApiError
 
 SLOTS = 64
 SLOT_S = 1.0  # One that is held for longer is freed, so that slow prompts or a silent store stop nobody else.
-# In a turn of the loop. Hearing a herd comes before starting it, since most of it may need only a refusal.
-ARRIVALS_A_TURN, STARTS_A_TURN = 64, 2
+ARRIVALS_A_TURN, STARTS_A_TURN = 64, 2  # Of the loop.
+STARTS_A_TICK = 16  # Of a herd, while the port is behind.
 HERD = 128  # A request with fewer ahead of it is never refused.
 MAX_WAIT_S, WAIT_SHARE = 30.0, 0.75  # The share is of the time that a request has left.
 MAX_WAITING_BYTES = 512 << 20
@@ -42,7 +45,8 @@ class Place:
 
 
 class Line:
-    def __init__(self) -> None:
+    def __init__(self, is_port_behind: Callable[[], bool] = bool) -> None:
+        self._is_port_behind = is_port_behind
         self.arrivals = Pacer(ARRIVALS_A_TURN)  # Thousands may have waited for one key's look-up.
         self._starts = Pacer(STARTS_A_TURN)
         self._queue = FairQueue[str, Place](SLOTS)
@@ -56,6 +60,7 @@ class Line:
         """Raises if its turn would come too late. Otherwise `leave` must follow."""
         place = Place(party, size_bytes, now_s + min(WAIT_SHARE * (ends_s - now_s), MAX_WAIT_S))
         self._work += ARRIVAL_COST
+        self._call_next(now_s)  # The port may have caught up.
         if self._queue.try_take(party, now_s):
             self._call(place, now_s)
             return place
@@ -90,7 +95,7 @@ class Line:
         self._work = 0
         for place in [place for place, since_s in self._holders.items() if now_s - since_s >= SLOT_S]:
             self.leave(place, now_s)
-        self._call_next(now_s)
+        self._call_next(now_s, STARTS_A_TICK)
         behind = Counter[str]()
         for place in reversed(list(self._waiting)):
             if self._is_hopeless(place, len(self._queue.lines[place.party]) - behind[place.party] - 1, now_s):
@@ -110,8 +115,10 @@ class Line:
         ahead = own_ahead + min(others, (own_ahead + 1) * (len(lines) - (place.party in lines)))
         return ahead >= HERD and now_s + ahead / max(self._paces) > place.last_s
 
-    def _call_next(self, now_s: float) -> None:
-        while taken := self._queue.take_next(now_s):
+    def _call_next(self, now_s: float, least: int = 0) -> None:
+        for _ in range(least if len(self._waiting) >= HERD and self._is_port_behind() else SLOTS):
+            if not (taken := self._queue.take_next(now_s)):
+                break
             self._forget(taken[1])
             self._call(taken[1], now_s)
 
