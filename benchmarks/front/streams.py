@@ -24,7 +24,7 @@ from benchmarks.front.paced_engine import GAP_S
 from shoal.client import Client
 from shoal.cluster.local import LocalCoordinator, plan_cluster, wait_until_ready
 from shoal.cluster.publishing import publish
-from shoal.cluster.secrets import new_secret
+from shoal.cluster.secrets import admin_key, new_secret
 from shoal.model.toy import make_toy
 
 STREAMS = 5000
@@ -91,7 +91,7 @@ async def main(folder: Path) -> None:
     coordinator.bootstrap()
     try:
         await wait_until_ready([coordinator])
-        await publish(folder / "model", coordinator.url, until_serving=True)
+        await publish(folder / "model", coordinator.url, admin_key(coordinator.settings), until_serving=True)
         await load(coordinator)
     finally:
         await coordinator.stop()

@@ -81,6 +81,18 @@ async def test_a_fronts_own_pause_is_not_the_stores_absence(rig: Rig, monkeypatc
     assert await codes([reply]) == {"ok": 1}
 
 
+async def test_nor_are_its_long_turns_since_one_call_can_need_many(monkeypatch):
+    monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.1)
+
+    async def answer_in_many_turns():
+        for _ in range(25):
+            time.sleep(0.1)
+            await asyncio.sleep(0)
+        return "answer"
+
+    assert await records.patiently(answer_in_many_turns) == "answer"
+
+
 async def test_a_crowd_at_the_port_does_not_hide_that_the_store_is_away(rig: Rig, monkeypatch):
     monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.3)
     SlowBinds(rig)
