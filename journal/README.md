@@ -62,6 +62,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [Split proofs](split-proofs.md)
 - [Tests that were changed for 0.2.1 and 0.3.0](changed-tests.md)
 - [The black-box check, with a greedy account](bystanders.md), and [with a herd and true errors](surges.md)
+- [Several fronts on one port](front-processes.md), [one fair queue](one-queue.md), and [what a handshake costs](handshakes.md)
 - [The browser's worker](browser-worker.md)
 - [The cost of a row at real width](rows-at-real-width.md)
 - [The dispatcher as tables and a tick](tables-and-tick.md)

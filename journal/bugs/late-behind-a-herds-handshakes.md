@@ -28,7 +28,9 @@ of the handshakes, and no more. It is late if the herd comes from hundreds of ad
 So is a herd itself, if its handshakes take longer than its own deadline: 2,000 need 8 to 10 s of a whole core here, most of that in OpenSSL.
 To close such a connection unanswered would fail the many whose deadlines are long. A connection that is kept open needs no handshake, and `shoal.client` has a timer of its own.
 
-**Tests.** `test_it_waits_for_only_one_of_each_address_of_a_herd` and the next three. `tests/open/test_handshake_herd.py` is expected to fail.
+**Since then,** [cheaper handshakes](../handshakes.md), [one fair queue](../one-queue.md) and [several fronts](../front-processes.md) have replaced this fix. The limit remains, at a far higher load.
+
+**Tests.** `test_another_addresss_handshake_passes_a_herds`, whose herd of 254 addresses used to be an open failure.
 
 **Cost.** A herd may come in more slowly while its front is busy. With a deadline of 12 s, which is near what its handshakes take, none of it was late in two runs before the fix,
 and 445 and none in two runs after it, in which the line let in one request every 50 ms. Two herds at the final code, on cores that were less crowded, had none late.
