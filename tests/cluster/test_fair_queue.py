@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from shoal.cluster.fair_queue import FairQueue
+from shoal.cluster.public.fair_queue import FairQueue
 
 
 def served_in_order(queue, now_s=0.0):

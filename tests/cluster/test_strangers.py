@@ -14,13 +14,15 @@ import pytest
 import uvloop
 from aiohttp import web
 
-from shoal.cluster import hello, pacer, public_port, relay, strangers
+from shoal.cluster import relay
 from shoal.cluster.bans import Bans
-from shoal.cluster.fair_queue import has_room
 from shoal.cluster.forwarding import Forwarding
 from shoal.cluster.origin import slice_routes
 from shoal.cluster.ports import bind, reserve_ports
-from shoal.cluster.strangers import Visit
+from shoal.cluster.public import hello, pacer, strangers
+from shoal.cluster.public import port as public_port
+from shoal.cluster.public.fair_queue import has_room
+from shoal.cluster.public.strangers import Visit
 from shoal.wire import messages
 from shoal.wire.credentials import Credentials
 from shoal.worker.network import relay_url

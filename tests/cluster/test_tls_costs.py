@@ -17,13 +17,15 @@ from aiohttp.http import StreamWriter
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-from shoal.cluster import hello, pacer, public_port, strangers, tls
+from shoal.cluster import tls
 from shoal.cluster.bans import Bans
 from shoal.cluster.forwarding import Forwarding
 from shoal.cluster.local import plan_coordinator
-from shoal.cluster.metered_tls import METER
 from shoal.cluster.origin import slice_routes
 from shoal.cluster.ports import bind, reserve_ports
+from shoal.cluster.public import hello, pacer, strangers
+from shoal.cluster.public import port as public_port
+from shoal.cluster.public.metered_tls import METER
 from shoal.cluster.site.certificates import make_authority, make_certificate
 from shoal.durable import write_private
 from tests.cluster.test_strangers import GREEDY, OTHER, client_hello

@@ -13,11 +13,11 @@ from aiohttp import web
 from aiohttp.abc import AbstractResolver, ResolveResult
 
 from shoal.addresses import Address, block_of
-from shoal.cluster.fair_queue import has_room
 from shoal.cluster.forwarding import Forwarding
 from shoal.cluster.origin.slice_routes import FILE, proxy_to_stranger, send_to_stranger
+from shoal.cluster.public.fair_queue import has_room
+from shoal.cluster.public.strangers import Stranger, Visit
 from shoal.cluster.role import Role
-from shoal.cluster.strangers import Stranger, Visit
 from shoal.model.slice_store import SliceStore
 from shoal.wire.cluster_map import Process
 from shoal.wire.frames import MAX_FRAME_BYTES

@@ -11,7 +11,7 @@ from aiohttp import web
 
 from shoal.chores import Chores
 from shoal.cluster.forwarding import Forwarding
-from shoal.cluster.public_port import IDLE_CONNECTION_S, PublicPort
+from shoal.cluster.public.port import IDLE_CONNECTION_S, PublicPort
 from shoal.cluster.relay import Relay
 from shoal.cluster.role import Role
 from shoal.cluster.secrets import admin_key

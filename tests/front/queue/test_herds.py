@@ -8,7 +8,7 @@ from collections import Counter
 
 import pytest
 
-from shoal.cluster import public_port
+from shoal.cluster.public import port as public_port
 from shoal.front import http
 from shoal.front.accounts.keys import Accounts
 from shoal.front.ids import records

@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from shoal import chores
-from shoal.cluster import arrival
+from shoal.cluster.public import arrival
 from shoal.front.engines.chat import RemoteChat
 from shoal.front.requests.exchange import MAX_EARLY_S, allowed_s
 from tests.front.scripted import PATIENCE_S, Rig, chat, events, until

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from shoal.cluster import arrival
+from shoal.cluster.public import arrival
 from shoal.front.requests import events
 from tests.front.scripted import Rig, chat, until
 

@@ -15,7 +15,7 @@ from shoal.cluster.origin.depot import Depot
 from shoal.cluster.origin.keeper import Keeper
 from shoal.cluster.origin.slice_routes import CORS, FILE, send_file, send_to_stranger
 from shoal.cluster.origin.uploads import Uploads, require_key
-from shoal.cluster.public_port import IDLE_CONNECTION_S, PublicPort
+from shoal.cluster.public.port import IDLE_CONNECTION_S, PublicPort
 from shoal.cluster.role import Role
 from shoal.cluster.state import Follow
 from shoal.cluster.stores import spare_bytes

@@ -8,7 +8,7 @@ from aiohttp.abc import AbstractStreamWriter
 
 from shoal.cluster.bans import Bans
 from shoal.cluster.origin.depot import CHUNK_BYTES
-from shoal.cluster.strangers import Stranger, Visit
+from shoal.cluster.public.strangers import Stranger, Visit
 from shoal.model.slice_store import SliceStore
 
 CHUNKS_OF_AN_ADDRESS_BYTES, LEAST_CHUNK_BYTES = 4 << 20, 16 << 10

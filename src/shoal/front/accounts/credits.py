@@ -11,8 +11,8 @@ from aiohttp import web
 
 from shoal.addresses import Address, block_of
 from shoal.cluster.bans import Bans
-from shoal.cluster.fair_queue import has_room
-from shoal.cluster.strangers import Visit
+from shoal.cluster.public.fair_queue import has_room
+from shoal.cluster.public.strangers import Visit
 from shoal.errors import BadInput
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response

@@ -6,8 +6,8 @@ URL, so a cluster that names another's never sees it.
 
 from aiohttp import web
 
+from shoal.cluster.public.strangers import Visit
 from shoal.cluster.role import Role
-from shoal.cluster.strangers import Visit
 from shoal.errors import BadInput
 from shoal.front.accounts.credits import Credits
 from shoal.front.accounts.keys import Accounts

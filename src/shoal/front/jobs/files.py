@@ -12,7 +12,7 @@ from aiohttp import BodyPartReader, web
 from msgspec.structs import replace
 
 from shoal.client import MAX_DEADLINE_S
-from shoal.cluster.fair_queue import has_room
+from shoal.cluster.public.fair_queue import has_room
 from shoal.front.accounts.keys import Account
 from shoal.front.accounts.shares import party_of
 from shoal.front.cache import Cache

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 import msgspec
 
-from shoal.cluster.fair_queue import has_room
+from shoal.cluster.public.fair_queue import has_room
 from shoal.front.errors import ApiError
 from shoal.front.jobs.attempts import Progress
 from shoal.front.jobs.records import Job, Kind, Name, Ticket

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from aiohttp import web
 
-from shoal.cluster.fair_queue import has_room
+from shoal.cluster.public.fair_queue import has_room
 from shoal.front import errors
 from shoal.front.errors import ApiError
 from shoal.front.http import as_api_error

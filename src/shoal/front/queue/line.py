@@ -14,8 +14,8 @@ from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from shoal.cluster.fair_queue import FairQueue, has_room
-from shoal.cluster.pacer import Pacer
+from shoal.cluster.public.fair_queue import FairQueue, has_room
+from shoal.cluster.public.pacer import Pacer
 from shoal.front import errors
 from shoal.front.errors import ApiError
 

@@ -15,8 +15,8 @@ from typing import Self
 import msgspec
 from aiohttp import HttpVersion11, web
 
-from shoal.cluster.arrival import taken_bytes
-from shoal.cluster.public_port import UNREAD_S
+from shoal.cluster.public.arrival import taken_bytes
+from shoal.cluster.public.port import UNREAD_S
 from shoal.model.text.fields import Json
 from shoal.patience import patience
 

@@ -13,7 +13,7 @@ from typing import TypeVar
 from aiohttp import web
 
 from shoal.client import DEFAULT_DEADLINE_S, EARLY_HEADER, MAX_DEADLINE_S
-from shoal.cluster.strangers import Visit
+from shoal.cluster.public.strangers import Visit
 from shoal.front import errors
 from shoal.front.errors import ApiError
 from shoal.front.queue.deadlines import Deadlines

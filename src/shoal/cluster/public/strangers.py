@@ -14,8 +14,8 @@ from typing import Any, TypeVar, cast
 from aiohttp import web
 
 from shoal.addresses import Address, block_of
-from shoal.cluster.arrival import sent_s
-from shoal.cluster.pacer import Debtor, Pacer
+from shoal.cluster.public.arrival import sent_s
+from shoal.cluster.public.pacer import Debtor, Pacer
 
 MOST_STRETCH = 8  # On a shared core a step holds the loop for longer than its CPU time. A pause is no step's.
 A_TURN_OWED_S = 0.009

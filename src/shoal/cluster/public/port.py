@@ -14,12 +14,12 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from shoal.addresses import Address, block_of, forwarded_for
-from shoal.cluster.arrival import check_open, dialled_s
 from shoal.cluster.forwarding import Forwarding
-from shoal.cluster.hello import gains_by_x25519, until_hello
-from shoal.cluster.metered_tls import METER, MeteredTls
-from shoal.cluster.pacer import Pacer
-from shoal.cluster.strangers import MAX_CONNECTIONS, ORDINARY_REQUEST_BYTES, Stranger, Visit
+from shoal.cluster.public.arrival import check_open, dialled_s
+from shoal.cluster.public.hello import gains_by_x25519, until_hello
+from shoal.cluster.public.metered_tls import METER, MeteredTls
+from shoal.cluster.public.pacer import Pacer
+from shoal.cluster.public.strangers import MAX_CONNECTIONS, ORDINARY_REQUEST_BYTES, Stranger, Visit
 
 log = logging.getLogger(__name__)
 

@@ -9,7 +9,7 @@ import math
 import time
 from collections.abc import Callable, Hashable
 
-from shoal.cluster.fair_queue import FairQueue
+from shoal.cluster.public.fair_queue import FairQueue
 
 CORE_SHARE, BURST_S = 1 / 3, 0.06
 TIMER_S = 0.001  # The loop may round a shorter wait down to none.
