@@ -331,4 +331,4 @@ async def test_requests_and_hang_ups_of_many_addresses_are_spread_over_turns(ser
                 step(connection)
             await eventually(lambda turns=turns: turns.calls.total() >= len(herd))
         assert turns.most <= 2 * public_port.STEPS_A_TURN
-    await eventually(lambda: len(served.met) == len(herd) + 1)
+        await eventually(lambda: len(served.met) == len(herd) + 1)
