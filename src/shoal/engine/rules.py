@@ -64,9 +64,9 @@ class Rules:
     most_stretch: float = 0.4  # up to this.
     stretch_credit: float = 0.05
     stretch_memory: float = 0.99
-    first_burst_strides: float = 1.0  # Where drafts bring tokens in bursts, the delays grow by these,
-    burst_strides: float = 3.0
-    burst_stretch: float = 0.03  # and the gap by this share.
+    first_burst_strides: float = 1.5  # Where drafts bring tokens in bursts, the delays grow by these,
+    burst_strides: float = 6.0
+    burst_stretch: float = 0.09  # and the gap by this share.
     longest_stride_s: float = 3.0  # That counts for those delays.
     ending_haste: float = 8.0  # A reply that is all checked leaves at so many times its usual pace.
 
