@@ -44,6 +44,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [Expected demand, and whole rollouts](expected-demand.md)
 - [One address, or one account, against everybody else](greed.md)
 - [One dispatch policy for any fleet](dispatch-rules.md)
+- [One budget, and a class for batch work](one-budget.md)
 - [One scheduler, and one draft a pass](one-scheduler.md)
 - [One throttle on prompts](prompt-window.md)
 - [Packing sums and proofs near their entropy](packing.md)

@@ -1,5 +1,7 @@
 # One throttle on prompts
 
+[One budget](one-budget.md) has since replaced this window.
+
 ## The problem
 
 Four mechanisms throttled prompts, and bursts got through them all. On a lightly loaded fleet of 12 layers, ten prompts of 4,000 tokens took the p99 gap from 0.16 to 0.42 s.

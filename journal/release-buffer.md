@@ -83,3 +83,36 @@ The deeper buffer gains nothing on a quiet machine, and keeps the text 0.1 to 0.
 **No rule here can gain more than a tenth on a quiet machine. The pass itself must get shorter.**
 
 One change was free. A reply that is all checked used to leave at twice its pace, and now leaves at eight times. In the same replays it ends 70 ms sooner, or 140 ms with drafts, at the same p99 and median.
+
+## One steady pace
+
+That verdict came from calm runs, and it missed what a p99 is. A third of a second of long gaps sets a window's p99, so the pace should change as little as it can.
+The buffer used to stop growing at five deviations of a pass. On a few layers that is less than one slow batch of proofs.
+
+Now tokens leave 3% more slowly than they are made, until the buffer holds 2 s. The pace follows passes over two seconds, in both directions. A time without late tokens earns credit, so one stall stretches nothing.
+The first token's rule is unchanged, and a reply ends 10 to 40 ms later.
+
+Traces of `benchmarks/engine/scheduler.py`, replayed through the real buffer. Cells are the p99 gap in the worst window, in ms:
+
+| | `tenth` | With a draft | Bursts: seed 103 | 104 | 105 | 106 | Overload, seed 101 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The median | 98 | 74 | 36 | 41 | 102 | 57 | 241 |
+| Before | 108 | 80 | 82 | 69 | 127 | 66 | 256 |
+| Steady, stretching above 0.5% late | 103 | 76 | 46 | 54 | 128 | 62 | 250 |
+| Above 0.8% | 99 | 74 | 46 | 54 | 127 | 61 | 245 |
+| 6% more slowly, not 3% | 104 | 76 | 47 | 54 | 128 | 62 | 251 |
+| A first token waits for 99.9% of checks, 25 to 90 ms more | 103 | 75 | 45 | 52 | 123 | 58 | 249 |
+
+We took 0.7%. On new seeds 10101 to 10110 with bursts, together with [the one budget](one-budget.md), the worst window was 0.64 to 0.96 of what it had been on nine, and 1.21 on the tenth.
+
+At 60 layers with drafts, our first settings were worse than the old ones. The worst window in `chains.py --network-ms 15`, in seconds, on seeds 10301 to 10303:
+
+| First hold, in passes; the most; the stretch for drafts | | | |
+| --- | --- | --- | --- |
+| Before | 1.52 | 1.52 | 1.49 |
+| 1; 3; 3% | 1.63 | | |
+| 1; 6; 3% | 2.12 | | |
+| 1.5; 6; 6% | | 1.73 | 1.34 |
+| **1.5; 6; 9%** | 1.51 | 1.38 | 1.38 |
+
+A pace near the limit is a cliff: once over 1% of tokens are late, the p99 is a whole pass. Without drafts, seed 10301 went from 2.22 to 2.09 s.

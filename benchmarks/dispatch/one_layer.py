@@ -51,7 +51,7 @@ class Chats:
         tokens = [world.rng.randrange(shape.vocab) for _ in range(2048)]
         (routed,) = trunk.advance([(trunk.new_cache(len(tokens)), trunk.embed(tokens), 0, 0, None)])
         size = len(routed) // len(tokens)
-        self._rows = [routed[start : start + size] for start in range(0, len(routed), size)]
+        self.rows = [routed[start : start + size] for start in range(0, len(routed), size)]
         experts = (expert for row in read_rows(routed, shape.hidden) for expert, _ in row.picks)
         self.demand = Counter(expert // scenario.model.experts_per_slice for expert in experts)
         self.demand.update(range(len(world.slices)))
@@ -121,7 +121,7 @@ class Chats:
         job, world = next(self._ids), self.world
         self._waiting[job], self._sent[job] = then, (world.now, priority is Priority.REPLY)
         world.counts["rows"] += count
-        rows = b"".join(world.rng.choices(self._rows, k=count))
+        rows = b"".join(world.rng.choices(self.rows, k=count))
         world.tell(self, Rows(job, self.version, 0, priority, True, rows, prompt_tokens))
 
 

@@ -99,7 +99,7 @@ class Player:
     def _ask(self, message):
         if isinstance(message, Rows):
             self._counts[message.job] = count = len(message.rows)
-            rows = b"".join(random.choices(self._layer._rows, k=count))
+            rows = b"".join(random.choices(self._layer.rows, k=count))
             message = replace(message, version=self._layer.version, cell=0, rows=rows)
         self.world.at(self.world.now + LINK_S, self.world.tell, self, message)
 
