@@ -86,6 +86,7 @@ class Timing(msgspec.Struct, gc=False):
     release_at: float = math.inf  # When its next one will, if that is checked.
     checked_at: float | None = None
     stride_start: tuple[float, int] = 0.0, 0  # When its newest real token set out, and how many were sampled.
+    usual_stride_s: float = 0.0  # The engine's, at that time.
     last_gap_s: float = 0.0  # Its last stride, divided by that stride's burst.
     mean_burst: float = 1.0
 

@@ -62,8 +62,8 @@ class Cadence:
         self._gaps = self._late_gaps = 0
 
     def add_stride(self, chat: Chat, stride_s: float, burst: int, now: float) -> float:
-        """Returns how long it counts as."""
-        stride_s = min(stride_s, PAUSE_STRIDES * self.stride_s or stride_s)
+        """Returns how long it counts as. Passes that one freeze held up must not raise each other's limit."""
+        stride_s = min(stride_s, PAUSE_STRIDES * chat.timing.usual_stride_s or stride_s)
         self.strides.add(stride_s, now)
         chat.timing.last_gap_s = stride_s / burst
         burst = min(burst, self._rules.most_drafts + 1)

@@ -136,6 +136,7 @@ class Passes:
             self.moved.add(chat)
             return
         chat.timing.stride_start = now, tape.sampled
+        chat.timing.usual_stride_s = self._cadence.stride_s
         if self._drafting.is_wanted:
             self._drafting.ask(chat, partial(self._take_guesses, chat, tape.sampled))
         self._start_chain(chat)
