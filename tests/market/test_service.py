@@ -107,3 +107,16 @@ async def test_a_stand_in_grants_only_what_a_device_without_a_grant_has():
     assert message == Grants(0, [Grant("redialled", slots)], confirms_only=True)
     stand_in.close()
     dispatcher.server.close()
+
+
+async def test_no_download_is_ordered_while_a_dispatcher_has_more_holders_to_report(cluster):
+    service, first, second = cluster
+    second.link.send(Report([volunteer("newcomer", 1)], [], []))
+    for number in range(50):
+        holder = volunteer(f"holder{number}", 1)
+        holder.cached, holder.granted, holder.proven = ["a/0/0"], [(0, "a/0/0")], ["a/0/0"]
+        first.link.send(Report([holder], [], [], is_partial=True))
+        await asyncio.sleep(0.02)
+        assert not service.status()["rebuilt"]
+    assert await second.slots() == []
+    assert await second.slots() == [(0, "a/0/1")]
