@@ -4,3 +4,100 @@
 
 A fleet started even, and found its hot slices by waves of moves, again after each publish. `narrow-slices` did 0.45 of its bound on real sockets, and single GPUs moved up to 23 times.
 A whole new version took 120 minutes and 25 TB, and then carried 47% of the load (simulated).
+
+"Virtual" figures are of one layer with the real market and dispatcher, from `python -m benchmarks.market.waves`. "Simulated" ones are from `shoal simulate`, whose calibration has an error of 10% in each slice.
+
+## Where the expectation comes from
+
+[An earlier try](moves-and-first-copies.md#what-a-move-for-load-waits-for) guessed demand without running the experts, and failed on a real model. An import already runs 900 tokens of text through all of it, so it now counts the picks.
+On Granite 3.1 1B, by expert, against 6,000 characters of three other texts:
+
+| Text | Correlation | Demand misplaced by the calibration | By an even fleet |
+| --- | --- | --- | --- |
+| A page of this manual | 0.88 | 12% | 29% |
+| Python source | 0.88 | 13% | 31% |
+| The licence | 0.56 | 21% | 25% |
+
+That is an error of about 30% for single experts, and so about 10% for a slice of sixteen (derived). DeepSeek's real router is untried.
+
+- **The counts are beside the manifest.** In it, they would change every toy's and import's hash, and 0.2.1 would refuse the unknown key. The publisher puts them in the store, with the word to stage.
+- **A toy runs the same forward pass,** on 1,024 of its own words: an error of 13% for slices of two experts. The import's English reaches a toy as bytes, and gave 79%.
+- **A correction is carried over only as far as two calibrations agree.** A tuned model keeps its predecessor's errors, and an unrelated router does not. This is reasoned, and not measured on real pairs.
+
+## Narrow slices
+
+Fixed placements showed the aim (virtual, at rest). With each kind of device spread as demand is, the layer did 0.84 of its bound. With large devices spread evenly, it did 0.74 to 0.76.
+The guess had been that cold slices need the near devices. Instead the hot slices need the large ones, which send one sum for several experts.
+
+| Virtual, seed 10001, through the publish | Work over the bound | Downloads a copy, after the ramp |
+| --- | --- | --- |
+| The old market | 0.60 | 0.44 |
+| With the expectation and the rollout's new order | 0.63 | 0.37 |
+| With the rules below too | @RIGHT |
+| The same, without a calibration | 0.69 | 0.50 |
+| The same, with a shuffled calibration | @WRONG |
+
+1. **Moves for load go by counts.** Dispatchers' speeds for equal phones ranged from 3 to 13 pieces a second. By those, the fastest went first: laptops ended with 89% hot slices, and phones with 26%.
+   Now a slice's price to a device depends on its holders of that size, so there is an end to reach. Speeds count only for a bottleneck with nobody on the way, one holder at a time.
+   A donor is still protected by its speeds as well; without that, work fell from 0.77 to 0.73.
+2. **Heat is measured on the serving version alone.** Conversations stay on the old version, and the new one's chats wait for their hot slices. In the sum of both, those slices showed only the demand that they could serve, so each wave added a little.
+   Dispatchers now report the old version's part. Prices run 30% ahead of the shift (0.77, against 0.73 without), and the wave lasts until it is over.
+3. **That lead waits for measurement.** When it followed the calibration at once, a shuffled one cost 0.90 downloads a copy.
+4. **Large devices trade spare slices for the hottest.** They arrive first, and fill up with first copies. On real sockets five of ten GPUs held no hot slice, and nothing waited long enough to move them.
+5. **A move must pay.** Its gain is cut by the download's share of half an hour. This stops only very slow links, and changed no figure here.
+
+Lower aims (1.0 times the mean, not 1.2), and moving for slices that seem full and don't wait, changed nothing beyond noise.
+
+@REAL
+
+## When hot experts move
+
+A fleet that is placed for one router is further from the next than an even one. `shift` then carried 83%, not 90%, and needed two waves.
+So spare holders now move before the switch, and neither `shift` nor `thin-shift` is overloaded at all. They serve after 232 s and 114 s, and not at once.
+A first form waited in fleets whose GPUs could carry any slice, and `small-rollout` never served. It now waits only if a slice's holders could not carry it with all of their time.
+
+**A wrong expectation costs downloads here.** With a shuffled calibration, `thin-shift` is overloaded as long and as deeply as before (121 s, and 89% carried). But it serves 114 s later, after 535 downloads and not 318.
+No measurement can tell before the switch.
+
+## A whole new version
+
+A device's uplink is its limit, so its first new slice gives the version all of its capacity. The largest used to take sixteen before a laptop got one.
+Now each takes one first, and each version counts the whole of a device that holds both. Leaving an old slice needs no margin, and the switch comes at 48% of both versions' capacity.
+
+| Simulated | Serves after | TB | Least carried |
+| --- | --- | --- | --- |
+| One layer, seeds 10001 to 10003: the old market | 1,743 to 1,782 s | 0.41 to 0.42 | 47 to 48% |
+| Now | 1,270 to 1,274 s | 0.30 | 90 to 91% |
+| With an error of 30% | The same | 0.30 | 85 to 86% |
+| With a shuffled calibration | 1,260 to 1,275 s | 0.30 | 70 to 74% |
+| All 40,000 devices at 30 Gbit/s, seed 10001 | 80 minutes | 16.9 | 88.5% |
+| What `shoal model publish` foretold for that | 77 minutes | 16.6 | |
+
+"Carried" is the demand within each slice's capacity. The busiest slice sets the chats' pace, which fell to 47% for a while in the large run. That was not checked on real sockets.
+
+Once waves lasted longer, this rollout stopped at 81%. An old slice's price was the highest for every phone, and its download was then put off behind the rollout. So no move for load is made while new slices are on their way.
+
+**Staging** can't simply stop before the switch, where the old version has lost half of its phones. It takes only what that would not miss. Publishing again is the switch, since a second command would repeat all of its waiting.
+
+## The leader's loop
+
+`python -m benchmarks.market.leader` plays 250,000 devices. These held the loop, in CPU time on a crowded machine:
+
+| What | Took | Now |
+| --- | --- | --- |
+| `Cover.moves` packed the whole fleet | 1.2 s at 40,000 | No packing needs more devices than slices, so it looks for the roomiest, 10,000 a round. It rests while the origin is full |
+| Collections of garbage | 220 ms for a young one | A young one after each round, and no full one during a large fleet's term. Low thresholds failed, since new reports replace old ones and count for nothing |
+| A new leader's first report from each of 60 dispatchers | 100 ms each | They send 12,000 devices between them, five times a second |
+| Queueing every device for a new version | 110 ms | A few in each round |
+| Downloads that seemed stalled, since their reports lay unread | 90 ms, and false strikes | Unread progress counts |
+| The status, a review, a rollout's capacity | A walk over the fleet each | Kept as devices change, or spread over rounds |
+
+The market also rests for as long as it has worked.
+
+@LEADER
+
+## Luck, and what is still missed
+
+- `double-outage` limits the end of the last gap, which depends on whether a sole holder happens to leave late. The old market and the new each miss it on one seed of four.
+  Three roundings of the holders' quotas were tried. The one that matches the moves' own keeps that limit on the file's seed, and the other two did not.
+- `cold-crawlers` takes 1.508 times its bound in the simulator, where 1.5 is allowed, as it did before. A downloader leaves at the last moment, and its replacement draws a slow link.

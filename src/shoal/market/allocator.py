@@ -101,8 +101,8 @@ class Allocator:
         holdings, volunteers = self._holdings, self.volunteers
         gathering = self._gathering(now)
         rolling_out = bool(holdings.book.incoming.any())
-        edits, turns = holdings.edits, 0
-        while turns + holdings.edits - edits < TURNS_PER_ROUND:
+        edits, turns, most = holdings.edits, 0, self._roster.round_limit(TURNS_PER_ROUND)
+        while turns + holdings.edits - edits < most:
             ceiling = self._ceiling()
             hurry = rolling_out or is_first_copy(ceiling)
             turn = volunteers.peek(hurry)
@@ -119,7 +119,7 @@ class Allocator:
                 self._trade(turn, now)
             else:
                 self._fill(turn, now, thawed)
-        self.busy = turns + holdings.edits - edits >= TURNS_PER_ROUND
+        self.busy = turns + holdings.edits - edits >= most
 
     def _make_room(self, now: float) -> None:
         """After each review, once prices have done what they can."""

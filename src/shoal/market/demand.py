@@ -20,10 +20,9 @@ from shoal.market.rules import Rules
 from shoal.wire.cluster_map import layer_of
 
 IDLE_DEMAND = 0.01  # Keeps holders even before the first chat.
-# In pieces for each slot: what a calibration weighs against measurement, and what no idle time wears away.
-CALIBRATION_PIECES, REMEMBERED_PIECES = 5.0, 100.0
-# Of a replaced version's demand. The rest counts as the new one's, which it will be after a download's time.
-DRAINING_SHARE = 0.7
+# In pieces for each slot: what a calibration weighs, what outweighs it, and what no idle time wears away.
+CALIBRATION_PIECES, TELLING_PIECES, REMEMBERED_PIECES = 2.0, 30.0, 100.0
+LEAD = 0.3  # So much of a replaced version's demand counts as the new one's, since downloads take time.
 SHIFTING_SHARE = 0.1  # A wave goes on while so much of the demand has yet to pass to a new version.
 MAX_UTILISATION = 1000.0
 MAX_SCALE = 100.0
@@ -109,8 +108,10 @@ class Demand:
             return slot.measured_demand
         if slot.incoming:
             return self.assumed_heat(slot) * mean
-        serving = (1 - DRAINING_SHARE * self._draining_share) * slot.heat * mean
-        return max(serving + DRAINING_SHARE * slot.draining_demand, self._rules.demand_floor * mean)
+        # Nobody moves ahead of the demand until measurement has borne the new version's heats out.
+        kept = 1 - LEAD * min(1.0, self._evidence[layer_of(slot.cell)] / TELLING_PIECES) ** 2
+        serving = (1 - kept * self._draining_share) * slot.heat * mean
+        return max(serving + kept * slot.draining_demand, self._rules.demand_floor * mean)
 
     def _aim(self, slots: list[Slot], full: float, urgent: float) -> float:
         """The utilisation above which a slot is urgent.

@@ -11,7 +11,7 @@ from shoal.market.catalogue import Catalogue, Offering
 from shoal.market.census import Census
 from shoal.market.devices import Device
 from shoal.market.holdings import FleetHoldings
-from shoal.market.roster import Roster
+from shoal.market.roster import LARGE_FLEET, Roster
 from shoal.market.rules import Rules
 from shoal.model.format import SliceInfo
 from shoal.store import election
@@ -111,7 +111,7 @@ class Market:
         holdings, roster = self.holdings, self.roster
         self._ticking = self._ticking or self._tick(now)
         for _ in self._ticking:
-            if len(holdings.downloads.running) > MANY_DOWNLOADS:
+            if len(holdings.downloads.running) > MANY_DOWNLOADS or len(roster.devices) > LARGE_FLEET:
                 return {}
         self._ticking = None
         roster.unread.update(dict.fromkeys(holdings.due(now)))
@@ -152,13 +152,13 @@ class Market:
 
     def _read_some(self, now: float) -> list[Device]:
         read: list[Device] = []
-        work = 0
+        work, most = 0, self.roster.round_limit(READS_PER_ROUND)
         has_stale = bool(self.roster.stale)
-        unread = self.roster.next_unread(READS_PER_ROUND)
+        unread = self.roster.next_unread(most)
         if has_stale:
             self._outdated = len(self.roster.unread) + len(self.roster.stale)
         for device in unread:
-            if work >= READS_PER_ROUND:
+            if work >= most:
                 break
             del self.roster.unread[device]
             self._outdated = max(0, self._outdated - 1)

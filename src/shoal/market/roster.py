@@ -21,6 +21,7 @@ from shoal.market.devices import SHORT_LIST, Device, Network
 from shoal.market.holdings import FleetHoldings
 from shoal.wire.market_messages import DeviceReport, Report
 
+LARGE_FLEET = 20_000
 BAR_ECHO_S = 2.0  # A bar that we spread is reported back, a little later; that does not lengthen it.
 STRIKE_MEMORY_S = 900.0
 RETURN_WINDOW_S = 5.0
@@ -122,6 +123,10 @@ class Roster:
         for network in self.networks.values():
             network.holders = self._holdings.catalogue.carried(network.holders)
         self.read_all_again()
+
+    def round_limit(self, usual: int) -> int:
+        """A large fleet outgrows the processor's caches, so each device takes longer."""
+        return usual if len(self.devices) < LARGE_FLEET else usual // 3
 
     def read_all_again(self) -> None:
         self.stale = list(self.devices.values())

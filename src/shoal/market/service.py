@@ -20,7 +20,7 @@ BUSY_ROUND_S = 0.005
 QUIET_S = 0.5  # After the last dispatcher's first report.
 UNREACHABLE_S = 3.0  # A dispatcher that has not answered by then is not waited for.
 PATIENCE_S = 5.0
-LARGE_FLEET = 5000
+FULLY_COLLECTED_DEVICES = 5000
 YOUNG_ONLY_GC_THRESHOLDS = 1_000_000, 10, 2**31 - 1
 
 
@@ -34,7 +34,7 @@ def collect_garbage(market: Market) -> None:
 
     The few cycles that outlive those wait until its term ends. A device that leaves is in none.
     """
-    if len(market.roster.devices) > LARGE_FLEET:
+    if len(market.roster.devices) > FULLY_COLLECTED_DEVICES:
         gc.set_threshold(*YOUNG_ONLY_GC_THRESHOLDS)
         gc.collect(1)
 
