@@ -17,6 +17,7 @@ from shoal.wire.cluster_map import layer_of
 LEAST_HEAT = 0.1  # A short text misses rare experts.
 FAR_HOTTER = 1.5  # Than it is now, and than the mean.
 READY_UTILISATION = 0.7  # Leaves room for the expectation's error.
+SPARING_UTILISATION = 0.4  # A busier fleet can't afford the moves of an expectation that proves wrong.
 
 Heats = NDArray[np.float64]
 
@@ -26,6 +27,8 @@ def revise(catalogue: Catalogue, before: Offering, usual_demand: float) -> None:
     offering = catalogue.offering
     wanted = next(reversed(offering.versions), "")
     serving = offering.serving or wanted
+    capacity = sum(slot.live_capacity for slot in catalogue.slots if slot.takes_requests)
+    has_spares = usual_demand * catalogue.version_slots < SPARING_UTILISATION * capacity
     for slot in catalogue.slots:
         slot.coming_heat = 0.0
     for cell in offering.cells:
@@ -37,7 +40,11 @@ def revise(catalogue: Catalogue, before: Offering, usual_demand: float) -> None:
             for digest, heat in _expect(catalogue, wanted, serving, cell).items():
                 if (slot := catalogue.by_key[cell, digest]).filling:
                     slot.heat = heat
-                elif heat > FAR_HOTTER * max(slot.heat, 1.0) and not could_carry(slot, heat * usual_demand):
+                elif (
+                    has_spares
+                    and heat > FAR_HOTTER * max(slot.heat, 1.0)
+                    and not could_carry(slot, heat * usual_demand)
+                ):
                     slot.coming_heat = heat
 
 
