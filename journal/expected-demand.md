@@ -29,26 +29,28 @@ That is an error of about 30% for single experts, and so about 10% for a slice o
 Fixed placements showed the aim (virtual, at rest). With each kind of device spread as demand is, the layer did 0.84 of its bound. With large devices spread evenly, it did 0.74 to 0.76.
 The guess had been that cold slices need the near devices. Instead the hot slices need the large ones, which send one sum for several experts.
 
-| Virtual, seed 10001, through the publish | Work over the bound | Downloads a copy, after the ramp |
+| Virtual, seeds 10001 and 10002, through the publish | Work over the bound | Downloads a copy, after the ramp |
 | --- | --- | --- |
-| The old market | 0.60 | 0.44 |
+| The old market | 0.60; 0.59 | 0.44; 0.44 |
 | With the expectation and the rollout's new order | 0.63 | 0.37 |
-| With the rules below too | @RIGHT |
-| The same, without a calibration | 0.69 | 0.50 |
-| The same, with a shuffled calibration | @WRONG |
+| With the rules below too | 0.72; 0.75 | 0.49; 0.46 |
+| The same, without a calibration | 0.69 | 0.49 |
+| The same, with a shuffled calibration | 0.68; 0.70 | 0.57; 0.57 |
 
 1. **Moves for load go by counts.** Dispatchers' speeds for equal phones ranged from 3 to 13 pieces a second. By those, the fastest went first: laptops ended with 89% hot slices, and phones with 26%.
    Now a slice's price to a device depends on its holders of that size, so there is an end to reach. Speeds count only for a bottleneck with nobody on the way, one holder at a time.
    A donor is still protected by its speeds as well; without that, work fell from 0.77 to 0.73.
 2. **Heat is measured on the serving version alone.** Conversations stay on the old version, and the new one's chats wait for their hot slices. In the sum of both, those slices showed only the demand that they could serve, so each wave added a little.
    Dispatchers now report the old version's part. Prices run 30% ahead of the shift (0.77, against 0.73 without), and the wave lasts until it is over.
-3. **That lead waits for measurement.** When it followed the calibration at once, a shuffled one cost 0.90 downloads a copy.
+3. **That lead waits for measurement.** When it followed the calibration at once, a shuffled one cost 0.90 downloads a copy. But it still cost 0.85. The real cause was the moves before a switch, below, so only a fleet under 40% of its capacity now makes those.
 4. **Large devices trade spare slices for the hottest.** They arrive first, and fill up with first copies. On real sockets five of ten GPUs held no hot slice, and nothing waited long enough to move them.
 5. **A move must pay.** Its gain is cut by the download's share of half an hour. This stops only very slow links, and changed no figure here.
 
 Lower aims (1.0 times the mean, not 1.2), and moving for slices that seem full and don't wait, changed nothing beyond noise.
 
-@REAL
+**On real sockets,** one run each on a quiet 32-core AMD EPYC VM: `narrow-slices`, with seeds 61 and 63, did 0.69 of its bound with 1,653 downloads. The old market was not run beside it.
+`narrow-slices-large`, seed 10007, made 0.47 downloads a copy, but **did only 0.50**. Its busiest dispatcher used 0.94 of a core, and work was no higher before the publish.
+With free CPU, a layer of that size does 0.81 (virtual). Several cells a layer were not tried. In both runs, moves still trickled 100 s after the switch, as conversations left the old version.
 
 ## When hot experts move
 
@@ -94,10 +96,13 @@ Once waves lasted longer, this rollout stopped at 81%. An old slice's price was 
 
 The market also rests for as long as it has worked.
 
-@LEADER
+On the quiet VM, beside a running bench, it took 0.57 of a core in its busiest 10 s. The longest round was 42 ms, and a change of version 44 ms.
+**The longest report took 61 ms, so the benchmark failed.** On the crowded machine that was 17 ms. The cause was not found.
 
 ## Luck, and what is still missed
 
 - `double-outage` limits the end of the last gap, which depends on whether a sole holder happens to leave late. The old market and the new each miss it on one seed of four.
   Three roundings of the holders' quotas were tried. The one that matches the moves' own keeps that limit on the file's seed, and the other two did not.
-- `cold-crawlers` takes 1.508 times its bound in the simulator, where 1.5 is allowed, as it did before. A downloader leaves at the last moment, and its replacement draws a slow link.
+- `cold-crawlers` missed its limit of 1.5 times the bound in the simulator before, at 68 s, and now takes 78 s. At 68 s, a downloader left at the last moment and its replacement drew a slow link. The longer time was not looked into.
+- Of the drawn cases 3000 to 3099, 81 keep their limits, where 83 did: two fewer with outages, two fewer with slow holders, and two more under steady demand.
+- `churn` has half the downloads, but had up to 10 uncovered slice-seconds in two of three forms of this market, where it had none.

@@ -19,7 +19,7 @@ from shoal.market.market import Market
 from shoal.model.picks import Picks
 
 STEP_S = 0.5
-BUSY_ROUNDS_A_STEP = 50
+BUSY_ROUNDS_A_STEP = 75  # In a large fleet, these read 10,000 devices.
 LOAD_EVERY_STEPS = 4
 MAX_LOAD_SAMPLES = 400
 BALANCE_S = 3.0
