@@ -21,7 +21,7 @@ from shoal.market.devices import SHORT_LIST, Device, Network
 from shoal.market.holdings import FleetHoldings
 from shoal.wire.market_messages import DeviceReport, Report
 
-LARGE_FLEET = 20_000
+LARGE_FLEET = 100_000
 BAR_ECHO_S = 2.0  # A bar that we spread is reported back, a little later; that does not lengthen it.
 STRIKE_MEMORY_S = 900.0
 RETURN_WINDOW_S = 5.0

@@ -16,10 +16,11 @@ from shoal.lab.simulator.fleet import NOTICE_S, BySlot, SimulatedFleet
 from shoal.lab.simulator.versions import SimulatedVersion, calibrate, make_version, tokens_per_s
 from shoal.market.catalogue import Offering
 from shoal.market.market import Market
+from shoal.market.roster import LARGE_FLEET
 from shoal.model.picks import Picks
 
 STEP_S = 0.5
-BUSY_ROUNDS_A_STEP = 75  # In a large fleet, these read 10,000 devices.
+BUSY_ROUNDS_A_STEP, SHORT_ROUNDS_A_STEP = 25, 50  # A large fleet's are short.
 LOAD_EVERY_STEPS = 4
 MAX_LOAD_SAMPLES = 400
 BALANCE_S = 3.0
@@ -100,7 +101,7 @@ class Simulation:
         self._balance()
         self.market.report(DISPATCHER, fleet.report(self._demand(), self._waits, self._rebuilding), fleet.now)
         self._rebuilding = False
-        for _ in range(BUSY_ROUNDS_A_STEP):
+        for _ in range(BUSY_ROUNDS_A_STEP if len(fleet.devices) < LARGE_FLEET else SHORT_ROUNDS_A_STEP):
             for grant in self.market.clear(fleet.now).get(DISPATCHER, ()):
                 fleet.grant(grant)
             if not self.market.busy:
