@@ -3,11 +3,11 @@
 import pytest
 
 from shoal.engine.rules import WARM_S
-from shoal.wire.row_messages import Priority
+from shoal.wire.row_messages import Priority, Rows
 from tests.engine.fleet import Fleet
 from tests.engine.test_admission import ask
 from tests.engine.test_memory import pages_bytes
-from tests.promises.toys import Reply
+from tests.promises.toys import Reply, toy
 
 
 def submit(fleet, prompt, max_tokens, **options):
@@ -77,3 +77,15 @@ def test_a_chat_does_not_wait_for_a_prefix_that_batch_work_is_reading():
     fleet.rows_a_turn, prompt = 0, fleet.rng.choices(range(200), k=300)
     assert submit(fleet, prompt, 2).cached_tokens == 0
     assert fleet.start(Reply(prompt, 2, seed=2)).cached_tokens == 0
+
+
+def test_it_goes_on_beside_a_reply_that_stands_still():
+    fleet = Fleet()
+    chat = ask(fleet, 5, max_tokens=400, model=toy(1))
+    fleet.run_until(lambda: len(chat.tokens) > 40)
+    while fleet.metric("reply_slowdown") < 3.5:
+        fleet.now += 0.05
+        fleet.turn()
+    fleet.run_until(lambda: any(isinstance(owed, Rows) for owed in fleet.owed.values()))
+    fleet.owed.clear()
+    fleet.finish(*submit_many(fleet, 3, 20, 5))

@@ -104,7 +104,9 @@ class Budget:
             idle_stride_s = max(usage.idle_stride_s, self._rules.least_idle_stride_s)
             slowdown = min(layers * jobs_s / jobs / idle_stride_s, PAUSE_STRIDES)
             self.slowdown += (slowdown - self.slowdown) / 2
-        elif not usage.replies:
+        elif usage.replies:  # They stand still, as for a slice, and so tell nothing of the load.
+            self.slowdown += (1 - self.slowdown) * elapsed_s / (elapsed_s + 2 * FELT_S)
+        else:
             self.slowdown = 0.0
 
     def _spare(self, usage: Usage, others: Collection[Load], elapsed_s: float) -> dict[Kind, float]:
