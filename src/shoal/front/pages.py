@@ -22,11 +22,19 @@ _HEADERS = {
     ),
     "Cache-Control": "no-cache",
 }
+# It shows what a model wrote, and holds a key.
+_CHAT_HEADERS = _HEADERS | {
+    "Content-Security-Policy": (
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src http: https:; "
+        "base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+    ),
+    "Referrer-Policy": "no-referrer",
+}
 
 
 def _file(path: Path) -> Handler:
     async def serve(request: web.Request) -> web.FileResponse:
-        return web.FileResponse(path, headers=_HEADERS)
+        return web.FileResponse(path, headers=_CHAT_HEADERS if path.name == "chat.html" else _HEADERS)
 
     return serve
 
@@ -54,7 +62,8 @@ async def _serve_release(request: web.Request) -> web.Response:
 def routes() -> list[web.RouteDef]:
     """Each file has a route of its own, so no part of a request ever becomes a path."""
     files = {f"/web/{path.relative_to(WEB).as_posix()}": path for path in WEB.rglob("*.*")}
-    files |= {"/": WEB / "index.html", "/join": WEB / "join.html"}
+    files |= {"/": WEB / "index.html", "/join": WEB / "join.html", "/chat": WEB / "chat.html"}
+    files["/chat-offline.js"] = WEB / "chat/offline.js"  # A service worker acts only within its own folder.
     known_call = web.get("/web/known-call.json", _serve_known_call)
     release = web.get("/web/release.json", _serve_release)
     return [known_call, release, *(web.get(url, _file(path)) for url, path in files.items())]

@@ -25,7 +25,8 @@ function showChats(chats) {
   byId("summary").replaceChildren(...(chats.summary ?? []).map((sentence) => element("li", sentence)));
   byId("summary").hidden = !chats.summary?.length;
   showFigure("chats", chats.open, count);
-  showFigure("waiting", chats.waiting, (waiting) => `${count(waiting)} waiting`);
+  const stuck = chats.stuck ? `, ${count(chats.stuck)} for a slice` : "";
+  showFigure("waiting", chats.waiting, (waiting) => `${count(waiting)} waiting in line${stuck}`);
   showFigure("first-p50", chats.first_token_p50_s, duration);
   showFigure("first-p99", chats.first_token_p99_s, (seconds) => `median; p99 ${duration(seconds)}`);
   showFigure("gap-p50", chats.gap_p50_s, duration);
@@ -85,10 +86,6 @@ async function refreshStatus() {
   }
 }
 
-async function refreshKeyField() {
-  if ((await getJson("/v1/traffic")).needs_key) byId("key").hidden = false;
-}
-
 function onChoice(id, choose) {
   const buttons = [...byId(id).children];
   for (const button of buttons) {
@@ -110,5 +107,4 @@ async function every(ms, refresh) {
 onChoice("measures", colourBy);
 onChoice("rankings", rankBy);
 every(2000, refreshStatus);
-every(5000, refreshKeyField);
 every(10000, refreshRankings);

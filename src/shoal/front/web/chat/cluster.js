@@ -1,0 +1,87 @@
+// Requests that any coordinator can answer.
+
+import { recall, remember } from "../join/settings.js";
+import { OWN_URL } from "../page.js";
+
+const PATIENCE_MS = 8000; // A stream has a comment every 2 s.
+const UPLOAD_MS = 30000; // What a front gives a body. A slow upload looks like silence.
+const SMALL_BODY_BYTES = 4096;
+
+let preferred = OWN_URL; // The last that answered.
+
+/** What the cluster said. Any other error is the network's. */
+export class Refusal extends Error {
+  constructor({ message, status, code }, waitS = 0) {
+    super(message);
+    Object.assign(this, { status, code, waitMs: 1000 * waitS });
+    this.isFinal = status < 500 && ![401, 408, 429].includes(status);
+  }
+}
+
+async function refusalOf(response) {
+  const { status, headers } = response;
+  const body = await response.json().catch(() => null); // A proxy's error is no JSON.
+  const error = { status, message: `The request was refused (${status}).`, ...body?.error };
+  return new Refusal(error, Number(headers.get("Retry-After")) || 0);
+}
+
+/** The lines of one coordinator's answer. It fails if that falls silent. */
+export async function* readLines(front, path, { method, headers, body, signal } = {}) {
+  const ending = new AbortController();
+  let timer;
+  const allow = (ms) => {
+    clearTimeout(timer);
+    timer = setTimeout(() => ending.abort(), ms);
+  };
+  try {
+    allow(PATIENCE_MS + (body?.size > SMALL_BODY_BYTES ? UPLOAD_MS : 0));
+    const response = await fetch(front + path, {
+      method,
+      body,
+      headers: { ...headers, Authorization: `Bearer ${recall("key") ?? ""}` },
+      cache: "no-store", // Else a second tab's stream waits for the first's to end.
+      signal: AbortSignal.any([ending.signal, signal].filter(Boolean)),
+    });
+    if (!response.ok) throw await refusalOf(response);
+    preferred = front;
+    const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+    let partial = "";
+    for (let read; !(read = await reader.read()).done; ) {
+      allow(PATIENCE_MS);
+      const lines = (partial + read.value).split("\n");
+      partial = lines.pop();
+      yield* lines;
+    }
+    yield partial;
+  } finally {
+    allow(0);
+  }
+}
+
+/** Gives each coordinator one try. If all fail, it throws the failure that says most. */
+export async function atAnyFront(attempt) {
+  const others = recall("fronts") ?? [];
+  const first = Math.floor(Math.random() * others.length); // So a dead one's pages spread over the rest.
+  const failures = [];
+  for (const front of new Set([preferred, ...others.slice(first), ...others, OWN_URL])) {
+    try {
+      return await attempt(front);
+    } catch (failure) {
+      if ([401, 429].includes(failure.status)) throw failure;
+      failures.push(failure);
+    }
+  }
+  throw failures.find((each) => each.isFinal) ?? failures.find((each) => each instanceof Refusal) ?? failures[0];
+}
+
+export function ask(path, options) {
+  return atAnyFront(async (front) => {
+    let text = "";
+    for await (const line of readLines(front, path, options)) text += line;
+    return JSON.parse(text);
+  });
+}
+
+export function learnFronts() {
+  ask("/v1/directory").then(({ coordinators }) => remember("fronts", coordinators), console.warn);
+}

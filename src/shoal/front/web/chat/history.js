@@ -1,0 +1,140 @@
+// The chats on this device, which all tabs share. Each change is one transaction, so tabs need no leader.
+//
+// A turn is a `question` and its reply, under [chat, index]:
+//   state       "open", and then for good "completed", "incomplete", "cancelled" or "failed". Only the last may be open.
+//   requestId   Stored before anything is sent, so that all tabs and visits ask for one job. A retry gets a new one.
+//   responseId  Null until the cluster has accepted it.
+//   after       The number of the last event that `thinking` and `text` include. It only grows.
+// `discards` has the ids of responses that the cluster need no longer run or keep.
+
+const STORES = ["chats", "turns", "discards"];
+const TITLE_CHARACTERS = 80;
+
+export const changes = new EventTarget();
+export const newId = () => crypto.getRandomValues(new BigUint64Array(2)).reduce((id, n) => id + n.toString(36), "");
+
+const otherTabs = new BroadcastChannel("shoal.chat");
+otherTabs.onmessage = () => changes.dispatchEvent(new Event("change"));
+
+function resultOf(request) {
+  return new Promise((resolve, reject) => {
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(request.error);
+  });
+}
+
+async function openDatabase() {
+  const request = indexedDB.open("shoal.chat", 1);
+  request.onupgradeneeded = () => {
+    request.result.createObjectStore("chats", { keyPath: "id" });
+    request.result.createObjectStore("turns", { keyPath: ["chat", "index"] }).createIndex("state", "state");
+    request.result.createObjectStore("discards");
+  };
+  return resultOf(request);
+}
+
+const database = openDatabase();
+const reading = async (name) => (await database).transaction(name).objectStore(name);
+const within = (chat) => IDBKeyRange.bound([chat, 0], [chat, Infinity]);
+
+async function write(change) {
+  const transaction = (await database).transaction(STORES, "readwrite", { durability: "strict" });
+  const stored = new Promise((resolve, reject) => {
+    transaction.oncomplete = resolve;
+    transaction.onabort = () => reject(transaction.error);
+  });
+  const stores = Object.fromEntries(STORES.map((name) => [name, transaction.objectStore(name)]));
+  return (await Promise.all([change(stores), stored]))[0];
+}
+
+async function publish(change) {
+  const result = await write(change);
+  otherTabs.postMessage(null);
+  changes.dispatchEvent(new Event("change"));
+  return result;
+}
+
+function unanswered({ chat, index, question }) {
+  return { chat, index, question, state: "open", requestId: newId(), responseId: null, after: -1, thinking: "", text: "" };
+}
+
+/** The turn as it is stored, unless a tab has retried or deleted it. */
+async function current(turns, { chat, index, requestId }) {
+  const stored = await resultOf(turns.get([chat, index]));
+  return stored?.requestId === requestId ? stored : null;
+}
+
+function discard(discards, { responseId }) {
+  if (responseId) discards.put(true, responseId);
+}
+
+export const allChats = async () => (await resultOf((await reading("chats")).getAll())).sort((a, b) => b.at - a.at);
+export const turnsOf = async (chat) => resultOf((await reading("turns")).getAll(within(chat)));
+export const openTurns = async () => resultOf((await reading("turns")).index("state").getAll("open"));
+export const discarded = async () => resultOf((await reading("discards")).getAllKeys());
+export const forgetDiscard = (id) => write(({ discards }) => discards.delete(id));
+
+/** False if a reply still runs in that chat. */
+export function addTurn(chat, question) {
+  return publish(async ({ chats, turns }) => {
+    const last = (await resultOf(turns.openCursor(within(chat), "prev")))?.value;
+    if (last?.state === "open") return false;
+    const title = last ? (await resultOf(chats.get(chat))).title : [...question].slice(0, TITLE_CHARACTERS).join("");
+    chats.put({ id: chat, title, at: Date.now() });
+    turns.add(unanswered({ chat, index: last ? last.index + 1 : 0, question }));
+    return true;
+  });
+}
+
+/** False if the turn was stopped or deleted while its request was on the way. */
+export function noteAccepted(turn) {
+  return publish(async ({ turns, discards }) => {
+    const stored = await current(turns, turn);
+    if (stored?.state === "open") turns.put({ ...stored, responseId: turn.responseId });
+    else discard(discards, turn);
+    return stored?.state === "open";
+  });
+}
+
+export function noteProgress(turn) {
+  return write(async ({ turns }) => {
+    const stored = await current(turns, turn);
+    if (stored?.state === "open" && stored.after < turn.after) turns.put(turn);
+  });
+}
+
+/** The first ending counts. */
+export function endTurn(turn, ending) {
+  return publish(async ({ turns, discards }) => {
+    const stored = await current(turns, turn);
+    if (stored?.state !== "open") return;
+    turns.put({ ...(stored.after < turn.after ? turn : stored), ...ending });
+    discard(discards, stored);
+  });
+}
+
+async function isLastAndEnded(turns, turn) {
+  const stored = await current(turns, turn);
+  return stored && stored.state !== "open" && !(await resultOf(turns.count([turn.chat, turn.index + 1])));
+}
+
+export function retryTurn(turn) {
+  return publish(async ({ turns }) => {
+    if (await isLastAndEnded(turns, turn)) turns.put(unanswered(turn));
+  });
+}
+
+export function withdrawTurn(turn) {
+  return publish(async ({ turns }) => {
+    if (await isLastAndEnded(turns, turn)) turns.delete([turn.chat, turn.index]);
+  });
+}
+
+export function deleteChat(chat) {
+  return publish(async ({ chats, turns, discards }) => {
+    const last = (await resultOf(turns.openCursor(within(chat), "prev")))?.value;
+    if (last?.state === "open") discard(discards, last);
+    turns.delete(within(chat));
+    chats.delete(chat);
+  });
+}

@@ -1,0 +1,230 @@
+// The chat page. Controls change the history, and every tab draws what the history then has.
+
+import { recall, remember } from "../join/settings.js";
+import { byId, sleep } from "../page.js";
+import { learnFronts } from "./cluster.js";
+import * as history from "./history.js";
+import { collect, follow, sendDiscards } from "./replies.js";
+import * as view from "./view.js";
+
+const DOUBLE_CLICK_MS = 600;
+const COLLECT_EVERY_MS = 30000;
+const FRAME_MS = 30;
+const RESTS_PER_DRAWING = 4; // So that a long reply takes at most a fifth of the page's time.
+const COPIED_MS = 1500;
+
+const prompt = byId("prompt");
+let chat; // The id of the one in sight. It is stored only once it has a turn.
+let turns = []; // As drawn.
+let live = null; // While this tab streams the last of `turns`: that `turn`, its `status` and its `stopper`.
+let clickedAt = -Infinity;
+
+const openTurn = () => (turns.at(-1)?.state === "open" ? turns.at(-1) : null);
+
+/** Calls that come while it runs become one more run. */
+function oneAtATime(work) {
+  let [isRunning, isWanted] = [false, false];
+  return async () => {
+    isWanted = true;
+    while (isWanted && !isRunning) {
+      [isRunning, isWanted] = [true, false];
+      await work().finally(() => (isRunning = false));
+    }
+  };
+}
+
+const discardUnwanted = oneAtATime(sendDiscards);
+
+const collectOthers = oneAtATime(async () => {
+  const others = (await history.openTurns()).filter((turn) => document.hidden || turn.chat !== chat);
+  await Promise.all(others.map(collect));
+  discardUnwanted();
+});
+
+const drawLive = oneAtATime(async () => {
+  const startedAt = performance.now();
+  if (live) view.showLastTurn(live.turn, live.status);
+  await sleep(FRAME_MS + RESTS_PER_DRAWING * (performance.now() - startedAt));
+});
+
+function startStreaming(turn) {
+  const own = (live = { turn, status: {}, stopper: new AbortController() });
+  follow(turn, own.stopper.signal, (status) => {
+    if (live !== own) return;
+    live.status = status;
+    view.speak(status.wait?.split(", about")[0] || "Shoal is replying.");
+    if (status.needsKey) askForKey(recall("key") ? "The cluster does not accept this key." : "");
+    drawLive();
+  });
+}
+
+function stopStreaming() {
+  if (!live) return;
+  live.stopper.abort();
+  history.noteProgress(live.turn);
+  live = null;
+}
+
+const refresh = oneAtATime(async () => {
+  const id = chat;
+  const [chats, stored] = await Promise.all([history.allChats(), history.turnsOf(id)]);
+  if (id !== chat) return;
+  const wasOpen = openTurn();
+  turns = stored;
+  if (document.hidden || live?.turn.requestId !== openTurn()?.requestId) stopStreaming();
+  if (live) turns[turns.length - 1] = live.turn;
+  else if (openTurn() && !document.hidden) startStreaming(openTurn());
+  view.showChats(chats, chat);
+  view.showTurns(turns, live?.status);
+  byId("send").textContent = openTurn() ? "Stop" : "Send";
+  if (wasOpen && turns.length && !openTurn()) view.speakLastTurn();
+  if (!document.hidden) discardUnwanted();
+});
+
+function keepDraft(id, text) {
+  remember("drafts", { ...recall("drafts"), [id]: text || undefined });
+}
+
+function setPrompt(text) {
+  if (text !== prompt.value) prompt.value = text;
+  prompt.style.height = "auto";
+  if (text) prompt.style.height = `${prompt.scrollHeight + prompt.offsetHeight - prompt.clientHeight}px`;
+  keepDraft(chat, text);
+}
+
+function showMenu(isOpen) {
+  byId("menu").ariaExpanded = String(isOpen);
+}
+
+function openChat(id) {
+  if (id === chat) return;
+  stopStreaming();
+  [chat, turns] = [id, []];
+  view.showTurns(turns);
+  setPrompt(recall("drafts")?.[chat] ?? "");
+  refresh();
+  collectOthers();
+}
+
+async function followAddress() {
+  if (!location.hash) window.history.replaceState(null, "", `#${(await history.allChats())[0]?.id ?? history.newId()}`);
+  if (!chat && prompt.value) keepDraft(location.hash.slice(1), prompt.value); // Typed while the page loaded.
+  openChat(location.hash.slice(1));
+}
+
+/** The text leaves the box only once it is stored. */
+const send = oneAtATime(async () => {
+  await opened;
+  const [id, typed] = [chat, prompt.value];
+  if (!typed.trim() || !(await history.addTurn(id, typed.trimEnd()))) return;
+  byId("failure").textContent = "";
+  keepDraft(id, "");
+  if (id === chat) setPrompt(prompt.value.replace(typed, ""));
+  view.scrollToEnd();
+  navigator.storage?.persist();
+});
+
+function askForKey(problem) {
+  if (byId("key-dialog").open) return;
+  byId("key-problem").textContent = problem;
+  byId("key").value = recall("key") ?? "";
+  byId("key-dialog").showModal();
+}
+
+function reconnect() {
+  stopStreaming();
+  refresh();
+}
+
+async function copy(button, text) {
+  const label = (button.dataset.label ??= button.textContent);
+  try {
+    await navigator.clipboard.writeText(text);
+    button.textContent = "Copied";
+  } catch {
+    button.textContent = "The browser forbids copying";
+  }
+  view.speak(button.textContent);
+  await sleep(COPIED_MS);
+  button.textContent = label;
+}
+
+const turnActions = {
+  copy: (turn, button) => copy(button, turn.text.trim()),
+  copyCode: (_, button) => copy(button, button.nextElementSibling.textContent),
+  key: () => askForKey(""),
+  retry(turn) {
+    byId("turns").focus();
+    history.retryTurn(turn);
+  },
+  edit(turn) {
+    setPrompt([turn.question, prompt.value].filter(Boolean).join("\n"));
+    prompt.focus();
+    history.withdrawTurn(turn);
+  },
+};
+
+byId("turns").addEventListener("click", ({ target }) => {
+  const turn = turns[[...byId("turns").children].indexOf(target.closest("article"))];
+  if (target.matches("button")) turnActions[target.name](turn, target);
+});
+byId("chats").addEventListener("click", ({ target }) => {
+  if (target.matches("a")) {
+    showMenu(false);
+    byId("turns").focus();
+  } else if (target.matches("button") && confirm(`Delete “${target.previousSibling.textContent}” for good?`)) {
+    keepDraft(target.value, "");
+    history.deleteChat(target.value);
+    byId("new").focus();
+  }
+});
+byId("new").addEventListener("click", () => {
+  showMenu(false);
+  if (turns.length) location.hash = history.newId();
+  followAddress();
+  prompt.focus();
+});
+byId("menu").addEventListener("click", () => showMenu(byId("menu").ariaExpanded === "false"));
+
+// The first click of two turns Send into Stop, or Stop into Send.
+byId("send").addEventListener("click", (event) => {
+  event.preventDefault();
+  if (event.detail > 1 || event.timeStamp < clickedAt + DOUBLE_CLICK_MS) return;
+  clickedAt = event.timeStamp;
+  if (openTurn()) history.endTurn(openTurn(), { state: "cancelled" });
+  else send();
+});
+prompt.addEventListener("input", () => {
+  clickedAt = -Infinity;
+  if (chat) setPrompt(prompt.value);
+});
+prompt.addEventListener("keydown", (event) => {
+  if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+  event.preventDefault();
+  send();
+});
+
+byId("open-key").addEventListener("click", () => askForKey(""));
+byId("close-key").addEventListener("click", () => byId("key-dialog").close());
+byId("key-dialog").addEventListener("submit", () => {
+  remember("key", byId("key").value.trim());
+  reconnect();
+});
+addEventListener("storage", ({ key }) => {
+  if (key !== "shoal.key") return;
+  byId("key-dialog").close();
+  reconnect();
+});
+
+// The network's failures are all handled where they arise, which leaves the storage's.
+addEventListener("unhandledrejection", ({ reason }) => {
+  byId("failure").textContent = `This browser can't keep the chat. Allow this site to store data, or free some space. (${reason})`;
+});
+addEventListener("hashchange", followAddress);
+document.addEventListener("visibilitychange", refresh);
+history.changes.addEventListener("change", refresh);
+setInterval(collectOthers, COLLECT_EVERY_MS);
+
+const opened = followAddress();
+learnFronts();
+navigator.serviceWorker?.register("chat-offline.js", { scope: "chat" }).catch(console.warn);

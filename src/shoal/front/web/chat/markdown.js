@@ -1,0 +1,38 @@
+// A model's Markdown. Raw HTML stays text. An image becomes a link, since fetching it could carry the chat away.
+
+import MarkdownIt from "../vendor/markdown-it.js";
+
+const markdown = new MarkdownIt({ html: false, linkify: true, breaks: true }).disable("image");
+markdown.validateLink = (url) => /^(https?:\/\/|mailto:)/i.test(url);
+markdown.linkify.set({ fuzzyLink: false }); // Else setup.py would be a site.
+
+const { rules } = markdown.renderer;
+
+function withAttributes(attributesOf) {
+  return (tokens, index, options, _, renderer) => {
+    tokens[index].attrs = attributesOf(tokens[index].attrs ?? []);
+    return renderer.renderToken(tokens, index, options);
+  };
+}
+
+function withCopyButton(render) {
+  const button = '<button class="small" name="copyCode">Copy code</button>';
+  return (...given) => `<div class="code" dir="ltr">${button}${render(...given)}</div>`;
+}
+
+rules.link_open = withAttributes((given) => [...given, ["target", "_blank"], ["rel", "noreferrer"]]);
+// The page's content policy allows no `style` attribute.
+rules.th_open = rules.td_open = withAttributes((given) => given.map(([, style]) => ["align", style.split(":")[1]]));
+rules.fence = withCopyButton(rules.fence);
+rules.code_block = withCopyButton(rules.code_block);
+
+/** Blocks that have not changed stay, and with them the reader's selection and focus. */
+export function showMarkdown(parent, text) {
+  const parsed = Object.assign(document.createElement("template"), { innerHTML: markdown.render(text) });
+  const [shown, blocks] = [[...parent.children], [...parsed.content.children]];
+  blocks.forEach((block, index) => {
+    if (!shown[index]) parent.append(block);
+    else if (!shown[index].isEqualNode(block)) shown[index].replaceWith(block);
+  });
+  shown.slice(blocks.length).forEach((block) => block.remove());
+}

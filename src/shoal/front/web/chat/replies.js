@@ -1,0 +1,117 @@
+// Replies, as background responses: docs/jobs.md. A tab streams only the one in sight, and polls for the others,
+// since a browser allows all its tabs six connections to a host.
+
+import { sleep } from "../page.js";
+import { Refusal, ask, atAnyFront, learnFronts, readLines } from "./cluster.js";
+import * as history from "./history.js";
+
+const FIRST_RETRY_MS = 1000;
+const LONGEST_RETRY_MS = 8000;
+const SAVE_EVERY_MS = 2000;
+const DELTAS = { "response.output_text.delta": "text", "response.reasoning_text.delta": "thinking" };
+const LAST_EVENTS = ["response.completed", "response.incomplete", "response.failed"];
+
+/** In the page's own words, where one of its controls is the remedy. */
+function explain({ code, status, message }) {
+  if (code === "context_length_exceeded" || status === 413) {
+    return "This is too long for the model. Shorten the message, or choose New chat.";
+  }
+  return status === 404 ? "The cluster no longer has this reply, or it was asked for with another key." : message;
+}
+
+/** A stream's comment, such as "place 3, waiting in line, about 42 s". */
+function describeWait(comment) {
+  const [, place, rest] = comment.match(/^(?:place (\d+)(?:, )?)?(?:keep-alive)?(.*)/);
+  if (!place) return rest && `Still ${rest}.`;
+  return [`Place ${place} in line`, rest.replace(/^waiting in line(, )?/, "")].filter(Boolean).join(", ");
+}
+
+function endingOf({ status, output, error, system_fingerprint: version, shoal }) {
+  if (!output.length) return { state: status, problem: error ? explain(error) : "" };
+  const parts = output.flatMap((item) => item.content ?? []);
+  const joined = (type) => parts.map((part) => (part.type === type ? part.text : "")).join("");
+  return { state: status, thinking: joined("reasoning_text"), text: joined("output_text"), version, digest: shoal.logits_digest };
+}
+
+const fail = (turn, refusal) => history.endTurn(turn, { state: "failed", problem: explain(refusal) });
+
+/** Whether the reply is still wanted. Stop does not abort this: only its answer names the job that must be stopped. */
+async function submit(turn) {
+  const earlier = (await history.turnsOf(turn.chat)).filter(({ index, text }) => index < turn.index && text);
+  const input = earlier.flatMap(({ question, text }) => [
+    { role: "user", content: question },
+    { role: "assistant", content: text },
+  ]);
+  input.push({ role: "user", content: turn.question });
+  const body = new Blob([JSON.stringify({ input, background: true })], { type: "application/json" });
+  const headers = { "Idempotency-Key": turn.requestId };
+  turn.responseId = (await ask("/v1/responses", { method: "POST", headers, body })).id;
+  learnFronts();
+  return history.noteAccepted(turn);
+}
+
+/** Adds events to `turn`, and returns the response once it has ended. */
+async function stream(front, turn, signal, onChange) {
+  const path = `/v1/responses/${turn.responseId}?stream=true&starting_after=${turn.after}`;
+  let savedAt = -Infinity;
+  for await (const line of readLines(front, path, { signal })) {
+    if (line.startsWith(": ")) onChange({ wait: describeWait(line.slice(2)) });
+    if (line.startsWith("data: ")) {
+      const event = JSON.parse(line.slice(6));
+      if (event.type === "error") throw new Refusal(event.error);
+      if (LAST_EVENTS.includes(event.type)) return event.response;
+      turn.after = event.sequence_number;
+      if (!(event.type in DELTAS)) continue;
+      turn[DELTAS[event.type]] += event.delta;
+      onChange({});
+    }
+    if (performance.now() > savedAt + SAVE_EVERY_MS) {
+      savedAt = performance.now();
+      history.noteProgress(turn);
+    }
+  }
+  throw new Error("The stream broke off.");
+}
+
+/** Until the turn ends or `signal` aborts. `onChange` gets what it `wait`s for, if anything, and if it `needsKey`. */
+export async function follow(turn, signal, onChange) {
+  let pauseMs = FIRST_RETRY_MS;
+  while (!signal.aborted) {
+    const before = turn.after;
+    try {
+      if (!turn.responseId && !(await submit(turn))) return;
+      return history.endTurn(turn, endingOf(await atAnyFront((front) => stream(front, turn, signal, onChange))));
+    } catch (error) {
+      if (signal.aborted) return;
+      if (error.isFinal) return fail(turn, error);
+      if (error.status === 401) return onChange({ wait: "This needs an API key.", needsKey: true });
+      onChange({ wait: `${error instanceof Refusal ? error.message : "No coordinator answers."} Trying again…` });
+      if (turn.after > before) pauseMs = FIRST_RETRY_MS;
+      await sleep((error.waitMs ?? 0) + pauseMs * (0.5 + Math.random() / 2));
+      pauseMs = Math.min(2 * pauseMs, LONGEST_RETRY_MS);
+    }
+  }
+}
+
+/** One look at a reply that is out of sight. The cluster keeps it for only two days. */
+export async function collect(turn) {
+  try {
+    if (!turn.responseId && !(await submit(turn))) return;
+    const response = await ask(`/v1/responses/${turn.responseId}`);
+    if (!["queued", "in_progress"].includes(response.status)) return history.endTurn(turn, endingOf(response));
+  } catch (error) {
+    if (error.isFinal) return fail(turn, error);
+  }
+}
+
+/** Stops and removes what is no longer wanted. What fails stays for the next call. */
+export async function sendDiscards() {
+  for (const id of await history.discarded()) {
+    try {
+      await ask(`/v1/responses/${id}`, { method: "DELETE" });
+    } catch (error) {
+      if (!error.isFinal) return;
+    }
+    await history.forgetDiscard(id);
+  }
+}
