@@ -79,7 +79,7 @@ async def main(url):
             for turns, parts in (10, 4), (100, 4), (1000, 4), (1, 300):
                 await time_chat(page, url, turns, REPLY * parts)
             await page.fill("#prompt", "Hello")
-            await page.press("#prompt", "Enter")
+            await page.click("#send")
             await shows(page, ".note", "digest")
             relay.down_bytes = 0
             await asyncio.sleep(IDLE_S)

@@ -25,8 +25,8 @@ def reply(*steps, status="completed"):
     return [*steps, {"type": f"response.{status}", "response": response}]
 
 
-def error(status, code=""):
-    return {"error": {"status": status, "code": code, "message": "No."}}
+def error(status, code="refused", param=None):
+    return {"error": {"status": status, "code": code, "param": param, "message": "No."}}
 
 
 class Fronts:
@@ -34,6 +34,7 @@ class Fronts:
         self.script = []  # For each new request id, a reply or an error.
         self.jobs, self.inputs, self.deleted, self.paths = {}, [], set(), []
         self.key, self.unfit_port = "", None
+        self.stray_404 = None  # A body that every fetch gets.
         self.go_on, self.accepting = asyncio.Event(), asyncio.Event()
         self.accepting.set()
 
@@ -49,8 +50,10 @@ class Fronts:
         return web.json_response({"id": id})
 
     async def fetch(self, request):
+        if self.stray_404:
+            return web.Response(text=self.stray_404, status=404)
         if not (steps := self.jobs.get(request.match_info["id"])):
-            return web.json_response(error(404), status=404)
+            return web.json_response(error(404, param="id"), status=404)
         if "stream" not in request.query:
             return web.json_response(steps[-1]["response"] if self.go_on.is_set() else {"status": "queued"})
         if request.url.port == self.unfit_port:
@@ -95,7 +98,7 @@ class Fronts:
     async def say(self, page, message, outcome):
         self.script.append(outcome)
         await page.fill("#prompt", message)
-        await page.press("#prompt", "Enter")
+        await page.press("#prompt", "Control+Enter")
         await expect(page.locator(".question").last).to_have_text(message)
 
 
@@ -193,6 +196,26 @@ async def test_an_error_event_sends_the_stream_elsewhere_without_repeating_text(
     await ends_with(page, "no longer has this reply")
 
 
+@pytest.mark.parametrize("body", ["<h1>No route</h1>", json.dumps(error(404))], ids=["proxy", "front"])
+async def test_a_missing_route_does_not_cost_the_reply(fronts, page, body):
+    fronts.stray_404 = body
+    await fronts.say(page, "hello", reply(text("whole")))
+    await page.wait_for_selector(".note:not(.muted)")
+    assert "Trying again" in await page.inner_text(".note")
+    fronts.stray_404 = None
+    await shows(page, ".answer", "whole")
+
+
+async def test_enter_begins_a_line_on_a_phone_and_sends_elsewhere(fronts, page):
+    fronts.script.append(reply(text("whole")))
+    await page.locator("#prompt").press_sequentially("a\nb")
+    await page.evaluate("() => { window.matchMedia = () => ({ matches: false }); }")
+    for key in "Shift+Enter", "c", "Enter":
+        await page.press("#prompt", key)
+    await shows(page, ".answer", "whole")
+    assert fronts.inputs == [["a\nb\nc"]]
+
+
 async def test_a_message_waits_out_an_outage(fronts, page):
     await page.context.set_offline(True)
     await fronts.say(page, "hello", reply(text("whole")))
@@ -267,7 +290,7 @@ async def test_a_double_click_sends_and_a_thumb_can_hit_every_button(fronts, pag
 async def test_a_full_disk_is_named_and_the_message_stays_in_the_box(page):
     await page.evaluate("() => { IDBObjectStore.prototype.add = function () { this.transaction.abort(); }; }")
     await page.fill("#prompt", "hello")
-    await page.press("#prompt", "Enter")
+    await page.press("#prompt", "Control+Enter")
     await shows(page, "#failure", "free some space")
     await expect(page.locator("#prompt")).to_have_value("hello")
 

@@ -39,7 +39,8 @@ _ticket = msgspec.msgpack.Decoder(Ticket).decode
 
 
 def not_found(kind: Kind) -> ApiError:
-    return ApiError(404, "not_found", f"This account has no such {kind}. It may have expired.")
+    """Its `param` tells it from the 404 of a front that lacks the route."""
+    return ApiError(404, "not_found", f"This account has no such {kind}. It may have expired.", param="id")
 
 
 async def even_if_cancelled(writes: Coroutine[Any, Any, T]) -> T:

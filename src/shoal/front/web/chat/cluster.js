@@ -6,15 +6,17 @@ import { OWN_URL } from "../page.js";
 const PATIENCE_MS = 8000; // A stream has a comment every 2 s.
 const UPLOAD_MS = 30000; // What a front gives a body. A slow upload looks like silence.
 const SMALL_BODY_BYTES = 4096;
+const FINAL_STATUSES = [400, 409, 410, 422];
 
 let preferred = OWN_URL; // The last that answered.
 
 /** What the cluster said. Any other error is the network's. */
 export class Refusal extends Error {
-  constructor({ message, status, code }, waitS = 0) {
+  constructor({ message, status, code, param }, waitS = 0) {
     super(message);
     Object.assign(this, { status, code, waitMs: 1000 * waitS });
-    this.isFinal = status < 500 && ![401, 408, 429].includes(status);
+    // Only Shoal's word on the request itself ends a reply. A proxy may say 404 while its coordinator restarts.
+    this.isFinal = status === 404 ? param === "id" : status === 413 || (!!code && FINAL_STATUSES.includes(status));
   }
 }
 

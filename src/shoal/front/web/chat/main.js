@@ -200,6 +200,8 @@ prompt.addEventListener("input", () => {
 });
 prompt.addEventListener("keydown", (event) => {
   if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+  // A phone has no other way to begin a line.
+  if (matchMedia("(pointer: coarse)").matches && !event.ctrlKey && !event.metaKey) return;
   event.preventDefault();
   send();
 });

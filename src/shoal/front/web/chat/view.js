@@ -8,8 +8,15 @@ const NEAR_THE_END_PX = 60;
 const log = byId("turns");
 const drawnTexts = new WeakMap(); // By article.
 let drawnList = "";
+let heightPx = 0;
 
 export const scrollToEnd = () => (log.scrollTop = log.scrollHeight);
+
+// A phone's keyboard, or a growing message, must not cover the lines being answered.
+new ResizeObserver(() => {
+  log.scrollTop += Math.max(0, heightPx - log.clientHeight);
+  heightPx = log.clientHeight;
+}).observe(log);
 
 function setText(node, text) {
   if (node.textContent !== text) node.textContent = text;
