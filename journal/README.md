@@ -28,6 +28,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [Damaged files and hung roles](damage-and-hangs.md)
 - [Deadlines at a busy front](deadlines.md)
 - [Replies that outlive their connection](jobs.md)
+- [A chat page for members](chat-page.md)
 - [DeepSeek-V3's architecture, and an importer for 700 GB](deepseek.md)
 - [Coordinators that keep no slices](slice-store.md)
 - [Drafts under load](drafts-under-load.md)
