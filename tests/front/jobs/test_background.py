@@ -7,6 +7,7 @@ import time
 
 import openai
 import pytest
+from msgspec.structs import replace
 from openai.types.responses import Response, ResponseStreamEvent
 from pydantic import TypeAdapter
 
@@ -242,3 +243,27 @@ async def test_another_coordinators_page_may_call_every_route(rig):
     for method, path in ("OPTIONS", ""), ("GET", "?stream=true"), ("POST", "/cancel"), ("DELETE", ""):
         async with rig.session.request(method, url + path, headers=page) as response:
             assert response.ok and response.headers["Access-Control-Allow-Origin"] == rig.urls[1]
+
+
+async def test_a_job_that_is_cancelled_as_it_starts_frees_its_room(rig, here, monkeypatch):
+    noting, deleted, delete_ticket = asyncio.Event(), asyncio.Event(), Storage.delete_ticket
+
+    async def note_start_slowly(_, ticket):
+        noting.set()
+        await deleted.wait()
+        return replace(ticket, has_started=True)
+
+    async def delete_once(storage, name):
+        if deleted.is_set():
+            raise StoreAway
+        await delete_ticket(storage, name)
+        deleted.set()
+
+    monkeypatch.setattr(Storage, "note_start", note_start_slowly)
+    monkeypatch.setattr(Storage, "delete_ticket", delete_once)
+    monkeypatch.setitem(runner.MAX_JOBS, "response", 10)
+    rig.script(automatic=False)
+    large = await here.responses.create(**job(user="x" * (300 << 10)))
+    await until(noting.is_set)
+    await here.responses.cancel(large.id)
+    assert (await here.responses.create(**job())).background

@@ -174,4 +174,5 @@ class Responses:
             with contextlib.suppress(ApiError):
                 async with self._runner.writing:
                     ticket = await self._storage.note_start(ticket)
-                self._runner.change(ticket.name, ticket)
+                if ticket.name in self._runner.roster.tickets:  # It may have ended meanwhile.
+                    self._runner.change(ticket.name, ticket)
