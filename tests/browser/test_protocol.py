@@ -261,6 +261,25 @@ async def test_an_address_that_the_browser_refuses_to_dial_is_reached_through_a_
     await eventually(lambda: "/relay/inner.test:1" in asked)
 
 
+async def test_it_leaves_the_relay_once_it_can_dial_directly(phone, script):
+    async def refuse_first_dial(route):
+        network = f"""let dials = 0;
+        class WebSocket extends self.WebSocket {{
+          constructor() {{ super(dials++ ? "{script.device_url}" : "ftp://refused"); }}
+        }}"""
+        page = await route.fetch()
+        await route.fulfill(response=page, body=f"{await page.text()}\n{network}")
+
+    script.fronts = [script.url]
+    await phone.route("**/line.js*", refuse_first_dial)
+    await join(phone, script.url)
+    relayed = await script.welcome()
+    await eventually(lambda: relayed.closed)
+    trial = await script.next_peer()
+    await script.welcome()
+    await eventually(lambda: trial.closed)
+
+
 async def test_both_pages_work_under_a_proxys_path(phone, script):
     async def proxy(request):
         async with session.get(f"{script.url}/{request.match_info['rest']}") as answer:

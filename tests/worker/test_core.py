@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
@@ -120,6 +120,30 @@ async def test_it_gives_up_a_silent_connection(volunteer):
     silent.post = lambda frame: None
     await volunteer.play(until=lambda: volunteer.wires["d0"] is not silent)
     assert not silent.open
+    await volunteer.drain()
+
+
+async def test_it_leaves_the_relay_once_it_can_dial_directly_and_seldom_tries_before(volunteer):
+    async def dial_somehow(url, listener):
+        front, _, name = url.rpartition("/relay/")
+        if not front and is_blocked:
+            tries.append(url)
+            raise TimeoutError
+        wire = await dial(name, listener)
+        relayed.extend([wire] if front else [])
+        return wire
+
+    worker, is_blocked, tries, relayed = volunteer.worker, True, [], []
+    dial, volunteer.dial, sign = volunteer.dial, dial_somehow, volunteer.credentials.sign
+    worker._fronts = lambda: ["front"]
+    worker._credentials = Mock(sign=lambda url, challenge, relay: sign(url, challenge))
+    with patch("shoal.worker.core.relay_url", "{}/relay/{}".format):
+        worker.redial()
+        await volunteer.play(40)
+    assert [wire.open for wire in relayed] == [True, True] and len(tries) <= 8
+    is_blocked = False
+    await volunteer.play(until=lambda: not any(wire.open for wire in relayed))
+    await volunteer.serve_a_chat()
     await volunteer.drain()
 
 

@@ -22,6 +22,7 @@ log = logging.getLogger(__name__)
 MAX_UNANSWERED_HEARTBEATS = 4
 FIRST_REDIAL_S, LONGEST_REDIAL_S = 0.5, 8.0
 LOOK_AROUND_S = 2.0
+FIRST_RELAYED_S, LONGEST_RELAYED_S = 8.0, 600.0  # Between a relayed line's tries of the direct way.
 CLAIMS_WHEN_IDLE = 16
 CLAIM_BYTES_AT_ONCE = 256 << 10  # Unless one alone is larger.
 CLAIM_PAUSE_S, LONGEST_CLAIM_PAUSE_S = 0.05, 3600.0
@@ -178,11 +179,14 @@ class Worker:
         if self._leaving:
             line.say(messages.Goodbye())
         self.lines[url] = line
-        beating = asyncio.create_task(self._beat(url, line))
+        chores = [asyncio.create_task(self._beat(url, line))]
+        if relay:
+            chores.append(asyncio.create_task(self._leave_relay(url, line)))
         try:
             await line.closed.wait()
         finally:
-            beating.cancel()
+            for chore in chores:
+                chore.cancel()
             line.close()
             if self.lines.get(url) is line:
                 del self.lines[url]
@@ -196,6 +200,20 @@ class Worker:
                 raise
         relay = self._rng.choice(self._fronts())
         return await self._host.dial(relay_url(relay, url), line), relay
+
+    async def _leave_relay(self, url: str, line: Line) -> None:
+        """Ends the line once its dispatcher can be dialled, since relayed calls share a core with chats."""
+        pause_s, trial = FIRST_RELAYED_S, Line(self._host, self.receipts, self._on_assignment)
+        while not line.closed.is_set():
+            await self._host.sleep(pause_s * self._rng.uniform(0.5, 1.0))
+            try:
+                connection = await self._host.dial(url, trial)
+            except OSError:
+                pause_s = min(2 * pause_s, LONGEST_RELAYED_S)
+            else:
+                # A connection that is closed before its reader has begun would stay open.
+                asyncio.get_running_loop().call_soon(connection.close)
+                line.close()
 
     async def _beat(self, url: str, line: Line) -> None:
         # A random first wait keeps devices that dialled together from beating together.

@@ -4,6 +4,9 @@ import { fromJson } from "./bytes.js";
 import { CALL, PART, PART_BYTES, inParts, packClaim, packResult, unpackCall } from "./frames.js";
 
 const DIAL_TIMEOUT_MS = 10_000;
+// Between a relayed line's tries of the direct way.
+const FIRST_RELAYED_MS = 8000;
+const LONGEST_RELAYED_MS = 600_000;
 const FIRST_HEARTBEAT_MS = 5000;
 const QUIET_MS = 500;
 const GREETING = ["hello", "signature"];
@@ -65,6 +68,20 @@ export class Line {
       onclose: () => this.close(),
     });
     setTimeout(() => this.welcomed || this.close(), DIAL_TIMEOUT_MS);
+    if (relay) this.#leaveRelay(url, FIRST_RELAYED_MS);
+  }
+
+  /** Ends the line once its dispatcher can be dialled, since relayed calls share a core with chats. */
+  #leaveRelay(url, pauseMs) {
+    const tryDirect = () => {
+      if (![WebSocket.CONNECTING, WebSocket.OPEN].includes(this.#socket.readyState)) return;
+      const trial = Object.assign(dial(url), {
+        onopen: () => [trial, this].forEach((each) => each.close()),
+        onclose: () => this.#leaveRelay(url, Math.min(2 * pauseMs, LONGEST_RELAYED_MS)),
+      });
+      setTimeout(() => trial.close(), DIAL_TIMEOUT_MS);
+    };
+    setTimeout(tryDirect, (pauseMs * (1 + Math.random())) / 2);
   }
 
   get open() {
