@@ -21,7 +21,7 @@ def child(coordinator: LocalCoordinator, word: str) -> psutil.Process:
     return next(each for each in children if any(word in part for part in each.cmdline()))
 
 
-def _tls_settings(folder: Path) -> dict[str, object]:
+def tls_settings(folder: Path) -> dict[str, object]:
     authority, authority_key = make_authority()
     ca, certificate = folder / "ca.pem", folder / "cert.pem"
     ca.write_text(authority)
@@ -42,7 +42,7 @@ async def three_fronts(
             "roles": ["front", "engine"],
             "modules": {"engine": "benchmarks.front.paced_engine"},
             "store_cache_gb": 0.25,
-            **(_tls_settings(folder) if tls else {}),
+            **(tls_settings(folder) if tls else {}),
             **settings,
         }
         coordinators = [LocalCoordinator(each, secret) for each in plan_cluster(folder, [overrides] * count)]

@@ -1,17 +1,23 @@
 """How a model's files are sent, by the origin and by the front."""
 
+import asyncio
+import os
 from pathlib import Path
+from typing import IO, Any
 
 import aiohttp
 from aiohttp import web
 from aiohttp.abc import AbstractStreamWriter
+from aiohttp.http import StreamWriter
 
 from shoal.cluster.bans import Bans
 from shoal.cluster.origin.depot import CHUNK_BYTES
+from shoal.cluster.public.arrival import room_bytes
 from shoal.cluster.public.strangers import Stranger, Visit
 from shoal.model.slice_store import SliceStore
 
 CHUNKS_OF_AN_ADDRESS_BYTES, LEAST_CHUNK_BYTES = 4 << 20, 16 << 10
+ROOMY_CHUNK_BYTES = 512 << 10  # Larger ones would make a long line of downloads look stalled.
 PROXY_CHUNK_BYTES = 256 << 10  # The connection to the store buffers twice as much.
 FILE = "{file:[0-9a-f]{64}}"
 CORS = {
@@ -19,32 +25,60 @@ CORS = {
     "Access-Control-Allow-Headers": "Range",
     "Access-Control-Expose-Headers": "Content-Range",
 }
+FILE_HEADERS = CORS | {"Cache-Control": "public, max-age=31536000, immutable"}
 
 
 class _Download(web.FileResponse):
     """It is sent after its handler has returned. An address that has the port to itself may use all of it."""
 
-    stranger: Stranger | None = None
+    def __init__(self, path: Path, chunk_bytes: int, visit: Visit, stranger: Stranger) -> None:
+        super().__init__(path, chunk_bytes, headers=FILE_HEADERS)
+        self._visit, self._stranger = visit, stranger
+        self._is_head_sent = False
 
     async def prepare(self, request: web.BaseRequest) -> AbstractStreamWriter | None:
-        sending = super().prepare(request)
-        return await (self.stranger.paced(sending, self.stranger.has_company) if self.stranger else sending)
+        self._socket, stranger = request.get_extra_info("socket"), self._stranger
+        return await stranger.paced(
+            super().prepare(request), lambda: not self._is_head_sent and stranger.has_company()
+        )
+
+    async def _sendfile_fallback(
+        self, writer: AbstractStreamWriter, fobj: IO[Any], offset: int, count: int
+    ) -> AbstractStreamWriter:
+        """Small chunks are dear. One that the kernel has room for may be large, as nothing here holds it."""
+        assert isinstance(writer, StreamWriter)
+        self._is_head_sent, end = True, offset + count
+        while offset < end:
+            async with self._stranger.making_chunk(self._visit):
+                size_bytes = max(self._chunk_size, min(room_bytes(self._socket), ROOMY_CHUNK_BYTES))
+                offset += await self._send_chunk(writer, fobj, offset, min(size_bytes, end - offset))
+            await writer.drain()
+        return writer
+
+    async def _send_chunk(self, writer: StreamWriter, file: IO[Any], offset: int, size_bytes: int) -> int:
+        chunk = await asyncio.to_thread(os.pread, file.fileno(), size_bytes, offset)
+        if not chunk:
+            raise ConnectionResetError("the file has become shorter")
+        await self._stranger.paced(writer.write(chunk, drain=False), self._stranger.has_company)
+        return len(chunk)
 
 
-def send_file(
-    path: Path, allowed: bool, chunk_bytes: int = CHUNK_BYTES, stranger: Stranger | None = None
-) -> web.FileResponse:
-    if not allowed or not path.exists():
-        raise web.HTTPNotFound(headers=CORS)
-    headers = CORS | {"Cache-Control": "public, max-age=31536000, immutable"}
-    download = _Download(path, chunk_bytes, headers=headers)
-    download.stranger = stranger
-    return download
+def send_file(path: Path, allowed: bool) -> web.FileResponse:
+    _check_found(path, allowed)
+    return web.FileResponse(path, CHUNK_BYTES, headers=FILE_HEADERS)
 
 
 def send_to_stranger(request: web.Request, path: Path, allowed: bool, bans: Bans) -> web.FileResponse:
-    chunk_bytes = _admit(request, bans)
-    return send_file(path, allowed, chunk_bytes, Visit.of(request).stranger)
+    chunk_bytes, visit = _admit(request, bans), Visit.of(request)
+    if not visit.stranger:
+        return send_file(path, allowed)
+    _check_found(path, allowed)
+    return _Download(path, chunk_bytes, visit, visit.stranger)
+
+
+def _check_found(path: Path, allowed: bool) -> None:
+    if not allowed or not path.exists():
+        raise web.HTTPNotFound(headers=CORS)
 
 
 async def proxy_to_stranger(request: web.Request, store: SliceStore, bans: Bans) -> web.StreamResponse:

@@ -15,6 +15,7 @@ _TCP_INFO = struct.Struct(
     "52xI92xI"
 )  # Milliseconds since the last data; the least round trip, in microseconds.
 _ACKNOWLEDGED = struct.Struct("120xQ")
+_SO_MEMINFO, _SEND_BUFFER = 55, struct.Struct("12xI4xI")  # Its size, and what it holds.
 _CLOSED, _CLOSE_WAIT = b"\x07", b"\x08"  # States of a connection.
 _UNMEASURED_US = 2**32 - 1
 
@@ -36,6 +37,15 @@ def taken_bytes(connection: socket.socket) -> int:
     with contextlib.suppress(AttributeError, OSError, struct.error):
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ACKNOWLEDGED.size)
         return int(_ACKNOWLEDGED.unpack(info)[0])
+    return 0
+
+
+def room_bytes(connection: socket.socket) -> int:
+    """What the kernel would take to send now, or 0 if it does not say."""
+    with contextlib.suppress(AttributeError, OSError, struct.error):
+        info = connection.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _SEND_BUFFER.size)
+        size_bytes, held_bytes = _SEND_BUFFER.unpack(info)
+        return max(int(size_bytes - held_bytes), 0)
     return 0
 
 

@@ -5,17 +5,18 @@ share of the core an address waits. Past its share of memory it loses the connec
 """
 
 import asyncio
+import contextlib
 import math
 import time
 import types
-from collections.abc import Awaitable, Callable, Generator
+from collections.abc import AsyncIterator, Awaitable, Callable, Generator
 from typing import Any, TypeVar, cast
 
 from aiohttp import web
 
 from shoal.addresses import Address, block_of
-from shoal.cluster.public.arrival import sent_s
-from shoal.cluster.public.pacer import Debtor, Pacer
+from shoal.cluster.public.arrival import sent_s, taken_bytes
+from shoal.cluster.public.pacer import BURST_S, Debtor, Pacer
 
 MOST_STRETCH = 8  # On a shared core a step holds the loop for longer than its CPU time. A pause is no step's.
 A_TURN_OWED_S = 0.009
@@ -24,6 +25,7 @@ MAX_CONNECTIONS, MAX_IDLE_CONNECTIONS, IDLE_S = 4096, 512, 5.0
 MAX_SECOND_HELLOS_S = 0.1  # Owed for those alone. They can't be made to wait, so past it they are refused.
 FAIR_CPU_S_PER_BYTE, MAX_WASTED_S = 20e-9, 0.003  # In decrypting. Tiny or empty records cost far more.
 FIRST_REQUEST_S = 30.0
+CHUNKS_AT_ONCE = 4  # Of all an address's downloads, on their way from the disk to a socket.
 MAX_UNFINISHED_BYTES = 16 << 20
 ORDINARY_REQUEST_BYTES = 8192  # What a request has beyond this counts for as long as its connection lasts.
 TURNS_TO_SHOW_A_KEY = 4  # Of the event loop. A request reaches its middleware two turns after it is read.
@@ -42,6 +44,7 @@ class Stranger(Debtor):
         self.visits: set[Visit] = set()
         self.unfinished_bytes = 0
         self._steps = steps
+        self._chunks = asyncio.Semaphore(CHUNKS_AT_ONCE)
         self._trimming: asyncio.Task[None] | None = None
 
     @property
@@ -52,6 +55,18 @@ class Stranger(Debtor):
         await self._steps.wait(self)
         while self.owed_s > A_TURN_OWED_S:  # Those that were let through with it have been dear.
             await self._steps.wait(self)
+
+    @contextlib.asynccontextmanager
+    async def making_chunk(self, visit: "Visit") -> AsyncIterator[None]:
+        """Downloads wait here, empty-handed, for what the address's handshakes and requests leave over."""
+        visit.has_downloaded = visit.awaits_chunk = True
+        try:
+            async with self._chunks:
+                if self.has_company() and (rest_s := self.owed_s + BURST_S / 2) > 0:
+                    await asyncio.sleep(rest_s)
+                yield
+        finally:
+            visit.awaits_chunk, visit.active_s = False, time.monotonic()
 
     @types.coroutine
     def paced(self, work: Awaitable[T], counts: Callable[[], bool] = lambda: True) -> Generator[Any, None, T]:
@@ -84,10 +99,8 @@ class Stranger(Debtor):
         by_age = sorted(self.visits, key=lambda visit: visit.active_s, reverse=True)
         for rank, visit in enumerate(by_age):
             limit_s = FIRST_REQUEST_S if visit.is_new else math.inf
-            if not visit.is_held and now_s - visit.active_s > (
-                IDLE_S if rank >= MAX_IDLE_CONNECTIONS else limit_s
-            ):
-                visit.drop()
+            if now_s - visit.active_s > (IDLE_S if rank >= MAX_IDLE_CONNECTIONS else limit_s):
+                visit.drop_if_idle(now_s)
 
     async def _trim(self) -> None:
         """Only bytes that were read some turns ago count, since a key among later ones has not been seen."""
@@ -118,12 +131,14 @@ class Visit(asyncio.Protocol):
         self.unfinished_bytes = 0  # Read, and not known to be dealt with.
         self.active_s = time.monotonic()
         self.is_new = True
+        self.has_downloaded = self.awaits_chunk = False
         self.asked_s = self._opened_s = dialled_s  # When its client began to wait for its last request.
         self.opening_cpu_s = 0.0  # What its address has paid for it, and gets back if it shows a key.
         self.is_asked_for_x25519 = False  # Then its second hello is cheap, and none of its own doing.
         self._inner, self._steps = inner, steps
         self._block = block_of(address)  # Its party for reads, which owes nothing, as they may show a key.
         self._decrypted_bytes = 0  # Since its last whole message.
+        self._taken_bytes = 0  # By its client, when it last seemed idle.
         self._has_record = self._awaits_record = False  # A slot for decrypting one.
         self._held: bytes | None = None  # Read between requests, and waiting for a slot.
         self._is_answering = self._is_paused = False
@@ -208,6 +223,16 @@ class Visit(asyncio.Protocol):
         if self.stranger:
             self.opening_cpu_s += cpu_s
             self.stranger.charge(cpu_s, time.monotonic())
+
+    def drop_if_idle(self, now_s: float) -> None:
+        """It is not if it waits for this process, or still reads what the kernel holds for it."""
+        before_bytes = self._taken_bytes
+        if self._transport and self.has_downloaded:
+            self._taken_bytes = taken_bytes(self._transport.get_extra_info("socket"))
+        if self._taken_bytes > before_bytes:
+            self.active_s = now_s
+        elif not (self.is_held or self.awaits_chunk):
+            self.drop()
 
     def drop(self) -> None:
         if self._transport:  # One that is still in its TLS handshake has a timeout of its own.
