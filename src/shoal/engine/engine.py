@@ -21,14 +21,15 @@ from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.remote.routes import Peer, Routes
 from shoal.engine.rules import TICK_S, Rules
 from shoal.engine.version import Version
+from shoal.engine.watchers import Watchers
 from shoal.model.text.body import REVISION
 from shoal.model.text.options import Options
 from shoal.model.text.request import samples_as_before
-from shoal.wire.chat_messages import Bulletin, Failed, Load, Mirror, Start, Stop, ToEngine, Watch
+from shoal.wire.chat_messages import Bulletin, Changes, Failed, Load, Mirror, Start, Stop, ToEngine, Watch
 from shoal.wire.cluster_map import Cell
 from shoal.wire.row_messages import Attach, FromDispatcher
 
-Incoming = ToEngine | FromDispatcher | FirstCopy | NextCopy | Holds | Load
+Incoming = ToEngine | FromDispatcher | FirstCopy | NextCopy | Holds | Load | Changes
 
 
 class Engine:
@@ -46,7 +47,7 @@ class Engine:
         scheduler = chats.scheduler
         self._budget, self._jobs = scheduler.budget, scheduler.jobs
         self._peers: dict[Link, Peer] = {}
-        self._watchers: dict[Link, Watch] = {}
+        self._watchers = Watchers()
         self._others: dict[Link, Load] = {}  # The other engines' last reports.
         self._gauge = FleetUnits()
         self._ticks = 0
@@ -63,6 +64,7 @@ class Engine:
             Holds: lambda link, holds, now: chats.mirrors.on_holds(holds),
             Watch: self._on_watch,
             Load: self._on_load,
+            Changes: self._on_changes,
             Bulletin: self._on_bulletin,
         }
 
@@ -88,14 +90,14 @@ class Engine:
 
     def on_engine(self, name: str, link: Link) -> None:
         self._chats.mirrors.links[name] = link
-        link.send(Watch(bulletins=False))
+        link.send(Watch(bulletins=False, takes_changes=True))
 
     def on_close(self, link: Link, now: float) -> None:
         if peer := self._peers.pop(link, None):
             self._routes.remove(peer)
             self._jobs.on_lost(peer)
         else:
-            self._watchers.pop(link, None)
+            self._watchers.remove(link)
             self._others.pop(link, None)
             self._chats.on_close(link, now)
 
@@ -144,7 +146,7 @@ class Engine:
             lacks_memory=admission.lacks_memory,
             idle_layer_s=self._gauge.row_s,
             fullness=self._routes.fullness(),
-            dispatchers_busy=self._routes.busy(),
+            dispatchers_busy=self._routes.busiest(),
             revision=REVISION,
             lacking_layers=self._routes.lacking_layers(),
             unreached=[
@@ -178,10 +180,8 @@ class Engine:
             self._chats.give_up(well, now)
 
     def _report(self) -> None:
-        if self._watchers:
-            load = self.load()
-            for link in self._watchers:
-                link.send(load)
+        if self._watchers.watches:
+            self._watchers.report(self.load())
 
     def _on_start(self, link: Link, start: Start, now: float) -> None:
         version, options = self._chats.versions.get(start.version), Options.unpack(start.options)
@@ -195,11 +195,12 @@ class Engine:
         self._others[link] = load
         self._chats.mirrors.versions[link] = load.context
 
+    def _on_changes(self, link: Link, changes: Changes, now: float) -> None:
+        self._on_load(link, changes.applied_to(self._others[link]), now)
+
     def _on_watch(self, link: Link, watch: Watch, now: float) -> None:
-        self._watchers[link] = watch
-        link.send(self.load())
+        self._watchers.add(link, watch, self.load())
 
     def _on_bulletin(self, link: Link, bulletin: Bulletin, now: float) -> None:
-        for watcher, watch in self._watchers.items():
-            if watch.bulletins and link not in self._others:
-                watcher.send(bulletin)
+        if link not in self._others:
+            self._watchers.pass_on(bulletin)

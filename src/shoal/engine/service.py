@@ -21,7 +21,7 @@ from shoal.engine.run.cpu import CpuRunner
 from shoal.engine.troubles import Troubles
 from shoal.engine.version import Version
 from shoal.wire import peers
-from shoal.wire.chat_messages import Bulletin, Load, ToEngine
+from shoal.wire.chat_messages import Bulletin, Changes, Load, ToEngine
 from shoal.wire.cluster_map import ClusterMap, Process
 from shoal.wire.row_messages import FromDispatcher
 
@@ -111,7 +111,7 @@ class EngineService:
         on_open = partial(self._engine.on_engine, process.name)
         address = process.host, process.port, self._role.security
         return peers.Dialer(
-            *address, Holds | Load | Bulletin, self._on_message, on_open, self._on_close, PATIENCE_S
+            *address, Holds | Load | Changes | Bulletin, self._on_message, on_open, self._on_close, PATIENCE_S
         )
 
     def _dial_dispatcher(self, process: Process) -> peers.Dialer:

@@ -1,7 +1,7 @@
 """Between a front and an engine. The front dials."""
 
 import math
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -11,7 +11,8 @@ from shoal.wire.peers import Message
 class Watch(Message):
     """Asks for a `Load` now, and a few times a second from then on. Engines ask each other too."""
 
-    bulletins: bool = True
+    bulletins: bool = True  # Only fronts ask for these.
+    takes_changes: bool = False
 
 
 class Start(Message):
@@ -78,7 +79,7 @@ class Load(Message):
     lacks_memory: bool = False  # A chat waits for room in the KV cache.
     idle_layer_s: float = 0.0  # What a reply's row would take if nothing queued.
     fullness: list[float] = msgspec.field(default_factory=list)  # Of each layer's uplinks.
-    dispatchers_busy: dict[str, float] = msgspec.field(default_factory=dict)
+    dispatchers_busy: dict[str, float] = msgspec.field(default_factory=dict)  # Only the busiest.
     # For evening out the engines:
     stride_s: float = 0.0  # What a reply's pass has lately taken.
     is_slow: bool = False  # That is clearly longer than at other engines.
@@ -90,6 +91,18 @@ class Load(Message):
     stalled: list[str] = msgspec.field(default_factory=list)  # The versions whose chats wait for a slice.
     batch_chats: int = 0  # Running or waiting. The other counts and waits leave them out.
     of_idle: float = 0.0  # What its replies, if any, take at a layer, over what they would on an idle fleet.
+
+
+class Changes(Message):
+    """Stands for a `Load`: how that differs from the last report on this link."""
+
+    fields: dict[int, Any]  # By their places in it.
+
+    def applied_to(self, load: Load) -> Load:
+        """A later release may have more fields."""
+        names = Load.__struct_fields__
+        known = {names[place]: value for place, value in self.fields.items() if place < len(names)}
+        return msgspec.structs.replace(load, **known)
 
 
 class Queued(Message):
@@ -147,4 +160,4 @@ class Bulletin(Message):
 
 
 ToEngine = Watch | Start | Mirror | Stop | Bulletin
-FromEngine = Load | Queued | Started | Token | Waiting | Failed | Bulletin
+FromEngine = Load | Changes | Queued | Started | Token | Waiting | Failed | Bulletin

@@ -33,7 +33,7 @@ class CoordinatorHeartbeat:
                 role.security,
                 FromEngine,
                 partial(self._note_load, index),
-                on_open=lambda link: link.send(Watch()),
+                on_open=lambda link: link.send(Watch(bulletins=False)),
             )
             for index, engine in enumerate(self._processes("engine"))
         ]

@@ -1,5 +1,6 @@
 """Which dispatcher gets a layer's rows: the cell's primary, unless it is away, far weaker or limps."""
 
+import heapq
 import random
 from collections.abc import Callable
 
@@ -44,10 +45,13 @@ class Routes:
         self.cells: dict[int, Cell] = {}
         self.sole: dict[int, Route] = {}  # By layer, where it has one covered route, which is then not quiet.
         self._best: dict[int, list[Route]] = {}
+        self._by_layer: dict[int, list[int]] = {}  # The cells.
         self._primaries: set[str] = set()
 
     def follow(self, cells: list[Cell]) -> None:
-        self.cells = cells_by_id(cells)
+        self.cells, self._by_layer = cells_by_id(cells), {}
+        for cell, place in self.cells.items():
+            self._by_layer.setdefault(place.layer, []).append(cell)
         self._primaries = {name for cell in cells for name in cell.dispatchers[:1]}
         self.changed()
 
@@ -90,7 +94,7 @@ class Routes:
 
     def health(self) -> list[list[CellHealth]]:
         """For each layer, the reports of the cells that get its rows."""
-        layers = sorted({cell.layer for cell in self.cells.values()})
+        layers = sorted(self._by_layer)
         return [
             [peer.cells[cell] for peer, cell in self._of(layer) if cell in peer.cells] for layer in layers
         ]
@@ -107,8 +111,9 @@ class Routes:
     def fullness(self) -> list[float]:
         return [max((cell.fullness for cell in layer), default=0.0) for layer in self.health()]
 
-    def busy(self) -> dict[str, float]:
-        return {name: peer.busy for name, peer in self.peers.items() if peer.busy is not None}
+    def busiest(self) -> dict[str, float]:
+        said = [(peer.busy, name) for name, peer in self.peers.items() if peer.busy is not None]
+        return {name: busy for busy, name in heapq.nlargest(1, said)}
 
     def every(self, layer: int) -> list[Route]:
         return [route for cell in self._cells_of(layer) for route in self._routes_to(cell)]
@@ -139,7 +144,7 @@ class Routes:
         return self.peers[min(strong, key=handicap)]
 
     def _cells_of(self, layer: int) -> list[int]:
-        return [cell for cell, place in self.cells.items() if place.layer == layer]
+        return self._by_layer.get(layer, [])
 
     def _routes_to(self, cell: int) -> list[Route]:
         return [(self.peers[name], cell) for name in self.cells[cell].dispatchers if name in self.peers]

@@ -31,7 +31,7 @@ class _Bequest(msgspec.Struct):
     unsaved: bytes
 
 
-class _News(msgspec.Struct):
+class _News(msgspec.Struct, omit_defaults=True):
     front: str
     placed: list[Placed] = []
     window: RecentTraffic | None = None

@@ -11,6 +11,7 @@ from shoal.front.engines.choice import EngineLoad, rank
 from shoal.model.format import Model
 from shoal.wire.chat_messages import (
     Bulletin,
+    Changes,
     Failed,
     FromEngine,
     Load,
@@ -102,7 +103,7 @@ class RemoteEngine(EngineLoad):
         return self._listeners.pop(stream, None)
 
     def _on_open(self, link: Link) -> None:
-        link.send(Watch())
+        link.send(Watch(takes_changes=True))
 
     def _on_close(self, link: Link) -> None:
         self.up = False
@@ -119,10 +120,10 @@ class RemoteEngine(EngineLoad):
         if isinstance(message, Token):
             if listener := self._listeners.get(message.stream):
                 listener.on_token(message, time.monotonic())
+        elif isinstance(message, Changes):
+            self._on_load(message.applied_to(self.load))
         elif isinstance(message, Load):
-            self.work_tokens += message.work_tokens - self.load.work_tokens if self.up else 0
-            self.contexts |= message.context
-            self.report(message)
+            self._on_load(message)
         elif isinstance(message, Bulletin):
             self._on_bulletin(message.data)
         elif listener := self._listeners.get(message.stream):
@@ -133,6 +134,11 @@ class RemoteEngine(EngineLoad):
                 listener.on_failed(message)
             else:
                 self._on_taken(message, listener)
+
+    def _on_load(self, load: Load) -> None:
+        self.work_tokens += load.work_tokens - self.load.work_tokens if self.up else 0
+        self.contexts |= load.context
+        self.report(load)
 
     def _on_taken(self, message: Queued | Started, listener: StreamListener) -> None:
         if message.stream in self._unanswered:

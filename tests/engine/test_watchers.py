@@ -1,0 +1,51 @@
+"""Most reports say only what has changed, and each watcher still knows what it acts on."""
+
+import random
+
+import msgspec
+from msgspec.structs import asdict
+
+from shoal.engine.watchers import UNHURRIED_AT_FRONTS, UNHURRIED_ELSEWHERE, WHOLE_REPORTS, Watchers
+from shoal.wire.chat_messages import Changes, Load, Watch
+
+
+class Watcher:
+    def __init__(self, watch):
+        self.watch, self.wholes = watch, 0
+
+    def send(self, message):
+        message = msgspec.msgpack.decode(msgspec.msgpack.encode(message), type=Load | Changes)
+        self.wholes += isinstance(message, Load)
+        self.load = message if isinstance(message, Load) else message.applied_to(self.load)
+
+    def knows(self, load):
+        unhurried = UNHURRIED_AT_FRONTS if self.watch.bulletins else UNHURRIED_ELSEWHERE
+        stale = {name for name, value in asdict(load).items() if getattr(self.load, name) != value}
+        return stale <= (unhurried if self.watch.takes_changes else set())
+
+
+def test_watchers_that_come_at_any_time_know_each_report():
+    def any_load():
+        versions = rng.sample("ab", rng.randrange(3))
+        context, layer_s = dict.fromkeys(versions, 9), [rng.random()]
+        return Load(rng.randrange(2), 5, versions, context, waiting=rng.randrange(2), layer_s=layer_s)
+
+    rng, watchers = random.Random(1), Watchers()
+    for _ in range(60):
+        new = Watcher(Watch(rng.random() < 0.5, takes_changes=rng.random() < 0.8))
+        watchers.add(new, new.watch, any_load())
+        watchers.report(load := any_load())
+        assert all(watcher.knows(load) for watcher in watchers.watches)
+
+
+def test_whole_loads_go_to_a_few_at_a_time_and_to_each_in_turn():
+    watchers, everybody = Watchers(), [Watcher(Watch(takes_changes=True)) for _ in range(10 * WHOLE_REPORTS)]
+    for watcher in everybody:
+        watchers.add(watcher, watcher.watch, Load(0, 0, []))
+    for _ in range(11):
+        watchers.report(Load(0, 0, []))
+    assert {watcher.wholes for watcher in everybody} == {3}
+
+
+def test_fields_of_a_later_release_are_ignored():
+    assert Changes({0: 7, 99: 1}).applied_to(Load(0, 3, [])) == Load(7, 3, [])
