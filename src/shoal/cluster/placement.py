@@ -4,8 +4,9 @@ Devices dial a cell's new dispatcher only after they hear of it, so each call ch
 cell's two, and makes a newcomer the standby first. A layout that is even stays as it is.
 """
 
-from collections import Counter
 from collections.abc import Sequence
+
+import numpy as np
 
 from shoal.wire.cluster_map import Cell, Process
 
@@ -44,10 +45,14 @@ class _Layout:
     def __init__(self, cells: Sequence[Cell], dispatchers: Sequence[Process]) -> None:
         self.home = dict(sorted((process.name, process.coordinator) for process in dispatchers))
         self.pairs: list[tuple[str, ...]] = [()] * len(cells)
-        self.primaries = Counter[str]()
-        self.primaries_by_home = Counter[str]()
-        self.duties = Counter[str]()
-        self.inherits = Counter[tuple[str, str]]()  # (coordinator, process): cells, if the former dies.
+        # Counts are arrays, by a process's or a coordinator's place, since each choice looks at them all.
+        self.names = list(self.home)
+        self.places = {name: place for place, name in enumerate(self.names)}
+        coordinators, self.homes = np.unique(list(self.home.values()), return_inverse=True)
+        self.primaries, self.duties = np.zeros((2, len(self.names)), int)
+        self.primaries_by_home, self.lone_by_home = np.zeros((2, len(coordinators)), int)
+        # By coordinator and process: cells, if the former dies.
+        self.inherits = np.zeros((len(coordinators), len(self.names)), int)
         for index, cell in enumerate(cells):
             self.assign(index, *(name for name in cell.dispatchers if name in self.home))
 
@@ -60,32 +65,24 @@ class _Layout:
         self.pairs[index] = pair
 
     def best_primary(self) -> str:
-        return min(
-            self.home, key=lambda name: (self.primaries[name], self.primaries_by_home[self.home[name]])
-        )
+        return self.names[np.lexsort((self.primaries_by_home[self.homes], self.primaries))[0]]
 
     def best_standby(self, primary: str, current: tuple[str, ...] = ()) -> tuple[str, ...]:
         """The process elsewhere that would inherit least if the primary's coordinator died, if any."""
-        home = self.home[primary]
-        others = (name for name in self.home if self.home[name] != home)
-        unpaired = Counter(self.home[name] for name in self.home if not self.duties[name])
-        unpaired.update(self.home[pair[0]] for pair in self.pairs if len(pair) == 1)
-
-        def rank(name: str) -> tuple[int, ...]:
-            """The last keeps an idle process elsewhere for each cell that is still to come."""
-            return (
-                self.inherits[home, name],
-                self.duties[name],
-                name not in current,
-                -unpaired[self.home[name]],
-            )
-
-        return tuple(sorted(others, key=rank)[:1])
+        home = self.homes[self.places[primary]]
+        # The last rank keeps an idle process elsewhere for each cell that is still to come.
+        unpaired = np.bincount(self.homes, self.duties == 0) + self.lone_by_home
+        is_new = np.ones(len(self.names), bool)
+        is_new[[self.places[name] for name in current]] = False
+        ranks = self.homes == home, self.inherits[home], self.duties, is_new, -unpaired[self.homes]
+        best = np.lexsort(ranks[::-1])[0]
+        return () if self.homes[best] == home else (self.names[best],)
 
     def promote_standbys(self) -> bool:
         promoted = False
         for index, pair in enumerate(self.pairs):
-            if len(pair) == 2 and self.primaries[pair[0]] > self.primaries[pair[1]] + 1:
+            counts = [self.primaries[self.places[name]] for name in pair]
+            if len(pair) == 2 and counts[0] > counts[1] + 1:
                 self.assign(index, *reversed(pair))
                 promoted = True
         return promoted
@@ -94,13 +91,15 @@ class _Layout:
         """Make idle processes the standbys of busy ones, to be promoted at the next step."""
         planned = self.primaries.copy()
         for index, (primary, *standby) in enumerate(self.pairs):
-            idle = min(self.home, key=lambda name: (planned[name], self.home[name] == self.home[primary]))
-            if planned[primary] > planned[idle] + 1:
-                planned.update({primary: -1, idle: +1})
+            busy = self.places[primary]
+            least = np.lexsort((self.homes == self.homes[busy], planned))[0]
+            if planned[busy] > planned[least] + 1:
+                planned[[busy, least]] += -1, +1
+                idle = self.names[least]
                 # The pair must span two coordinators, so a move within one goes by way of the standby.
                 detour = standby and self.home[idle] == self.home[primary]
                 self.assign(index, standby[0] if detour else primary, idle)
-        return planned != self.primaries
+        return not np.array_equal(planned, self.primaries)
 
     def spread_standbys(self) -> None:
         for index, pair in enumerate(self.pairs):
@@ -108,10 +107,15 @@ class _Layout:
             self.assign(index, pair[0], *self.best_standby(pair[0], pair))
 
     def _count(self, pair: tuple[str, ...], step: int) -> None:
-        for name in pair:
-            self.duties[name] += step
-        if pair:
-            self.primaries[pair[0]] += step
-            self.primaries_by_home[self.home[pair[0]]] += step
-        if len(pair) == 2:
-            self.inherits[self.home[pair[0]], pair[1]] += step
+        if not pair:
+            return
+        primary, *standby = places = [self.places[name] for name in pair]
+        home = self.homes[primary]
+        for place in places:
+            self.duties[place] += step
+        self.primaries[primary] += step
+        self.primaries_by_home[home] += step
+        if standby:
+            self.inherits[home, standby[0]] += step
+        else:
+            self.lone_by_home[home] += step

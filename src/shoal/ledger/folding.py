@@ -13,7 +13,7 @@ import logging
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from typing import TypeVar
 
 import msgspec
@@ -44,6 +44,7 @@ RETRY_S = 5.0
 MAX_FOLD_BYTES = 4 << 20
 MAX_CONFLICTS = 20
 CALLS_AT_ONCE = 8
+DEVICES_A_TURN = 4096  # Of the event loop, which the market shares.
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -86,7 +87,9 @@ class Folder:
                 head.floor_s = max(head.floor_s, clock.horizon_s)
             if not await self._store.cas(records.HEAD, revision, encode(head)):
                 conflicts += 1
-            elif not batches:
+            elif head.fold:
+                await _carry_out(self._store, head, head.fold, revision + 1)
+            else:
                 await self._forget_runs(head.floor_s)
                 return
         raise StoreAway("another folder kept overtaking this one")
@@ -113,7 +116,8 @@ class Folder:
             return record.value if record else None
 
         sealed = await for_each(keys, lambda key: update(self._store, key, same_value))
-        return {key: decode(record, CreditBatch) for key, record in zip(keys, sealed, strict=True) if record}
+        found = _in_turns(zip(keys, sealed, strict=True), CALLS_AT_ONCE)
+        return {key: decode(record, CreditBatch) async for key, record in found if record}
 
     async def _plan(self, head: Head, batches: dict[str, CreditBatch], day: str) -> Fold:
         united = await unite_batches(self._store, batches.values(), head)
@@ -144,8 +148,7 @@ async def settled_head(store: Store) -> tuple[Head, int]:
         head = decode(record, Head)
         if head.fold is None:
             return head, record.revision
-        await _carry_out(store, head, head.fold)
-        await store.cas(records.HEAD, record.revision, encode(msgspec.structs.replace(head, fold=None)))
+        await _carry_out(store, head, head.fold, record.revision)
     raise StoreAway("the ledger is being folded without a break")
 
 
@@ -159,7 +162,7 @@ def by_day(batches: dict[str, CreditBatch], today: str) -> dict[str, dict[str, C
 
 async def unite_batches(store: Store, batches: Iterable[CreditBatch], head: Head) -> CreditBatch:
     united = CreditBatch()
-    for batch in batches:
+    async for batch in _in_turns(batches, CALLS_AT_ONCE):
         united.absorb(batch)
     united.runs = {
         run: held for run, held in united.runs.items() if await read_stamp(store, run) >= head.floor_s
@@ -185,16 +188,25 @@ async def for_each(items: Iterable[T], call: Callable[[T], Awaitable[R]]) -> lis
     return results
 
 
-async def _carry_out(store: Store, head: Head, fold: Fold) -> None:
+async def _in_turns(items: Iterable[T], count: int) -> AsyncIterator[T]:
+    """Lets the event loop run after every `count` of them."""
+    for number, item in enumerate(items, 1):
+        yield item
+        if not number % count:
+            await asyncio.sleep(0)
+
+
+async def _carry_out(store: Store, head: Head, fold: Fold, revision: int) -> None:
     # A batch that is gone was deleted below, after its pieces had reached their runs.
     batches = await for_each(fold.batches, store.get)
     united = await unite_batches(store, (decode(record, CreditBatch) for record in batches), head)
     await for_each(united.runs, lambda run: _extend_run(store, run, united.runs[run]))
     devices = defaultdict(list)
-    for device in {**fold.counts, **fold.labels}:
+    async for device in _in_turns({**fold.counts, **fold.labels}, DEVICES_A_TURN):
         devices[head.shard_of(device)].append(device)
     await for_each(devices, lambda index: _add_to_shard(store, index, head.serial, fold, devices[index]))
     await for_each(fold.batches, store.delete)
+    await store.cas(records.HEAD, revision, encode(msgspec.structs.replace(head, fold=None)))
 
 
 async def _extend_run(store: Store, run: bytes, pieces: Pieces) -> None:

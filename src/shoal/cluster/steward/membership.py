@@ -19,6 +19,7 @@ class Membership:
         self.members: dict[str, CoordinatorRecord] = {}
         self._away_s = away_s
         self._revisions: dict[str, int] = {}
+        self._reached: dict[str, set[str]] = {}  # By each member that says so.
         self._silent_s = dict.fromkeys(expected, 0.0)
         self._unfit_s = dict.fromkeys(expected, 0.0)
         self._ailing_s: dict[str, float] = {}  # Processes that are unfit on a coordinator that is well.
@@ -38,6 +39,9 @@ class Membership:
                     self._unfit_s[name] = 0.0
         self._revisions = {name: revision for name, (revision, _) in beats.items()}
         self.members = {name: member for name, (_, member) in sorted(beats.items())}
+        self._reached = {
+            name: set(member.reaches) for name, member in self.members.items() if member.reaches is not None
+        }
         self._ailing_s = {
             process: self._ailing_s.get(process, 0.0) + elapsed_s
             for member in self._live_members()
@@ -88,6 +92,8 @@ class Membership:
         def rank(one: str) -> tuple[int, int]:
             return cuts(one), len(self.unreached_by(one))  # It is the market that dials.
 
+        if not cuts(name):
+            return None
         # An earlier release takes a free seat whoever is named, and may be cut from all others of its kind.
         if any(cuts(one) + len(earlier) - 1 > cuts(name) for one in earlier):
             return None
@@ -98,7 +104,7 @@ class Membership:
         return sorted(set(self.mapped).intersection(self.live))
 
     def _reaches(self, name: str, other: str) -> bool:
-        said = self.members[name].reaches if name in self.members else None
+        said = self._reached.get(name)
         return name == other or said is None or other in said
 
     def all_live_run(self, version: str) -> bool:
