@@ -110,9 +110,7 @@ async def main() -> None:
     cores = (time.process_time() - cpu_s) / MEASURE_S
     gbit = {kind: round(count * len(all_engines) * 8e-9 / MEASURE_S, 3) for kind, count in sent.items()}
     print(f"Gbit/s in the whole cluster: {gbit}")
-    print(
-        f"an engine, a front and two dispatchers together: {cores:.2f} cores, {1000 * max(holds_s):.0f} ms at once"
-    )
+    print(f"an engine, a front and two dispatchers: {cores:.2f} cores, {1000 * max(holds_s):.0f} ms at once")
     del gbit["Health"]  # It travels with the dispatchers' answers, whose bytes are many times more.
     assert sum(gbit.values()) <= size.MOST_REPORTS_GBIT
     assert cores <= size.MOST_CORES and max(holds_s) <= size.MOST_HELD_S

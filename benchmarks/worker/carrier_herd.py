@@ -136,9 +136,7 @@ def report(herd, gaps, herd_s):
     first_s, last_s = times_s[np.searchsorted(sizes.cumsum(), np.array([0.1, 0.9]) * sizes.sum())]
     fill = 0.8 * sizes.sum() * 8e-9 / (last_s - first_s) / (3 * ORIGIN_GBIT)
     failed, relayed = sum(each.failed_downloads for each in herd), sum(each.is_relayed for each in herd)
-    print(
-        f"{sizes.sum() / 1e9:.1f} GB at {3 * ORIGIN_GBIT * fill:.1f} Gbit/s; {failed} failed; {relayed} relayed"
-    )
+    print(f"downloads: {3 * ORIGIN_GBIT * fill:.1f} Gbit/s; {failed} failed; {relayed} relayed")
     calm_s = np.quantile([gap_s for at_s, gap_s in gaps if herd_s - CALM_S < at_s < herd_s], 0.99)
     windows_s = np.arange(herd_s, herd_s + AFTER_S - CALM_S, CALM_S / 3)
     p99s_s = [

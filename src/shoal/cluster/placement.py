@@ -65,7 +65,7 @@ class _Layout:
         self.pairs[index] = pair
 
     def best_primary(self) -> str:
-        return self.names[np.lexsort((self.primaries_by_home[self.homes], self.primaries))[0]]
+        return self.names[int(np.lexsort((self.primaries_by_home[self.homes], self.primaries))[0])]
 
     def best_standby(self, primary: str, current: tuple[str, ...] = ()) -> tuple[str, ...]:
         """The process elsewhere that would inherit least if the primary's coordinator died, if any."""
