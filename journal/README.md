@@ -60,6 +60,8 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [Binding an id after an engine takes it](binding-late.md)
 - [What a request and a token cost a front](front-cost.md)
 - [What the store's CPU goes to](store-cost.md)
+- [The control plane at 250,000 devices](growth.md)
+- [Phones behind a carrier's few addresses](carrier-herd.md)
 - [Restores, rotation and growth](operators.md)
 - [Split proofs](split-proofs.md)
 - [Tests that were changed for 0.2.1 and 0.3.0](changed-tests.md)

@@ -1,0 +1,40 @@
+# The control plane at 250,000 devices
+
+The aim is 250,000 devices and 25,000 chats, with no loop held over 50 ms, no process over 0.7 of a core, and reports under 0.3 Gbit/s.
+That is 80 coordinators of eight cores: 320 dispatchers, 160 engines and 160 fronts. `benchmarks/growth/` plays each part at that size on one machine,
+and `benchmarks.market.leader` plays the market. No whole cluster of this size has run. Times are CPU times from single runs on a crowded machine, where they vary about twofold.
+
+## Load reports
+
+| `benchmarks.growth.reports`, Gbit/s in the whole cluster | before | now |
+| --- | --- | --- |
+| Whole loads | 25.4 | 0.035 |
+| Changes | | 0.125 |
+| Fronts' bulletins | 0.164 | 0.132 |
+| An engine's longest turn, ms | 194 | 20; 40 in another run |
+
+Five times a second, each engine sent each engine and front a load that named every dispatcher. Now it names only the busiest, which is all that the status shows.
+Four watchers get the whole load each time, in turn. The others get the fields that changed, without those that only the status needs. So the status's figures for layers
+may be 16 s old at this size. A watcher of 0.2.1 does not ask for changes, and gets whole loads. The long turn went when routes stopped searching all cells for each layer.
+
+Reporting more seldom in a large cluster would be simpler, but the engines' shared budget counts on hearing the others within two reviews.
+A tree through the stewards would make the cost linear, but adds a hop whose failure blinds a coordinator. It is the next step: this still grows with the square,
+so the same cluster with twelve cores a coordinator would pass the limit twice over.
+
+These are the frames' bytes. Packets' headers and TLS would add about 0.2 Gbit/s (derived), most of which keep-alives cost anyway.
+Dispatchers' health is a further 0.3 Gbit/s, which is unchanged and not counted in the limit.
+
+## The leader's loop
+
+| `benchmarks.growth.leader`, ms | before | now |
+| --- | --- | --- |
+| A usual round | 36 | 7 to 10 |
+| The longest round, which places or evens out 300 cells | 214 | 25 to 28 |
+| A fold's longest turn | 121 to 158 | 44 to 88 |
+
+A usual round compared every coordinator's links with every other's, to find a better leader. A leader that is cut from nobody now skips that.
+Placement counts in arrays, and chose as before in 6,000 random steps.
+
+A fold now yields between batches. That alone left turns of 35 to 105 ms, nearly all in decoding the head that it had just written. It now carries out its own decision without reading it back.
+A new leader that finds a fold half done, or a front that reads credit just then, still decodes it in one turn.
+We guessed that a thread would be the answer, but the decoder holds the interpreter's lock. Smaller folds would each rewrite all 128 shards.
