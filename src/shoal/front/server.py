@@ -51,6 +51,7 @@ log = logging.getLogger(__name__)
 TICK_S = 1.0
 READY_KEPT_S = 2.5
 GATHER_S, GATHERING_CHATS = 0.05, 32
+LONG_GATHER_S, SLOW_GAP_S = 0.25, 0.2
 SWEEP_PERIOD_S = 60.0
 STOPPING_S = 3.0  # Of `drain_s`, kept for telling the clients and for the last writes.
 LAST_WRITES_S = 1.0
@@ -145,9 +146,13 @@ class Front:
                 task.cancel()
 
     async def _gather(self) -> None:
-        """Among many chats, a write to a replica set waits for a tick that all fronts share."""
+        """Among many chats, a write to a replica set waits for a tick that all fronts share.
+
+        A long tick takes about one token's time at most, and keeps no herd waiting for slots.
+        """
         if self._replies.chats >= GATHERING_CHATS and not is_embedded(self._role.settings):
-            await cadence.next_tick(GATHER_S)
+            may_wait = self._replies.gap_s >= SLOW_GAP_S and not self._line.is_busy
+            await cadence.next_tick(LONG_GATHER_S if may_wait else GATHER_S)
 
     def _obstacle(self) -> str | None:
         return self._role.obstacle() or self._engines.obstacle or self._isolation.obstacle

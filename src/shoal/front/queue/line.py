@@ -56,6 +56,10 @@ class Line:
         self._paces = deque[float]([BEST_PACE], PACE_TICKS)
         self._work = 0.0  # Since the last tick, in starts.
 
+    @property
+    def is_busy(self) -> bool:
+        return len(self._holders) > SLOTS // 4
+
     def join(self, party: str, size_bytes: int, ends_s: float, now_s: float) -> Place:
         """Raises if its turn would come too late. Otherwise `leave` must follow."""
         place = Place(party, size_bytes, now_s + min(WAIT_SHARE * (ends_s - now_s), MAX_WAIT_S))

@@ -138,7 +138,8 @@ class Replies:
         isolation: Isolation,
     ) -> None:
         self.open: set[Attempt] = set()
-        self.chats = 0  # Those that had tokens at the last tick.
+        self.chats = 0  # Those that had tokens at the last tick,
+        self.gap_s, self._tokens = 0.0, 0  # their mean gap, and the tokens until then.
         self._role, self._engines, self._traffic = role, around.engines, around.traffic
         self._admission, self._records, self._answers = admission, records, answers
         self._checkpoints, self._quotas, self._isolation = checkpoints, quotas, isolation
@@ -202,6 +203,8 @@ class Replies:
                     self._rescue(chat, now_s)
                 elif can_mirror:
                     chat.replace_lost_mirror(names)
+        self.gap_s = self.chats / max(self._traffic.tokens - self._tokens, 1)
+        self._tokens = self._traffic.tokens
 
     async def _compute(
         self, attempt: Attempt, plan: Plan, listener: Listener, choices: _Choices, first: RemoteChat
