@@ -58,3 +58,17 @@ and a void record counts as absent. Its file `unsaved/unwanted` is no longer rea
 ## A wrong guess
 
 Revision 2 looked like a floor that only the undoing needed. Without it, a test found that an id of revision 0 hashes no message's thought, so other content passed for a retry.
+
+## Size
+
+The aim was fewer lines than in 0.2.1, and it was missed. Its 23 files of the request path had 3,705 lines. `front/requests/`, `ids/`, `engines/` and `queue/`
+had 3,900 after this change, of which 64 are for background responses and old versions. Undoing took 131 lines out of the records, but signed ids, the named
+stages and a path that needs no connection added more. The second copy of an unsaved answer could go only with the promise that it keeps.
+
+Of the code that was counted as serving old releases, most reads what users stored: deeds, and the old readings of a body. That stays.
+
+## Checked
+
+The black-box check passed under both of its sets of faults. One rolling upgrade from 0.2.1 gave 764 replies, all exact and none failed. Both ran on a crowded machine.
+
+One case is left: a late stream's header has its signed id before an engine answers. If that request is refused, a retry under this id is tied to its version all the same.

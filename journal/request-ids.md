@@ -34,6 +34,8 @@ name would give a second answer.
 
 ## Looking an id up
 
+This section and the next describe 0.2.1. [Binding late](binding-late.md) replaced both.
+
 Reading the id first costs every request two round trips to the store, though nearly all are new. The front instead
 treats each as new, and the put-if-absent returns any earlier binding. It reads only when it is about to refuse,
 since overload, an uncovered slice or a shorter context in a new version must not refuse a request that was
