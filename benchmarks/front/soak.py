@@ -47,7 +47,10 @@ async def chat(session: aiohttp.ClientSession, url: str, number: int) -> str:
     headers |= {"X-Deadline-Seconds": str(4 * GAP_S)} if ending == "deadline" else {}
     messages = [{"role": "user", "content": f"chat {number}"}]
     body = {"messages": messages, "max_tokens": SHORT_TOKENS + 1, "stream": True}
-    async with session.post(url, json=body, headers=headers, raise_for_status=True) as response:
+    async with session.post(url, json=body, headers=headers) as response:
+        if response.status == 429:
+            await asyncio.sleep(float(response.headers["Retry-After"]))
+            return "refused"
         if ending == "hung up":
             await response.content.readuntil(b'" the"')
             response.close()
@@ -61,6 +64,7 @@ async def main() -> None:
     async with three_fronts(tls=True, count=1, api_keys=True) as [coordinator]:
         front, ca = child(coordinator, "shoal.front"), coordinator.settings.ca_file
         endings, sizes_mib = Counter[str](), list[int]()
+        url = f"{coordinator.url}/v1/chat/completions"
         spawn = multiprocessing.get_context("spawn")
         longest_s = spawn.Value("d")
         prober = spawn.Process(target=probe, args=(coordinator.settings.port, ca, longest_s), daemon=True)
@@ -69,9 +73,12 @@ async def main() -> None:
         async def converse(session: aiohttp.ClientSession, numbers: Iterator[int]) -> None:
             await asyncio.sleep(random.uniform(0, 20))
             for number in numbers:
-                endings[await chat(session, f"{coordinator.url}/v1/chat/completions", number)] += 1
-                if endings.total() % (CHATS // 10) == 0:
+                while (ending := await chat(session, url, number)) == "refused":
+                    endings[ending] += 1
+                endings[ending] += 1
+                if (number + 1) % (CHATS // 10) == 0:
                     sizes_mib.append(front.memory_info().rss >> 20)
+                    print(f"{number + 1}: {sizes_mib[-1]} MiB, {longest_s.value:.3f} s", flush=True)
 
         connector = aiohttp.TCPConnector(limit=0, ssl=client_context(ca))
         async with aiohttp.ClientSession(connector=connector) as session:
@@ -81,7 +88,7 @@ async def main() -> None:
         assert prober.is_alive()
         prober.kill()
     growth_kib = (max(sizes_mib) - sizes_mib[1]) * 1024 / (0.8 * CHATS)
-    print(f"{dict(endings)}. MiB after each tenth: {sizes_mib}")
+    print(dict(endings))
     print(f"{growth_kib:.2f} KiB a chat; the longest pause was {longest_s.value:.3f} s")
     assert growth_kib < MOST_KIB_A_CHAT and longest_s.value <= LONGEST_PAUSE_S
 
