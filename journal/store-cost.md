@@ -23,3 +23,31 @@ Writes that meet share one:
 | Of 100 ms | 0.64 | 59 |
 
 With 3 inserts a second, the same run read 0.77, which shows how noisy the machine was.
+
+## What was changed
+
+| change | saves, each second of that load (counted) |
+| --- | --- |
+| The guard's routine check reads by `peek`, which may be stale. Anything that looks changed gets the linearizable check | About 36 rounds |
+| So does the mark's beat, whose write would fail if it were stale | 6 rounds |
+| Dispatchers and stewards begin their rounds at multiples of their period on the wall clock | No command, but they share rounds |
+| A front with 32 running chats holds bindings and answers for a tick of 50 ms | 66 inserts became 45 |
+| The tick is 250 ms if tokens are 0.2 s apart and its line is calm | 45 became 15, and all commands that write fell from 151 to 82 |
+
+The last two delay a stream's headers and its last event by up to a tick. The prompt is read meanwhile.
+
+`python -m benchmarks.cluster.store_load`, alternately on four cores of a crowded machine:
+
+| | cores of the three `mongod`s |
+| --- | --- |
+| 0.2.1 | 1.50, 1.63, 1.54 |
+| With all changes | 0.59, 1.08, 1.03 |
+
+That is 0.66 of 0.2.1's, where the aim was half. Without the long tick, two single pairs gave 0.90 and 0.96. On crowded cores processes wake late,
+and miss each other's rounds. It has not been timed on a quiet machine, or on `fifth` itself.
+
+## Not tried
+
+- The tally is a second round after each write, and 25 of the 82 commands. It could travel in the same command.
+- Leaving answers out of the tally would save little once they share a tick with bindings, and would hide a store that lost one.
+- The election counts beats as time, so its rounds can't be moved to a tick as they are. The mark's beats would collide on one record.
