@@ -77,6 +77,41 @@ async def test_devices_answer_under_their_own_addresses_and_share_one_fetch(
     assert stage.fetches == {stage.first_slice.hash: 1}
 
 
+async def test_a_call_is_dated_without_waiting_for_other_devices_computing(
+    stage: Stage, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    computed_at, compute = [], EmulatedDevice.compute
+
+    def note_and_compute(*arguments: Any) -> None:
+        computed_at.append(time.monotonic())
+        compute(*arguments)
+
+    monkeypatch.setattr(EmulatedDevice, "compute", note_and_compute)
+    async with running(stage, tmp_path, count=3, rtt_ms=[20, 20]) as (_, devices):
+        await stage.peer(2)
+        await asyncio.gather(*(peer.lease(stage.first_slice) for peer in stage.peers))
+        await until(lambda: all(device.sessions[0].holding for device in devices))
+        sent_at = time.monotonic()
+        for peer in stage.peers:
+            peer.call()
+        await until(lambda: all(peer.results for peer in stage.peers))
+        calls = [call for device in devices for call in device.sessions[0].tap.answered.values()]
+    assert len(calls) == 3
+    assert all(sent_at < call.read_at < computed_at[0] and call.due > sent_at + 0.02 for call in calls)
+
+
+async def test_the_end_of_a_lease_does_not_pass_a_call_that_waits_to_be_computed(
+    stage: Stage, tmp_path: Path
+) -> None:
+    async with running(stage, tmp_path, rtt_ms=[20, 20]):
+        peer = await stage.peer(0)
+        await peer.lease(stage.first_slice)
+        call = peer.call()
+        peer.say(Leases([]))
+        await until(lambda: peer.results)
+    assert peer.results == [(call, *stage.right_answer())]
+
+
 @pytest.mark.parametrize(
     ("fate", "verdicts"), [("used", Verdicts(stale_used=1)), ("stale", Verdicts(stale_refused=1))]
 )
