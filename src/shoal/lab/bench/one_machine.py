@@ -95,8 +95,8 @@ def _keep_off_pinned_cores(shards: list[int], plan: list[Settings]) -> None:
         for index in range(settings.count(kind))
     }
     if len(shards) <= len(free := set(core_numbers()) - pinned) < usable_cores():
-        for shard in shards:
-            os.sched_setaffinity(shard, free)
+        for shard, core in zip(shards, sorted(free, reverse=True), strict=False):
+            os.sched_setaffinity(shard, {core})
 
 
 async def _warm_up(run: Run, stage: Stage, fleet: Fleet) -> None:
