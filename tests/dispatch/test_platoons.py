@@ -79,9 +79,13 @@ def test_a_platoon_leaves_a_row_behind_that_has_no_holder():
     assert len(asker.checked_at) == 400
 
 
-def test_proofs_need_fewer_calls_while_frames_wait_for_the_dispatcher():
-    def proofs_a_call(queued_s):
+@pytest.mark.parametrize(
+    "strain", [(0.005, 0.0), (0.0, 0.85)], ids=["frames wait", "its core is nearly full"]
+)
+def test_proofs_need_fewer_calls_at_a_strained_dispatcher(strain):
+    def proofs_a_call(queued_s, cpu_share):
         rig = Rig()
+        rig.station.cpu_share = cpu_share
         rig.device(delay_s=0.01)
         phones = [throttle(rig.device([at % 4], 0.01), 0.01) for at in range(24)]
         rig.warm_up()
@@ -92,7 +96,7 @@ def test_proofs_need_fewer_calls_while_frames_wait_for_the_dispatcher():
         rig.run(2)
         return fmean(HEADER.unpack_from(work)[1] for phone in phones for work in phone.works)
 
-    assert proofs_a_call(0.005) > 2 * proofs_a_call(0)
+    assert proofs_a_call(*strain) > 2 * proofs_a_call(0.0, 0.5)
 
 
 def test_the_timer_knows_of_a_platoon_that_a_step_began(monkeypatch):

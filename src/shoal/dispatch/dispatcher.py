@@ -76,6 +76,7 @@ class Dispatcher:
         self._step_at = self._learn_at = self._chore_at = -inf
         self._timer_at = inf  # When the last tick asked for this one.
         self._unit_s = rules.least_unit_s  # Of the quickest pool that has work.
+        self._strain = 0.0  # From 0 to 1: how far it saves work, at the cost of slower checks.
         self._long_unit_s = self._unit_s  # It grows with the strain, as batches of proofs do.
         self._cpu_clock, self._cpu_s, self._busy, self._reported_at = cpu_clock, cpu_clock(), 0.0, 0.0
 
@@ -184,7 +185,7 @@ class Dispatcher:
             "devices": len(self._lessor.devices),
             "jobs": sum(len(client.jobs) for client in jobs.clients.values()),
             "crowding": jobs.crowding.network.level,
-            "strain": jobs.crowding.anywhere.level,
+            "strain": self._strain,
             "limp": self.limp.grade,
             "jammed_cells": len(self._jams.since),
             **{f"pieces_{fate}_total": float(pieces[fate]) for fate in fates},
@@ -279,7 +280,7 @@ class Dispatcher:
                 or now > pool.arranged_at + rules.round_s
             )
             if is_urgent or (at % CHORES_A_REVIEW == 0 and (is_due or lacks_holders)):
-                pool.arrange(now, max(crowding.network.level, self.lag.level), crowding.anywhere.level)
+                pool.arrange(now, max(crowding.network.level, self.lag.level), self._strain)
                 policy.trials.review(now - self._lessor.heartbeat_s)
         if self._chores % CHORES_A_REVIEW == CHORES_A_REVIEW // 2:
             yield from self._sweep()
@@ -293,11 +294,13 @@ class Dispatcher:
         row_s = min((pool.lineup.reply_s for pool in held), default=0.0)
         self._jobs.crowding.review([client.trips for client in self._jobs.clients.values()], row_s)
         self.lag.review(row_s)
-        self._long_unit_s = self._unit_s * (1 + rules.strained_steps * self._jobs.crowding.anywhere.level)
         cpu_s, elapsed_s = self._cpu_clock(), now - self._reported_at
         share = min((cpu_s - self._cpu_s) / max(elapsed_s, self._rules.tick_s), 1.0)
         self._busy += elapsed_s / (elapsed_s + self._rules.round_s) * (share - self._busy)
         self._cpu_s, self._reported_at = cpu_s, now
+        own_strain = float(np.interp(self._busy, rules.straining_busy, (0.0, 1.0)))
+        self._strain = max(own_strain, self._jobs.crowding.anywhere.level)
+        self._long_unit_s = self._unit_s * (1 + rules.strained_steps * self._strain)
         self._reports.send(now)
         health = self._strongest_pools()
         for client in self._jobs.clients.values():

@@ -12,7 +12,6 @@ class Rules:
     # How often things are done.
     tick_s: float = 0.001  # What an event loop's timers can resolve.
     least_turn_s: float = 2e-4  # Of work that no reply waits for, between two looks at the sockets.
-    work_share: float = 1.0
     serves_a_unit: float = 16.0  # While rows wait, all that waits is offered to holders.
     steps_a_unit: float = 3.0  # Sums are held against their proofs, and proofs are dealt.
     review_s: float = 0.2  # Pools are arranged, tables swept, and engines and the market told.
@@ -34,7 +33,7 @@ class Rules:
 
     # A call is overdue when it has taken 1 + slack times its prediction. Each device's slack settles
     # where this share of its calls are overdue.
-    overdue_share: float = 0.03
+    overdue_share: float = 0.015
     slack_gain: float = 0.3
     first_slack: float = 0.5
     most_slack: float = 3.0
@@ -90,6 +89,7 @@ class Rules:
     most_batch_units: float = 8.0
     # It also grows once frames queue anywhere for this share of an idle row's time; wholly at twice that.
     strain_rows: float = 0.1
+    straining_busy: tuple[float, float] = 0.65, 0.8  # Or as its own core fills, before frames queue for it.
     strained_batch_s: float = 1 / 3  # With longer ones, checks outlast the engines' release buffer.
     strained_steps: float = 1.0  # Steps and learning then take up to so much longer to come round.
     linger_batches: float = 0.25  # Proofs wait this long for a batch to fill.

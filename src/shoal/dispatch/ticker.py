@@ -78,7 +78,7 @@ class Ticker:
 
     def _work(self, now: float, ticked_at: float) -> float:
         """Returns when it ended."""
-        until = ticked_at + max(self._rules.work_share * (ticked_at - now), self._rules.least_turn_s)
+        until = ticked_at + max(ticked_at - now, self._rules.least_turn_s)
         self._outgoing.is_due = True
         while self._dispatcher.work(now) and clock.now() < until:
             pass
