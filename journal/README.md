@@ -22,6 +22,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [A review of compact proofs](review-of-compact-proofs.md)
 - [Credit](credit.md)
 - [A row's bookkeeping in small kernels](row-kernels.md)
+- [Where a layer's time goes, and what shortened it](a-layers-time.md)
 - [The time that the tests take](test-time.md)
 - [Credit that was minted, and credit that was lost](minted-and-lost-credit.md)
 - [Receipts on disk](receipts.md)

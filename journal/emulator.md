@@ -112,8 +112,27 @@ So at `fifth.toml`'s load the emulator adds about 1.2 ms to a call before it rea
 layer. Whole runs could not show it: a layer took 17.4 and 18.4 ms before, and 19.1 and 17.8 after. It also takes a hundred more lines, and they were not yet exact.
 A call that waits to be computed would have to be caught up before its device's download or slow spell changes, or it would be charged at the wrong rate.
 
-**The emulator is unchanged, so no gain since `dbd1ca9` is owed to its code.** Not tried: one mapped copy of the weights for all shards. With twelve layers each shard
+**That left the emulator unchanged.** Not tried: one mapped copy of the weights for all shards. With twelve layers each shard
 has 19 MB of its own, which may be part of why a row costs 146 µs there and 110 here.
+
+## A third attempt
+
+On a whole `fifth.toml`, calls [waited 1.8 ms to be read](a-layers-time.md), which is a tenth of a layer. A quicker product would have met the emulator's limit next. So two of the ideas above are now in the bench.
+No charge changed. **A release that is compared must get both.**
+
+- **Reading first.** A call is dated when it is read, and computed 2 ms or more later, the nearest device's first. Any other frame on its connection makes it catch up, so their order holds.
+  We left the inexactness: a call that is read just before a slow spell or a download begins or ends is charged at the new rate. A device within 4 ms computes at once.
+- **Each shard has its own core,** where the bench pins dispatchers.
+
+Variants took turns within one run of `fifth.toml` on 32 cores. Each cell is a layer's ms without; with.
+
+| | Quiet | The host withheld 2 cores | It withheld 2.7 |
+| --- | --- | --- | --- |
+| Reading first | | 19.5; 19.5 | 20.0; 19.0 |
+| A core each | 18.6; 18.3 | 19.5; 18.9 | |
+| Standard error | 0.2 | 0.5 | 0.5 |
+
+Reading first saves no CPU. On a rig it cost 4 to 7% more, probably for its many looks at the sockets.
 
 ## Splitting a layer's time
 

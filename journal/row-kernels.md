@@ -41,10 +41,20 @@ The commit before this change and the change itself ran alternately. Each cell g
 | 9303 | 180; 179 | 17.1; 17.3 | 3.4; 3.3 | 4,283; 4,176 | 126; 136 |
 
 So a row costs 0.94 of what it did, by the medians, and a layer misses its aim of 14.8 ms. In the last run, which was worse, the engines
-and the fleet also took a tenth more CPU a row. `fifth.toml` was not run.
+and the fleet also took a tenth more CPU a row.
+
+The whole of `fifth.toml` ran later, in the same way. Each cell is `8a0946a`; `596933a`, which has this change. No answer was wrong.
+
+| Seed | p99 gap, s | Median gap, s | Tokens a second | First token at p99, s | A layer, ms | A dispatcher's row, µs | CPU that the host withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9841 | 0.456; 0.349 | 0.251; 0.254 | 3,444; 3,609 | 2.03; 1.66 | 21.6; 20.7 | 185; 176 | 152; 74 |
+| 9842 | 0.328; 0.261 | 0.247; 0.229 | 3,737; 4,036 | 1.76; 1.41 | 20.0; 18.6 | 181; 161 | 33; 10 |
+| 9843 | 0.390; 0.334 | 0.247; 0.260 | 3,738; 3,548 | 1.60; 1.70 | 20.1; 21.2 | 179; 180 | 20; 57 |
+
+With the change, the p99 gap is 1.14, 1.28 and 1.37 times the median, in the order of the CPU withheld. Another run that lost only 9 s had 1.14 too.
 
 The gain is far less than without sockets. We guess that a quicker dispatcher takes more turns, with fewer frames in each. Our profiles were of
-a dispatcher with two layers and no standby, so they understate turns and housekeeping. Profile a primary and a standby on this run next.
+a dispatcher with two layers and no standby, so they understate turns and housekeeping. [Later accounts](a-layers-time.md) are of a primary and a standby.
 
 ## How we knew that nothing else changed
 

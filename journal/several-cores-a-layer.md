@@ -5,8 +5,8 @@
 Every token passes every layer's dispatcher. Each is one core that is nine tenths busy, while the uplinks are under half full.
 `cells_per_layer` gives a layer more cores, but an operator must set it, and each cell has only its share of the near GPUs.
 
-**We built two designs, and neither is in the product,** since each lost on one of the two loads that we ran. Those runs were short of cores, so the question is still open.
-Each patch applies to the commit that added it.
+**We built two designs, and neither is in the product,** since each lost on one of the two loads that we ran. Those runs were short of cores. [On a whole machine](#on-a-whole-machine), the split by role gains much with real prompts.
+Each patch applies to the commit that last changed it.
 
 ## The designs
 
@@ -68,4 +68,17 @@ Two other scenarios were not run. On 32 cores `fifth.toml` has 12 dispatchers fo
   During the limp it was 215 ms by role, and 184 and 194 without.
 - We had expected the split by role to cost nothing at the devices. With drafts it cost 2 ms. Perhaps the two learn of each other's bookings too late, or a less busy dispatcher drew more drafts. We did not find out.
 
-Next, run the split by role against one dispatcher on a whole machine, with one draft a pass. If the 2 ms remain, keep the standby off the devices that serve replies.
+## On a whole machine
+
+We ported the split by role, and ran it alone on 32 cores, of which the host withheld about one. The variants took turns every 1.5 or 2 s within one run of 24 s, on seed 10001. Answers were not audited.
+"Longer batches" is [full strain](a-layers-time.md), which a busy dispatcher now has by default.
+
+| A layer, ms; replies' rows a second | One dispatcher | By role | Longer batches | Both |
+| --- | --- | --- | --- | --- |
+| `tenth.toml` | 16.2 ± 0.1; 4,146 | 15.4 ± 0.3; 4,342 | **15.0 ± 0.1; 4,613** | 15.1 ± 0.2; 4,489 |
+| Four layers of `real-chat-fifth.toml` | 22.9 ± 1.9; 2,611 | **16.4 ± 0.2; 3,391** | 21.1 ± 1.0; 2,771 | |
+
+With short chats, longer batches gain as much on one core. With real prompts the split is far better, though all rows together stayed at 8,300 a second, and turns so short may flatter it.
+It costs the dispatchers 27 to 54% more CPU, and hedges 2.6% of the pieces in place of 0.7 to 1.6%. A run with drafts did not end in time, and gave no figures.
+
+**It stays a patch.** The main job has no idle standby, and the split has still met no fault or upgrade on real sockets. Give it those, and whole runs with drafts and with real prompts, and then take it.
