@@ -34,6 +34,7 @@ class Peer:
     def __init__(self, connection):
         self.connection, self.closed = connection, False
         self._inbox, self.calls = asyncio.Queue(), itertools.count(100)
+        self._parts = b""
         self.renewal_delay_s, self.heartbeats = 0.0, 0
 
     def say(self, message):
@@ -59,6 +60,12 @@ class Peer:
         await self.hear(messages.Holdings, lambda holdings: set(holdings.cached) == wanted)
 
     def on_frame(self, frame):
+        if frame[0] == frames.PART:
+            self._parts += frame[1:]
+            self.say(messages.More())
+            return
+        if frame[0] == frames.CLAIM:
+            frame, self._parts = frame + self._parts, b""
         readers = {frames.RESULT: frames.unpack_result, frames.CLAIM: frames.unpack_claim}
         message = readers.get(frame[0], messages.decode_from_device)(frame)
         if isinstance(message, messages.Heartbeat):

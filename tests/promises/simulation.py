@@ -59,6 +59,8 @@ class Simulation:
             rng.choice(faults)()
             rig.run(rng.expovariate(3))
         rig.run(LONGEST_FAULT_S + 2)
+        self.revoke_under_a_whole_row()
+        rig.run(LONGEST_FAULT_S + 2)
         rig.finish(*(reply for reply in rig.replies if reply not in self.cancelled))
         for reply in self.cancelled:
             reply.assert_exact_so_far()
@@ -187,6 +189,17 @@ class Simulation:
         self.rig.run(0.1, lambda: device.withheld)
         self.fault_revoke(device)
         device.let_go()
+
+    def revoke_under_a_whole_row(self):
+        """The random faults may never strike a device while its result is on the way."""
+        for device in self.rig.devices:
+            device.withholds = lambda wants: True
+        self.start_chat()
+        self.rig.run(0.1)
+        for device in self.rig.devices:
+            if device.withheld:
+                self.fault_revoke(device)
+            device.let_go()
 
     def fault_lie(self):
         liar, bit = self.rng.choice(self.liars), self.rng.getrandbits(20)

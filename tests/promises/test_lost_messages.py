@@ -59,7 +59,7 @@ class MarketRig(Rig):
             return Dial(self, name, **events)
 
         monkeypatch.setattr(service, "Dialer", dial)
-        monkeypatch.setattr(service, "time", SimpleNamespace(monotonic=lambda: self.now))
+        monkeypatch.setattr(service, "time", SimpleNamespace(monotonic=lambda: self.now, thread_time=float))
         self.market = MarketService(self.epoch, None, may_decide=lambda: True)
         processes, version = [Process(name, "c", name, 0) for name in self.names], toy().version
         cluster_map = ClusterMap(self.epoch, 1, "c", [], [], processes, self.cells, [version], version)
