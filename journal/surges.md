@@ -60,8 +60,6 @@ No trial was kept, neither of the product nor of the check.
 - All six cores were full. The check's own load took 2.6 of them, and the herd's coordinator got 1.2. Its front ran for 0.45 of the time, and waited for a core in the rest. It did 30 to 115 handshakes a second.
 - With a whole core it did about 200 a second in one run, and about 110 in another, which had a profiler and a slow core.
 
-The usual X25519 has not been tried.
-
 ### On fifteen cores
 
 **It failed there too**, at `a1ae681`, with `--seconds 210 --lease-s 8`, while other tests used the other cores. Only herds' own requests were late. All 144 long prompts got their replies through the restarts, and every error was true.
@@ -73,6 +71,20 @@ The usual X25519 has not been tried.
 | 4103 | 3.3 and 3.5 s | 799, 969 |
 
 A front is one process, so further cores don't speed its handshakes.
+
+### With X25519 and one fair queue
+
+**It still has no passing verdict.** The check is unchanged, and gives each coordinator one front.
+
+| Seed | Machine | Late, of each herd | Verdict |
+| --- | --- | --- | --- |
+| 10501 | Four crowded cores | 0, with the recorders' long stalls excused | Failed: 5 others were late, 41 errors untrue, and a version served nothing |
+| 10611 | 32 quiet cores, while ids were still bound first | 0, 0, 0, 0. The slowest of 8,000 ended after 11.08 s | None: my own timeout of 330 s ended the run |
+| 10631 | Twelve cores that others used too | 862, 619 | Failed, also for 10 untrue `store_away`. No other request was late |
+| 10632 | Likewise | 71, 0, 0 | It would fail. Only the herds' times were judged |
+
+In a herd of the last run, the front ran for 0.6 of the time, and waited for a core in up to 0.4. Its tokens took about as much as its handshakes.
+A turn has four handshakes however long it is, so they lose their share as tokens lengthen it. Giving more after a long turn has not been tried. Allow a run ten minutes.
 
 ## True errors
 
