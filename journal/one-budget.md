@@ -56,6 +56,17 @@ Each token of a batch waits for the budget as a prompt's pass does, so its pace 
 
 Beside `fifth` it gets about its floor. Before replies' slowdown counted, it got 576 there, for 2% of the gap. Each of its tokens is a job of one row; joining those of many chats would be the next gain.
 
+Virtual time missed a cost on small fleets. On real sockets, a batch lengthened `smoke.toml`'s layer by only a twentieth, but its first tokens by a quarter. We infer that checks slowed faster than the release buffer learnt it.
+So after the runs above, batch work was made to grow a quarter as fast beside chats. Each run had two cores of a crowded machine, on seeds 10501, 10503 and 10504:
+
+| | p99 gap, s | Lines done in 15 s |
+| --- | --- | --- |
+| No batch | 0.19, 0.20, 0.20 | |
+| A batch of 100 | 0.36, 0.37, 0.21 | 98, 100, 100 |
+| **Growing slowly** | 0.25, 0.29, 0.16 | 50, 73, 69 |
+
+That still misses 1.1 times on two seeds of three.
+
 ## Drafts
 
 `drafted-tenth`, cut to 15 s, in tokens a second. The acceptance is emulated.
@@ -69,6 +80,8 @@ Beside `fifth` it gets about its floor. Before replies' slowdown counted, it got
 
 So a job for each draft gains 3 to 5% where dispatchers have slack, and loses where they have none. It now follows their load. **6,500 tokens a second need a dispatcher at about half of 0.2.1's cost.**
 In the real runs one draft took a layer to 24 ms and two to 31, so each row's cost ate nearly all that it yielded. We set the dispatchers' load from those runs, so that they get about one draft.
+With that and default settings, seeds 10401 to 10403 made **4,531, 3,870 and 3,915** tokens a second, at p99 gaps of 0.12, 0.18 and 0.17 s, and median first tokens of 1.3 to 1.6 s. No token was wrong.
+Those runs waited about twice as long for their host's CPUs as the ones in the table. So the aim is missed, and on one machine drafts hardly pay.
 
 The emulated drafter read every turn's context again, and needed three cores at the lowest priority. It now keeps a conversation's KV, which we give to both versions in a comparison.
 A rejected draft's `Keep` or `Drop` now travels with the next job, and not in a frame of its own. We did not time that by itself.

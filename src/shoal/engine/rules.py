@@ -30,6 +30,7 @@ class Rules:
     long_ceilings: tuple[float, ...] = 0.8, 0.9, 1.15  # After prompts have been held for
     long_waits_s: tuple[float, ...] = 0.0, 5.0, 20.0  # so long. Where no reply runs, the last holds at once.
     batch_ceiling: float = 0.55
+    batch_growth: float = 0.25  # Beside chats it grows this much more slowly, so that their buffers keep up.
     draft_loads: tuple[float, ...] = 0.35, 0.8, 0.9, 0.98  # At which a pass has the most, two, one and none.
     drafts_delays: float = 3.0  # They return so many times more slowly than they go.
     full_slowdown: float = (

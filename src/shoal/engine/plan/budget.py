@@ -126,6 +126,7 @@ class Budget:
         batch_spare = rules.long_ceilings[-1] - load
         if usage.chats or any(other.chats for other in others):
             batch_spare = rules.batch_ceiling - max(load, usage.busy)
+            batch_spare = min(batch_spare, rules.batch_growth * batch_spare)
         return {
             Kind.SHORT: (rules.short_ceiling - load) / sharers,
             Kind.LONG: min(long_ceiling - load, 1.0) / sharers,
