@@ -45,7 +45,9 @@ async def commit_forever(settings: Settings, index: int) -> None:
         await writer.commit()
 
     await asyncio.sleep(random.random())
-    owner = SimpleNamespace(_dispatcher=SimpleNamespace(commit=commit), _blocks=Mock(), _rules=Rules())
+    owner = SimpleNamespace(
+        _dispatcher=SimpleNamespace(commit=commit), _blocks=Mock(dispatchers=DISPATCHERS), _rules=Rules()
+    )
     await service.DispatcherService.commit_forever(owner, Mock())
 
 

@@ -4,7 +4,7 @@
 
 Three real coordinators take all requests, each with an id, on engines that compute nothing. Further
 processes make the calls of 320 dispatchers and 77 stewards, each on connections of its own. It needs about
-twelve cores. journal/growth.md has the figures.
+sixteen cores. journal/growth.md has the figures.
 """
 
 import asyncio
@@ -30,7 +30,7 @@ from benchmarks.front.three_fronts import three_fronts
 from benchmarks.growth import size
 from shoal.cluster import bans
 from shoal.cluster.settings import Settings
-from shoal.cluster.state import overwrite
+from shoal.cluster.state import overwrite, round_s
 from shoal.cluster.steward.testimony import Testimony
 from shoal.cluster.stores import open_guarded
 from shoal.dispatch.rules import Rules
@@ -40,10 +40,11 @@ from shoal.store import cadence
 from shoal.store.base import StoreAway
 from shoal.store.election import KEY, Election
 
-PROCESSES, WARM_S, MEASURE_S = 6, 30.0, 15.0
+PROCESSES, WARM_S, MEASURE_S = 10, 30.0, 15.0
 DISPATCHERS = len(size.processes("dispatcher"))
 HOLES_PER_S = 1 / 60  # Of a device.
-BEAT_BYTES, STATE_BYTES, STEWARDS_ROUND_S = 2000, 64_000, 0.5
+BEAT_BYTES, STATE_BYTES = 2000, 64_000
+STEWARDS_ROUND_S = round_s(Mock(members=size.COORDINATORS))
 
 done: list[tuple[str, float]] = []  # What this process has had confirmed, and when.
 

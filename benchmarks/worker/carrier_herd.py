@@ -114,6 +114,7 @@ async def lend(phone, urls, tls, files):
 def play(phones, urls, folder, until_s):
     async def lend_all():
         model, tls, files = Model.open(folder / "model"), client_context(folder / "ca.pem"), {}
+        tls.set_ecdh_curve("X25519")  # As phones' browsers do.
         for name in model.manifest.slices_by_hash():
             files[name] = (data := (model.files / name).read_bytes()), Slice(view_tensors(data))
         lending = [asyncio.create_task(lend(phone, urls, tls, files)) for phone in phones]

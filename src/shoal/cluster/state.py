@@ -20,6 +20,7 @@ TERMS_KEY = "volunteer-terms"  # Empty once the operator has ended them.
 # When volunteers' keys were last ended in their accounts. It sorts before those, so a backup reads it first.
 KEYS_ENDED_KEY = "account-keys-ended"
 MEMBERS_PREFIX = "cluster/member/"
+MANY_COORDINATORS = 32  # From here on, their visits are much of the store's work.
 SAVED_NAME = "state"
 MISSING_DISK_METRIC = "missing_disk_bytes"  # The origin's. A full disk could not take a file that says so.
 
@@ -150,7 +151,9 @@ FromSteward = State | View | Confirmed | Uncovered | Banned | Answer
 
 def round_s(state: State | None) -> float:
     """The pause between a steward's visits to the store: short while a cluster's first start waits."""
-    return 0.5 if state and state.map.serving else 0.1
+    if not (state and state.map.serving):
+        return 0.1
+    return 0.5 if len(state.members) < MANY_COORDINATORS else 1.0
 
 
 def later_time(time_s: bytes) -> bytes:
@@ -160,7 +163,7 @@ def later_time(time_s: bytes) -> bytes:
 
 async def overwrite(store: Store, key: str, value: bytes) -> bool:
     """False if another writer came between."""
-    record = await store.get(key)
+    record = await store.peek(key)  # If it is stale, the write fails.
     if record is None:
         return (await store.put_if_absent(key, value)).value == value
     return await store.cas(key, record.revision, value)

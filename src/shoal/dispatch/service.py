@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import resource
 import time
 from collections.abc import Callable
@@ -36,6 +37,8 @@ from shoal.wire.market_messages import FromMarket
 from shoal.wire.row_messages import ToDispatcher
 
 log = logging.getLogger(__name__)
+
+MOST_COMMITS_A_ROUND = 80  # Of all dispatchers together, or the store's cost would grow with the cluster.
 
 
 class DeviceListener:
@@ -90,7 +93,8 @@ class DispatcherService:
             except StoreAway as error:
                 log.warning("credit waits for the store: %s", error)
             self._blocks.forget_idle(clock.now())
-            await cadence.rest(self._rules.round_s)
+            for _ in range(math.ceil(self._blocks.dispatchers / MOST_COMMITS_A_ROUND)):
+                await cadence.rest(self._rules.round_s)
 
     async def settle(self, unstored: Unstored) -> None:
         self._dispatcher.sweep(clock.now())

@@ -43,7 +43,7 @@ ROUND_S = 120.0
 RETRY_S = 5.0
 MAX_FOLD_BYTES = 4 << 20
 MAX_CONFLICTS = 20
-CALLS_AT_ONCE = 8
+CALLS_AT_ONCE, LARGE_AT_ONCE = 8, 2  # A run or a shard may take milliseconds to decode.
 DEVICES_A_TURN = 4096  # Of the event loop, which the market shares.
 
 T = TypeVar("T")
@@ -127,7 +127,7 @@ class Folder:
             pieces = united.runs[run]
             count_run(counts, run, pieces, await read_run(self._store, run), pieces)
 
-        await for_each(united.runs, count)
+        await for_each(united.runs, count, LARGE_AT_ONCE)
         return Fold(list(batches), day, counts, united.labels)
 
     async def _forget_runs(self, floor_s: int) -> None:
@@ -175,11 +175,13 @@ async def read_run(store: Store, run: bytes) -> Pieces:
     return decode(await store.get(records.run_key(run)), Pieces)
 
 
-async def for_each(items: Iterable[T], call: Callable[[T], Awaitable[R]]) -> list[R]:
+async def for_each(
+    items: Iterable[T], call: Callable[[T], Awaitable[R]], at_once: int = CALLS_AT_ONCE
+) -> list[R]:
     """A few at a time, so that their writes share a flush to disk."""
     waiting, results = list(items), []
-    for start in range(0, len(waiting), CALLS_AT_ONCE):
-        calls = map(call, waiting[start : start + CALLS_AT_ONCE])
+    for start in range(0, len(waiting), at_once):
+        calls = map(call, waiting[start : start + at_once])
         # Otherwise a call that fails just as this task is cancelled would hide the cancellation.
         for result in await asyncio.gather(*calls, return_exceptions=True):
             if isinstance(result, BaseException):
@@ -200,11 +202,13 @@ async def _carry_out(store: Store, head: Head, fold: Fold, revision: int) -> Non
     # A batch that is gone was deleted below, after its pieces had reached their runs.
     batches = await for_each(fold.batches, store.get)
     united = await unite_batches(store, (decode(record, CreditBatch) for record in batches), head)
-    await for_each(united.runs, lambda run: _extend_run(store, run, united.runs[run]))
+    await for_each(united.runs, lambda run: _extend_run(store, run, united.runs[run]), LARGE_AT_ONCE)
     devices = defaultdict(list)
     async for device in _in_turns({**fold.counts, **fold.labels}, DEVICES_A_TURN):
         devices[head.shard_of(device)].append(device)
-    await for_each(devices, lambda index: _add_to_shard(store, index, head.serial, fold, devices[index]))
+    await for_each(
+        devices, lambda index: _add_to_shard(store, index, head.serial, fold, devices[index]), LARGE_AT_ONCE
+    )
     await for_each(fold.batches, store.delete)
     await store.cas(records.HEAD, revision, encode(msgspec.structs.replace(head, fold=None)))
 

@@ -123,6 +123,7 @@ class Steward:
 
     def _announce(self) -> None:
         if self._state:
+            self._testimony.coordinators = len(self._state.members)
             self._hub.announce(self._state, self._role.library.ready_versions())
 
     async def _spread_news(self) -> None:

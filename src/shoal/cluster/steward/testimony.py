@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import random
 
 import msgspec
 
@@ -18,11 +19,13 @@ from shoal.store.mark import Mark, Witness
 log = logging.getLogger(__name__)
 
 BEAT_S = 0.5
+MOST_BEATS_PER_S = 10  # Of all coordinators together, which contend for one record.
 
 
 class Testimony:
     def __init__(self, store: Store, settings: Settings, epoch: int) -> None:
         """`epoch` is the last that this coordinator knew of when it started."""
+        self.coordinators = 1  # In the cluster.
         self._store, self._settings, self._epoch = store, settings, epoch
         self._witness = Witness(settings.dir)
         self._seen = self._witness.read()
@@ -95,7 +98,8 @@ class Testimony:
             while True:
                 with contextlib.suppress(StoreAway):
                     await self.beat()
-                await asyncio.sleep(BEAT_S)
+                spread_s = random.uniform(0.5, 1.5) * self.coordinators / MOST_BEATS_PER_S
+                await asyncio.sleep(max(BEAT_S, spread_s))
         finally:  # So that no copy from before a clean stop passes for the store.
             with contextlib.suppress(StoreAway, TimeoutError):
                 async with asyncio.timeout(BEAT_S):
