@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import random
 import re
 import ssl
 from collections.abc import Awaitable, Callable
@@ -41,6 +42,7 @@ BATCH_RECORDS, BATCH_BYTES = 512, 1 << 20
 DUPLICATE_KEY, IMMUTABLE_FIELD, DATABASE_DIFFERS_IN_CASE = 11000, 66, 13297
 NO_MAJORITY = 134, 187  # Of a read, at a new primary and at a deposed one.
 MAX_NAME_BYTES = 63
+BARRIERS = 1024  # Writes that meet at one document conflict, and MongoDB tries them again after pauses.
 FORCED_TAG = "shoal-forced-start"
 
 Q = TypeVar("Q")
@@ -246,7 +248,8 @@ class MongoStore:
         """Each record is committed, and no older than this call."""
         # In a causal session, a read sees all that came before the session's own write.
         async with self._client.start_session(causal_consistency=True) as session:
-            await self._barriers.update_one({"_id": 0}, {"$inc": {"n": 1}}, upsert=True, session=session)
+            barrier = {"_id": random.randrange(BARRIERS)}
+            await self._barriers.update_one(barrier, {"$inc": {"n": 1}}, upsert=True, session=session)
             cursor = self._records.find({"_id": keys}, session=session, batch_size=limit)
             found = await cursor.sort("_id").limit(limit).to_list()
         return [(document["_id"], _record(document)) for document in found]
