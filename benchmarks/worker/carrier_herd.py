@@ -44,10 +44,11 @@ from shoal.worker.downlink import Downlink
 from shoal.worker.machine import Machine, Uplink
 from shoal.worker.transfer import transfer
 
-MODEL = {"layers": 2, "experts": 128, "experts_per_slice": 32, "hidden": 256, "intermediate": 512}
+# Six layers give each about as many devices as the 60 of the collective have.
+MODEL = {"layers": 6, "experts": 64, "experts_per_slice": 32, "hidden": 256, "intermediate": 512}
 ADDRESS_SHARES = {"127.1.0.1": 0.4, "127.2.0.1": 0.3, "127.3.0.1": 0.2, "127.4.0.1": 0.1}
 PHONE_BYTES_PER_S, ROUND_TRIPS_S, ORIGIN_GBIT = 50e6 / 8, (0.02, 0.08), 10.0
-SETTLE_S, CALM_S, HERD_S, AFTER_S = 30.0, 15.0, 1.0, 65.0
+SETTLE_S, CALM_S, HERD_S, AFTER_S = 20.0, 15.0, 1.0, 45.0
 MOST_RETURN_S, MOST_SLOWDOWN, LEAST_FILL = 15.0, 1.2, 0.9
 
 
@@ -172,7 +173,7 @@ async def measure(options, urls, folder, slices):
     ]
     with ProcessPoolExecutor(len(parts), multiprocessing.get_context("spawn")) as pool:
         playing, gaps = [pool.submit(play, part, urls, folder, herd_s + AFTER_S + 1) for part in parts], []
-        async with asyncio.timeout(SETTLE_S):
+        async with asyncio.timeout(SETTLE_S + CALM_S / 2):
             await wait_for_status(urls, lambda status: status["devices"] >= len(staying), ca=ca, ready=True)
         connector = aiohttp.TCPConnector(ssl=client_context(ca), limit=0)
         async with aiohttp.ClientSession(connector=connector) as session, asyncio.TaskGroup() as tasks:
@@ -188,7 +189,7 @@ async def measure(options, urls, folder, slices):
 
 async def main(options, folder):
     model, secret = make_toy(folder / "model", **MODEL), new_secret()
-    settings = tls_settings(folder) | {"api_keys": False, "store_cache_gb": 0.25, "cores": 4}
+    settings = tls_settings(folder) | {"api_keys": False, "store_cache_gb": 0.25, "cores": 8, "engines": 1}
     plan = plan_cluster(folder, [settings | {"origin_gbit": ORIGIN_GBIT}] * 3)
     coordinators = [LocalCoordinator(each, secret) for each in plan]
     try:
