@@ -23,6 +23,7 @@ def pytest_configure():
     os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
     # NumPy and PyTorch keep all their threads, but idle ones sleep instead of spinning on other tests' cores.
     os.environ.update(OPENBLAS_THREAD_TIMEOUT="4", OMP_WAIT_POLICY="passive")
+    os.environ["TRITON_INTERPRET"] = "1"  # Triton reads it when it is imported, which PyTorch may do first.
 
 
 def pytest_collection_modifyitems(items):

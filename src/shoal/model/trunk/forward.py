@@ -6,10 +6,10 @@ from collections.abc import Sequence
 from shoal.model.arithmetic import Floats
 from shoal.model.format import Model
 from shoal.model.trunk.check import check_known_answer
-from shoal.model.trunk.kv_cache import PAGE_TOKENS, KVCache, Page, kv_bytes_per_token, new_page
+from shoal.model.trunk.kv_cache import PAGE_TOKENS, KVCache, Page, kv_bytes_per_token
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
 from shoal.model.trunk.sampling import sample
-from shoal.model.trunk.spec import Hidden, Last, NumpyTrunk, Step
+from shoal.model.trunk.spec import Hidden, Kernels, Last, NumpyTrunk, Step
 from shoal.model.trunk.weights import Weights
 
 __all__ = [
@@ -38,20 +38,23 @@ def fastest_kernels(weights: Weights, threads: int = 1) -> NativeTrunk | NumpyTr
 class Trunk:
     """A row's bits depend on its own sequence alone, never on how rows are grouped into steps and calls."""
 
+    _cache_type = KVCache
+
     def __init__(self, model: Model, threads: int = 1) -> None:
         self_test()
         weights = Weights.load(model)
         self._shape = weights.architecture
         self._embedding = weights.ends.embedding
-        self._kernels = fastest_kernels(weights, threads)
+        self._kernels = self._open(weights, threads)
+        self.new_page = self.new_cache().new_page
         self.kv_bytes_per_token = kv_bytes_per_token(self._shape)
         self.page_bytes = PAGE_TOKENS * self.kv_bytes_per_token
 
-    def new_cache(self, tokens: int = 0) -> KVCache:
-        return KVCache(self._shape, tokens)
+    def _open(self, weights: Weights, threads: int) -> Kernels:
+        return fastest_kernels(weights, threads)
 
-    def new_page(self) -> Page:
-        return new_page(self._shape)
+    def new_cache(self, tokens: int = 0) -> KVCache:
+        return self._cache_type(self._shape, tokens)
 
     def copy_page(self, page: Page) -> Page:
         return page.copy()

@@ -59,8 +59,8 @@ def kv_bytes_per_token(shape: Architecture) -> int:
     return _layout(shape).token.itemsize
 
 
-def new_page(shape: Architecture) -> Page:
-    return bytearray(_layout(shape).page.itemsize)
+def page_type(shape: Architecture) -> np.dtype[Any]:
+    return _layout(shape).page
 
 
 class KVCache:
@@ -81,9 +81,12 @@ class KVCache:
     def capacity(self) -> int:
         return len(self.pages) * PAGE_TOKENS
 
+    def new_page(self) -> Page:
+        return bytearray(self._layout.page.itemsize)
+
     def reserve(self, tokens: int) -> None:
         while self.capacity < tokens:
-            self.pages.append(new_page(self._shape))
+            self.pages.append(self.new_page())
 
     def export(self, start: int, end: int) -> bytes:
         """One record a token, so exports can be joined and cut."""

@@ -11,12 +11,13 @@ Every `linear` takes a rotated input. The experts are remote, so their line begi
 """
 
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 
 from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats, quant, rot
+from shoal.model.format import Architecture
 from shoal.model.trunk.attention import Surroundings, grouped_attention, latent_attention
 from shoal.model.trunk.kv_cache import Entries, KVCache
 from shoal.model.trunk.primitives import Projector, clip, norm, sigmoid
@@ -31,19 +32,19 @@ Last = tuple[Hidden, bytes | None]  # With the last layer's `mixed`.
 MAX_HIDDEN = 2.0**40
 
 
+class Kernels(Protocol):
+    """An implementation. `Trunk` describes both calls."""
+
+    def advance(self, steps: Sequence[Step]) -> list[bytes]: ...
+    def logits(self, lasts: Sequence[Last]) -> Floats: ...
+
+
 class NumpyTrunk:
     def __init__(self, weights: Weights) -> None:
         self._shape, self._layers, self._ends = weights
         self._routings = [layer.routing for layer in self._layers if layer.routing]
         self._project = Projector()
-        self._row: np.dtype[Any] = np.dtype(
-            [
-                ("scale", "<f4"),
-                ("values", "i1", (self._shape.hidden,)),
-                ("count", "<u2"),
-                ("picks", [("expert", "<u2"), ("gate", "<f4")], (self._shape.top_k,)),
-            ]
-        )
+        self._row = routed_type(self._shape)
 
     def advance(self, steps: Sequence[Step]) -> list[bytes]:
         return [self._advance(*step) for step in steps]
@@ -58,14 +59,10 @@ class NumpyTrunk:
         self, cache: KVCache, hidden: Hidden, position: int, layer: int, mixed: bytes | None
     ) -> bytes:
         shape = self._shape
-        if not 0 <= layer < max(shape.layers, 1) or (mixed is None) != (layer == 0):
-            raise BadInput("a step needs a layer of the model, and `mixed` unless that is layer 0")
-        if not 0 <= position < position + len(hidden) <= min(cache.capacity, shape.context):
-            raise BadInput("a step's rows must fit its cache and the model's context")
+        check_step(shape, (cache, hidden, position, layer, mixed))
         if mixed is not None:
             hidden[:] = add_experts(hidden, mixed, self._routings[layer - 1])
-        depth = shape.dense_layers + layer
-        for index in range(depth if layer else 0, min(depth + 1, shape.depth)):
+        for index in depths_of(shape, layer):
             weights = self._layers[index]
             hidden += self._attention(cache, hidden, position, index)
             x = self._input(hidden, weights.experts_norm)
@@ -117,10 +114,34 @@ class NumpyTrunk:
         return rows.tobytes()
 
 
-def add_experts(hidden: Hidden, mixed: bytes, weights: Routing) -> Hidden:
-    """`mixed` may not have been checked yet. A NaN in it becomes MAX_HIDDEN."""
+def check_step(shape: Architecture, step: Step) -> None:
+    cache, hidden, position, layer, mixed = step
+    if not 0 <= layer < max(shape.layers, 1) or (mixed is None) != (layer == 0):
+        raise BadInput("a step needs a layer of the model, and `mixed` unless that is layer 0")
+    if not 0 <= position < position + len(hidden) <= min(cache.capacity, shape.context):
+        raise BadInput("a step's rows must fit its cache and the model's context")
+
+
+def depths_of(shape: Architecture, layer: int) -> range:
+    """Which layers a step goes through, counting the dense ones too."""
+    depth = shape.dense_layers + layer
+    return range(depth if layer else 0, min(depth + 1, shape.depth))
+
+
+def routed_type(shape: Architecture) -> np.dtype[Any]:
+    """A row for the experts."""
+    picks = "picks", [("expert", "<u2"), ("gate", "<f4")], (shape.top_k,)
+    return np.dtype([("scale", "<f4"), ("values", "i1", (shape.hidden,)), ("count", "<u2"), picks])
+
+
+def read_mixed(hidden: Hidden, mixed: bytes) -> Floats:
     if len(mixed) != hidden.nbytes:
         raise BadInput("`mixed` must have one float32 for each value of the hidden state")
+    return np.frombuffer(mixed, "<f4").reshape(hidden.shape)
+
+
+def add_experts(hidden: Hidden, mixed: bytes, weights: Routing) -> Hidden:
+    """`mixed` may not have been checked yet. A NaN in it becomes MAX_HIDDEN."""
     with np.errstate(over="ignore", invalid="ignore"):
-        total = hidden + np.frombuffer(mixed, "<f4").reshape(hidden.shape) * weights.experts_scale
+        total = hidden + read_mixed(hidden, mixed) * weights.experts_scale
     return clip(total, MAX_HIDDEN)

@@ -1,0 +1,75 @@
+"""All that differs between a card and Triton's interpreter."""
+
+from collections.abc import Callable, Hashable
+from typing import Any
+
+import torch
+import triton
+from numpy.typing import NDArray
+
+from shoal.errors import BadInput
+
+# Else the compiler would fuse multiplications with additions, and flush subnormals to zero.
+EXACT_OPTIONS = {"enable_fp_fusion": False, "enable_reflect_ftz": False}
+
+
+class Device:
+    """The interpreter's, whose memory is the host's."""
+
+    name = "cpu"
+
+    def zeros(self, dtype: torch.dtype, *size: int) -> torch.Tensor:
+        return torch.zeros(size, dtype=dtype, device=self.name)
+
+    def upload(self, array: NDArray[Any]) -> torch.Tensor:
+        return torch.tensor(array, device=self.name)
+
+    def launch(
+        self, kernel: Any, grid: tuple[int, ...], *tensors: torch.Tensor | None, **constants: object
+    ) -> None:
+        kernel[grid](*tensors, **constants, **EXACT_OPTIONS)
+
+    def run(self, key: Hashable, work: Callable[[], None]) -> None:
+        """Returns when it is done. All work under one key must make the same copies and launches."""
+        work()
+
+
+class Card(Device):
+    name = "cuda"
+
+    def __init__(self) -> None:
+        if not torch.cuda.is_available():
+            raise BadInput("the GPU trunk needs an NVIDIA card, and PyTorch finds none")
+        self._graphs: dict[Hashable, torch.cuda.CUDAGraph] = {}
+
+    def run(self, key: Hashable, work: Callable[[], None]) -> None:
+        if key in self._graphs:
+            self._graphs[key].replay()
+        else:
+            work()  # This compiles and loads the kernels, which a capture may not.
+            graph = torch.cuda.CUDAGraph()
+            with torch.cuda.stream(torch.cuda.Stream()):
+                graph.capture_begin(capture_error_mode="thread_local")
+                work()
+                graph.capture_end()
+            self._graphs[key] = graph
+        torch.cuda.current_stream().synchronize()
+
+
+def open_device() -> Device:
+    return Device() if triton.knobs.runtime.interpret else Card()
+
+
+class Staged:
+    """An array on the card, with a twin in the host's pinned memory."""
+
+    def __init__(self, device: Device, dtype: torch.dtype, *size: int) -> None:
+        self.card = device.zeros(dtype, *size)
+        self._pinned = torch.zeros(size, dtype=dtype, pin_memory=self.card.is_cuda)
+        self.host: NDArray[Any] = self._pinned.numpy()
+
+    def send(self, count: int | None = None) -> None:
+        self.card[:count].copy_(self._pinned[:count], non_blocking=True)
+
+    def fetch(self, count: int) -> None:
+        self._pinned[:count].copy_(self.card[:count], non_blocking=True)
