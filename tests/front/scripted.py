@@ -226,6 +226,7 @@ class Rig:
         await until(lambda: len(self._followers) == 2)
         self.serve(self.models[0])
         await self.until_metric("engines_reached", 3)
+        await until(lambda: all(front._versions.may_sign for front in self.fronts))
 
     async def close(self) -> None:
         await self.session.close()

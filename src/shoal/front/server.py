@@ -80,7 +80,7 @@ class Front:
         around = ChatSurroundings(engines, self._bulletins, traffic, Chores())
         self._isolation = isolation = Isolation(role, engines, store)
         admission = Admission(role, around, self._records, answers, checkpoints, prompts, quotas, isolation)
-        self._old_versions = admission.versions.old
+        self._versions = admission.versions
         line = self._line = Line(lambda: self._port.is_behind())
         self._replies = Replies(
             role, around, admission, self._records, answers, checkpoints, quotas, isolation
@@ -132,6 +132,7 @@ class Front:
             stack.push_async_callback(self._drain)
             async with self._writing() as tasks:
                 tasks.create_task(self._sweep_forever())
+                tasks.create_task(self._versions.watch_forever(self._store))
                 tasks.create_task(self._jobs.runner.scan_forever())
                 while True:
                     await self._tick()
@@ -179,7 +180,7 @@ class Front:
 
     def _follow(self, cluster_map: ClusterMap) -> None:
         self._engines.follow(cluster_map)
-        self._old_versions.follow(cluster_map, time.monotonic())
+        self._versions.old.follow(cluster_map, time.monotonic())
         self._sites.follow(each.url for each in cluster_map.coordinators if each.url)
 
     async def _tick(self) -> None:

@@ -154,7 +154,7 @@ class Guarded:
             return False
         found, start = mark.decode(record.value), expected.forced_start()
         is_as_seen = seen is None or (seen.id == found.id and not found.is_behind(seen))
-        return is_as_seen and replace(found, beats={}) == accepted and (not start or found.has_had(start))
+        return is_as_seen and found.without_beats() == accepted and (not start or found.has_had(start))
 
     async def _seems_to_have_counts(self) -> bool:
         return self._expected.tally is None or await self._expected.tally.seems_whole(self._identity)
@@ -196,7 +196,7 @@ class Guarded:
         await self._compare_secrets(secrets)
         if found.owed:
             await mark.settle(store)
-        self._identity, self._accepted = found.id, None if found.owed else replace(found, beats={})
+        self._identity, self._accepted = found.id, None if found.owed else found.without_beats()
 
     async def _compare_secrets(self, record: Record | None) -> None:
         """Only a secret that was rotated from the store's last one follows it unasked."""

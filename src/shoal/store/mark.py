@@ -41,6 +41,16 @@ class Mark(msgspec.Struct, frozen=True):
     beats: dict[str, int] = {}
     owed: bool = False  # The keys must be suspended and the epoch raised before it serves.
     doubted: bool = False  # A coordinator has seen it further on.
+    # Those of `beats` whose last one was of 0.3.0 or later. A beat of 0.2.1 empties it.
+    upgraded: frozenset[str] = frozenset()
+
+    @property
+    def not_upgraded(self) -> set[str]:
+        """The coordinators that may come back with 0.2.1, however long they have been away."""
+        return self.beats.keys() - self.upgraded
+
+    def without_beats(self) -> "Mark":
+        return replace(self, beats={}, upgraded=frozenset())
 
     @property
     def is_trial(self) -> bool:
@@ -105,7 +115,8 @@ def successor(name: str, *earlier: Mark | None) -> Mark:
     known = [mark for mark in earlier if mark]
     begun = max([int(time.time()), *(mark.begun + 1 for mark in known)])
     past = frozenset(each for mark in known for each in (mark.id, *mark.past))
-    return Mark(name, begun, secret=known[0].secret if known else "", past=past)
+    beats = {each: 0 for mark in known for each in mark.not_upgraded}
+    return Mark(name, begun, secret=known[0].secret if known else "", past=past, beats=beats)
 
 
 async def read(store: Store) -> Mark | None:
@@ -125,7 +136,8 @@ async def beat(store: Store, name: str, of: Mark, secret: str) -> Mark | None:
     while record and (mark := decode(record.value)).id == of.id:
         if mark.is_behind(of):
             break
-        mark = replace(mark, beats=mark.beats | {name: mark.beats.get(name, 0) + 1})
+        beats = mark.beats | {name: mark.beats.get(name, 0) + 1}
+        mark = replace(mark, beats=beats, upgraded=mark.upgraded | {name})
         mark = replace(mark, secret=mark.secret or secret)  # An old backup names none.
         if await store.cas(KEY, record.revision, encode(mark)):
             return mark

@@ -5,7 +5,9 @@ import pytest
 from shoal.front.ids.answers import ANSWER_KEPT_S
 from shoal.front.ids.sealing import Sealing
 from shoal.front.ids.signed import SignedId, new_nonce
+from shoal.front.requests import versions
 from shoal.model.text.body import parse_request
+from shoal.store import mark
 from tests.front.accounts.test_keys import bearer
 from tests.front.engines.test_upgrades import add_old_coordinator
 from tests.front.ids.test_request_ids import essence, sweep_after
@@ -60,15 +62,43 @@ async def test_its_retry_is_the_same_chat_of_the_same_account(rig: Rig):
     assert (await rig.ask(chat(), id, **bob))[0] == 409
 
 
-@pytest.mark.parametrize("has_left", [False, True])
-async def test_beside_a_front_that_reads_no_signature_the_store_has_the_binding(rig: Rig, has_left):
-    await add_old_coordinator(rig, 3)
-    if has_left:
-        await until(lambda: rig.fronts[0]._replies._admission.versions._mixed_s > 0)
-        rig.unmap(rig.engines[2])
+async def assert_stored(rig: Rig) -> None:
     id, first = await answered(rig, chat())
     assert not SignedId.read(id) and len(await rig.store.real.scan("request/")) == 1
     assert essence((await rig.ask(chat(), id, front=1))[1]) == essence(first)
+
+
+async def test_beside_a_front_that_reads_no_signature_the_store_has_the_binding(rig: Rig):
+    await add_old_coordinator(rig, 3)
+    await assert_stored(rig)
+
+
+async def beat(rig: Rig, *names: str) -> None:
+    for name in names:
+        assert await mark.beat(rig.store.real, name, await mark.read(rig.store.real), "")
+
+
+async def look_as_new_fronts(rig: Rig) -> None:
+    """Returns once they sign, or have each read the mark and come back for it."""
+    rig.store.calls.clear()
+    for front in rig.fronts:
+        front._versions.are_all_upgraded = False
+    await until(lambda: rig.fronts[0]._versions.may_sign or rig.store.calls.count("get") >= 4)
+
+
+@pytest.mark.parametrize("is_forced", [False, True])
+async def test_so_it_has_until_one_that_is_away_comes_back_upgraded(rig: Rig, monkeypatch, is_forced):
+    monkeypatch.setattr(versions, "WATCH_S", 0.05)
+    await rig.store.real.put_if_absent(mark.KEY, b'{"id": "of 0.2.1", "beats": {"c0": 9, "c1": 9, "c2": 9}}')
+    if is_forced:
+        await mark.set_back(rig.store.real, "forced")
+    await beat(rig, "c0", "c1")
+    await look_as_new_fronts(rig)
+    await assert_stored(rig)
+
+    await beat(rig, "c2")
+    await until(lambda: rig.fronts[0]._versions.may_sign)
+    assert SignedId.read((await rig.ask(chat()))[1]["shoal"]["request_id"])
 
 
 async def test_a_request_without_an_id_needs_no_store_to_begin(rig: Rig):

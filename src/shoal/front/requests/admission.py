@@ -202,7 +202,7 @@ class Admission:
             raise self._no_room()
         self._quotas.reserve(bill, prompt.tokens, time.monotonic(), len(prompt.batch))
 
-        is_signed = not attempt.request_id and self.versions.may_sign(time.monotonic())
+        is_signed = not attempt.request_id and self.versions.may_sign
         defaults = Defaults.of(model.manifest, REVISION if is_signed else revision, most)
         filled, created_s = request.with_defaults(defaults), time.time()
         if is_signed:

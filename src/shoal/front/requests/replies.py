@@ -185,7 +185,6 @@ class Replies:
         """Once a second, for all chats together: one timer, in place of thousands."""
         self._engines.tick(now_s)
         self._isolation.tick(now_s)
-        self._admission.versions.tick(now_s)
         reaches_none, reached = self._engines.cut_off, self._engines.reached
         is_cut_off, uncovered = self._isolation.is_cut_off, set(self._role.uncovered)
         names = {engine.name for engine in reached}

@@ -1,6 +1,7 @@
 """The version and the revision that a new id is bound to, and whether an old one's may still run."""
 
-import math
+import asyncio
+import contextlib
 import time
 
 import msgspec
@@ -11,16 +12,17 @@ from shoal.front.engines.chat import ChatSurroundings
 from shoal.front.engines.old_versions import OldVersions
 from shoal.front.ids.records import OLDEST_REVISION, patiently
 from shoal.model.text.body import REVISION, Request
-from shoal.store.base import StoreAway
+from shoal.store import mark
+from shoal.store.base import Store, StoreAway
 
-MAY_RETURN_S = 3600.0  # A front of another release that has left the map may only be away.
+WATCH_S = 1.0
 
 
 class Versions:
     def __init__(self, role: Role, around: ChatSurroundings) -> None:
         self.old = OldVersions(role.settings.old_version_s)
         self._role, self._engines, self._bulletins = role, around.engines, around.bulletins
-        self._mixed_s = -math.inf  # When a front of another release was last in the map.
+        self.are_all_upgraded = False  # Of the coordinators that ever served the store, in the map or not.
 
     async def serving(self, request: Request) -> str:
         trusted = self._role.map if self._is_map_trusted(time.monotonic()) else None
@@ -78,13 +80,20 @@ class Versions:
             return True
         return any(cluster.revisions.get(each.name) != REVISION for each in cluster.coordinators if each.url)
 
-    def tick(self, now_s: float) -> None:
-        if self._role.map and self.are_fronts_mixed:
-            self._mixed_s = now_s
-
-    def may_sign(self, now_s: float) -> bool:
+    @property
+    def may_sign(self) -> bool:
         """A front that can't read a signed id would bind it afresh, and might give a second answer."""
-        return not self.are_fronts_mixed and now_s - self._mixed_s > MAY_RETURN_S
+        return self.are_all_upgraded and not self.are_fronts_mixed
+
+    async def watch_forever(self, store: Store) -> None:
+        while True:
+            if self._role.map and self.are_fronts_mixed:
+                self.are_all_upgraded = False
+            elif not self.are_all_upgraded:
+                with contextlib.suppress(StoreAway):
+                    found = await mark.read(store)
+                    self.are_all_upgraded = not (found and found.not_upgraded)
+            await asyncio.sleep(WATCH_S)
 
     def _is_map_trusted(self, now_s: float) -> bool:
         return now_s - self._role.confirmed_at < MAP_TRUSTED_S
