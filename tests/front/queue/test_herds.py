@@ -56,10 +56,11 @@ async def test_a_herd_is_taken_over_many_turns_and_all_of_it_is_served(rig: Rig,
     assert turns.most <= line.STARTS_A_TURN
 
 
-async def test_a_queue_that_moves_is_not_the_stores_absence(rig: Rig, monkeypatch):
+@pytest.mark.parametrize(("count", "each_s"), [(100, 0.03), (300, 0.01), (30, 0.1)])
+async def test_a_queue_that_moves_is_not_the_stores_absence(rig: Rig, monkeypatch, count, each_s):
     monkeypatch.setattr(records, "STORE_PATIENCE_S", 1.0)
-    SlowBinds(rig, 0.01).may_go.set()
-    assert await codes(rig.ask(chat(), f"id-{number}") for number in range(300)) == {"ok": 300}
+    SlowBinds(rig, each_s).may_go.set()
+    assert await codes(rig.ask(chat(), f"id-{number}") for number in range(count)) == {"ok": count}
 
 
 async def test_a_store_that_fails_a_call_is_away_though_it_answers_others(rig: Rig, monkeypatch):

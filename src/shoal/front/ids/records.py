@@ -6,6 +6,7 @@ from ever getting another. Prompts are never stored.
 
 import asyncio
 import hashlib
+import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -21,6 +22,7 @@ from shoal.tracebacks import drop_locals
 
 STORE_PATIENCE_S = 5.0
 STORE_RETRY_S = 0.25
+QUEUED_S = 0.25  # A call that took so long has stood in a queue.
 OLDEST_REVISION = 3  # That of 0.2.1, the earliest release that may serve beside this one.
 PREFIX = "request/"
 
@@ -65,15 +67,36 @@ def request_key(account: str, request_id: str) -> str:
     return hashlib.sha256(msgspec.msgpack.encode([account, request_id])).hexdigest()[:40]
 
 
+class _Queue:
+    """This front's calls that wait for the store."""
+
+    def __init__(self) -> None:
+        self.served = 0  # Those that stood in it, and were answered.
+
+    async def join(self, call: Awaitable[T]) -> T:
+        began_s, answer = time.monotonic(), await call
+        if time.monotonic() - began_s >= QUEUED_S:
+            self.served += 1
+        return answer
+
+
+_queue = _Queue()
+
+
 async def patiently(call: Callable[[], Awaitable[T]]) -> T:
-    """Repeat an idempotent call for a few seconds, which rides out most of a store's failover."""
+    """Repeat an idempotent call for a few seconds, which rides out most of a store's failover.
+
+    Its wait in a queue that moves does not count, until the store has failed this very call.
+    """
+    at_failure: list[int] = []
     try:
-        async with patience(STORE_PATIENCE_S):
+        async with patience(STORE_PATIENCE_S, lambda: at_failure[0] if at_failure else _queue.served):
             while True:
                 try:
-                    return await call()
+                    return await _queue.join(call())
                 except StoreAway as failure:
                     drop_locals(failure)
+                    at_failure.append(_queue.served)
                 await asyncio.sleep(STORE_RETRY_S)
     except TimeoutError as failure:
         drop_locals(failure)
