@@ -40,7 +40,22 @@ Such an id has a nonce, the time, the version's first 12 digits, the revision, t
 The seed derives from the id, as before. The version's name and defaults don't fit, so the stored answer has a copy of the binding.
 Once both the answer and the version are gone, other content gets 410 and not 409.
 
-0.2.1 would bind such an id afresh. So while one of its fronts is in the map, and for an hour after, a front makes plain ids and stores them.
+0.2.1 would bind such an id afresh, and after a publish give it a second answer. So while one of its fronts may serve, a front makes plain ids and stores them.
+An independent review (model-run) replaced the first rule for that:
+
+| when to sign | verdict |
+| --- | --- |
+| An hour after the last old front left the map | The first rule. A front can be away for longer, and a restart forgot the hour |
+| Always, but with ids of 256 characters, which 0.2.1 refuses | Sound in every case. But every chunk of every stream would pay for one upgrade, for good |
+| After making the store one that 0.2.1 refuses | An upgrade that failed at the last host could not start the old release again |
+| **Once every coordinator that ever beat in the store's mark has last done so upgraded** | Chosen, and the only other one built |
+
+The mark never forgets a name, where the leader forgets a member after `away_s`. Each beat adds its name to a new field, which any beat of 0.2.1 drops whole.
+A restore or forced start keeps the names that were not upgraded. If one of them never returns, fronts store every binding, as 0.2.1 did.
+The rule can't foresee an operator who installs 0.2.1 again after ids were signed.
+
+That review also read the new order for other ways to a second answer, and found none. A look-up reads only what a majority has, so it shows no binding that can be rolled back.
+A loser's chat has another key unless its content, revision, version and seed are the winner's. A stale binding of 0.2.1 is read again before it runs.
 
 Ids that clients give still stay for good, since the manual promises that. `shoal.client` gives one for each request.
 
