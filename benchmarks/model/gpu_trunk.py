@@ -2,7 +2,7 @@
 
     python -m benchmarks.model.gpu_trunk [--rows N]... [--context N]... [--no-worker]
 
-It needs a card, and has never had one. It first runs `benchmarks.model.gpu`, for the CUDA worker.
+It needs a card, and has never had one. At the end it runs `benchmarks.model.gpu`, for the CUDA worker.
 """
 
 import itertools
@@ -56,8 +56,6 @@ def time_layer(trunk: GpuTrunk, device: Device, shape, rows: int, context: int, 
 @click.option("--worker/--no-worker", default=True)
 def main(sizes: list[int], contexts: list[int], worker: bool) -> None:
     device, missed = open_device(), []
-    if worker and subprocess.call([sys.executable, "-m", "benchmarks.model.gpu"]):
-        missed.append("the worker")
     weights = random_weights("wide", SHAPE)
     trunk, numpy = GpuTrunk(device, weights, CACHE_BYTES), NumpyTrunk(weights)
     for case in (*CASES, *LONG_CASES, *CASES):  # The second time, graphs are replayed.
@@ -72,6 +70,8 @@ def main(sizes: list[int], contexts: list[int], worker: bool) -> None:
             missed.append(f"the time at {context}")
     CheckedTrunk(trunk, fastest_kernels(weights, usable_cores()), weights).check_known_answers()
     print("An engine's test at the start passes.")
+    if worker and subprocess.call([sys.executable, "-m", "benchmarks.model.gpu"]):
+        missed.append("the worker")
     sys.exit(f"missed: {', '.join(missed)}" if missed else 0)
 
 
