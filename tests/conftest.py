@@ -11,6 +11,8 @@ from tests.clusters import Cluster
 
 TOOLS_FROM_MAKE = Path(__file__).parent.parent / ".tools"
 
+os.environ["TRITON_INTERPRET"] = "1"  # Triton reads it when it is imported, which PyTorch may do first.
+
 # The same examples in every run, however long a busy machine takes for one.
 hypothesis.settings.register_profile("repeatable", deadline=None, derandomize=True)
 hypothesis.settings.load_profile("repeatable")
@@ -23,7 +25,6 @@ def pytest_configure():
     os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
     # NumPy and PyTorch keep all their threads, but idle ones sleep instead of spinning on other tests' cores.
     os.environ.update(OPENBLAS_THREAD_TIMEOUT="4", OMP_WAIT_POLICY="passive")
-    os.environ["TRITON_INTERPRET"] = "1"  # Triton reads it when it is imported, which PyTorch may do first.
 
 
 def pytest_collection_modifyitems(items):
