@@ -59,6 +59,25 @@ def test_pages_are_uploaded_again_only_if_the_card_is_full(cache_bytes, uploads)
     assert card.pool.uploads == uploads
 
 
+def test_a_full_card_drops_no_page_of_the_batch_at_hand():
+    def turns(trunk, shape):
+        a, b, c = (chat(shape, label, 9, 2) for label in "abc")
+        first = passes(trunk, shape, "first", [(a, 9, 1), (b, 9, 1)])
+        return first | passes(trunk, shape, "second", [(a, 10, 1), (c, 9, 1)])
+
+    assert differences(turns, *both(random_weights("gpu", PLAIN), 0), PLAIN) == []
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_a_projections_sum_may_pass_32_bits():
+    shape = replace(PLAIN, shared_intermediate=576)
+    weights = random_weights("large", shape)
+    gate_up, down = weights.layers[0].swiglu
+    gate_up.scales[:], gate_up.bias[:] = 0, np.arange(2 * 576) % 64 == 0  # Rotated, all values are equal.
+    down.panels[:] = -128
+    assert differences(unchecked_sums, *both(weights), shape) == []
+
+
 @pytest.mark.parametrize("bad", [{"position": 64}, {"position": -1}, {"layer": 1}, {"mixed": b"1234"}])
 def test_a_bad_step_is_refused(bad):
     card, _ = both(random_weights("gpu", PLAIN))
