@@ -19,14 +19,14 @@ TURN_S = 0.01
 
 
 class Fleet:
-    def __init__(self, seed=0, kv_bytes=1 << 30, lies=0.0, lie=1, drafter=None, **rules):
+    def __init__(self, seed=0, kv_bytes=1 << 30, lies=0.0, lie=1, drafter=None, models=(), **rules):
         self.rng, self.now, self.rows_asked = random.Random(seed), 0.0, 0
         self.owed = {}  # By job: the rows, or the row that was a lie in the answer that went ahead.
         self.asked, self.deferred = [], []
         self.health = {"reply_s": 0.01, "unit_s": 0.01, "rows_per_s": 10_000.0}
         self.rows_a_turn, self.judges, self.busy = float("inf"), True, 0.0
         self._lies, self._lie = lies, lie
-        self._models = {model.version: model for model in (toy(), toy(1))}
+        self._models = {model.version: model for model in models or (toy(), toy(1))}
         self._out = {}  # The batches that are running, by whether they are urgent.
         self.stalled = None  # A batch that never ends.
         self._turns = 0

@@ -18,10 +18,10 @@ class Link:
         self.closed = True
 
 
-def make_engine(models, kv_bytes=1 << 30, drafter=None, **rules):
+def make_engine(models, kv_bytes=1 << 30, drafter=None, shared_prompts=(), **rules):
     engine = Engine(kv_bytes, Rules(**rules), drafter)
     for model in models:
-        engine.add_version(Version(model))
+        engine.add_version(Version(model, 1, shared_prompts))
     return engine
 
 

@@ -81,7 +81,7 @@ class EngineService:
             return
         if plan.threads > 1 and self._role.settings.pinned_cores:
             unpin()
-        loaded = await asyncio.to_thread(Version, model, plan.threads)
+        loaded = await asyncio.to_thread(Version, model, plan.threads, self._role.settings.shared_prompts)
         if loaded.is_wide:
             self._wide_versions.add(version)
             self._take_share(plan)

@@ -15,11 +15,18 @@ _tokens_of = attrgetter("tokens")
 class Prefixes:
     def __init__(self) -> None:
         self._after: dict[bytes, list[SharedPage]] = {}  # By prefix, and then in the order of their tokens.
-        self._readers: dict[bytes, Sequence] = {}  # Who is computing the page that completes a prefix.
+        self._edges: dict[bytes, set[SharedPage]] = {}  # By opening. Only their first tokens are public.
+        # Who is computing the page that completes a prefix. By account, since a wait would tell of another's chat.
+        self._readers: dict[tuple[str, bytes], Sequence] = {}
 
     def find(self, sequence: Sequence) -> tuple[SharedPage | None, int]:
         """The page that takes the sequence furthest beyond what it has settled, and how far that is."""
-        return self._furthest(sequence, sequence.tape.tokens, sequence.settled, sequence.tape.checked)
+        page, end = self._furthest(sequence, sequence.tape.tokens, sequence.settled, sequence.tape.checked)
+        public = min(sequence.public, sequence.tape.checked - 1)
+        is_at_edge = sequence.settled // PAGE_TOKENS == sequence.public // PAGE_TOKENS
+        if is_at_edge and end < public and (edges := self._edges.get(sequence.opening)):
+            return next(iter(edges)), public
+        return page, end
 
     def recall_scores(self, sequence: Sequence) -> None:
         """Puts those of a scored prompt's tokens on its tape that another sequence has scored."""
@@ -63,8 +70,15 @@ class Prefixes:
                 picks, first = sequence.tape.picks, sequence.tape.prompt_tokens
                 page.scores = [picks[at - first].scores if at >= first else b"" for at in range(start, end)]
             insort(self._after.setdefault(page.prefix, []), page, key=_tokens_of)
+            if start < sequence.public <= end and sequence.public % PAGE_TOKENS:
+                page.opening = sequence.opening
+                self._edges.setdefault(page.opening, set()).add(page)
 
     def withdraw(self, page: SharedPage) -> None:
+        if page.opening:
+            self._edges[page.opening].remove(page)
+            if not self._edges[page.opening]:
+                del self._edges[page.opening]
         if page.tokens:
             pages = self._after[page.prefix]
             del pages[pages.index(page, bisect_left(pages, page.tokens, key=_tokens_of))]
@@ -74,20 +88,20 @@ class Prefixes:
     def claim(self, sequence: Sequence) -> None:
         """It is about to compute the rest of its tokens."""
         for page in range(sequence.settled // PAGE_TOKENS, sequence.known // PAGE_TOKENS):
-            self._readers.setdefault(sequence.prefix(page + 1), sequence)
+            self._readers.setdefault(_claim(sequence, page + 1), sequence)
 
     def unclaim(self, sequence: Sequence) -> None:
         for page in range(sequence.known // PAGE_TOKENS):
-            prefix = sequence.prefix(page + 1)
-            if self._readers.get(prefix) is sequence:
-                del self._readers[prefix]
+            claim = _claim(sequence, page + 1)
+            if self._readers.get(claim) is sequence:
+                del self._readers[claim]
 
     def is_being_read(self, sequence: Sequence) -> bool:
         """Whether another is computing enough of what this one lacks next. That one is then awaited."""
         page = (sequence.settled + 1) // PAGE_TOKENS
         start, end = page * PAGE_TOKENS, (page + 1) * PAGE_TOKENS
-        reader = self._readers.get(sequence.prefix(page + 1)) if end < sequence.known else None
-        if reader is None and (reader := self._readers.get(sequence.prefix(page))):
+        reader = self._readers.get(_claim(sequence, page + 1)) if end < sequence.known else None
+        if reader is None and (reader := self._readers.get(_claim(sequence, page))):
             # A system prompt seldom ends with a page.
             end = min(end, len(reader.given) - 1, len(sequence.given) - 1)
             end = start + common_length(reader.given[start:end], sequence.given[start:end])
@@ -97,6 +111,10 @@ class Prefixes:
             return False
         reader.is_awaited = True
         return True
+
+
+def _claim(sequence: Sequence, page: int) -> tuple[str, bytes]:
+    return sequence.account, sequence.prefix(page)
 
 
 def common_length(some: list[int], others: list[int]) -> int:

@@ -12,11 +12,12 @@ from shoal.model.trunk.forward import PAGE_TOKENS, Page
 class SharedPage:
     """A page, with what it holds for good and who holds it. Only the sequence that made it writes to it."""
 
-    __slots__ = ("holders", "memory", "prefix", "runners", "scores", "tokens")
+    __slots__ = ("holders", "memory", "opening", "prefix", "runners", "scores", "tokens")
 
     def __init__(self, memory: Page) -> None:
         self.memory = memory
         self.prefix = b""  # The hash of all that comes before it.
+        self.opening = b""  # The hash of the public tokens, if those end within it.
         self.tokens: list[int] = []  # Those whose KV others may use.
         self.scores: list[bytes] = []  # One for each of those, if its sequence scores its prompt.
         self.holders = 0
@@ -42,9 +43,12 @@ class Sequence:
         self.is_awaited = False  # Others wait for a prefix that it reads.
         self.promised_pages = 0
         self.used_at = 0.0
+        self.public = 0 if self.is_scored else version.public_tokens(prompt)  # All accounts share so many.
         # Scored pages are kept apart, so that all that one finds have the scores that it needs.
-        owner = f"{version.id} {self.is_scored and (len(prompt), options.logprobs)} {account}"
-        self._prefixes = [hashlib.sha256(owner.encode()).digest()]
+        kind = f"{version.id} {self.is_scored and (len(prompt), options.logprobs)} "
+        self.opening = hashlib.sha256(kind.encode() + array("i", prompt[: self.public]).tobytes()).digest()
+        self._prefixes = [self.opening + page.to_bytes(4) for page in range(self.public // PAGE_TOKENS)]
+        self._prefixes.append(hashlib.sha256(self.opening + account.encode()).digest())
 
     @property
     def known(self) -> int:
@@ -52,7 +56,10 @@ class Sequence:
         return max(self.tape.checked, len(self.given))
 
     def prefix(self, page: int) -> bytes:
-        """A hash of the version, the account and all tokens before that page. Those must be known."""
+        """Stands for the version and all tokens before that page, which must be known.
+
+        It stands for the account too, unless the whole page is public.
+        """
         prefixes = self._prefixes
         while len(prefixes) <= page:
             end = len(prefixes) * PAGE_TOKENS
