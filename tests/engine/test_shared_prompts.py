@@ -1,9 +1,12 @@
 """All accounts share the KV of a system prompt that the operator has named, and of nothing after it."""
 
 import random
+import subprocess
 
+import openai
 import pytest
 
+from shoal.cluster.local import SHOAL
 from shoal.engine.rules import Rules
 from shoal.model.text.tokenizer import Text
 from shoal.model.toy import toy_words
@@ -82,3 +85,19 @@ def test_many_accounts_in_little_memory_get_exact_replies_and_leave_nothing(seed
     assert max(reply.cached_tokens for reply in replies) == own_tokens(named)
     fleet.pass_time(2 * Rules().idle_kept_s)
     assert fleet.metric("kv_bytes") == 0 == cached(fleet, named, "the sea", "ada")
+
+
+@pytest.mark.cluster
+def test_the_setting_reaches_a_clusters_accounts(up):
+    named = f'{words(100)}\n"Café" 🐟 the sea'
+    cluster = up("--workers", 2, engines=1, shared_prompts=[named])
+    messages = [{"role": "system", "content": named}, {"role": "user", "content": words(80, seed=1)}]
+    body, counts = {"messages": messages, "seed": 1, "max_tokens": 8}, []
+    for account in "ada", "bob":
+        options = "--url", cluster.url, "--admin-key", (cluster.folder / "admin.key").read_text().strip()
+        key = subprocess.check_output([*SHOAL, "keys", "create", account, *options], text=True).strip()
+        with openai.OpenAI(base_url=f"{cluster.url}/v1", api_key=key) as client:
+            answer = client.chat.completions.create(model="shoal-toy", **body)
+        assert answer.choices[0].message.content == cluster.expected(body).text
+        counts.append(answer.usage.prompt_tokens_details.cached_tokens)
+    assert counts == [0, own_tokens(named)]
