@@ -105,8 +105,30 @@ def edit_json(path, **changes):
     path.write_text(json.dumps(json.loads(path.read_text()) | changes))
 
 
+def make_checkpoint_with_module(folder, settings=DEEPSEEK):
+    """Its last layer becomes a multi-token module's. Returns the model with that layer, and the module's rest."""
+    import safetensors.torch
+    import torch
+
+    depth, hidden = COMMON["num_hidden_layers"], COMMON["hidden_size"]
+    peer, _ = make_checkpoint(folder, settings | {"num_hidden_layers": depth + 1})
+    rest = {name: torch.rand(hidden) + 0.5 for name in ("enorm", "hnorm", "shared_head.norm")}
+    rest["eh_proj"] = torch.randn(hidden, 2 * hidden) * (2 * hidden) ** -0.5
+    rest |= {
+        "embed_tokens": peer.model.embed_tokens.weight.data,
+        "shared_head.head": peer.lm_head.weight.data,
+    }
+    stored = {f"model.layers.{depth}.{name}.weight": weight for name, weight in rest.items()}
+    safetensors.torch.save_file(stored, folder / "module.safetensors")
+    index = folder / "model.safetensors.index.json"
+    shards = json.loads(index.read_text())["weight_map"] | dict.fromkeys(stored, "module.safetensors")
+    edit_json(index, weight_map=shards)
+    edit_json(folder / "config.json", num_hidden_layers=depth)
+    return peer, rest
+
+
 def store_in_fp8(folder, block=(32, 48)):
-    """As DeepSeek-V3 is published: its layers' matrices in FP8, and a multi-token module after them.
+    """As DeepSeek-V3 is published: its layers' matrices in FP8, and some of a multi-token module after them.
 
     No matrix is a whole number of blocks both ways. Returns the weights that the folder now stands for.
     """
@@ -126,7 +148,7 @@ def store_in_fp8(folder, block=(32, 48)):
             stored[name], stored[f"{name}_scale_inv"] = (weight / spread).to(torch.float8_e4m3fn), scales
             meant[name] = stored[name].float() * spread
     layers = json.loads((folder / "config.json").read_text())["num_hidden_layers"]
-    stored[f"model.layers.{layers}.eh_proj.weight"] = torch.ones(4, 4)
+    stored.setdefault(f"model.layers.{layers}.eh_proj.weight", torch.ones(4, 4))
     safetensors.torch.save_file(stored, folder / "model.safetensors")
     (folder / "model.safetensors.index.json").unlink(missing_ok=True)
     fp8 = {"quant_method": "fp8", "fmt": "e4m3", "activation_scheme": "dynamic", "weight_block_size": block}

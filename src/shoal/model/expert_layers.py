@@ -17,7 +17,7 @@ class ExpertLayers:
         self._model = model
         self._kept: dict[int, tuple[Slice, ...]] = {}
         room_bytes = MEMORY_SHARE * psutil.virtual_memory().available
-        for layer, infos in enumerate(model.manifest.slices):
+        for layer, infos in enumerate(model.manifest.slices[: model.manifest.architecture.layers]):
             room_bytes -= sum(info.size_bytes for info in infos)
             if room_bytes >= 0:
                 self._kept[layer] = self._read(layer)

@@ -32,6 +32,7 @@ _RANGES = {
     "dense_layers": (0, 1024, 1),
     "dense_intermediate": (0, 65536, 16),
     "shared_intermediate": (0, 65536, 16),
+    "draft_layers": (0, 1, 1),
 }
 _EXPERT_RANGES = {"experts": (1, 4096, 1), "top_k": (1, 64, 1), "intermediate": (16, 16384, 16)}
 _LATENT_RANGES = {
@@ -93,6 +94,7 @@ class Architecture(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     shared_intermediate: int = 0  # Of an expert that every token takes, and that the trunk computes.
     latent: Latent | None = None  # None for grouped attention.
     sigmoid_router: SigmoidRouter | None = None  # None for a softmax.
+    draft_layers: int = 0  # A multi-token module's. It comes after the others, and no reply depends on it.
 
     def __post_init__(self) -> None:
         _check_ranges(self, _RANGES)
@@ -104,6 +106,8 @@ class Architecture(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
                 raise BadInput(f"{name} must be from 1e-20 to 1000, not {getattr(self, name)}")
         if self.dense_layers and not self.dense_intermediate:
             raise BadInput("dense layers need a dense_intermediate")
+        if self.draft_layers > self.layers:
+            raise BadInput("only a model with experts can have a multi-token module")
         if self.top_k > self.experts:
             raise BadInput(f"top_k ({self.top_k}) must not exceed experts ({self.experts})")
         if self.heads % self.kv_heads:
@@ -121,6 +125,14 @@ class Architecture(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     @property
     def depth(self) -> int:
         return self.dense_layers + self.layers
+
+    @property
+    def cached_layers(self) -> int:
+        return self.depth + self.draft_layers
+
+    @property
+    def served_layers(self) -> int:
+        return self.layers + self.draft_layers
 
     @property
     def uses_sigmoid(self) -> bool:
@@ -160,7 +172,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     name: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
     arithmetic: int
     architecture: Architecture
-    slices: list[list[SliceInfo]]  # By layer, in order of expert.
+    slices: list[list[SliceInfo]]  # By served layer, in order of expert.
     floors: list[Annotated[int, msgspec.Meta(ge=-100, le=60)]]  # A layer's sums count units of 2^floor.
     layers: list[FileInfo]  # The trunk's part of each layer, the dense ones first.
     ends: FileInfo  # The embedding, the RoPE tables, the last norm and the head.
@@ -170,6 +182,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     default_max_tokens: Size
     sampling_defaults: dict[str, float] = {}  # For the fields that a request leaves out.
     made_from: dict[str, str | int | float] = {}
+    draft_layers: list[FileInfo] = []  # The trunk's part of the multi-token module.
 
     def __post_init__(self) -> None:
         if not 1 <= self.arithmetic <= ARITHMETIC_REVISION:
@@ -178,7 +191,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
                 f"and this Shoal has revisions 1 to {ARITHMETIC_REVISION}"
             )
         shape = self.architecture
-        for name, count in (("slices", shape.layers), ("floors", shape.layers), ("layers", shape.depth)):
+        counts = dict.fromkeys(("slices", "floors"), shape.served_layers)
+        for name, count in (counts | {"layers": shape.depth, "draft_layers": shape.draft_layers}).items():
             if len(getattr(self, name)) != count:
                 raise BadInput(f"{name} must have one entry for each layer")
         for layer, slices in enumerate(self.slices):
@@ -197,7 +211,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     def files(self, *, with_slices: bool = True) -> dict[str, int]:
         """The size of every file, by hash."""
         slices = {info.hash: info.size_bytes for layer in self.slices if with_slices for info in layer}
-        return {info.hash: info.size_bytes for info in (*self.layers, self.ends, self.tokenizer)} | slices
+        others = *self.layers, *self.draft_layers, self.ends, self.tokenizer
+        return {info.hash: info.size_bytes for info in others} | slices
 
 
 class Damaged(BadInput):

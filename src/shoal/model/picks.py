@@ -41,6 +41,7 @@ def read_slice_picks(model: Model) -> Picks:
         raise BadInput(f"{path} is unusable ({error}): {remedy}") from None
     if list(map(len, by_expert)) != [shape.experts] * shape.layers:
         raise BadInput(f"{path} is not for {shape.layers} layers of {shape.experts} experts: {remedy}")
+    by_expert += [[0] * shape.experts] * shape.draft_layers  # The market measures these as drafts are made.
     return [
         [sum(counts[info.first_expert : info.first_expert + info.experts]) for info in slices]
         for counts, slices in zip(by_expert, model.manifest.slices, strict=True)

@@ -25,7 +25,7 @@ from shoal.model.format import (
 )
 from shoal.model.toy_slices import ToySlice
 from shoal.model.toy_text import CHAT, toy_tokenizer, toy_vocabulary, toy_words
-from shoal.model.toy_trunk import DEEPSEEK_V3, ROUTER_GAIN, SWIGLU_RMS, toy_ends, toy_layer
+from shoal.model.toy_trunk import DEEPSEEK_V3, ROUTER_GAIN, SWIGLU_RMS, toy_draft_layer, toy_ends, toy_layer
 from shoal.model.trunk.noise import NOISE_RMS, noise, shuffled
 from shoal.model.trunk.weights import Layer, Weights, encode_weights
 
@@ -67,6 +67,7 @@ def make_toy(
     architecture: Literal["plain", "deepseek_v3", "deepseek_v3_trunk"] = "plain",
     with_slices: bool = True,
     arithmetic: int = 1,  # So that a seed gives the version that it always gave.
+    multi_token: bool = False,
 ) -> Model:
     """Each router sends `hot_share` of its picks to `hot_experts` of the layer, or all they can take.
 
@@ -81,6 +82,7 @@ def make_toy(
         raise BadInput(
             f"architecture must be 'plain', 'deepseek_v3' or 'deepseek_v3_trunk', not {architecture!r}"
         )
+    shape = msgspec.structs.replace(shape, draft_layers=int(multi_token))
     skew = _Skew(float(hot_experts), float(hot_share), hot_layout)
     if experts_per_slice < 1:
         raise BadInput(f"experts_per_slice must be at least 1, not {experts_per_slice}")
@@ -100,14 +102,17 @@ def make_toy(
         return _add_slice(writer, made) if with_slices else made.info()
 
     with ThreadPoolExecutor(1 if with_slices else usable_cores()) as threads:
-        slices = [list(threads.map(make_slice, [layer] * len(ranges), ranges)) for layer in range(layers)]
+        served = range(shape.served_layers)
+        slices = [list(threads.map(make_slice, [layer] * len(ranges), ranges)) for layer in served]
+    modules = [toy_draft_layer(f"{seed} module", shape, floor)] if multi_token else []
     return writer.finish(
         Manifest(
             name="shoal-toy",
             arithmetic=arithmetic,
             architecture=shape,
             slices=slices,
-            floors=[floor] * layers,
+            floors=[floor] * len(served),
+            draft_layers=[writer.add(encode_weights(module)) for module in modules],
             layers=_add_layers(writer, str(seed), shape, make_layer, skew),
             ends=writer.add(encode_weights(toy_ends(str(seed), shape))),
             tokenizer=writer.add(toy_tokenizer()),
@@ -149,8 +154,10 @@ def vary_toy(base: Model, out: Path | str, *, seed: int, changed: float = 1.0) -
     flat = [info for layer in old.slices for info in layer]
     count = max(round(changed * len(flat)), changed > 0)
     renewed = {flat[index] for index in shuffled(f"{label} changed", len(flat))[:count]}
-    for kept in (old.ends.hash, old.tokenizer.hash, *(info.hash for info in flat if info not in renewed)):
-        writer.add(base.path(kept).read_bytes())
+    for kept in (old.ends, old.tokenizer, *old.draft_layers):
+        writer.add(base.read(kept.hash))
+    for info in set(flat) - renewed:
+        writer.add(base.read(info.hash))
     replacements = {
         info: _add_slice(
             writer, ToySlice(label, shape, old.arithmetic, info.layer, info.first_expert, info.experts)

@@ -4,12 +4,12 @@ import math
 
 import numpy as np
 
-from shoal.model.arithmetic import Floats, hadamard_block, sigmoid_table
+from shoal.model.arithmetic import Floats, hadamard, hadamard_block, sigmoid_table
 from shoal.model.format import Architecture, Latent, SigmoidRouter
 from shoal.model.toy_text import toy_words
 from shoal.model.trunk.noise import NOISE_RMS, float_noise, random_linear
 from shoal.model.trunk.rope import rope_frequencies, rope_table
-from shoal.model.trunk.weights import ABSENT, Ends, Layer, Linear, build_layer
+from shoal.model.trunk.weights import ABSENT, DraftLayer, Ends, Layer, Linear, build_draft_layer, build_layer
 
 DEEPSEEK_V3 = Architecture(
     layers=58,
@@ -45,6 +45,13 @@ def toy_layer(label: str, shape: Architecture, index: int, floor: int) -> Layer:
     return build_layer(_ToyLayer(label, shape, floor), shape, index)
 
 
+def toy_draft_layer(label: str, shape: Architecture, floor: int) -> DraftLayer:
+    """It passes the token's embedding on as it is. Much of a toy's state is that, so some guesses are right."""
+    scales = np.full(shape.hidden, 1 / hadamard_block(shape.hidden), np.float32)
+    identity = Linear.from_rows(hadamard(np.eye(shape.hidden, dtype=np.float32)).astype(np.int8), scales)
+    return build_draft_layer(_ToyLayer(label, shape, floor), shape)._replace(from_token=identity)
+
+
 def toy_ends(label: str, shape: Architecture) -> Ends:
     head = random_linear(f"{label} head", shape.vocab, shape.hidden, _HEAD_GAIN)
     head.bias[len(toy_words()) :] = _NEVER
@@ -72,6 +79,7 @@ class _ToyLayer:
             "router": ROUTER_GAIN,
             "output": residual,
             "down": residual,
+            "from_state": residual / 2,
         }
         if latent := shape.latent:
             self._gains["keys"] = math.sqrt(latent.key_dim / (latent.rank * hadamard_block(latent.rank)))

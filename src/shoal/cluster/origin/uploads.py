@@ -22,7 +22,7 @@ from shoal.errors import BadInput
 from shoal.model.format import MAX_MANIFEST_BYTES, Damaged, Manifest, Model
 from shoal.model.slice_store import SliceStore, SliceStoreAway
 from shoal.model.text.tokenizer import Text
-from shoal.model.trunk.weights import load_ends, load_layer
+from shoal.model.trunk.weights import load_draft_layer, load_ends, load_layer
 from shoal.store.base import StoreAway
 
 VERSION = "{version:[0-9a-f]{64}}"
@@ -136,6 +136,8 @@ def check_trunk(model: Model) -> None:
     shape = model.manifest.architecture
     for index, info in enumerate(model.manifest.layers):
         load_layer(model.path(info.hash), shape, index)
+    for info in model.manifest.draft_layers:
+        load_draft_layer(model.path(info.hash), shape)
     load_ends(model.path(model.manifest.ends.hash), shape)
 
 

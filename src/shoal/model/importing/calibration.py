@@ -23,8 +23,9 @@ from shoal.model.sweep import Sweeper
 from shoal.model.trunk.forward import fastest_kernels
 from shoal.model.trunk.kv_cache import KVCache
 from shoal.model.trunk.layerwise import single_layer
+from shoal.model.trunk.multi_token import Joiner
 from shoal.model.trunk.spec import add_experts
-from shoal.model.trunk.weights import Ends, Layer
+from shoal.model.trunk.weights import DraftLayer, Ends, Layer, Weights
 
 _MAX_TOKENS = 1024
 MAX_TEXT_CHARACTERS = 100_000
@@ -36,7 +37,7 @@ class Calibration:
     def __init__(
         self, shape: Architecture, ends: Ends, tokenizer: Tokenizer, pool: Executor, threads: int
     ) -> None:
-        tokens = _standard_tokens(tokenizer, shape)
+        self._tokens = tokens = _standard_tokens(tokenizer, shape)
         self._shape = shape
         self._ends = ends
         self._pool = pool
@@ -46,6 +47,11 @@ class Calibration:
     def pass_dense(self, layer: Layer) -> None:
         if self._shape.layers:
             self._advance(layer)
+
+    def enter(self, module: DraftLayer) -> None:
+        """From the last layer's output to the input of the module's."""
+        join = Joiner(Weights(self._shape, [], self._ends), module, fastest_kernels)
+        self.hidden = join(self.hidden, self._ends.norm, [*self._tokens[1:], self._tokens[0]])
 
     def fit(self, layer: Layer, slices: tuple[Slice, ...]) -> tuple[Layer, int, list[int]]:
         """The next layer, with its floor folded into `experts_scale`; that floor; and its experts' picks."""

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats
@@ -35,10 +36,12 @@ class Checkpoint:
             self._list_all(shards)
         elif isinstance(total_bytes := index.metadata.get("total_size"), int):
             self._shard_bytes = total_bytes // len(shards)
-        self._shard_of = {name: shard for name, shard in self._shard_of.items() if not self._is_spare(name)}
         self._stacks = GRANITE_STACKS if self.config.granite_names else None
         if in_layer(self.config.architecture.depth - 1, FUSED_STACKS.gate_up) in self._shard_of:
             self._stacks = FUSED_STACKS
+        if self._has_multi_token_module():
+            self.config = self.config._replace(architecture=replace(self.config.architecture, draft_layers=1))
+        self._shard_of = {name: shard for name, shard in self._shard_of.items() if not self._is_spare(name)}
         self._aliases = self._tie()
         self._parts = self._expected_parts()
         self._check_names()
@@ -111,10 +114,16 @@ class Checkpoint:
             self._stored |= listed
             self._shard_of |= dict.fromkeys(listed, shard)
 
+    def _has_multi_token_module(self) -> bool:
+        """A whole one. A fine-tune's config often names it, though its tensors were not saved."""
+        sizes = tensor_names.layer_sizes(self.config, self.config.architecture.depth, self._stacks)
+        return bool(self.config.spare_layers) and sizes.keys() <= self._shard_of.keys()
+
     def _is_spare(self, name: str) -> bool:
-        depth = self.config.architecture.depth
-        spare_layers = tuple(in_layer(depth + index) for index in range(self.config.spare_layers))
-        return name.startswith(spare_layers) or name.endswith(_ROPE_BUFFER)
+        shape, count = self.config.architecture, self.config.spare_layers
+        spare = [in_layer(index) for index in range(shape.cached_layers, shape.depth + count)]
+        spare += [in_layer(shape.depth, copied) for copied in tensor_names.COPIED_ENDS if count]
+        return name.startswith(tuple(spare)) or name.endswith(_ROPE_BUFFER)
 
     def _tie(self) -> dict[str, str]:
         """Either of a tied pair stands in for the other. If both are there, each keeps its own values."""
@@ -124,7 +133,7 @@ class Checkpoint:
         }
 
     def _expected_parts(self) -> list[tensor_names.Sizes]:
-        indexes = range(self.config.architecture.depth)
+        indexes = range(self.config.architecture.cached_layers)
         layers = [tensor_names.layer_sizes(self.config, index, self._stacks) for index in indexes]
         return [tensor_names.end_sizes(self.config), *layers]
 

@@ -38,7 +38,7 @@ class Config(NamedTuple):
     yarn: Yarn | None = None
     rope_in_pairs: bool = False  # A RoPE key's values turn with their neighbours, not with the other half.
     fp8_block: tuple[int, int] | None = None
-    spare_layers: int = 0  # After the model's own. They predict further tokens, and are passed over.
+    spare_layers: int = 0  # After the model's own. They are multi-token modules, and only the first is used.
 
 
 class _Family(msgspec.Struct, kw_only=True):

@@ -12,7 +12,11 @@ from shoal.model.importing.tensor_names import (
     CHOICE_BIAS,
     EMBEDDING,
     HEAD,
+    HEAD_NORM,
+    JOINT,
     LAST_NORM,
+    STATE_NORM,
+    TOKEN_NORM,
     in_layer,
     router_name,
     swiglu_name,
@@ -20,6 +24,7 @@ from shoal.model.importing.tensor_names import (
 from shoal.model.trunk.rope import rope_frequencies, rope_table
 from shoal.model.trunk.weights import (
     ABSENT,
+    DraftLayer,
     Ends,
     GroupedAttention,
     LatentAttention,
@@ -68,6 +73,18 @@ class LayerConverter:
             experts_norm=self._tensor("post_attention_layernorm.weight"),
             routing=None if column_scales is None else self._routing(column_scales),
             swiglu=self._swiglu() if self._shape.swiglu_width(self._index) else None,
+        )
+
+    def convert_module(self, layer: Layer) -> DraftLayer:
+        """The paper puts the state before the token's embedding. The published weights have it after."""
+        from_token, from_state = np.hsplit(self._tensor(JOINT), 2)
+        return DraftLayer(
+            token_norm=self._tensor(TOKEN_NORM),
+            from_token=Linear.from_rows(*quantize_rows(from_token)),
+            state_norm=self._tensor(STATE_NORM),
+            from_state=Linear.from_rows(*quantize_rows(from_state)),
+            layer=layer,
+            head_norm=self._tensor(HEAD_NORM),
         )
 
     def _grouped_attention(self) -> GroupedAttention:

@@ -87,7 +87,8 @@ def import_model(
         if origin.stamp() != stamp:
             raise BadInput(f"{source} changed during the import: run it again")
         ends, *layers = progress.parts
-        write_picks(out, [layer.picks or [0] * shape.experts for layer in layers if layer.slices])
+        own, modules = layers[: shape.depth], layers[shape.depth :]
+        write_picks(out, [layer.picks or [0] * shape.experts for layer in own if layer.slices])
         model = writer.finish(
             Manifest(
                 name=name or origin.name,
@@ -95,7 +96,8 @@ def import_model(
                 architecture=shape,
                 slices=[layer.slices for layer in layers if layer.slices],
                 floors=[layer.floor for layer in layers if layer.floor is not None],
-                layers=[layer.trunk for layer in layers],
+                layers=[layer.trunk for layer in own],
+                draft_layers=[layer.trunk for layer in modules],
                 ends=ends.trunk,
                 tokenizer=writer.add(tokenizer_file),
                 chat=chat,
@@ -145,7 +147,7 @@ class _Conversion:
             )
         ends = load_ends(self._writer.path(progress.parts[0].trunk.hash), self._shape)
         calibration = Calibration(self._shape, ends, tokenizer, self._pool, usable_cores())
-        done, depth = len(progress.parts) - 1, self._shape.depth
+        done, depth = len(progress.parts) - 1, self._shape.cached_layers
         if done:
             calibration.hidden.ravel()[:] = np.frombuffer(progress.parts[-1].hidden, np.float32)
         for index in tqdm(range(done, depth), "Converting", total=depth, initial=done, unit="layer"):
@@ -161,10 +163,13 @@ class _Conversion:
         column_scales = output_scales(self._checkpoint, index, self._pool)
         slices = self._write_slices(index, column_scales)
         written = tuple(Slice.load(self._writer.path(info.hash)) for info in slices)
-        layer, floor, picks = calibration.fit(converter.convert(column_scales), written)
-        return ImportedPart(
-            self._writer.add(encode_weights(layer)), slices, floor, calibration.hidden.tobytes(), picks
-        )
+        layer = converter.convert(column_scales)
+        module = converter.convert_module(layer) if index == self._shape.depth else None
+        if module:
+            calibration.enter(module)
+        layer, floor, picks = calibration.fit(layer, written)
+        trunk = self._writer.add(encode_weights(module._replace(layer=layer) if module else layer))
+        return ImportedPart(trunk, slices, floor, calibration.hidden.tobytes(), picks)
 
     def _write_slices(self, index: int, column_scales: Floats) -> list[SliceInfo]:
         experts = range(self._shape.experts)
@@ -200,7 +205,7 @@ def _experts_per_slice(shape: Architecture, slice_mb: float | None) -> int:
 def _check_disk(checkpoint: Checkpoint, out: Path, parts_done: int, *, keeps_slices: bool) -> None:
     """A weight takes a byte, and one of the embedding takes four."""
     shape = checkpoint.config.architecture
-    parts = range(parts_done, shape.depth + 1)
+    parts = range(parts_done, shape.cached_layers + 1)
     model_bytes = sum(map(checkpoint.trunk_weights, parts))
     layers = sum(part > shape.dense_layers for part in parts)
     model_bytes += (layers if keeps_slices else min(layers, 1)) * shape.experts * _expert_bytes(shape)

@@ -8,6 +8,10 @@ EMBEDDING = "model.embed_tokens.weight"
 HEAD = "lm_head.weight"
 LAST_NORM = "model.norm.weight"
 CHOICE_BIAS = "mlp.gate.e_score_correction_bias"
+# A multi-token module has these beside a layer's own.
+TOKEN_NORM, STATE_NORM, JOINT = "enorm.weight", "hnorm.weight", "eh_proj.weight"
+HEAD_NORM = "shared_head.norm.weight"
+COPIED_ENDS = "embed_tokens.", "shared_head.head."  # The same as the model's.
 
 Sizes = dict[str, list[int]]
 
@@ -53,6 +57,9 @@ def layer_sizes(config: Config, index: int, stacks: Stacks | None) -> Sizes:
         sizes |= _swiglu(swiglu_name(config, index), shape.hidden, width)
     if index >= shape.dense_layers:
         sizes |= _experts(config, stacks)
+    if index >= shape.depth:
+        sizes |= {name: [shape.hidden] for name in (TOKEN_NORM, STATE_NORM, HEAD_NORM)}
+        sizes[JOINT] = [shape.hidden, 2 * shape.hidden]
     return {in_layer(index, name): size for name, size in sizes.items()}
 
 

@@ -92,7 +92,7 @@ static bool read_pages(const Trunk *trunk, PyObject *cache, Step *step) {
         return trunk_refuse("a step's rows must fit its cache and the model's context");
     }
     if (!(step->addresses = PyMem_Malloc(count * sizeof(int8_t *)))) return PyErr_NoMemory();
-    const size_t page_bytes = depth(trunk) * trunk->kv_heads * stretch_bytes(trunk);
+    const size_t page_bytes = (depth(trunk) + trunk->draft_layers) * trunk->kv_heads * stretch_bytes(trunk);
     for (size_t i = 0; i < count; i++) {
         PyObject *page = PyList_GET_ITEM(step->pages, i);
         if (!PyByteArray_CheckExact(page) || (size_t)PyByteArray_GET_SIZE(page) != page_bytes) {

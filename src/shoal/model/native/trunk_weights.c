@@ -14,7 +14,7 @@ static Trunk read_shape(PyObject *numbers) {
         FIELD(hidden), FIELD(heads), FIELD(kv_heads), FIELD(head_dim), FIELD(vocab), FIELD(context),
         FIELD(query_rank), FIELD(rank), FIELD(key_dim), FIELD(value_dim), FIELD(groups), FIELD(top_groups),
         FIELD(norm_epsilon), FIELD(attention_scale), FIELD(attention_factor), FIELD(qk_norm),
-        FIELD(renormalize_gates),
+        FIELD(renormalize_gates), FIELD(draft_layers),
     };
 #undef FIELD
 }

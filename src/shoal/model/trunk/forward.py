@@ -7,10 +7,11 @@ from shoal.model.arithmetic import Floats
 from shoal.model.format import Model
 from shoal.model.trunk.check import check_known_answer
 from shoal.model.trunk.kv_cache import PAGE_TOKENS, KVCache, Page, kv_bytes_per_token
+from shoal.model.trunk.multi_token import MultiToken
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
 from shoal.model.trunk.sampling import sample
 from shoal.model.trunk.spec import Hidden, Kernels, Last, NumpyTrunk, Step
-from shoal.model.trunk.weights import Weights
+from shoal.model.trunk.weights import Weights, load_draft_layer
 
 __all__ = [
     "PAGE_TOKENS",
@@ -46,12 +47,19 @@ class Trunk:
         self._shape = weights.architecture
         self._embedding = weights.ends.embedding
         self._kernels = self._open(weights, threads)
+        self.multi_token = self._open_module(model, weights, threads)
         self.new_page = self.new_cache().new_page
         self.kv_bytes_per_token = kv_bytes_per_token(self._shape)
         self.page_bytes = PAGE_TOKENS * self.kv_bytes_per_token
 
     def _open(self, weights: Weights, threads: int) -> Kernels:
         return fastest_kernels(weights, threads)
+
+    def _open_module(self, model: Model, weights: Weights, threads: int) -> MultiToken | None:
+        if not model.manifest.draft_layers:
+            return None
+        module = load_draft_layer(model.path(model.manifest.draft_layers[0].hash), self._shape)
+        return MultiToken(weights, module, lambda each: fastest_kernels(each, threads))
 
     def new_cache(self, tokens: int = 0) -> KVCache:
         return self._cache_type(self._shape, tokens)

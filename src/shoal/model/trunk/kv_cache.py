@@ -39,7 +39,7 @@ def _layout(shape: Architecture) -> _Layout:
 
     For the keys a panel's outputs are tokens, and for the values its inputs are. An int16 is a pair of keys.
     """
-    heads = shape.depth, shape.kv_heads
+    heads = shape.cached_layers, shape.kv_heads
     key_pairs = (shape.head_dim + (shape.latent.rank if shape.latent else 0)) // 2
     value_width = 0 if shape.latent else shape.head_dim
     stretch = [
@@ -110,7 +110,7 @@ class KVCache:
         )
 
     def read(self, layer: int, end: int) -> Entries:
-        size = self._layout.page.itemsize // self._shape.depth
+        size = self._layout.page.itemsize // self._shape.cached_layers
         needed = self.pages[: -(-end // PAGE_TOKENS)]
         joined = b"".join(memoryview(page)[layer * size : (layer + 1) * size] for page in needed)
         pages = np.frombuffer(joined, self._layout.page.base).reshape(len(needed), -1)

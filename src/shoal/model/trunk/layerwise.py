@@ -7,6 +7,7 @@ from shoal.model.trunk.weights import Ends, Layer, Weights
 
 
 def single_layer(shape: Architecture, layer: Layer, ends: Ends) -> Weights:
+    shape = replace(shape, draft_layers=0)
     if layer.routing:
         alone = replace(shape, dense_layers=0, layers=1)
     else:

@@ -88,6 +88,17 @@ class Ends(NamedTuple):
     sigmoid: Floats = ABSENT  # The table, if a layer needs it.
 
 
+class DraftLayer(NamedTuple):
+    """A multi-token module. Its layer takes a projection of a token's embedding plus one of a last state."""
+
+    token_norm: Floats
+    from_token: Linear
+    state_norm: Floats
+    from_state: Linear
+    layer: Layer
+    head_norm: Floats  # The head itself is the model's.
+
+
 class Weights(NamedTuple):
     architecture: Architecture
     layers: list[Layer]  # The dense ones too.
@@ -132,6 +143,17 @@ def build_layer(source: Source, shape: Architecture, index: int) -> Layer:
     )
 
 
+def build_draft_layer(source: Source, shape: Architecture) -> DraftLayer:
+    return DraftLayer(
+        token_norm=source.floats("token_norm", shape.hidden),
+        from_token=source.linear("from_token", shape.hidden, shape.hidden),
+        state_norm=source.floats("state_norm", shape.hidden),
+        from_state=source.linear("from_state", shape.hidden, shape.hidden),
+        layer=build_layer(source, shape, shape.depth),
+        head_norm=source.floats("head_norm", shape.hidden),
+    )
+
+
 def _build_attention(source: Source, shape: Architecture) -> GroupedAttention | LatentAttention:
     hidden, heads, head_dim, latent = shape.hidden, shape.heads, shape.head_dim, shape.latent
     if latent is None:
@@ -163,25 +185,29 @@ def build_ends(source: Source, shape: Architecture) -> Ends:
 
 
 def named_tensors(
-    part: Layer | Ends | GroupedAttention | LatentAttention | Routing | SwiGLU,
+    part: DraftLayer | Layer | Ends | GroupedAttention | LatentAttention | Routing | SwiGLU,
 ) -> dict[str, NDArray[Any]]:
     tensors: dict[str, NDArray[Any]] = {}
     for name, value in part._asdict().items():
         if isinstance(value, Linear):
             tensors |= {f"{name}.{field}": tensor for field, tensor in value._asdict().items()}
-        elif isinstance(value, GroupedAttention | LatentAttention | Routing | SwiGLU):
+        elif isinstance(value, Layer | GroupedAttention | LatentAttention | Routing | SwiGLU):
             tensors |= named_tensors(value)
         elif value is not None and value.size:
             tensors[name] = np.ascontiguousarray(value)
     return tensors
 
 
-def encode_weights(part: Layer | Ends) -> bytes:
+def encode_weights(part: DraftLayer | Layer | Ends) -> bytes:
     return safetensors.numpy.save(named_tensors(part))
 
 
 def load_layer(path: Path, shape: Architecture, index: int) -> Layer:
     return build_layer(_File(path), shape, index)
+
+
+def load_draft_layer(path: Path, shape: Architecture) -> DraftLayer:
+    return build_draft_layer(_File(path), shape)
 
 
 def load_ends(path: Path, shape: Architecture) -> Ends:
