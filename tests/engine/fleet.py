@@ -11,9 +11,9 @@ from shoal.model.experts.packing import SUM_BITS, pack, split, unpack
 from shoal.model.experts.work import SUMS, Work, encode_work, read_rows
 from shoal.wire.chat_messages import Watch
 from shoal.wire.cluster_map import Cell, layer_of
-from shoal.wire.row_messages import CellHealth, Drop, Health, Keep, Mixed, Rows, Verdict
+from shoal.wire.row_messages import CellHealth, Drop, Health, Keep, Mixed, Rows, Stuck, Verdict
 from tests.engine.hosting import Link, commit, make_engine, step
-from tests.promises.toys import HIDDEN, LAYERS, toy, weights
+from tests.promises.toys import HIDDEN, toy, weights
 
 TURN_S = 0.01
 
@@ -27,6 +27,9 @@ class Fleet:
         self.rows_a_turn, self.judges, self.busy = float("inf"), True, 0.0
         self._lies, self._lie = lies, lie
         self._models = {model.version: model for model in models or (toy(), toy(1))}
+        shape = next(iter(self._models.values())).manifest.architecture
+        self.cells = [Cell(layer, ("d",), layer >= shape.layers) for layer in range(shape.served_layers)]
+        self.unheld, self.silent = set(), set()  # Layers that have no holder, and those that never answer.
         self._out = {}  # The batches that are running, by whether they are urgent.
         self.stalled = None  # A batch that never ends.
         self._turns = 0
@@ -38,7 +41,7 @@ class Fleet:
         self.tick()
 
     def follow(self, versions):
-        self.engine.follow(set(versions), [Cell(layer, ("d",)) for layer in range(LAYERS)], 1, self.now)
+        self.engine.follow(set(versions), self.cells, 1, self.now)
 
     def metric(self, name):
         return self.engine.metrics()[name]
@@ -48,7 +51,7 @@ class Fleet:
         return reply.start_on(self.engine, self.now)
 
     def tick(self):
-        cells = [CellHealth(layer, 1, **self.health) for layer in range(LAYERS)]
+        cells = [CellHealth(at, int(at not in self.unheld), **self.health) for at in range(len(self.cells))]
         self.engine.handle(self._link, Health(cells), self.now)
         self.engine.tick(self.now, self.busy)
 
@@ -117,6 +120,9 @@ class Fleet:
             self.engine.handle(self._link, Verdict(job, owed is None), self.now)
             return
         model, layer = self._models[owed.version], layer_of(owed.cell)
+        if layer in self.silent:
+            self.engine.handle(self._link, Stuck(job, f"layer {layer}"), self.now)
+            return
         slices = tuple(weights(model)[info.hash] for info in model.manifest.slices[layer])
         work = Work(model.manifest.floors[layer], SUMS, read_rows(owed.rows, HIDDEN))
         rows = list(split(compute(slices, encode_work(work))[0], HIDDEN))

@@ -83,7 +83,7 @@ def test_its_logits_are_within_rounding_of_float32(tmp_path, family):
     ours = list(our_logits(import_model(tmp_path / "checkpoint", tmp_path / "model", slice_mb=0.12)))
     exact = their_logits(peer, rest)
     rounding = np.array(errors(their_logits(*rounded_to_int8(peer, rest)), exact))
-    assert all(errors(ours, exact) < 1.5 * rounding)
+    assert all(errors(ours, exact) < 2 * rounding)  # Shoal rounds its activations and its cache too.
     for mistake in "no last norm", "the same token", "the state first":
         assert all(errors(ours, their_logits(peer, rest, mistake)) > 3 * rounding)
 

@@ -7,17 +7,18 @@ cell's two, and makes a newcomer the standby first. A layout that is even stays 
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from shoal.wire.cluster_map import Cell, Process
 
 
-def resize(cells: Sequence[Cell], layers: int, cells_per_layer: int) -> list[Cell]:
+def resize(cells: Sequence[Cell], layers: int, cells_per_layer: int, draft_layers: int = 0) -> list[Cell]:
     """Cells that exist keep their dispatchers, and new ones have none yet."""
     resized: list[Cell] = []
-    for layer in range(layers):
+    for layer in range(layers + draft_layers):
         existing = [cell for cell in cells if cell.layer == layer]
         resized += (existing + [Cell(layer, ())] * cells_per_layer)[:cells_per_layer]
-    return resized
+    return [replace(cell, only_drafts=cell.layer >= layers) for cell in resized]
 
 
 def repair(cells: Sequence[Cell], dispatchers: Sequence[Process]) -> list[Cell]:
@@ -57,7 +58,7 @@ class _Layout:
             self.assign(index, *(name for name in cell.dispatchers if name in self.home))
 
     def cells(self, before: Sequence[Cell]) -> list[Cell]:
-        return [Cell(cell.layer, pair) for cell, pair in zip(before, self.pairs, strict=True)]
+        return [replace(cell, dispatchers=pair) for cell, pair in zip(before, self.pairs, strict=True)]
 
     def assign(self, index: int, *pair: str) -> None:
         self._count(self.pairs[index], -1)

@@ -30,7 +30,8 @@ class Version:
 
         It must have a whole named prompt, or an account could find one out, token by token.
         """
-        return max((len(each) for each in self._openings if prompt[: len(each)] == each), default=0)
+        named = max((len(each) for each in self._openings if prompt[: len(each)] == each), default=0)
+        return max(named - self.shape.draft_layers, 0)  # A module's KV depends on the next token too.
 
 
 def _opening(text: Text, system_prompt: str) -> list[int]:

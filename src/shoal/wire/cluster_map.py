@@ -24,11 +24,12 @@ class Process(msgspec.Struct, frozen=True):
     device_url: str = ""  # Where devices dial a dispatcher.
 
 
-class Cell(msgspec.Struct, frozen=True):
+class Cell(msgspec.Struct, frozen=True, omit_defaults=True):
     """Devices that together cover one layer. `cells_by_id` numbers them."""
 
     layer: int
     dispatchers: tuple[str, ...]  # The primary, then the standby if there is one.
+    only_drafts: bool = False  # Its layer is a multi-token module's in every version that has it.
 
 
 class ClusterMap(Message):

@@ -10,6 +10,6 @@ def cluster_obstacle(cluster_map: ClusterMap, unfit: Collection[str]) -> str | N
     if all(engine.name in unfit for engine in cluster_map.engines):
         return "no engine has loaded the model"
     served = {cell.layer for cell in cluster_map.cells if any(name not in unfit for name in cell.dispatchers)}
-    if unserved := {cell.layer for cell in cluster_map.cells} - served:
+    if unserved := {cell.layer for cell in cluster_map.cells if not cell.only_drafts} - served:
         return f"no dispatcher can check layer {min(unserved)}"
     return None

@@ -125,7 +125,9 @@ class Leader:
             for key, beat in await self._store.scan(MEMBERS_PREFIX)
         }
         if self._planner is None:
-            self._planner = Planner(self._role.settings, self.epoch, state, self._layers_of, self._carries)
+            self._planner = Planner(
+                self._role.settings, self.epoch, state, self._layers_of, self._carries, self._draft_layers_of
+            )
         planned = self._planner.step(state, beats, wanted, elapsed_s, is_staged)
         if planned is not state:
             if not await self._store.cas(STATE_KEY, record.revision, msgspec.msgpack.encode(planned)):
@@ -181,6 +183,10 @@ class Leader:
     def _layers_of(self, version: str) -> int | None:
         manifest = self._role.library.manifest(version)
         return manifest.architecture.layers if manifest else None
+
+    def _draft_layers_of(self, version: str) -> int:
+        manifest = self._role.library.manifest(version)
+        return manifest.architecture.draft_layers if manifest else 0
 
     def _carries(self, version: str) -> bool:
         return self._market_rebuilt and version in self._followed.versions and self._market.carries(version)

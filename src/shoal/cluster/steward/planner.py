@@ -34,9 +34,11 @@ class Planner:
         inherited: State,
         layers_of: Callable[[str], int | None],
         carries: Callable[[str], bool],
+        draft_layers_of: Callable[[str], int] = lambda version: 0,
     ) -> None:
         self._settings, self._epoch = settings, epoch
         self._layers_of, self._carries = layers_of, carries
+        self._draft_layers_of = draft_layers_of
         # The founders start together, so the first layout waits for them all.
         self.roster = Membership(inherited.members or list(settings.store_members), settings.away_s)
         self._rollout = Rollout()
@@ -109,7 +111,8 @@ class Planner:
         cells = before.cells
         depths = [layers for version in versions if (layers := self._layers_of(version))]
         if versions and len(depths) == len(versions):
-            cells = placement.resize(cells, max(depths), self._settings.cells_per_layer)
+            layers, draft_layers = max(zip(depths, map(self._draft_layers_of, versions), strict=True))
+            cells = placement.resize(cells, layers, self._settings.cells_per_layer, draft_layers)
         cells = placement.repair(cells, dispatchers)
         # While a member is silent, a step could leave a cell with no dispatcher that has its devices.
         calm = cells == before.cells and set(self.roster.mapped) <= set(self.roster.live)

@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 from shoal.engine.chat import Chat, GuessRecord
 from shoal.engine.drafter import Drafter, Guess, Offer
+from shoal.engine.drafts.multi_token import ModuleDrafter
 from shoal.engine.rules import CHAT_MEMORY, DOUBT, ENGINE_MEMORY, Rules
 
 log = logging.getLogger(__name__)
@@ -96,7 +97,8 @@ class Drafting:
         except Exception:
             log.exception("the drafter failed")
 
-    def ask(self, chat: Chat, offer: Offer) -> None:
+    def ask(self, chat: Chat, offer: Offer, module: ModuleDrafter, now: float) -> None:
+        """The model's own module goes before any other drafter."""
         if not chat.drafts.is_open:
             self.open(chat)
         chat.drafts.allowance = chat.drafts.allowance % 1 + self._drafts_a_pass
@@ -106,7 +108,8 @@ class Drafting:
         bar = self.bar / self._trust(chat)
         if chat.drafts.guesser and most > 0 and bar <= 1:
             try:
-                chat.drafts.guesser.guess(chat.tape.tokens, most, bar, offer)
+                if not module.guess(chat, most, bar, offer, now):
+                    chat.drafts.guesser.guess(chat.tape.tokens, most, bar, offer)
             except Exception:
                 log.exception("the drafter failed")
                 self.close(chat)

@@ -10,6 +10,7 @@ from typing import Protocol
 
 from shoal.engine.chat import Chat, Pass
 from shoal.engine.drafter import Guess
+from shoal.engine.drafts.multi_token import Chain, Lead, ModuleDrafter
 from shoal.engine.kv.pages import Pages
 from shoal.engine.plan.cadence import Cadence
 from shoal.engine.plan.drafting import Drafting
@@ -44,6 +45,7 @@ class Passes:
     ) -> None:
         self.ready = Ready(rules)
         self.jobs = Jobs(routes, self, self.ready.add)
+        self._module = ModuleDrafter(routes, self.jobs)
         self.moved: set[Chat] = set()  # Their prompts have, so admission may be able to send more.
         self.rollbacks = 0
         self.work_tokens = 0
@@ -93,7 +95,7 @@ class Passes:
                 self._let_follow(pass_.following, layer)
             if layer == 0 and not pass_.is_reply:
                 self.moved.add(pass_.chat)
-            if pass_.layer < pass_.version.layers:
+            if pass_.layer < pass_.version.layers or batch.trunk.multi_token:
                 self.jobs.ask(pass_, layer, rows, now)
             elif pass_.scored:
                 # The last layer's experts feed nothing but the logits.
@@ -101,9 +103,15 @@ class Passes:
                 self.jobs.ask(pass_, layer, rows[-row_bytes * pass_.scored :], now)
             else:
                 self._finish(pass_, now)
-        for index, sampling in enumerate(batch.samplings):
-            if sampling.pass_.live:
-                self._commit_picks(sampling.pass_, batch.picks[index], now)
+        for index, (pass_, _, _) in enumerate(batch.samplings):
+            if pass_.live and pass_.scored:
+                self._commit_picks(pass_, batch.picks[index], batch.leads.get(pass_), now)
+            elif pass_.live:  # Only the multi-token module has read it.
+                if pass_.following:
+                    self._let_follow(pass_.following, pass_.layer)
+                self._finish(pass_, now)
+        for chain in batch.chains:
+            self._module.commit(chain, now)
 
     def on_checked(self, pass_: Pass, now: float) -> None:
         if pass_.finished_at is not None:
@@ -112,6 +120,8 @@ class Passes:
             self._settle(pass_.chat, now)
 
     def on_wrong(self, pass_: Pass, now: float) -> None:
+        if isinstance(pass_, Chain):  # Its guesses are judged like any.
+            return
         chat = pass_.chat
         self.rollbacks += 1
         # Its first token stays, unless that is only a draft.
@@ -138,7 +148,7 @@ class Passes:
         chat.timing.stride_start = now, tape.sampled
         chat.timing.usual_stride_s = self._cadence.stride_s
         if self._drafting.is_wanted:
-            self._drafting.ask(chat, partial(self._take_guesses, chat, tape.sampled))
+            self._drafting.ask(chat, partial(self._take_guesses, chat, tape.sampled), self._module, now)
         self._start_chain(chat)
 
     def _take_guesses(self, chat: Chat, position: int, guesses: Sequence[Guess]) -> None:
@@ -175,7 +185,7 @@ class Passes:
         chat.passes.append(pass_)
         chat.fed = end
 
-    def _commit_picks(self, pass_: Pass, picks: list[Pick], now: float) -> None:
+    def _commit_picks(self, pass_: Pass, picks: list[Pick], lead: Lead | None, now: float) -> None:
         chat, tape = pass_.chat, pass_.chat.tape
         was_drafted = False
         for pick in picks:
@@ -195,6 +205,8 @@ class Passes:
                 self._end_stride(chat, now)
         elif pass_.following:
             self._let_follow(pass_.following, pass_.layer)
+        if lead and picks:
+            self._module.leads[chat] = lead
         self._reply(chat, now)
         self._finish(pass_, now)
 
@@ -265,5 +277,6 @@ class Passes:
                 pass_.previous.following = None
         chat.fed = fed
         chat.drafts.chances.clear()
+        self._module.drop(chat)
         chat.tape.truncate(tokens)
         chat.feed_until = max(chat.read_until, min(chat.feed_until, chat.tape.sampled))

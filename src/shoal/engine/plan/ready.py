@@ -6,6 +6,7 @@ import math
 from collections import Counter
 
 from shoal.engine.chat import Pass, Turn
+from shoal.engine.drafts.multi_token import Chain
 from shoal.engine.rules import FADING, TIMER_S, Rules
 from shoal.engine.run.batch import Batch, Sampling
 
@@ -48,7 +49,7 @@ class Ready:
         return 3 * self.costs[True].unit_s / row_s if row_s else 0.0
 
     def add(self, pass_: Pass) -> None:
-        if pass_.layer == pass_.version.layers and not _can_sample(pass_):
+        if pass_.layer == pass_.version.layers and pass_.scored and not _can_sample(pass_):
             self.parked.append(pass_)
         elif pass_.is_reply:
             self.replies.append(pass_)
@@ -100,7 +101,7 @@ class Ready:
 
     def _batch(self, is_urgent: bool, passes: list[Pass]) -> Batch:
         version = passes[0].version
-        advancing, steps, samplings = [], [], []
+        advancing, steps, samplings, chains = [], [], [], []
         weight = 0.0
         for pass_ in passes:
             if not pass_.live:
@@ -111,15 +112,18 @@ class Ready:
                 advancing.append(pass_)
                 steps.append((pass_.cache, pass_.hidden, pass_.start, pass_.layer, pass_.mixed))
                 weight += pass_.weight
+            elif isinstance(pass_, Chain):
+                chains.append(pass_)
+                weight += pass_.weight
             else:
                 tape = pass_.chat.tape
-                assert tape.sampled == pass_.end - pass_.scored + 1
+                assert not pass_.scored or tape.sampled == pass_.end - pass_.scored + 1
                 samplings.append(Sampling(pass_, tape.tokens, tape.digest))
-                weight += (2 + pass_.scored) * version.head_weight
+                weight += (2 + pass_.scored) * version.head_weight + version.shape.draft_layers * pass_.weight
         weight = weight or 1.0
         expected_s = weight * self.costs[is_urgent].unit_s
         return Batch(
-            is_urgent, version.trunk, advancing, steps, samplings, weight, expected_s, version.is_wide
+            is_urgent, version.trunk, advancing, steps, samplings, weight, expected_s, version.is_wide, chains
         )
 
 

@@ -83,7 +83,7 @@ class Jobs:
                 pass_.mixed = mix_totals(message.totals, pass_.version.width)
                 if pass_.previous is None or pass_.previous.layer > pass_.layer:
                     self._on_ready(pass_)
-                if pass_.is_reply:
+                if pass_.is_reply and job.layer < pass_.version.layers:
                     took_s, pass_.answered_at = now - job.sent_at, now
                     self.reply_jobs += 1
                     self.away_s += took_s
@@ -109,7 +109,7 @@ class Jobs:
         for job_id in pass_.jobs:
             job = self._jobs[job_id]
             if job.source:
-                is_last = job.layer + 1 == pass_.version.layers
+                is_last = job.layer + 1 == pass_.version.shape.served_layers
                 rows = pass_.scored - rejected if is_last else pass_.end - pass_.start
                 job.source.held.append(Keep(job_id, rows))
 
@@ -129,6 +129,8 @@ class Jobs:
         waiting: dict[Chat, str] = {}
         for job_id, names in self._missing.items():
             job = self._jobs[job_id]
+            if job.layer == job.pass_.version.layers:  # Only a draft does.
+                continue
             named = [names[peer] for peer in job.peers if names.get(peer)]
             if named and all(names.get(peer) for peer in job.peers if peer.may_serve(job.layer)):
                 waiting.setdefault(job.pass_.chat, named[0])

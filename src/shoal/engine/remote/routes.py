@@ -92,9 +92,12 @@ class Routes:
         routes = self._of(layer)
         return random.choice(routes) if routes else None
 
+    def is_covered(self, layer: int) -> bool:
+        return any(peer.strength(cell) for peer, cell in self._of(layer))
+
     def health(self) -> list[list[CellHealth]]:
-        """For each layer, the reports of the cells that get its rows."""
-        layers = sorted(self._by_layer)
+        """For each layer that replies need, the reports of the cells that get its rows."""
+        layers = sorted({cell.layer for cell in self.cells.values() if not cell.only_drafts})
         return [
             [peer.cells[cell] for peer, cell in self._of(layer) if cell in peer.cells] for layer in layers
         ]

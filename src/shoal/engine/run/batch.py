@@ -7,11 +7,12 @@ from typing import NamedTuple
 import msgspec
 
 from shoal.engine.chat import Pass
+from shoal.engine.drafts.multi_token import Chain, Lead, extend_chains, follow_passes
 from shoal.model.text.doubts import TakeBack
 from shoal.model.text.facts import ValueRefused
 from shoal.model.text.grammar import GrammarFailed
 from shoal.model.text.sampler import Pick
-from shoal.model.trunk.forward import Hidden, Step, Trunk
+from shoal.model.trunk.forward import Hidden, Last, Step, Trunk
 
 log = logging.getLogger(__name__)
 
@@ -33,7 +34,9 @@ class Batch(msgspec.Struct, gc=False):
     weight: float
     expected_s: float
     is_wide: bool = False  # Then it never runs on the loop, where its threads would wait for messages.
+    chains: list[Chain] = []  # Of drafts, whose experts have answered.
     # Once it is computed:
+    leads: dict[Pass, Lead] = {}  # For the samplings, if the model has a multi-token module.
     rows: list[bytes] = []  # For each step, its rows for the experts.
     picks: list[list[Pick]] = []  # For each sampling. None at all if its sampler failed.
     took_s: float = 0.0
@@ -43,13 +46,23 @@ def compute(batch: Batch) -> None:
     began = perf_counter()
     if batch.steps:
         batch.rows = batch.trunk.advance(batch.steps)
+    module = batch.trunk.multi_token
+    if module and batch.chains:
+        extend_chains(module, batch.chains)
     if batch.samplings:
-        logits = batch.trunk.logits([(each.pass_.hidden, each.pass_.mixed) for each in batch.samplings])
+        logits = batch.trunk.logits([_scored(each.pass_) for each in batch.samplings if each.pass_.scored])
         first = 0
         for sampling in batch.samplings:
             batch.picks.append(_sample(sampling, logits, first))
             first += sampling.pass_.scored
+        if module:
+            ended = zip(batch.samplings, batch.picks, strict=True)
+            batch.leads = follow_passes(module, [(each.pass_, each.tokens, picks) for each, picks in ended])
     batch.took_s = perf_counter() - began
+
+
+def _scored(pass_: Pass) -> Last:
+    return pass_.hidden, pass_.mixed and pass_.mixed[-pass_.scored * pass_.hidden.strides[0] :]
 
 
 def _sample(sampling: Sampling, logits: Hidden, first: int) -> list[Pick]:
