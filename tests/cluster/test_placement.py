@@ -79,6 +79,9 @@ def test_a_lost_coordinator_moves_only_its_own_duties():
 def test_a_deeper_model_keeps_the_cells_that_exist():
     cells = fresh(2, dispatchers(1, 1))
     assert resize(cells, 3, 1) == [*cells, Cell(2, ())]
+    drafting = repair(resize(cells, 2, 1, draft_layers=1), [])
+    assert [cell.only_drafts for cell in drafting] == [False, False, True]
+    assert not resize(drafting, 3, 1)[2].only_drafts
     assert resize(cells, 1, 2) == [cells[0], Cell(0, ())]
 
 

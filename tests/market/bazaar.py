@@ -41,7 +41,13 @@ def volunteer(name: str, slices: int, network: str = "home", rtt_s: float = 0.02
 class Bazaar:
     """Each step, a device downloads one slice and proves those that it had, unless it is told not to."""
 
-    def __init__(self, model: Layers, cells_per_layer: int = 1, rules: Rules | None = None) -> None:
+    def __init__(
+        self,
+        model: Layers,
+        cells_per_layer: int = 1,
+        rules: Rules | None = None,
+        drafting: frozenset[str] = frozenset(),
+    ) -> None:
         self.now = 100.0
         self.devices: dict[str, DeviceReport] = {}
         self.grants: dict[str, Grant] = {}
@@ -59,7 +65,7 @@ class Bazaar:
         self.waits: list[tuple[int, str, float]] = []
         self._cells = list(cells_by_id(resize([], len(model), cells_per_layer)))
         self._rules, self._sizes = rules, _sizes(model)
-        self._offering = Offering(self._cells, {"a": model}, "a")
+        self._offering = Offering(self._cells, {"a": model}, "a", drafting=drafting)
         self.elect()
 
     def elect(self) -> None:
@@ -68,7 +74,15 @@ class Bazaar:
         self.market.follow(self._offering, self.now)
 
     def offer(self, serving: str, **versions: Layers) -> None:
-        self._offering = Offering(self._cells, versions, serving, self.arithmetic, self.picks, self.is_staged)
+        self._offering = Offering(
+            self._cells,
+            versions,
+            serving,
+            self.arithmetic,
+            self.picks,
+            self.is_staged,
+            self._offering.drafting,
+        )
         self._sizes |= _sizes(*versions.values())
         self.market.follow(self._offering, self.now)
 

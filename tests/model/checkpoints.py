@@ -106,7 +106,7 @@ def edit_json(path, **changes):
 
 
 def make_checkpoint_with_module(folder, settings=DEEPSEEK):
-    """Its last layer becomes a multi-token module's. Returns the model with that layer, and the module's rest."""
+    """Its last layer becomes a multi-token module's. Returns the model with that layer, and the rest."""
     import safetensors.torch
     import torch
 

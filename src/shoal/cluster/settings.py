@@ -99,8 +99,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     slice_store: str | None = None
     front_url: str | None = None
     kv_cache_gb: Positive | None = None
-    # An engine reads each of these once, not once for each account. Those who know one can tell whether it was
-    # lately used, so name only prompts that many accounts send (journal/shared-prompts.md).
+    # An engine reads each of these once, not once for each account. Those who know one can tell whether it
+    # was lately used, so name only prompts that many accounts send (journal/shared-prompts.md).
     shared_prompts: list[str] = []
     # SmolLM2 doubled a lone Granite chat's speed with workers 15 ms away (journal/drafters.md). It is a
     # second model, and takes cores: beside the workers it gained nothing (journal/drafts-under-load.md).

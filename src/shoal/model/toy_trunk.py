@@ -46,7 +46,7 @@ def toy_layer(label: str, shape: Architecture, index: int, floor: int) -> Layer:
 
 
 def toy_draft_layer(label: str, shape: Architecture, floor: int) -> DraftLayer:
-    """It passes the token's embedding on as it is. Much of a toy's state is that, so some guesses are right."""
+    """It passes the token's embedding on. Much of a toy's state is that, so some guesses are right."""
     scales = np.full(shape.hidden, 1 / hadamard_block(shape.hidden), np.float32)
     identity = Linear.from_rows(hadamard(np.eye(shape.hidden, dtype=np.float32)).astype(np.int8), scales)
     return build_draft_layer(_ToyLayer(label, shape, floor), shape)._replace(from_token=identity)

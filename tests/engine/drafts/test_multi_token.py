@@ -1,8 +1,5 @@
 """A model's own module drafts through the fleet. No reply changes for it, and none waits for it."""
 
-import asyncio
-
-import aiohttp
 import pytest
 
 from shoal.engine.drafts.lookup import LookupDrafter
@@ -14,7 +11,6 @@ from shoal.model.toy import make_toy
 from shoal.model.trunk.forward import Trunk
 from shoal.model.trunk.multi_token import DraftStep
 from shoal.model.trunk.sampling import sample
-from tests.clusters import Cluster, chat, chat_body
 from tests.engine.fleet import Fleet, Pair
 from tests.promises.toys import HIDDEN, TEMPERATURE, TOP_K, TOP_P, Reply, weights
 
@@ -38,7 +34,9 @@ def offers(monkeypatch):
 
     monkeypatch.setattr(Drafting, "cut", noting_cut)
     monkeypatch.setattr(Drafting, "_trust", lambda self, chat: 1.0)
-    monkeypatch.setattr(Drafting, "review", lambda self, seen: setattr(self, "splits_chains", not self.splits_chains))
+    monkeypatch.setattr(
+        Drafting, "review", lambda self, seen: setattr(self, "splits_chains", not self.splits_chains)
+    )
     return seen
 
 

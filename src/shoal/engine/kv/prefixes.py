@@ -16,7 +16,7 @@ class Prefixes:
     def __init__(self) -> None:
         self._after: dict[bytes, list[SharedPage]] = {}  # By prefix, and then in the order of their tokens.
         self._edges: dict[bytes, set[SharedPage]] = {}  # By opening. Only their first tokens are public.
-        # Who is computing the page that completes a prefix. By account, since a wait would tell of another's chat.
+        # Who is computing the page that completes a prefix. By account, since a wait tells of that chat.
         self._readers: dict[tuple[str, bytes], Sequence] = {}
 
     def find(self, sequence: Sequence) -> tuple[SharedPage | None, int]:
