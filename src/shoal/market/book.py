@@ -157,12 +157,13 @@ class Book:
         """The price that the slot would offer this device if it left. Only live holders count."""
         slot = holding.slot
         if holding.standing is not LIVE:
-            return self.risk.item(slot.index) + self.load.item(slot.index) if slot.live else math.inf
+            price = self.risk.item(slot.index) + self.load.item(slot.index)
+            return price if slot.live or slot.only_drafts else math.inf
         others = len(slot.live) - 1
         if self.falling:
             steady = (1 for holder in slot.live if holder is not device and not holder.network.falling)
             others = sum(itertools.islice(steady, RISKLESS_HOLDERS))
-        if not others:
+        if not others and not slot.only_drafts:
             return math.inf
         value = self._load_price(slot.demand, slot.live_capacity - holding.capacity)
         if slot.outgoing and not self.catalogue.offering.is_staged:
@@ -241,7 +242,7 @@ class Book:
             networks += 1
         if slot.live and self.demand.longest_wait_s < self._rules.patience_s:
             capacity += slot.away_capacity
-        missing = not holders and not slot.filling
+        missing = not (holders or slot.filling or slot.only_drafts)
         self.risk[index] = FIRST_COPY if missing else self._risk_price(slot, holders, independence)
         self.load[index] = self._load_price(slot.demand, capacity)
         self._coming_load[index] = self._coming_price(slot, capacity) if slot.coming_heat else 0.0
@@ -253,7 +254,7 @@ class Book:
 
     def _risk_price(self, slot: Slot, holders: int, independence: float) -> float:
         reserve = self.rollout_holders if slot.filling else self._reserve
-        weight = RESERVE_WEIGHT if holders < reserve else self._rules.risk_weight
+        weight = RESERVE_WEIGHT if holders < reserve and not slot.only_drafts else self._rules.risk_weight
         return weight * math.pow(10, -independence)
 
     def _coming_price(self, slot: Slot, capacity: float) -> float:

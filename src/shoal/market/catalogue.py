@@ -29,12 +29,19 @@ class Offering(NamedTuple):
     arithmetic: Mapping[str, int] = {}  # The revision that each version needs. The first, if it is left out.
     picks: Mapping[str, Picks] = {}  # By version, layer and slice: what its calibration counted, if any.
     is_staged: bool = False  # The wanted version is not to serve yet.
+    drafting: frozenset[str] = frozenset()  # The versions whose last layer only drafts.
+
+    def needed_layers(self, version: str) -> Layers:
+        layers = self.versions.get(version, [])
+        return layers[:-1] if version in self.drafting else layers
 
     @classmethod
     def of(cls, cluster_map: ClusterMap, manifests: dict[str, Manifest]) -> Offering:
         versions = {name: manifests[name].slices for name in cluster_map.versions if name in manifests}
         arithmetic = {name: manifests[name].arithmetic for name in versions}
-        return cls(list(cells_by_id(cluster_map.cells)), versions, cluster_map.serving, arithmetic)
+        drafting = frozenset(name for name in versions if manifests[name].draft_layers)
+        cells = list(cells_by_id(cluster_map.cells))
+        return cls(cells, versions, cluster_map.serving, arithmetic, drafting=drafting)
 
 
 @dataclass(eq=False, slots=True)
@@ -46,6 +53,7 @@ class Slot:
     info: SliceInfo
     key: tuple[int, str]  # As in a grant.
     arithmetic: int = 1  # No device that knows only an earlier revision may hold it.
+    only_drafts: bool = False  # Then no chat and no rollout waits for it.
 
     incoming: bool = False  # A rollout adds it.
     outgoing: bool = False  # A rollout takes it away.
@@ -93,6 +101,14 @@ class Catalogue:
                     slot.arithmetic = offering.arithmetic.get(version, 1)
                     self.by_version[version].append(slot)
         self._before = _renumber(self.slots, old.slots if old else [])
+        needed = {
+            info.hash
+            for name in offering.versions
+            for layer in offering.needed_layers(name)
+            for info in layer
+        }
+        for slot in self.slots:
+            slot.only_drafts = slot.info.hash not in needed
         self.serve(offering)
         self.cells = np.array([slot.cell for slot in self.slots])
         self.cell_starts = np.array([slots[0].index for slots in self.by_cell.values()])
@@ -134,7 +150,7 @@ class Catalogue:
 
     def uncovered(self, version: str) -> list[SliceInfo]:
         """The version's slices that lack a live holder in their layer's best cell. Rows need just one."""
-        layers = self.offering.versions.get(version, [])
+        layers = self.offering.needed_layers(version)
         fewest = dict(enumerate(layers))
         for cell in self.offering.cells:
             if (layer := layer_of(cell)) < len(layers):

@@ -171,7 +171,7 @@ def _in_best_cells(catalogue: Catalogue, versions: list[str]) -> list[Slot]:
     best: dict[int, int] = {}
     for cell in sorted(lacks, key=lambda cell: (lacks[cell], cell)):
         best.setdefault(layer_of(cell), cell)
-    slots = (slot for version in versions for slot in catalogue.by_version[version])
+    slots = (slot for version in versions for slot in catalogue.by_version[version] if not slot.only_drafts)
     return list(dict.fromkeys(slot for slot in slots if best[layer_of(slot.cell)] == slot.cell))
 
 

@@ -193,7 +193,7 @@ class Market:
             return
         self._ticked_at = now
         holdings, rules = self.holdings, self.holdings.rules
-        if any(not slot.live and not slot.filling for slot in holdings.catalogue.slots):
+        if any(not (slot.live or slot.filling or slot.only_drafts) for slot in holdings.catalogue.slots):
             self.doubt_loads(now)
         window_s = min(rules.demand_window_s, max(elapsed_s, now - self._measuring_since))
         holdings.book.demand.measure(holdings.catalogue, elapsed_s, window_s)

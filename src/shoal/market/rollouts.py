@@ -17,7 +17,7 @@ WEAKEST_SHARE = 0.5  # Of what the new slices need on average.
 
 def lack(holdings: FleetHoldings, slots: list[Slot]) -> str:
     """What these slots of a new version lack before it can serve. Empty if nothing."""
-    filling = [slot for slot in slots if slot.filling]
+    filling = [slot for slot in slots if slot.filling and not slot.only_drafts]
     outgoing = [slot for slot in holdings.catalogue.slots if slot.outgoing]
     holders = holdings.book.rollout_holders
     if short := sum(not slot.live for slot in filling):
