@@ -46,7 +46,7 @@ async def cluster(election):
     service = MarketService(7, SECURITY, may_decide=lambda: election.is_sure)
     service.origin_bytes_per_s = 1e12
     cluster_map = ClusterMap(7, 1, "coordinator", [], [], processes, [Cell(0, ("0", "1"))], ["a"], "a")
-    service.follow(cluster_map, {"a": SimpleNamespace(slices=layers(1, 2), arithmetic=1)})
+    service.follow(cluster_map, {"a": SimpleNamespace(draft_layers=[], slices=layers(1, 2), arithmetic=1)})
     running = asyncio.create_task(service.run())
     for dispatcher in dispatchers:
         assert await asyncio.wait_for(dispatcher.inbox.get(), 30) == Lead(7)
