@@ -41,6 +41,7 @@ class Trunk:
 
     page_bytes = kv_bytes_per_token = 1
     new_page = copy_page = bytearray
+    multi_token = None
 
     def new_cache(self):
         return SimpleNamespace(pages=[])
@@ -58,13 +59,16 @@ class Trunk:
 def idle_version(layers):
     return SimpleNamespace(
         id="",
-        shape=SimpleNamespace(layers=layers, hidden=HIDDEN, vocab=2, context=1 << 20),
+        shape=SimpleNamespace(
+            layers=layers, served_layers=layers, draft_layers=0, hidden=HIDDEN, vocab=2, context=1 << 20
+        ),
         layers=layers,
         width=HIDDEN,
         trunk=Trunk(),
         vocabulary=SimpleNamespace(end_tokens=lambda options: []),
         head_weight=1,
         is_wide=False,
+        public_tokens=lambda prompt: 0,
     )
 
 

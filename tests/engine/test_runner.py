@@ -13,7 +13,9 @@ from shoal.wire.cluster_map import Process
 
 
 def batch_of(advance, expected_s=0.01):
-    return Batch(True, SimpleNamespace(advance=advance), [], ["a step"], [], 1.0, expected_s)
+    return Batch(
+        True, SimpleNamespace(advance=advance, multi_token=None), [], ["a step"], [], 1.0, expected_s
+    )
 
 
 async def test_only_a_tiny_batch_runs_on_the_event_loop():
