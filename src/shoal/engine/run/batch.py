@@ -62,7 +62,8 @@ def compute(batch: Batch) -> None:
 
 
 def _scored(pass_: Pass) -> Last:
-    return pass_.hidden, pass_.mixed and pass_.mixed[-pass_.scored * pass_.hidden.strides[0] :]
+    """A multi-token module needs every row's `mixed`, which is float32, and the head only the last ones."""
+    return pass_.hidden, pass_.mixed and pass_.mixed[-4 * pass_.scored * pass_.version.width :]
 
 
 def _sample(sampling: Sampling, logits: Hidden, first: int) -> list[Pick]:
