@@ -59,9 +59,7 @@ class Trunk:
 def idle_version(layers):
     return SimpleNamespace(
         id="",
-        shape=SimpleNamespace(
-            layers=layers, served_layers=layers, draft_layers=0, hidden=HIDDEN, vocab=2, context=1 << 20
-        ),
+        shape=SimpleNamespace(layers=layers, draft_layers=0, hidden=HIDDEN, vocab=2, context=1 << 20),
         layers=layers,
         width=HIDDEN,
         trunk=Trunk(),

@@ -117,6 +117,14 @@ def test_a_mirror_gets_its_cache_and_drafts_on(model, offers):
     assert pair.heir.metric("drafts_total") > 20 and not wrong_positions(pair.heir, reply)
 
 
+def test_a_chat_may_move_from_a_trunk_that_does_not_run_it(model, offers):
+    pair = Pair(fleet_of(model), fleet_of(model))
+    pair.fleet.engine._chats.versions[model.version].trunk.multi_token = None
+    reply = pair.start(Reply(range(70), 60, model=model))
+    pair.run_to(reply, 20)
+    assert pair.take_over(reply) < 8 and pair.heir.metric("drafts_total") > 20
+
+
 def test_a_scored_prompt_goes_through_it(model, offers):
     fleet, reply = fleet_of(model), Reply([5], 80, model=model)
     reply.options = Options(dictated=list(range(70)), logprobs=0).pack()

@@ -109,7 +109,7 @@ class Jobs:
         for job_id in pass_.jobs:
             job = self._jobs[job_id]
             if job.source:
-                is_last = job.layer + 1 == pass_.version.shape.served_layers
+                is_last = job.layer + 1 == pass_.version.layers and not pass_.version.trunk.multi_token
                 rows = pass_.scored - rejected if is_last else pass_.end - pass_.start
                 job.source.held.append(Keep(job_id, rows))
 

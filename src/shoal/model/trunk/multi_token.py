@@ -18,11 +18,10 @@ from msgspec.structs import replace
 from shoal.model.arithmetic import Floats
 from shoal.model.trunk.kv_cache import KVCache
 from shoal.model.trunk.layerwise import single_layer
-from shoal.model.trunk.native import NativeTrunk
-from shoal.model.trunk.spec import Hidden, NumpyTrunk, add_experts
+from shoal.model.trunk.spec import Hidden, Kernels, add_experts
 from shoal.model.trunk.weights import DraftLayer, Linear, Weights
 
-Kernels = Callable[[Weights], NativeTrunk | NumpyTrunk]
+Opener = Callable[[Weights], Kernels]
 
 
 class DraftStep(NamedTuple):
@@ -36,10 +35,10 @@ class DraftStep(NamedTuple):
 class Joiner:
     """Makes the layer's input. A norm and a projection are what a head is, so each term runs as one."""
 
-    def __init__(self, weights: Weights, module: DraftLayer, kernels: Kernels) -> None:
+    def __init__(self, weights: Weights, module: DraftLayer, kernels: Opener) -> None:
         shape = replace(weights.architecture, vocab=weights.architecture.hidden)
 
-        def as_head(norm: Floats, linear: Linear) -> NativeTrunk | NumpyTrunk:
+        def as_head(norm: Floats, linear: Linear) -> Kernels:
             return kernels(single_layer(shape, module.layer, weights.ends._replace(norm=norm, head=linear)))
 
         self._embedding, self._epsilon = weights.ends.embedding, np.float32(shape.norm_epsilon)
@@ -55,7 +54,7 @@ class Joiner:
 
 
 class MultiToken:
-    def __init__(self, weights: Weights, module: DraftLayer, kernels: Kernels) -> None:
+    def __init__(self, weights: Weights, module: DraftLayer, kernels: Opener) -> None:
         shape = weights.architecture
         deeper = Weights(
             replace(shape, layers=shape.served_layers, draft_layers=0),
