@@ -70,6 +70,23 @@ Two equal ones differ by 1%. *In turns* means that all processes of a whole clus
 **Longer batches cost first tokens about half a second.** In virtual time, batches of 3, 5 and 8 units make 1.25, 1.08 and 0.98 calls a row, and the p99 check takes 0.37, 0.56 and 0.87 s.
 We tied them to the core's load, and not to a lower onset of queueing, which any network's jitter would reach.
 
+## All together
+
+`fifth.toml` was cut to a ramp of 18 s and 30 timed seconds, with its outage from 8 to 20 s. It ran alternately on a quiet machine of 32 cores. Each cell is `8a0946a`; `7dfb119`.
+Both have the emulator's two changes. The second also has the new scheduler, release buffer and store cadence, so not all of its gain is the dispatcher's. No promise was broken.
+
+| Seed | p99 gap, s | Median gap, s | Tokens a second | First token, median, s | At p99, s | A layer, ms | A dispatcher's row, µs | The store, cores | CPU withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 10021 | 0.336; 0.227 | 0.232; 0.210 | 3,869; 4,357 | 1.26; 1.56 | 1.83; 2.31 | 19.0; 16.5 | 172; 140 | 1.83; 1.39 | 26; 13 |
+| 10022 | 0.309; 0.233 | 0.244; 0.218 | 3,799; 4,181 | 1.14; 1.55 | 1.63; 2.05 | 19.7; 17.2 | 175; 142 | 1.89; 1.23 | 10; 3 |
+| 10023 | 0.305; 0.229 | 0.235; 0.214 | 3,893; 4,235 | 1.19; 1.56 | 1.71; 2.08 | 19.0; 16.8 | 172; 141 | 1.87; 1.30 | 8; under 10 |
+
+**All three aims are missed.** By the medians, the p99 gap is 0.74 of what it was, tokens 1.09 and a row 0.82. First tokens take 0.4 s longer.
+The file still misses one limit, with 32,000 pieces a CPU-second of 40,000. `tenth.toml`, cut to 22 s, ran once on seed 10024: a layer of 14.6 ms, within its 14.8, but 4,577 tokens a second of 4,900.
+
+Two leads are left. The median gap is 5 to 6% longer than twelve layers, where it was 2 to 3%, since the buffer now grows through a reply.
+And a layer is 0.5 ms shorter if the first 0.3 s of each second are left out, which was not so before. Perhaps that is when all processes now write to the store.
+
 ## What we did not build
 
 We had meant to take a turn's frames in bulk. But a turn has only two or three replies, and turns four times as long cost as much a row on the rig, so a loop in Python has little to share.
