@@ -10,7 +10,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [The default length, and a budget for thinking](lengths-and-thinking.md)
 - [A device's identity, and the ids that were hashes of secrets](device-identity.md)
 - [A CPU trunk near the processor's limit](cpu-trunk.md)
-- [A GPU trunk that is not in the product](gpu-trunk.md)
+- [The trunk on a GPU, built without a card](gpu-trunk.md)
 - [A paged cache, and attention over long contexts](paged-cache.md)
 - [A status that names the cause](bottleneck.md)
 - [API keys for 40,000 volunteers](volunteer-keys.md)

@@ -1,20 +1,61 @@
-# A GPU trunk that is not in the product
+# The trunk on a GPU, built without a card
 
-DeepSeek-V3's trunk takes a CPU core 3 to 19 ms a row, so it decides [what a cluster costs](../docs/sizing.md). A GPU backend
-was written for it. No card could be had to run it on, in tries over an hour and a half, and a backend that has never run is not shipped.
+DeepSeek-V3's trunk takes a CPU core milliseconds a row, so it decides [what a cluster costs](../docs/sizing.md). Only cards could bring 5,000 chats down to a few servers.
+No card could be had, so **nothing on this page has run on one**. The backend ships, [off by default](../docs/gpu-trunk.md), because it checks itself
+against the CPU before it serves, and because a patch goes stale.
 
-It takes rows of any chats and layers in one batch, in 21 launches a layer, with its products on int8 tensor cores. Weights
-stay in the layout of their files, and a page holds its tokens as an export does.
+## Triton, not CUDA C
 
-| check | result |
-| --- | --- |
-| Its source on a CPU, with emulated warps and tensor instructions: 11 rows at full width, through a dense layer, two with experts and the head | NumPy's bits, in rows, caches and logits |
-| The same at small widths, with NaNs, subnormals and a context of 70,000 | NumPy's bits |
-| NVRTC 13, for Hopper | Compiles |
-| Races, a card's own rounding, and any speed | Unknown |
+| Option | For | Against |
+| --- | --- | --- |
+| CUDA C, kept as `gpu-trunk.patch`, which was written for 0.2 | NumPy's bits at full width, with emulated warps. It compiles with NVRTC 13 | Handwritten tensor instructions, tested only by our own emulator of them |
+| `torch._int_mm` | No kernels to write | One matrix a call, so no batching of heads or pages |
+| **Triton** | One source for the card and for its makers' interpreter | PyTorch and Triton as an extra, and a pinned compiler |
 
-One limit is plain without a card. An engine spends 63 to 115 µs on a row besides the trunk, so it can feed a card at most
-9,000 to 16,000 rows a second. A card that is to take 80,000 must be shared by several engines, through one process that holds
-the weights.
+Triton is pinned to 3.7.1, not to the newer 3.9, because PyPI's PyTorch 2.13 requires that one.
 
-The backend is kept beside this page as `gpu-trunk.patch`, for `git apply`. No engine uses it yet, and it has no fallback.
+## What was checked
+
+| Check | Result | In the tests |
+| --- | --- | --- |
+| Interpreter, small widths: prompts and replies, NaNs and subnormals in sums, tied experts, a rollback, a fork, a mirror's copy, a full card | NumPy's rows, hidden states, pages and logits | Yes |
+| A toy in the real engine, with lies, and takeovers from a CPU and to one | The reference's reply | Yes |
+| Interpreter, full width with a vocabulary of 1,000: 3 rows through a dense layer, one with experts and the head | NumPy's bits | No: 3 min |
+| Interpreter, small widths: a prompt of 390 rows, and 163,840 equal tokens | NumPy's bits | No: 2.5 min |
+| Every kernel of the full width, compiled for Hopper by Triton 3.7.1 and 3.6 | Only correctly rounded float instructions | With 3.7.1 |
+
+The interpreter rounds `/`, `sqrt` and `a * b + c` as NumPy does, and a card would not. So one test reads the compiled instructions, and must find all three in a careless kernel.
+Compiler bugs, races, graphs, pinned memory and all speed on a card are untested.
+
+We planted eight mistakes. At first all seemed to be caught, but the unchanged code failed too: run alone, the tests imported Triton before they chose its interpreter.
+With that mended, two passed: a projection's sum kept in 32 bits, and a full card that dropped a page of the batch at hand. Each now has its test.
+
+## Choices
+
+**A batch has one layer.** The scheduler already [groups a wide trunk's replies by layer](cpu-trunk.md). So weights are plain arguments, seven kernels do everything,
+and a graph for each layer and each of six sizes replays the copies and launches. Batches of mixed layers would need tables of tiles in every kernel.
+
+**Sixteen bits go as two signed bytes,** 256 high + low + 128, since tensor cores multiply int8. Balanced digits would need no offset, but reach only 32,639.
+
+**Attention's weights are three digits in base 204.** In base 256 a digit's sum can overflow 32 bits after 131,000 tokens, so the loop would need carries.
+Digits within ±102 still reach 2^22, and last for 164,482 tokens, just over DeepSeek-V3's context. Longer contexts are refused.
+
+**The card caches pages by stamp.** A host page gets a new stamp when it is made, copied or loaded from a mirror, and the card keeps the stamps that were used last.
+So the engine's pages, prefixes, rollbacks and mirrors needed no change, and nothing has to be freed. The price is that a new page is uploaded though it is empty.
+
+**A known row rides in every call.** A batch is filled up to 16 rows or more anyway. So no token needs to wait for a separate check.
+It does push a batch of exactly 16, 32 or 64 rows to the next size.
+
+**A version that does not fit runs on the CPU,** with a line in the log. If the engine stopped instead, one publish could take down the version that is serving.
+
+## What is not built
+
+Four cards would need a row every 12 µs each. This backend can't reach that on any card:
+
+- **The host's part of a row is 22 to 34 µs**: 22 in a batch of 32 at a context of 1,300, and 30 and 34 in batches of 256 at 200 and 1,300.
+  That is `advance` at full width with a device that does nothing, as medians of 40 calls on a busy VM. It copies 86 kB a row, and looks up each page in Python.
+  The card idles meanwhile, since only one batch is in flight.
+- **One engine feeds the card.** It spends 63 to 115 µs on a row besides the trunk, so it makes at most 9,000 to 16,000 rows a second.
+
+Both have one remedy: several engines write rows straight into shared, pinned slots, and the card's owner only plans batches, with two in flight.
+Admission should then promise the card's memory too. Sizes of blocks are guesses, and `attend` gives a lone row only 16 programs, however long its context.

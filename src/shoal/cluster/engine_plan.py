@@ -25,13 +25,13 @@ def has_wide_trunk(manifest: Manifest) -> bool:
 
 
 def plan_engines(settings: Settings, is_wide: bool) -> EnginePlan:
-    """What the operator has set stays as it is."""
+    """What the operator has set stays as it is, except that a card has one owner."""
     engines, threads, kv_cache_bytes = (
         settings.count("engine"),
         settings.engine_threads,
         settings.kv_cache_bytes,
     )
-    if not is_wide or settings.engines:
+    if not settings.gpu_trunk and (not is_wide or settings.engines):
         return EnginePlan(engines, threads, kv_cache_bytes)
     return EnginePlan(
         min(engines, 1),

@@ -109,6 +109,10 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     # Two threads took 16 of Granite's rows from 11.5 to 9.7 ms, and one row gained nothing. So cores go to
     # more engines, unless chats are few or the trunk's copies don't fit (journal/real-checkpoints.md).
     engine_threads: Count = 1
+    # A card should run DeepSeek-V3's trunk several times faster than a server's cores. But this has never run
+    # on one (journal/gpu-trunk.md). Turn it on once `benchmarks.model.gpu_trunk` finds yours exact.
+    gpu_trunk: bool = False
+    gpu_cache_gb: Positive = 40  # For each version. Two of DeepSeek-V3 then fit an H200.
     # Pinning saved 15% of dispatchers' and engines' CPU (journal/figures-of-0.1.md). But a pinned process
     # can't leave a core that others use (journal/emulator.md), so pin only where nothing else runs there.
     pinned_cores: list[Annotated[int, Meta(ge=0)]] = []
@@ -170,6 +174,10 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             return int(self.kv_cache_gb * 1e9)
         own_bytes = usable_memory_bytes() * min(self.cores / usable_cores(), 1)
         return max(MIN_KV_CACHE_BYTES, int(KV_CACHE_SHARE * own_bytes / max(self.count("engine"), 1)))
+
+    @property
+    def gpu_cache_bytes(self) -> int | None:
+        return max(int(self.gpu_cache_gb * 1e9), 1) if self.gpu_trunk else None
 
     @property
     def library_dir(self) -> Path:

@@ -81,7 +81,8 @@ class EngineService:
             return
         if plan.threads > 1 and self._role.settings.pinned_cores:
             unpin()
-        loaded = await asyncio.to_thread(Version, model, plan.threads, self._role.settings.shared_prompts)
+        options = self._role.settings.shared_prompts, self._role.settings.gpu_cache_bytes
+        loaded = await asyncio.to_thread(Version, model, plan.threads, *options)
         if loaded.is_wide:
             self._wide_versions.add(version)
             self._take_share(plan)

@@ -95,7 +95,7 @@ static bool read_pages(const Trunk *trunk, PyObject *cache, Step *step) {
     const size_t page_bytes = (depth(trunk) + trunk->draft_layers) * trunk->kv_heads * stretch_bytes(trunk);
     for (size_t i = 0; i < count; i++) {
         PyObject *page = PyList_GET_ITEM(step->pages, i);
-        if (!PyByteArray_CheckExact(page) || (size_t)PyByteArray_GET_SIZE(page) != page_bytes) {
+        if (!PyByteArray_Check(page) || (size_t)PyByteArray_GET_SIZE(page) != page_bytes) {
             return trunk_refuse("a cache's pages must be of this model");
         }
         step->addresses[i] = (int8_t *)PyByteArray_AS_STRING(page);

@@ -6,7 +6,6 @@ from shoal.model.trunk.gpu.backend import GpuTrunk
 from shoal.model.trunk.gpu.device import open_device
 from shoal.model.trunk.gpu.known_rows import CheckedTrunk
 from shoal.model.trunk.gpu.pages import StampedCache
-from shoal.model.trunk.gpu.shapes import check_shape
 from shoal.model.trunk.spec import Kernels
 from shoal.model.trunk.weights import Weights
 
@@ -15,8 +14,7 @@ class TrunkOnCard(Trunk):
     _cache_type = StampedCache
 
     def __init__(self, model: Model, threads: int, cache_bytes: int) -> None:
-        """The threads compute the known rows. What can't work is refused before any weight is read."""
-        check_shape(model.manifest.architecture)
+        """The threads compute the known rows. A missing card is noticed before any weight is read."""
         self._device, self._cache_bytes = open_device(), cache_bytes
         super().__init__(model, threads)
 

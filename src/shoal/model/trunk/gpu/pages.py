@@ -69,7 +69,7 @@ class PagePool:
         return slots[stamp]
 
     def _upload(self, page: StampedPage, slot: int) -> None:
-        stretches = np.ndarray((), self._type, page)[:, 0]
+        stretches = np.ndarray((), self._type, page)[: len(self.keys), 0]  # Not a multi-token module's.
         pairs = self._device.upload(stretches["keys"]).transpose(2, 3).contiguous()
         self.keys[:, slot] = keys = pairs.view(torch.int8).flatten(1, 2)
         self.scales[:, slot] = self._device.upload(stretches["scales"])
