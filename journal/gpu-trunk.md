@@ -20,6 +20,7 @@ Triton is pinned to 3.7.1, not to the newer 3.9, because PyPI's PyTorch 2.13 req
 | --- | --- | --- |
 | Interpreter, small widths: prompts and replies, NaNs and subnormals in sums, tied experts, a rollback, a fork, a mirror's copy, a full card | NumPy's rows, hidden states, pages and logits | Yes |
 | A toy in the real engine, with lies, and takeovers from a CPU and to one | The reference's reply | Yes |
+| That toy under `shoal up` with `gpu_trunk`, interpreted: two chats. Its RoPE key is widened to 32, so a stock toy would run on the CPU | The reference's replies. One of two engines loaded Triton | No: the start takes 2 min |
 | Interpreter, full width with a vocabulary of 1,000: 3 rows through a dense layer, one with experts and the head | NumPy's bits | No: 3 min |
 | Interpreter, small widths: a prompt of 390 rows, and 163,840 equal tokens | NumPy's bits | No: 2.5 min |
 | Every kernel of the full width, compiled for Hopper by Triton 3.7.1 and 3.6 | Only correctly rounded float instructions | With 3.7.1 |
