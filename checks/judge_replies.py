@@ -208,9 +208,10 @@ def _was_accepted(attempt: Attempt) -> bool:
 
 
 def _judge_retries(attempts: list[Attempt], out: Findings) -> None:
-    accepted = [each for each in attempts if _was_accepted(each)]
-    for first, second in itertools.combinations(accepted, 2):
+    opened = [each for each in attempts if each.status == 200]
+    for first, second in itertools.combinations(opened, 2):
         is_freed = _may_have_freed(first, second) or _may_have_freed(second, first)
+        is_freed = is_freed or not (_was_accepted(first) and _was_accepted(second))
         if first.content != second.content:
             if not is_freed:
                 out.expect("retry: other content", False, first, second)

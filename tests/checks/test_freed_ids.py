@@ -30,6 +30,13 @@ def test_a_client_that_left_before_any_event_of_a_late_stream_has_bound_nothing(
     assert bool(findings.broken) == bool(shown)
 
 
+@pytest.mark.parametrize("outcome", ["hung_up", "error"])
+def test_but_the_seed_in_its_headers_holds_for_the_same_content(outcome):
+    waited = replace(REFUSED, outcome=outcome, versions=[], seed=1)
+    _judge_retries([waited, replace(LATER, seed=2)], findings := Findings())
+    assert findings.broken
+
+
 EARLIER = replace(LATER, sent=0, first_token=100)
 ANSWERED = replace(LATER, first_token=4500)
 RIVAL = replace(REFUSED, sent=200, content={"seed": 2})

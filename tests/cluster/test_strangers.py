@@ -91,8 +91,7 @@ async def test_a_flood_gets_its_share_of_the_core_and_waits_alone(served, path):
     assert await served.get(OTHER) == await served.get(GREEDY, Key="k") == 200
     assert served.burnt_s < 0.5  # They did not wait for the flood.
     assert set(await flood) == {200}
-    ahead_s = pacer.BURST_S + strangers.A_TURN_OWED_S
-    assert served.burnt_s <= pacer.CORE_SHARE * (time.monotonic() - began_s + ahead_s)
+    assert served.burnt_s <= pacer.CORE_SHARE * (time.monotonic() - began_s + pacer.BURST_S)
 
 
 async def test_unfinished_requests_hold_few_bytes_and_the_small_ones_beside_them_stay(served):

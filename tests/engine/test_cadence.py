@@ -48,7 +48,7 @@ def play(cadence, tokens, rng):
 def test_late_tokens_are_evened_out_at_a_bounded_delay():
     sampled, released = play(Cadence(Rules()), 1200, random.Random(0))
     assert np.quantile(np.diff(released), 0.99) < 1.1 * STRIDE_S < np.quantile(np.diff(sampled), 0.99)
-    assert max(released - sampled) <= 2 * Rules().longest_first_delay_s + 1e-9
+    assert max(released - sampled) <= 2.0 + 1e-9
 
 
 def test_the_buffer_that_a_reply_has_built_up_hides_a_slow_spell():

@@ -48,7 +48,7 @@ class Simulation:
             self.liars.append(rig.device(self.rng.sample(range(SLICES), 2), model=model))
 
     @cramped
-    def play(self):
+    def play(self, ends_with_revocation=False):
         """The rig itself checks the fence. Returns how many pieces met each fate, and what else was met."""
         rig, rng = self.rig, self.rng
         faults = [getattr(self, name) for name in dir(self) if name.startswith("fault_")]
@@ -59,8 +59,9 @@ class Simulation:
             rng.choice(faults)()
             rig.run(rng.expovariate(3))
         rig.run(LONGEST_FAULT_S + 2)
-        self.revoke_under_a_whole_row()
-        rig.run(LONGEST_FAULT_S + 2)
+        if ends_with_revocation:  # Not always, since it could free what the other faults left stuck.
+            self.revoke_under_a_whole_row()
+            rig.run(LONGEST_FAULT_S + 2)
         rig.finish(*(reply for reply in rig.replies if reply not in self.cancelled))
         for reply in self.cancelled:
             reply.assert_exact_so_far()

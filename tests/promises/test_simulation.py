@@ -23,4 +23,5 @@ def test_every_promise_holds_for_chains_under_random_faults(seeds):
 
 def test_every_promise_holds_for_two_versions_of_any_shapes_under_random_faults():
     met = sum((ShapesSimulation(seed).play() for seed in range(4)), Counter())
+    met += ShapesSimulation(0).play(ends_with_revocation=True)
     assert met.keys() >= MUST_BE_MET

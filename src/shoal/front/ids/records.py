@@ -139,7 +139,3 @@ class Records:
             return False
 
         return binding.read_as != OLDEST_REVISION or binding.is_retried or await patiently(put)
-
-    async def forget(self, key: str) -> None:
-        """Only for an id that nobody can send again."""
-        await self._store.delete(PREFIX + key)
