@@ -222,3 +222,27 @@ The delayed ones were then the quickest that it had seen. In one of the two it n
 
 So the product was not at fault, and the move was fair in that it changed no limit and hid no bug. But it only made a slow first round trip rarer.
 The test now waits for one under 25 ms, and is back in the crowded lane. Its delay, sizes and assertion are the same.
+
+## 0.3.0: late binding, one line, one budget and the chat page
+
+An independent review (model-run) read the tests and checks that lost or changed lines since `8773f49`, but for those of values and replies.
+It wrote the mends in bold rows itself, and nobody else has read those. No existing scenario changed.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| The check's `retry` rules | A stream that waited 2 s and had no event has not bound its id. The old rule would fail a right front | **Laxer than it need be.** Such a stream's seed was no longer compared. It is again (broken). Any event still holds later attempts as before |
+| `test_herds`: a queue that moves | Its calls took 10 ms in place of 30 | **No, and the test was not wrong.** At 100 ms, 21 of 30 requests got `store_away` from a store that answered steadily. The front is mended, and the test has all three |
+| `test_strangers`: a flood's share | It allowed 9 ms more | **Needlessly laxer.** The old bound is back. It held in eight runs of eight, and by 190 ms or more in three others |
+| The simulation of random faults | Each play ended with a revocation, since four seeds no longer met a stale result | **Not quite.** That could free a chat or a slot that the faults had left stuck. The plays are as before, and one more has the revocation |
+| `test_cadence`: a bounded delay | The buffer [now grows to 2 s](release-buffer.md#one-steady-pace), and most tokens in this test wait that long. The bound was 0.4 s | **Laxer, as the product is by decision.** The bound had followed the rule's own constant, and is a number again |
+| `test_window`, now `test_budget`; `test_chains`; `test_old_versions` | The window is gone | Laxer, as the product is by decision. A burst of prompts could slow replies by a quarter, and now until they take twice their idle time. Several bounds are the rules' own constants |
+| `test_herds`, `test_strangers`: crowded time and the handshakes' share | Deleted with their mechanisms | Laxer. Long turns have a new test, but nothing keeps a share of a full loop for handshakes, and [the check of herds](surges.md) has not passed |
+| `test_strangers`: another address's handshake | It left `tests/open/` | Stricter |
+| The market's version of another shape | It pinned one fall of ties | The old test was wrong: 0.2.1 itself is even on only 25 of the 30 seeds. This market is on 20, and the test wants 18 |
+| Late refusals, overlapping attempts and freed ids | Nothing is undone now. `test_binding` wants no record at all | Stricter, but for one case: a write that lands after its 503 now binds the id |
+| Tests of peers before 0.2.1 | Deleted with their code | Rightly, since a rolling upgrade begins at 0.2.1 |
+| `open/test_cut_off_leaders` | Two tests of the parts replace it | For the parts. No test joins the soundings to the heartbeat |
+| `open/test_layer_split` | It moved, and passes | The same assertion, but a floor at zero meets it. The sampling error remains |
+| The dashboard's chat box, now `test_chat` | Each case has a successor | Yes |
+| `test_policy`, `test_platoons`, `test_import_runs`, `test_guards`, `test_mark`, a tab's paced download, and stand-ins | A mended rate, more cases, new routes and new names | Yes |
+| Earlier: the one scheduler, the wide trunk and rounded slices | New names. Unrounded slices keep their 2%, and the known answer of 0.2.1 is pinned | Yes |

@@ -86,6 +86,9 @@ A front is one process, so further cores don't speed its handshakes.
 In a herd of the last run, the front ran for 0.6 of the time, and waited for a core in up to 0.4. Its tokens took about as much as its handshakes.
 A turn has four handshakes however long it is, so they lose their share as tokens lengthen it. Giving more after a long turn has not been tried. Allow a run ten minutes.
 
+The untrue `store_away` has not been reproduced. One possible cause is mended: a call's wait in a [queue that moved](changed-tests.md) counted against the store.
+Long turns alone did not cause it. With one real member, 32 guarded writes needed up to about a hundred turns each, and all passed at turns of 5, 20, 40 and 80 ms.
+
 ## True errors
 
 Each fault now records what it hit, and an error needs a cause of its own kind. Costly requests are held to their deadline, their names and
