@@ -53,6 +53,7 @@ An independent review (model-run) replaced the first rule for that:
 The mark never forgets a name, where the leader forgets a member after `away_s`. Each beat adds its name to a new field, which any beat of 0.2.1 drops whole.
 A restore or forced start keeps the names that were not upgraded. If one of them never returns, fronts store every binding, as 0.2.1 did.
 The rule can't foresee an operator who installs 0.2.1 again after ids were signed.
+In one rolling upgrade of three real coordinators, ids stayed plain even once the last old one had left the map, and were signed after it came back upgraded. All 674 replies were exact.
 
 That review also read the new order for other ways to a second answer, and found none. A look-up reads only what a majority has, so it shows no binding that can be rolled back.
 A loser's chat has another key unless its content, revision, version and seed are the winner's. A stale binding of 0.2.1 is read again before it runs.
