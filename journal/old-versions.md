@@ -35,3 +35,11 @@ That is an eighth of the fleet and the chats that gave 26 s. Each run had two co
 The p99 gap was worse in two runs of three. More replies run when none waits for its prompt, and two versions share the near devices. We did not tell those causes from the machine's noise.
 
 These runs ended 80 s after the switch, so the end of the limit has only a unit test. No run had a version that changes every slice.
+
+## At full size
+
+The whole scenario, with 4,000 devices and 330 chats, gave a first token of 3.0 s at p99 on a quiet 32-core machine (seed 10203, one run). The aim is 2.5 s.
+We infer that the slow ones were the conversations that moved: 0.5 s of that fleet is some 4,500 tokens, and one prompt gets only a small part of it.
+
+So the allowance is now 0.15 s. [Long prompts](one-budget.md) also start under a higher ceiling since that run, 0.8 in place of 0.7.
+With both, half of the scenario (three layers, 100 s, seed 10601, eight cores) gave 1.4 s, and 1.8 s for longer prompts. No token was wrong. The whole one was not run again.

@@ -51,6 +51,7 @@ Each token of a batch waits for the budget as a prompt's pass does, so its pace 
 | A batch of 1,000 beside | The chats' p99 gap, ms: without; with | The batch's tokens a second |
 | --- | --- | --- |
 | `fifth`, seed 10121 | 189; 191 | 127 |
+| `fifth`, seed 10122, growing slowly as below | 188; 191 | 127 |
 | Seed 102, at load 0.15 | 62; 62 | 1,254 |
 | Seed 111, at load 0.15 | 195; 192 | 390 |
 
@@ -104,3 +105,9 @@ What is left is to let the others follow the reader through the layers, on unche
 ## The engine's row
 
 We changed nothing in it. [The profile](engine-cost.md) leaves at most 12 µs to kernels for jobs, and a step has under two rows to put in an array.
+
+## Not done
+
+- No run on real sockets alternated these changes alone with the code before them.
+- Platoons, crowding and strain are still the dispatcher's own rules, and a wide trunk batches as it did.
+- The budget has not run across machines, nor at real width.
