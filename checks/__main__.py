@@ -15,10 +15,12 @@ from checks import records, verdict
 from checks.clients import Clients
 from checks.coordinator import SHOAL
 from checks.device import FLEETS, Plan
+from checks.findings import JOB_CHECKS
 from checks.fleet import ROOT, Fleet, debts_folder, plan_droughts
 from checks.greed import Greed
+from checks.jobs import JobClients
 from checks.local import CHECKS, FAULTS, PRIVATE, Run, model_folders
-from checks.records import Journal, now_ms
+from checks.records import Journal, Unsought, now_ms
 from checks.surge_clients import SurgeClients
 from checks.web import open_session
 
@@ -36,6 +38,7 @@ _fleet = click.option(
     "--fleet", type=click.Choice(FLEETS), default="mixed", help="Whether devices hold whole layers or parts."
 )
 _crowd = click.option("--crowd", default=0, help="Chats that come at once, now and then.")
+_jobs = click.option("--jobs", is_flag=True, help="Also leave background responses and batches.")
 _models = click.option(
     "--model", "models", type=_existing, multiple=True, required=True, help="Once for each version."
 )
@@ -54,6 +57,7 @@ def main() -> None:
 @_out
 @click.option("--users", default=16)
 @_crowd
+@_jobs
 @click.option(
     "--api-key",
     "api_keys",
@@ -70,15 +74,20 @@ def clients(
     out: Path,
     users: int,
     crowd: int,
+    jobs: bool,
     api_keys: tuple[str, ...],
 ) -> None:
     """Chat with the fronts at these URLs."""
 
     async def record(journal: Journal) -> None:
         async with open_session(ca, reuse=False) as session, open_session(ca, reuse=True) as health:
-            await Clients(session, journal, list(urls), list(api_keys), seed).run(
-                users, crowd, seconds, health, ca
-            )
+            common = session, journal, list(urls), list(api_keys), seed
+            async with asyncio.TaskGroup() as group:
+                group.create_task(Clients(*common).run(users, crowd, seconds, health, ca))
+                if jobs:
+                    group.create_task(JobClients(*common).run(seconds))
+                else:
+                    journal.add(Unsought(JOB_CHECKS))
 
     with Journal(out / f"clients-{seed}.log.gz") as journal:
         asyncio.run(record(journal))
@@ -193,6 +202,7 @@ def judge(folder: Path, models: tuple[Path, ...], skew_ms: int) -> None:
 @_lease
 @_fleet
 @_crowd
+@_jobs
 @click.option(
     "--calm-s", default=0.0, help="More seconds of load after those, without faults of coordinators."
 )
@@ -211,6 +221,7 @@ def local(
     lease_s: float,
     fleet: str,
     crowd: int,
+    jobs: bool,
     calm_s: float,
     faults: str,
     herd: int,
@@ -221,13 +232,15 @@ def local(
 ) -> None:
     """Run three coordinators here under random faults, record, and judge."""
     if inside:
-        Run(out, seed, lease_s, settings, arithmetic).play(seconds, calm_s, fleet, faults, crowd, herd)
+        Run(out, seed, lease_s, settings, arithmetic).play(seconds, calm_s, fleet, faults, crowd, herd, jobs)
         return
     if out.exists():
         raise click.ClickException(f"{out} exists, and a record is never overwritten")
     options = [f"--seed={seed}", f"--seconds={seconds}", f"--out={out}", f"--lease-s={lease_s}"]
     options += [f"--fleet={fleet}", f"--faults={faults}", f"--crowd={crowd}", f"--calm-s={calm_s}"]
     options += [f"--herd={herd}", f"--arithmetic={arithmetic}", *(f"--set={each}" for each in settings)]
+    if jobs:
+        options.append("--jobs")
     if subprocess.run([*PRIVATE, *CHECKS, "local", "--inside", *options], cwd=ROOT).returncode:
         raise click.ClickException(f"the run broke off: see {out}")
     if not no_judge:

@@ -16,13 +16,15 @@ from checks import network
 from checks.conduct import owes
 from checks.coordinator import BOOT_MS, ROLES, Coordinator
 from checks.network import Host
-from checks.records import Fault, Journal, Limp, now_ms
+from checks.records import Fault, FrontLoss, Journal, Limp, now_ms
 from checks.web import total
 
 DEBT_S = 30  # For the creditor to start, and be given work.
 IN_TURN_S = 1.5  # Engines that go within a second count as one loss.
 LIMP_S, WHOLE_LIMP_S = 3.0, 5.0
 ENGINE_SPELLS_S, WHOLE_SPELLS_S = (0.06, 0.01), (0.02, 0.02)  # Frozen, and running.
+HANG_MS = 5_000  # Until the supervisor kills a role that stands still.
+ALONE_S = 2.0  # After a front's loss, before another fault can excuse its siblings.
 RECONNECT_MS = 8_000  # After a cut, TCP waits about as long again before it retransmits.
 
 
@@ -78,6 +80,17 @@ class Saboteur:
             each.crash("engine")
             self._journal.add(Fault(what, [], began, now_ms() + 1000, True, {each.url: ["engine"]}))
             time.sleep(IN_TURN_S)
+
+    def lose_single_fronts(self) -> None:
+        """Kills one front of a coordinator, and hangs one of another, each beside a sibling. No draws."""
+        longest_up = sorted(self._coordinators, key=lambda each: each.front_due)
+        for victim, number in zip(longest_up, (signal.SIGKILL, signal.SIGSTOP), strict=False):
+            if victim.front_due < now_ms() and len(fronts := victim.processes("front")) > 1:
+                print(f"{time.strftime('%X')} {number.name} to one front: {victim.name}", flush=True)
+                _signal_all(fronts[:1], number)
+                victim.front_due = now_ms() + BOOT_MS + (HANG_MS if number == signal.SIGSTOP else 0)
+                self._journal.add(FrontLoss(victim.url, now_ms(), victim.front_due))
+                time.sleep(ALONE_S)
 
     def limp_in_turn(self) -> None:
         """Each engine, so that replies leave it and come back, and then a whole coordinator. No draws."""

@@ -23,12 +23,21 @@ CHECKS = {
     "ends: too long": "a prompt that can never fit is refused, and not accepted",
     "ends: herd": "each request of a herd gets its reply or a documented error in time",
     "ends: restarts": "in a rolling restart, a long prompt gets its reply at the first front that takes it",
+    "ends: siblings": "while one front is dead or hung, its siblings end every new request in time",
     "retry: named": "a completed reply gives its id and its seed in its headers, and again at its end",
     "retry: during": "an attempt that overlaps one on another front has its version and seed",
     "retry: after": "a later attempt has the same version and seed, and so the same answer",
     "retry: other content": "an id is accepted with one content only",
     "retry: no false conflict": "409 is given only to an id that was sent with other content",
     "retry: answer kept": "a completed answer lasts a day, unless its front died while saving it",
+    "jobs: kept": "an accepted job gets all its replies, unless it is cancelled or out of time",
+    "jobs: unwatched": "it ends although nobody asks for it",
+    "jobs: exact": "that reply, its stream, and each line of a batch are the reference's",
+    "jobs: once": "every front gives a job one ending, and one event for each sequence number",
+    "jobs: one id": "its id makes no second job, and has the same answer without `background`",
+    "jobs: in time": "no response is open after its deadline",
+    "jobs: every line": "each line of a batch has one result",
+    "jobs: private": "another account finds no such job",
     "recovers": "once the faults are over, each front completes a new request",
     "keys": "a request without a key is refused",
     "keys: revoked": "so is one with a revoked key, whichever disk comes back",
@@ -78,6 +87,8 @@ SPLIT_CHECKS = [name for name in CHECKS if name.startswith("split")]
 CALM_CHECKS = ["exact: choices", "bystanders: served"]  # Only a calm is sure to reach these.
 LIMP_CHECKS = ["exact: moved"]
 SURGE_CHECKS = ["ends: herd", "ends: restarts"]
+SIBLING_CHECKS = ["ends: siblings"]
+JOB_CHECKS = [name for name in CHECKS if name.startswith("jobs")]
 HARM_CHECKS = ["mends: files", "mends: hangs", "mends: cells"]
 # The docs say seconds. The rest is for a peer that an earlier fault has left starting.
 MENDING_MS = {"mends: files": 40_000, "mends: hangs": 20_000, "mends: cells": 60_000}

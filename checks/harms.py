@@ -17,7 +17,7 @@ import psutil
 
 from checks.coordinator import BOOT_MS, ROLES, Coordinator
 from checks.findings import MENDING_MS
-from checks.records import Fault, Journal, Mending, now_ms
+from checks.records import Fault, FrontLoss, Journal, Mending, now_ms
 
 ROLLING_S = 60  # About what it takes to restart all three in turn.
 HUNG_AT_ONCE = 3
@@ -126,6 +126,8 @@ class Harms:
             self._roles = self._roles or self._rng.sample(list(ROLES), len(ROLES))
             role, victim = self._roles.pop(), self._rng.choice(self._coordinators)
             process = _suspend(victim, role)
+            if role == "front" and len(victim.processes(role)) > 1:
+                self._journal.add(FrontLoss(victim.url, now_ms(), now_ms() + BOOT_MS))
             hung.append((victim, role, process, now_ms(), announce(f"hang the {role}: {victim.name}")))
         for victim, role, process, began, what in hung:
 

@@ -12,6 +12,8 @@ from checks.records import Attempt, Costly, Drought, Fault, Limp, Outage, Record
 DEADLINE_SLACK_MS = 250  # The client's clock starts before it connects.
 EARLY_SLACK_MS = 20  # For timers, and the rounding of the kernel's times.
 PROBE_SLACK_MS = 2000
+SIGNAL_MS = 100  # A signal and its record are not quite simultaneous.
+KEPT_ALIVE_MS = 3000  # A connection's second request comes at most so long after it was opened.
 REVOKING_MS = 5000
 UNANSWERED_MS = 1_900  # A stream opens after 2 s, even if no engine has taken it.
 SAVING_MS = 30_000  # An answer that is unsaved for longer is not excused, although its front tries on.
@@ -161,6 +163,10 @@ def _judge_ending(attempt: Attempt, record: Record, out: Findings) -> None:
         out.expect("ends: herd", ended_in_time(attempt), attempt)
     elif not front_was_away(attempt, record):
         out.expect("ends: in time", ended_in_time(attempt), attempt)
+        if any(
+            each.url == attempt.url and each.began < attempt.sent < each.ended for each in record.front_losses
+        ):
+            out.expect("ends: siblings", ended_in_time(attempt), attempt)
     if attempt.error.get("code") == "deadline":
         waited = attempt.ended - attempt.sent >= soonest_ms(attempt.deadline_s)
         out.expect("ends: not early", waited, attempt)
@@ -174,11 +180,23 @@ def soonest_ms(deadline_s: float) -> int:
 
 
 def front_was_away(attempt: Attempt | Costly, record: Record) -> bool:
+    if _was_open_at_a_loss(attempt, record):
+        return True
     began, ended = attempt.sent - PROBE_SLACK_MS, attempt.ended + PROBE_SLACK_MS
     return _is_explained(attempt.url, attempt.sent, attempt.ended, record) and any(
         each.url == attempt.url and each.began < ended and began < each.ended
         for each in record.outages
         if each.failed or record.faults  # Or a slow front would excuse itself.
+    )
+
+
+def _was_open_at_a_loss(attempt: Attempt | Costly, record: Record) -> bool:
+    """A client can't tell which sibling had its connection, and another may pass every health probe."""
+    is_second = isinstance(attempt, Attempt) and attempt.purpose == "second"
+    opened = attempt.sent - (KEPT_ALIVE_MS if is_second else SIGNAL_MS)
+    return any(
+        each.url == attempt.url and opened <= each.began <= attempt.ended + SIGNAL_MS
+        for each in record.front_losses
     )
 
 

@@ -13,7 +13,7 @@ from pathlib import Path
 from checks import network
 from checks.coordinator import SHOAL, Coordinator
 from checks.faults import Saboteur
-from checks.findings import CALM_CHECKS, HARM_CHECKS, LIMP_CHECKS, SURGE_CHECKS
+from checks.findings import CALM_CHECKS, HARM_CHECKS, LIMP_CHECKS, SIBLING_CHECKS, SURGE_CHECKS
 from checks.fleet import CALM_END_MS, DROUGHT_MS, FIRST_DROUGHT_MS, ROOT, debts_folder
 from checks.harms import Harms
 from checks.network import Host
@@ -35,6 +35,7 @@ FAULTS = {
     "all+limps": ("harm", "limp", "node", "node") * 2 + ("engines",),
     "limps": ("node", "limp"),
     "nodes": ("node",),
+    "fronts": ("front", "node"),
     "harms": ("harm",),
     "surges": ("herd", "restarts"),
 }
@@ -57,16 +58,17 @@ class Run:
         self._load, self._greed = Host(9), Host(8)
         self._surge_seeds = itertools.count(1000 * seed)
 
-    def play(self, seconds: float, calm_s: float, fleet: str, faults: str, crowd: int, herd: int) -> None:
-        self._found_cluster()
+    def play(
+        self, seconds: float, calm_s: float, fleet: str, faults: str, crowd: int, herd: int, jobs: bool
+    ) -> None:
+        self._found_cluster(fronts=2 if "front" in FAULTS[faults] else 1)
         common = [*self._urls, "--seed", str(self._seed), "--out", str(self._out / "record")]
         models = [f"--model={model}" for model in self._models]
         lasting = [f"--seconds={seconds + calm_s + DEVICES_OUTLAST_S}", f"--lease-s={self._lease_s}"]
+        load = [f"--seconds={seconds + calm_s}", f"--crowd={crowd}", *(["--jobs"] if jobs else [])]
         recorders = [
             self._on_load_host([*CHECKS, "devices", *common, *models, *lasting, f"--fleet={fleet}"]),
-            self._on_load_host(
-                [*CHECKS, "clients", *common, f"--seconds={seconds + calm_s}", f"--crowd={crowd}"]
-            ),
+            self._on_load_host([*CHECKS, "clients", *common, *load]),
             subprocess.Popen(
                 [*self._greed.enter, *CHECKS, "greed", *common, f"--seconds={seconds + calm_s}"], cwd=ROOT
             ),
@@ -81,10 +83,10 @@ class Run:
             for line in (line for each in self._coordinators for line in each.deaths()):
                 journal.add(Death(line))
 
-    def _found_cluster(self) -> None:
+    def _found_cluster(self, fronts: int) -> None:
         for number, model in enumerate(self._models):
             _run([*SHOAL, "model", "toy", str(model), *self._toy, "--seed", str(2 * self._seed + number)])
-        settings = ['dir="data"', "cores=2", "store_cache_gb=0.25"]
+        settings = ['dir="data"', "cores=2", f"fronts={fronts}", "store_cache_gb=0.25"]
         settings += [f"lease_s={self._lease_s}", f"away_s={self._lease_s}", *self._settings]
         hosts = [each.host.address for each in self._coordinators]
         _run([*SHOAL, "init", str(self._site), *hosts, *(f"--set={each}" for each in settings)])
@@ -115,6 +117,8 @@ class Run:
             journal.add(Unsought(LIMP_CHECKS))
         if "herd" not in turns:
             journal.add(Unsought(SURGE_CHECKS))
+        if "front" not in turns:
+            journal.add(Unsought(SIBLING_CHECKS))
         saboteur.snapshot_disks()
         self._revoke_a_key(journal)
         saboteur.crash_a_debtor(debts_folder(self._out / "record", self._seed))
@@ -128,6 +132,8 @@ class Run:
                     harms.strike(left_s)
                 case "engines":
                     saboteur.crash_engines_in_turn()
+                case "front":
+                    saboteur.lose_single_fronts()
                 case "herd":
                     surges.send_herd(herd, left_s)
                 case "restarts":

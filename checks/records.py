@@ -8,7 +8,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from checks.findings import CALM_CHECKS, HARM_CHECKS, LIMP_CHECKS, SURGE_CHECKS
+from checks.findings import CALM_CHECKS, HARM_CHECKS, LIMP_CHECKS, SIBLING_CHECKS, SURGE_CHECKS
 from checks.work import BOTH
 
 SHOWN_CHARS = 120
@@ -61,6 +61,28 @@ class Attempt(msgspec.Struct, tag=True, omit_defaults=True):
         return str(fields | long)
 
 
+class Job(msgspec.Struct, tag=True, omit_defaults=True):
+    """A background response or a batch, and all that the fronts said of it."""
+
+    is_batch: bool
+    plan: str
+    deadline_s: float
+    path: str = ""
+    accepted: int = 0
+    seen_open: int = 0  # When the last question was sent that found it not ended.
+    seen_ended: int = 0
+    status: str = ""  # That it ended with.
+    error: dict[str, Any] = {}
+    trouble: str = ""  # It was refused, was not found, or had not ended long after the run.
+    endings: list[str] = []  # A digest of its last state, each time that this was given.
+    clashes: int = 0  # Events out of order, or unlike an earlier one of their number.
+    repeated_path: str = ""  # What the same POST got after the run.
+    stranger_status: int = 0  # What another account got for it.
+    lines: list[str] = []  # A batch's custom ids,
+    results: list[str] = []  # and those in its files of results.
+    replies: list[Attempt] = []  # Of a batch's lines. Or a response's: fetched, streamed, and as no job.
+
+
 class Outage(msgspec.Struct, tag=True):
     """A front failed its health probe, or was slow to answer it."""
 
@@ -81,6 +103,14 @@ class Fault(msgspec.Struct, tag=True):
     hit: dict[
         str, list[str]
     ] = {}  # By URL: the roles that it stopped, or "links", "files", "cells", "drain", "herd".
+
+
+class FrontLoss(msgspec.Struct, tag=True):
+    """One of a coordinator's several fronts was killed or hung. That excuses only what was open then."""
+
+    url: str
+    began: int
+    ended: int  # When another must run in its place.
 
 
 class Limp(msgspec.Struct, tag=True):
@@ -253,7 +283,7 @@ DeviceEvent = (
     Started | Ended | Dialled | Closed | Welcomed | Refused | Leased | Beat | Renewed | Called | Answered
 ) | (Claimed | Told)
 Entry = (Attempt | Outage | Fault | Mending | Death | Drafts | Reading | Drought | Unsought) | (
-    Costly | Spell | Revocation | Blackout | Limp
+    Costly | Spell | Revocation | Blackout | Limp | FrontLoss | Job
 )
 
 
@@ -299,6 +329,8 @@ class Record(msgspec.Struct):
     revocations: list[Revocation] = []
     blackouts: list[Blackout] = []
     limps: list[Limp] = []
+    front_losses: list[FrontLoss] = []
+    jobs: list[Job] = []
 
 
 def load(folder: Path) -> Record:
@@ -317,11 +349,13 @@ def load(folder: Path) -> Record:
         record.revocations += [each for each in entries if isinstance(each, Revocation)]
         record.blackouts += [each for each in entries if isinstance(each, Blackout)]
         record.limps += [each for each in entries if isinstance(each, Limp)]
+        record.front_losses += [each for each in entries if isinstance(each, FrontLoss)]
+        record.jobs += [each for each in entries if isinstance(each, Job)]
         record.unsought += [name for each in entries if isinstance(each, Unsought) for name in each.checks]
         if path.name.startswith("fleet"):
             record.droughts.append([each for each in entries if isinstance(each, Drought)])
     if not record.faults:  # They came from outside, so nobody watched what they harmed.
-        record.unsought += [*HARM_CHECKS, *CALM_CHECKS, *LIMP_CHECKS, *SURGE_CHECKS]
+        record.unsought += [*HARM_CHECKS, *CALM_CHECKS, *LIMP_CHECKS, *SIBLING_CHECKS, *SURGE_CHECKS]
         record.unsought += ["roles survive", "keys: revoked", "ends: true errors"]
     lives = [list(_read(path, DeviceEvent)) for path in sorted(folder.rglob("*.life.gz"))]
     record.lives = [life for life in lives if isinstance(life[0], Started)]

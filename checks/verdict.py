@@ -14,6 +14,7 @@ from checks.findings import CHECKS, MENDING_MS, Findings
 from checks.judge_devices import judge_devices
 from checks.judge_errors import judge_errors
 from checks.judge_greed import judge_greed
+from checks.judge_jobs import judge_jobs
 from checks.judge_replies import Answer, Question, Reference, judge_replies, question
 from checks.judge_splits import judge_splits
 from checks.records import Record, Told
@@ -27,6 +28,7 @@ Truth = tuple[set[str], Reference]  # The published versions, and their answers.
 def ask_reference(record: Record, models: list[Path]) -> Truth:
     folders = {hashlib.sha256((each / "manifest.json").read_bytes()).hexdigest(): each for each in models}
     answered = [each for each in record.attempts if each.text or each.outcome == "done"]
+    answered += [reply for job in record.jobs for reply in job.replies]
     questions = sorted({question(each) for each in answered})
     batches = [
         [each for each in questions if each[0] == version][start::REFERENCE_PROCESSES]
@@ -54,6 +56,7 @@ def _ask(model: Path, questions: list[Question]) -> Reference:
 def judge(record: Record, truth: Truth, skew_ms: int = 0) -> Findings:
     findings = Findings(record.unsought)
     judge_replies(record, truth[1], truth[0], skew_ms, findings)
+    judge_jobs(record, truth[1], skew_ms, findings)
     judge_errors(record, findings)
     judge_greed(record, findings)
     judge_devices(record, skew_ms, findings)

@@ -47,3 +47,54 @@ No one process fills the cores: in 18 s of the second run the recorders took 1.4
 
 **`exact: tools` can be idle by chance.** Slow users draw few requests. Four runs drew 2, 3, 4 and 5 ids with a tool, and completed 0, 0, 1 and 1 of them. The second was of `8a0946a`.
 [A patch](one-sure-tool-call.patch) adds a user who insists on one tool call. It is neither applied nor tried.
+
+## Jobs and sibling fronts
+
+These runs came after the front was rebuilt. They had six or seven cores, which other work often shared. The model that ran them had written none of that code.
+
+| What the documents promise | Checked by |
+| --- | --- |
+| An accepted job outlives any front, also if nobody asks for it | `jobs: kept`, `unwatched` |
+| It ends once, by its deadline. A sequence number means one event everywhere | `jobs: once`, `in time` |
+| Its reply is exact. One id makes one job, and has that answer without `background` too | `jobs: exact`, `one id` |
+| Each line of a batch has one result. Another account gets 404 | `jobs: every line`, `private` |
+| A front that dies or hangs loses only its own connections | `ends: siblings` |
+| An id is bound before any of its reply is sent, and has one answer | `retry`, now with two fronts a coordinator too |
+| So has an id that a front made, signed or not. Both hold through an upgrade | Only the separate rig |
+| Errors are true, credit is kept, a rollout ends | The earlier checks |
+| An epoch has one leader | Only the separate rig |
+| A refusal binds nothing. Deletes, expiry, restores, revoked keys and limits of jobs. Staged publishing. The fair queue's turns | No run here |
+
+**The draft's failure was starvation, as far as its log shows.** Its record was gone. The log has three of the 16 jobs that broke `jobs: kept`, and each is the recorder's own timeout, not a 404 or a wrong ending.
+In that run 262 requests got `store_away`, and two of three coordinators had not recovered when the devices left. No run with enough cores has broken that check.
+
+**The draft was too lenient.** A batch passed if no line of it ever ran, since it could expire after 30 s, and so did a followed response that stalled. Both now have a day.
+`version_gone` needed no fault. Fetching a job puts its lost ticket back, so the recorder could mend the very loss that it sought; `unwatched` now notices that.
+It never repeated a `POST`, or cancelled a batch.
+
+**A health probe can't see one lost front,** since a sibling answers it. So the loss has a record of its own. It excuses the requests that were open just then, and no later one, and no error.
+
+| Seed | Code | Run | Faults | Attempts | Exact replies | Retried ids | Jobs | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9201 | `fcb7ef6` | The check, with `--faults fronts --jobs` | 25 | 2,617 | 960 | | 76 | Passed |
+| 9203 | `7dfb119` | The rig: an upgrade to two fronts each | 18 | 3,110 | 1,837 | 534 | 202 | One false 429 |
+| 9204 | `7dfb119` | The rig: three fronts each, batches of 20 longer lines, often two faults at once | 29 | 2,462 | 1,495 | 391 | 154 | Two limits of time broke |
+| 9205 | `a044590` | The rig: an upgrade, with an old disk | 20 | 3,031 | 1,904 | 507 | 192 | Passed |
+
+Every completed reply was exact, no id had two answers, no job was lost, and each honest worker had its credit to the piece.
+The upgrades retried 277 ids of an old front at a new one, and 150 the other way round. Fronts had made 91 of those. They also retried 57 signed ids, none of which came while an old front served.
+107 jobs shared their id with plain requests at any front.
+
+**A front that had just started called an idle fleet full.** Seed 9203 had one such 429, and I first took it for a harmless slip of wording. Then `test_local.py[nodes]` failed on `3e4f0c7` with the same.
+Both requests came in a restarted front's first second. Admission read the engines' room, waited for the store to name the version, and then refused by what it had read before any engine was reached.
+It also counted an engine that had no model yet as full. The records don't tell these two apart. Both are mended, and `tests/front/engines/test_starting.py` guards them.
+
+**Seed 9204 was slow in two ways.** Seven batches were still open over 32 s after the last fault. They completed within 31 s of the store's return, beside chats.
+Their lines' signed ids show that these began again after later faults, as [documented](../docs/jobs.md#failures). So under a fault every 15 s, one batch took 229 s.
+And a version that was "about to retire" went 15 s after the store's return, where the rig allows 10 s. That was not traced.
+
+**Two alarms were the rig's own.** It did not count jobs among an account's requests, in a trial on seed 9202. And it expected a whole hash in a 410, where a signed id has twelve digits. With that mended, seed 9204's record held there.
+
+**The short run in CI** took 129 s on seed 1 and 120 s on seed 164, and passed both times. Seed 68 was chosen for dealing a kill and a pause in less time. It takes about 92 s.
+
+**Left as it is.** `keys: revoked` takes a 504 for a request that lay unread as a breach. That happened twice in the draft's starved run.

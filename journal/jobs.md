@@ -83,9 +83,9 @@ As ordinary requests, the same lines took the p99 gap to 0.51 s, on another seed
 
 ## Under faults
 
-[jobs-in-the-check.patch](jobs-in-the-check.patch) adds jobs to the black-box check. Its clients and judge ran by themselves against three coordinators, through ten kills and pauses
+A draft of the black-box check's job clients and judge ran by themselves against three coordinators, through ten kills and pauses
 of fronts and of whole coordinators. All 66 jobs ended once, and all 99 texts were the reference's. The whole check needs six cores. On two it completed 13 of about 900 chats,
-and failed many checks, the patch's `jobs: kept` too. So the patch is not applied: it needs a passing run of `tests/checks/test_local.py` first.
+and failed many checks, `jobs: kept` too. [The checks of 0.3.0](checks-of-0.3.0.md#jobs-and-sibling-fronts) say why, and what the check now covers.
 
 ## What went wrong
 

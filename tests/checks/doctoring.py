@@ -29,7 +29,7 @@ WRONG = "No reply begins like this."
 
 def doctored(record, doctor, pick):
     lists = {"attempts": list(record.attempts), "readings": list(record.readings)}
-    lists |= {name: list(getattr(record, name)) for name in ("mendings", "costly", "spells")}
+    lists |= {name: list(getattr(record, name)) for name in ("mendings", "costly", "spells", "jobs")}
     copy = replace(record, lives=[list(life) for life in record.lives], **lists)
     doctor(copy, pick)
     return copy
@@ -41,6 +41,35 @@ def change_attempt(where, **changes):
         record.attempts[index] = replace(record.attempts[index], **changes)
 
     return doctor
+
+
+def change_job(where, **changes):
+    def doctor(record, pick):
+        index = pick([index for index, each in enumerate(record.jobs) if where(each)])
+        record.jobs[index] = replace(record.jobs[index], **changes)
+
+    return doctor
+
+
+def was_left(job):
+    return job.plan == "left"
+
+
+def spoil_job(**changes):
+    def doctor(record, pick):
+        job = pick([each for each in record.jobs if each.replies and not each.is_batch])
+        record.jobs.append(replace(job, replies=[*job.replies, replace(job.replies[-1], **changes)]))
+
+    return doctor
+
+
+def close_port_with_a_front(record, pick):
+    loss, attempt = pick(record.front_losses), next(filter(done, record.attempts))
+    record.outages = []
+    sent = loss.began + 1000
+    record.attempts.append(
+        replace(attempt, url=loss.url, purpose="chat", sent=sent, ended=sent, outcome="unreachable")
+    )
 
 
 def repeat_attempt(after_ms, **changes):
@@ -450,6 +479,19 @@ DOCTORS = [
     ("retry: other content", repeat_attempt(1, content={"messages": []})),
     ("retry: no false conflict", repeat_attempt(1, status=409)),
     ("retry: answer kept", lose_answer),
+    ("ends: siblings", close_port_with_a_front),
+    ("jobs: kept", change_job(bool, trouble="404")),
+    ("jobs: kept", change_job(was_left, replies=[], error={"code": "deadline"})),
+    ("jobs: kept", change_job(lambda each: was_left(each) and each.is_batch, replies=[])),
+    ("jobs: unwatched", change_job(was_left, seen_open=2**62)),
+    ("jobs: one id", change_job(bool, repeated_path="responses/another")),
+    ("jobs: one id", spoil_job(seed=-1)),
+    ("jobs: exact", spoil_job(text=WRONG)),
+    ("jobs: once", change_job(bool, endings=["one", "another"])),
+    ("jobs: once", change_job(bool, clashes=1)),
+    ("jobs: in time", change_job(lambda each: each.plan == "hurried" and not each.is_batch, seen_open=2**62)),
+    ("jobs: every line", change_job(lambda each: each.lines, results=["0", "0", "2", "bad"])),
+    ("jobs: private", change_job(bool, stranger_status=200)),
     ("recovers", drop_recovery),
     ("keys", change_attempt(keyless, status=200)),
     ("waits", serve_in_drought()),

@@ -1,0 +1,50 @@
+"""Holds background responses and batches against what docs/jobs.md promises."""
+
+from checks.findings import Findings
+from checks.jobs import BAD_LINE
+from checks.judge_replies import DEADLINE_SLACK_MS, Answer, Reference, question
+from checks.records import Job, Record
+
+UNWATCHED_MS = 20_000  # Without a fault, in which a job must end by itself.
+
+
+def judge_jobs(record: Record, reference: Reference, skew_ms: int, out: Findings) -> None:
+    calm_from = max((each.ended for each in record.faults), default=0)
+    for job in record.jobs:
+        out.expect("jobs: kept", not job.trouble and (_is_answered(job) or _has_cause(job, record)), job)
+        if job.plan == "left":
+            out.expect("jobs: unwatched", job.seen_open < max(job.accepted, calm_from) + UNWATCHED_MS, job)
+        if job.endings or job.clashes:
+            out.expect("jobs: once", len(set(job.endings)) == 1 and not job.clashes, job)
+        if job.repeated_path:
+            bindings = {question(each) for each in job.replies}
+            out.expect("jobs: one id", job.repeated_path == job.path and len(bindings) <= 1, job)
+        if job.is_batch and job.status:
+            out.expect("jobs: every line", sorted(job.results) == sorted(job.lines), job)
+        if job.plan == "hurried" and not job.is_batch:
+            late_ms = job.seen_open - job.accepted - 1000 * job.deadline_s
+            out.expect("jobs: in time", late_ms <= DEADLINE_SLACK_MS + skew_ms, job)
+        if job.stranger_status:
+            out.expect("jobs: private", job.stranger_status == 404, job)
+        for reply in job.replies:
+            got = Answer(reply.text, reply.digest, reply.finish_reason, [])
+            right = reference.get(question(reply))
+            out.expect("jobs: exact", got == right, reply, right)
+
+
+def _is_answered(job: Job) -> bool:
+    if job.is_batch:
+        return len(job.replies) == len(set(job.lines) - {BAD_LINE})
+    return bool(job.replies)
+
+
+def _has_cause(job: Job, record: Record) -> bool:
+    """Of an end without a reply. A version may retire only while a fault keeps the fronts from its job."""
+    if job.status == "cancelled":
+        return job.plan == "cancelled"
+    if job.status == "expired" or job.error.get("code") == "deadline":
+        return job.plan == "hurried"
+    spans = [(each.began, each.ended) for each in record.faults]
+    spans += [(each.began, each.ended) for each in record.front_losses]
+    was_hit = not spans or any(began < job.seen_ended and job.accepted < ended for began, ended in spans)
+    return job.error.get("code") == "version_gone" and was_hit
