@@ -126,7 +126,8 @@ class ScriptedEngine:
         return Process(self.name, self.coordinator, "127.0.0.1", self.server.sockets[0].getsockname()[1])
 
     def report(self) -> None:
-        load = Load(**{"chats": 0, "room": self.room, "versions": [], "revision": REVISION} | self.load)
+        usual = {"chats": 0, "room": self.room, "versions": [], "context": {"some version": 1}}
+        load = Load(**usual | {"revision": REVISION} | self.load)
         for link in self.links:
             link.send(load)
 

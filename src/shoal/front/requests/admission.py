@@ -247,21 +247,21 @@ class Admission:
 
     async def _version_to_bind(self, attempt: Attempt, old: str | None = None) -> str:
         """Refuses all that it can before any time goes into tokenizing."""
-        has_room = self._engines.room > 0
         if self._isolation.is_stranded:
             raise errors.cut_off()
-        if self._role.uncovered and (not has_room or attempt.deadline_s < MIN_WAIT_S):
+        if self._role.uncovered and (not self._engines.room or attempt.deadline_s < MIN_WAIT_S):
             raise (
                 errors.cut_off() if self._isolation.is_cut_off else errors.uncovered(self._role.uncovered[0])
             )
         version = await self.versions.serving(attempt.request)
-        if not has_room:
+        if not self._engines.room:
             raise self._no_room()
         return old if old and old in self.versions.usable_old(time.monotonic()) else version
 
     def _no_room(self) -> ApiError:
-        waits_s = [engine.load.retry_after_s for engine in self._engines.reached]
-        return errors.overloaded(min(waits_s)) if waits_s else errors.unavailable("no engine can be reached")
+        if waits_s := [each.load.retry_after_s for each in self._engines.reached if each.load.context]:
+            return errors.overloaded(min(waits_s))
+        return errors.unavailable(self._engines.obstacle or "no engine has loaded a model yet")
 
     async def _prepare(self, attempt: Attempt, request: Request, version: str) -> Prompt:
         attempt.step = Step.PROMPT
