@@ -168,9 +168,10 @@ async def measure(options, urls, folder, slices):
         )
         for n, address in enumerate(addresses)
     ]
-    parts = [staying[n::4] for n in range(4)] + [
-        herd[n :: options.processes] for n in range(options.processes)
-    ]
+    # Phones that download would hold up those that serve, if they shared a process.
+    groups = staying, [each for each in herd if each.cached], [each for each in herd if not each.cached]
+    counts = 4, options.processes // 2, options.processes // 2
+    parts = [group[n::count] for group, count in zip(groups, counts, strict=True) for n in range(count)]
     with ProcessPoolExecutor(len(parts), multiprocessing.get_context("spawn")) as pool:
         playing, gaps = [pool.submit(play, part, urls, folder, herd_s + AFTER_S + 1) for part in parts], []
         async with asyncio.timeout(SETTLE_S + CALM_S / 2):
@@ -207,7 +208,7 @@ async def main(options, folder):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser()
-    for option, default in {"seed": 1, "phones": 3000, "staying": 400, "chats": 100, "processes": 12}.items():
+    for option, default in {"seed": 1, "phones": 3000, "staying": 400, "chats": 100, "processes": 16}.items():
         parser.add_argument(f"--{option}", type=int, default=default)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with tempfile.TemporaryDirectory() as scratch:
