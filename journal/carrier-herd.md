@@ -32,3 +32,21 @@ On real sockets a worker was direct again after 7 s. The calls that were under w
 
 One more direct try just after the relay opens would mend only this race, and not a firewall that is opened later.
 Ending relayed lines on a timer would cost their leases to devices that have no other way.
+
+## The whole herd
+
+`benchmarks.worker.carrier_herd`: 3,000 real workers behind four addresses come within a second, over TLS, and a third have no cache. Three coordinators with twelve dispatchers
+serve 50 chats of six layers on 400 other devices. These runs had a quiet machine of 32 cores.
+
+| seed | the last with a cache serves, s | the last wiped one, s | downloads, Gbit/s | p99 gap in the worst 15 s, over the usual |
+| --- | --- | --- | --- | --- |
+| 10701 | 4.1 | 20.6 | 5.5 | 0.98 |
+| 10702 | 3.3 | 21.5 | 5.0 | 0.93 |
+| 10703 | 3.6 | 16.1 | 7.0 | 1.02 |
+
+No download failed, and no phone stayed relayed. **Downloads do not fill the origins.** The market gives copies that are not urgent a quarter of the 30 Gbit/s,
+and two of the three runs miss nine tenths of even that. We did not find out why.
+
+The phones come with new identities, and dispatchers don't limit the dials of loopback addresses, so that limit is untested here.
+On 11 to 17 crowded cores, the last phone with a cache took 13 s, 14 s, 37 s and over 65 s, and the gap grew 3.6 to 5.5 times. All but the second of those had only two layers,
+which we did not run again on the quiet machine. TLS handshakes were about a quarter of a dispatcher's time.

@@ -2,7 +2,7 @@
 
 The aim is 250,000 devices and 25,000 chats, with no loop held over 50 ms, no process over 0.7 of a core, and reports under 0.3 Gbit/s.
 That is 80 coordinators of eight cores: 320 dispatchers, 160 engines and 160 fronts. `benchmarks/growth/` plays each part at that size on one machine,
-and `benchmarks.market.leader` plays the market. No whole cluster of this size has run. Times are CPU times from single runs on a crowded machine, where they vary about twofold.
+and `benchmarks.market.leader` plays the market. No whole cluster of this size has run. Times are CPU times, and unless they say otherwise are from single runs on a crowded machine, where they vary about twofold.
 
 ## Load reports
 
@@ -11,7 +11,7 @@ and `benchmarks.market.leader` plays the market. No whole cluster of this size h
 | Whole loads | 25.4 | 0.035 |
 | Changes | | 0.125 |
 | Fronts' bulletins | 0.164 | 0.132 |
-| An engine's longest turn, ms | 194 | 20; 40 in another run |
+| An engine's longest turn, ms | 194 | 12 to 14 in three quiet runs; 20 to 129 in crowded ones |
 
 Five times a second, each engine sent each engine and front a load that named every dispatcher. Now it names only the busiest, which is all that the status shows.
 Four watchers get the whole load each time, in turn. The others get the fields that changed, without those that only the status needs. So the status's figures for layers
@@ -30,11 +30,27 @@ Dispatchers' health is a further 0.3 Gbit/s, which is unchanged and not counted 
 | --- | --- | --- |
 | A usual round | 36 | 7 to 10 |
 | The longest round, which places or evens out 300 cells | 214 | 25 to 28 |
-| A fold's longest turn | 121 to 158 | 44 to 88 |
+| A fold's longest turn | 121 to 158 | 25 to 41 in eight folds on a quiet machine, and 90 in the ninth |
 
 A usual round compared every coordinator's links with every other's, to find a better leader. A leader that is cut from nobody now skips that.
 Placement counts in arrays, and chose as before in 6,000 random steps.
 
 A fold now yields between batches. That alone left turns of 35 to 105 ms, nearly all in decoding the head that it had just written. It now carries out its own decision without reading it back.
+That left 44 to 88 ms, from eight shards in one turn, so it takes two at a time. A whole fold costs 6 to 10 s of CPU in every two minutes.
 A new leader that finds a fold half done, or a front that reads credit just then, still decodes it in one turn.
 We guessed that a thread would be the answer, but the decoder holds the interpreter's lock. Smaller folds would each rewrite all 128 shards.
+
+## The store misses its limit
+
+| `benchmarks.growth.store` | the primary's cores | of the stewards' visits, those that were made |
+| --- | --- | --- |
+| Before | 1.46 | 18% |
+| The mark beats ten times a second in all, credit is stored every 4 s, and stewards visit once a second | 1.22 | 61% |
+| Those, and 1,024 barrier documents in place of one | 1.61; 1.77 | 96%; 74% |
+| The same in three quiet runs, with secondaries at 0.72 to 0.77 | 1.33 to 1.42 | 100% |
+| The same, crowded, without the 77 further stewards | 1.22 | |
+
+Each steward changed the mark's one record twice a second, and tried again when another had come first. Each shared read also wrote to one barrier document.
+The store now keeps up, but uses twice its limit. The first row was not run on a quiet machine, so the size of the gain is uncertain.
+Stewards seem to be the small part of what is left. Next, weigh the 120 requests a second against the commits, each of which rewrites its dispatcher's whole batch.
+The benchmark leaves out folds, and the 157 further fronts' own calls.
