@@ -24,7 +24,7 @@ USERS = r"/v1/(chat/completions|completions|(responses|files|batches|models).*)"
 PEERS = r"/keys.*"
 # A device's own signature guards its deed and its key, and the rest is public.
 OPEN = (
-    r"/(|healthz|readyz|health|metrics|join|web/.*|slices/.*|relay/.*|\{file\})"
+    r"/(|healthz|readyz|health|metrics|join|chat|chat-offline\.js|web/.*|slices/.*|relay/.*|\{file\})"
     r"|/v1/(status|traffic|directory|volunteers|credits.*|deeds/.*|volunteer-keys/.*)"
 )
 SETTINGS = {
