@@ -21,7 +21,7 @@ I had believed, as the earlier page did, that a takeover also forbids the compar
 Whoever takes over after that token draws the same rest, which has passed already. A call's first try stays in the reply, so there every token can be dictated.
 
 An object after a list of several is refused if its first key is one of the first item's, if its schema has no place for a list, or if it ends before a second item.
-Its items are then the model's own, and are not compared with the list's.
+Its items were at first not compared with the list's. [The first now is](#what-a-review-found).
 
 My first version also dictated an enum's word that the model had to choose, and so turned `Austria` into `Australia` again. No scripted test saw it. Granite's `--prompts gaps` did, by falling from four errors to none.
 
@@ -37,6 +37,26 @@ With a scripted model, these were changed in silence too. All are now kept or re
 | An object for a string; a string for a list or an object | Anything |
 | `nine` for an integer or null, which begins as `null` does | Any number |
 | A raw carriage return or another control character in a string | Another character |
+
+## What a review found
+
+A model-run review tried about 130 new scripted replies, in Granite's vocabulary, with tokens of one byte, of two, and of full length. These were changed in silence, and are now kept or refused.
+
+| the model wrote | it became | cause |
+| --- | --- | --- |
+| `"5" million`; `"x", "y"` for a list | 5; `["x"]` | A look ahead stopped at the closing quote |
+| `5, 000`, `5"10`, `Apt #5`, `"007"` | 5, 5, `"Apt"`, 7 | What was taken for punctuation, a comment or padding belonged to the value |
+| `tbd` or `nurse` in short tokens; `true or false` | `true`, `null`; `true` | Only numbers were guarded once begun |
+| `true`, `"-10"`, `5 lb`, `["Austria"]` or `"è"` under an enum | `"no"`, `"10"`, `"5 kg"`, `"Australia"`, `"é"` | Any listed word with the same digits could be chosen |
+| A map of two keys in a call's first try | A map of one | Only keys that every choice listed had to come again |
+| A list that lacks a comma, or has one too many; a second list or number after the answer | Fewer items, or more | They counted as punctuation |
+| `[{"a": 650}]` as the whole answer | `{"a": 500}` | Nothing was compared |
+
+For the last, the first item's values must come again, under the same keys or under new ones, since `{"all": [...]}` loses nothing. Two stricter rules were rejected by reasoning, and not measured.
+To read the whole list would double a reply's time, and could not go beyond 256 tokens. To compare after an unlikely draw would refuse a reply that invents its items, as "list three names" does,
+for differing from the greedy look ahead. That difference is the temperature's, and not the schema's.
+
+The review also found that a lie could mark a draw as unlucky for good. If the string then broke its limits, that token was taken back again each time. Each pick now replaces what was noted at its place.
 
 ## Fewer errors
 

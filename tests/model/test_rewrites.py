@@ -2,11 +2,14 @@
 
 import json
 
+import numpy as np
 import pytest
 
 from shoal.model.text.dialect import BARE, FENCED, LISTED, TAGGED
+from shoal.model.text.facts import ValueRefused
 from shoal.model.text.request import Resolved
-from tests.model.grammars import script
+from shoal.model.text.sampler import Sampler
+from tests.model.grammars import script, spelled, steer_with
 from tests.model.test_doubts import generate
 from tests.model.test_facts import INTEGER, INTEGERS, NUMBER, TEXT, calling, closed, held_to, refusal
 from tests.promises.toys import reference, toy
@@ -153,3 +156,102 @@ def test_a_string_that_an_unlucky_draw_has_doomed_gives_way_to_the_likeliest(mon
     options = held_to(TEXT | {"pattern": r"^\d\d:\d\d$"})
     asked = (Resolved([5], 1.0, 1.0, 20, [], seed, options) for seed in range(8))
     assert {reference(toy()).generate(each).text for each in asked} == {'"06:45"'}
+
+
+@pytest.mark.parametrize(
+    ("schema", "first", "second"),
+    [
+        *((INTEGER, first, "5") for first in ('"5" million', '"5", "6"', '"5"6"', "5, 000", '5"10', "5#6")),
+        (TEXTS, '"a "b" c"', '["a "]'),
+        (TEXTS, '"x", "y"', '["x"]'),
+        (TEXTS, r'"\ud83d"', '["?"]'),
+        (TEXT, "'a', b'", '"a"'),
+        (TEXT, "Apt #5", '"Apt"'),
+        (TEXT, "a[1] b", '"a[1"'),
+        (INTEGER, '"007"', "7"),
+        (FLAG, "tbd", "true"),
+        (FLAG, "true or false", "true }"),
+        *(({"type": ["string", "null"]}, first, "null") for first in ("nurse", "nullable", "Nan")),
+        *(({"enum": ["10", "20"]}, first, '"10"') for first in ('"-10"', '"<10"', ".10")),
+        ({"enum": ["5 kg"]}, "5 lb", '"5 kg"'),
+        ({"enum": ["yes", "no"]}, "true", '"no"'),
+        ({"enum": ["Australia"]}, '["Austria"]', '"Australia"'),
+        ({"enum": ["é"]}, '"è"', '"é"'),
+        ({"type": "object"}, '[{"b": 1}]', "{}"),
+        (INTEGERS, "[1,,2]", "[1,5,2]"),
+        ({"items": closed(b=INTEGER)}, '[{"b": 1} {"b": 2}]', '[{"b": 1} ]'),
+    ],
+)
+def test_a_value_is_not_cut_or_completed_into_another(monkeypatch, schema, first, second):
+    wishing(monkeypatch, f'{{"a": {first}}}', f'{{"a": {second}}}')
+    assert "for 'a" in refusal(held_to(closed(a=schema)))
+
+
+@pytest.mark.parametrize(
+    ("schema", "first", "second"),
+    [
+        (closed(a=INTEGER | {"maximum": 500}), '[{"a": 650}]', '{"a": 500}'),
+        (closed(a=INTEGER, b=INTEGER), '[{"a": 1, "b": 2}]', '{"a": 2, "b": 1}'),
+        (closed(a=INTEGER), "[650]", '{"a": 65}'),
+        (closed(a=INTEGERS), "[1, 2]", '{"a": [7, 8]}'),
+        ({"type": "object"}, '[{"a": "Ann"}, {}]', '{"all": [{"a": "Bob"}, {}]}'),
+        (FLAG, "False", "true"),
+        (INTEGER, "5\n6", "5\n"),
+        (INTEGERS, "[1]\n[2]", "[1]\n"),
+    ],
+)
+def test_nor_is_a_whole_answer(monkeypatch, schema, first, second):
+    wishing(monkeypatch, first, second)
+    assert "the answer" in refusal(held_to(schema))
+
+
+@pytest.mark.parametrize(
+    ("schema", "first", "second"),
+    [
+        (closed(a=INTEGER), '[{"a": "650", "note": "x"}]', '{"a": 650}'),
+        ({"type": "object"}, '["x", "y"]', '{"count": 2, "all": ["x", "y"]}'),
+        ({"type": "object"}, '["x", "y"]', '{"all": [{"id": 1, "name": "X"}, {"id": 2, "name": "Y"}]}'),
+        ({"type": "object"}, '[{"a": "x", "b": 1}, {}]', '{"x": {"b": 1}, "y": {}}'),
+        (closed(a=INTEGER, b=TEXT), '{"a": "5", "b": "x"}', '{"a": 5, "b": "x"}'),
+    ],
+)
+def test_an_answer_may_change_its_shape_around_its_values(monkeypatch, schema, first, second):
+    wishing(monkeypatch, first, second)
+    assert generate(held_to(schema)).text == second
+
+
+def test_an_item_that_differs_by_a_draw_is_the_models_own(monkeypatch):
+    script(monkeypatch, {"[1]": 90, '{"a":1}': 60, '{"a":2}': 59.9})
+    asked = (Resolved([5], 1.0, 1.0, 20, [], seed, held_to(closed(a=INTEGER))) for seed in range(8))
+    assert {reference(toy()).generate(each).text for each in asked} == {'{"a":1}', '{"a":2}'}
+
+
+@pytest.mark.parametrize(
+    "schema",
+    [
+        {"additionalProperties": INTEGER},
+        {"allOf": [{"properties": {"n": INTEGER}}, {"properties": {"m": INTEGER}}]},
+        {"anyOf": [closed(n=INTEGER, m=INTEGER) | {"required": []}, closed(z=INTEGER)]},
+    ],
+)
+def test_a_second_try_keeps_each_key_that_its_schema_has_a_place_for(monkeypatch, schema):
+    start = '<tool_call>[{"arguments": {"n": "1", "m": 2}, "name": "give"'
+    wishing(monkeypatch, start + "}]", *(f'{start}, "arguments": {{"n": 1{m}}}}}]' for m in ("", ', "m": 2')))
+    text = generate(calling(LISTED, give={"type": "object"} | schema, note=closed()), 300).text
+    assert json.loads(text.removeprefix("<tool_call>"))[0]["arguments"] == {"n": 1, "m": 2}
+
+
+def test_a_draw_that_only_a_lie_made_unlucky_is_not_taken_back(monkeypatch):
+    """It would be written and taken back for ever."""
+    steer_with(monkeypatch, lambda sampler, logits, tokens, reply: logits)
+    vocabulary, tokens = reference(toy()).vocabulary, [5, *spelled('"ab')]
+    sampler = Sampler(vocabulary, 1, 0, 1.0, 1.0, held_to(TEXT | {"maxLength": 1}).pack(), _drawing(tokens))
+    wishes = np.eye(vocabulary.model.manifest.architecture.vocab, dtype="f4")
+    for position, likeliest in (1, '"'), (2, "z"), (2, "a"):
+        sampler.pick(wishes[spelled(likeliest)[0]], tokens, position, b"")
+    with pytest.raises(ValueRefused):
+        sampler.pick(wishes[tokens[3]], tokens, 3, b"")
+
+
+def _drawing(tokens):
+    return lambda logits, seed, position, temperature, top_p: tokens[position]

@@ -87,6 +87,8 @@ class Doubts:
         self._departures: tuple[tuple[list[int], Place], ...] = ()
         # Likewise those whose last token was an unlucky draw in a string, with that string so far.
         self._unlucky: dict[tuple[int, ...], bytes] = {}
+        # And those with such a draw amid a rewrite. What differs after it is not the schema's doing.
+        self._by_chance: set[tuple[int, ...]] = set()
         self.rewrites: dict[int, Rewrite] = {}  # By position. One goes once all its tokens are kept.
 
     def kept(self, tokens: Sequence[int], length: int) -> int:
@@ -102,10 +104,23 @@ class Doubts:
             if not rewrite.is_written(self.spell(tokens[at:kept])):
                 kept = min(kept, at)
         self.rewrites = {at: rewrite for at, rewrite in self.rewrites.items() if at >= kept}
-        for reply in list(self._unlucky):  # A pick may add one meanwhile.
+        for reply in list(self._unlucky):  # A pick may add or remove one meanwhile.
             if self._reply_start + len(reply) <= kept:
-                del self._unlucky[reply]
+                self._unlucky.pop(reply, None)
         return kept
+
+    def note_draw(self, reply: list[int], token: int, is_likeliest: bool) -> None:
+        """This replaces what was noted of any draw after this reply, which may have rested on a lie."""
+        before = tuple(reply)
+        self._by_chance = {each for each in self._by_chance if each[:-1] != before}
+        for each in list(self._unlucky):
+            if each[:-1] == before:
+                self._unlucky.pop(each, None)
+        if self.rewrites and not is_likeliest and not self._is_by_chance(before):
+            self._by_chance.add((*before, token))
+
+    def _is_by_chance(self, reply: tuple[int, ...]) -> bool:
+        return any(reply[: len(each)] == each for each in self._by_chance)
 
     def note_unlucky(self, reply: list[int], string: bytes) -> None:
         self._unlucky[tuple(reply)] = string
@@ -166,11 +181,12 @@ class Doubts:
 
     def check_rewrites(self, tokens: Sequence[int], position: int, token: int) -> None:
         for at, rewrite in self.rewrites.items():
-            if (
-                at < position
-                and (path := rewrite.miss(self.spell([*tokens[at:position], token]))) is not None
-            ):
+            text = self.spell([*tokens[at:position], token])
+            if at < position and (path := rewrite.miss(text)) is not None:
                 raise refusal_at(rewrite.meant.fields, path)
+            reply = *tokens[self._reply_start : position], token
+            if at < position and not self._is_by_chance(reply) and rewrite.loses_value(text):
+                raise refusal_at(rewrite.meant.fields, [])
 
     def check(self, tokens: Sequence[int], position: int, token: int) -> None:
         """The model is to write this token."""

@@ -18,9 +18,11 @@ from shoal.model.text.cursor import Cursor, Path, path_in
 from shoal.model.text.grammar import Allowed, Vocabulary
 from shoal.model.text.limits import (
     Fields,
+    boolean_limits,
     digit_limits,
     enum_limits,
     enum_words,
+    is_list,
     is_scalar,
     key_limits,
     kind_limits,
@@ -42,6 +44,7 @@ _AFTER_STRING = re.compile(r"\s*(?:[,}\]\n]|\Z)|\s+(?:#|//|/\*)")
 _NO_VALUE = re.compile(r"\s*(?:[,}\]]|\Z)")
 _JSON_LIST = re.compile(r"\[\s*(?:[-0-9\"'\[{]|\Z)")
 _ESCAPED = "a string whose own quotes are escaped"
+_LITERALS = ("true", "false", "null")
 _LONGEST_NAME = 200
 
 
@@ -99,9 +102,9 @@ class Place:
             return None
         value = lookahead.value_of(text, is_over, is_item)
         if is_whole_list and not is_scalar(self._parts()):
-            if isinstance(value, list) and len(value) < 2:  # Nothing is lost if the answer begins anew.
+            if value == []:  # Nothing is lost if the answer begins anew.
                 return None
-            if value is ... or not self._fields.may_hold_list():
+            if value is ... or (len(value) > 1 and not self._fields.may_hold_list()):
                 raise refusal_at(self._fields, [])
             kind = Several
         meant = kind(self._fields, cursor.path, value, may_choose=not self._is_in_listed_word)
@@ -135,13 +138,14 @@ class Place:
             return False
         if self._cursor.container or self.wish.lstrip().startswith(("[", "null")):
             return True
-        starts = r'[-\w."<>]' if self.is_before_number else '[-0-9"]'  # Anything else may begin prose.
+        is_word = self.is_before_number or boolean_limits(self._parts())
+        starts = r'[-\w."<>]' if is_word else '[-0-9"]'  # Anything else may begin prose.
         return is_scalar(self._parts()) and bool(re.match(starts, self.wish.lstrip()))
 
     @property
     def _is_begun(self) -> bool:
         """Earlier tokens hold a part of this string. An enum's word would then be chosen by its spelling."""
-        return self._start.state == "string" and self._start.written != '"'
+        return self._start.state == "string" and (self._start.written != '"' or bool(self._begun))
 
     @property
     def _is_in_listed_word(self) -> bool:
@@ -172,10 +176,11 @@ class Place:
         cursor, wish = self._cursor, self.wish
         is_number = bool(re.match("[-0-9]", cursor.written))
         goes_on = "\n" not in cursor.gap and not _AFTER_VALUE.match(wish)
+        another = r"\s*[,{0-9]" if is_number else r"\s*[,{\[]" if is_list(self._parts()) else r"\s*[,{]"
         match cursor.state:
             case "string" if self._is_in_listed_word:
                 return "" if wish else enum_limits(self._parts(), str)
-            case "string" if wish[:1].isdigit() or cursor.written[-1].isdigit():
+            case "string" if re.match(r"[-\u2212.<>\d]", wish) or cursor.written[-1].isdigit():
                 return string_limits(self._parts()) or digit_limits(self._parts())
             case "string":
                 is_chosen = any(part.enum for part in self._parts())
@@ -184,10 +189,14 @@ class Place:
                 return self._number_limits()
             case "word" | "after" if is_number and goes_on and not wish.startswith('"'):
                 return self._number_limits()
+            case "word" if not is_number and cursor.written not in _LITERALS:
+                return kind_limits(self._parts()) or "valid JSON"
+            case "word" | "after" if cursor.written in _LITERALS and goes_on and re.match(r"\s*[\w/|]", wish):
+                return kind_limits(self._parts()) or "valid JSON"
             case "after" if cursor.written.startswith('"') and not _AFTER_STRING.match(cursor.gap + wish):
                 is_chosen = any(part.enum for part in self._parts())
                 return "" if is_chosen else _ESCAPED
-            case "after" if not (cursor.container or self._fields.tool) and re.match(r"\s*[,{]", wish):
+            case "after" if not (cursor.container or self._fields.tool) and re.match(another, wish):
                 return f"a single value: {kind_limits(self._parts())}".removesuffix(": ")
             case "before key" if is_number and cursor.gap == "," and wish[:1].isdigit():
                 return self._number_limits()
@@ -204,6 +213,10 @@ class Place:
         if container.is_list:
             if closes and count and not is_after:
                 return list_limits(parts) or "a list with no comma after its last item"
+            if re.match(r"[\[{]" if is_after else ",", wish) or (
+                "\n" in cursor.gap and is_after and wish[:1].isdigit()
+            ):
+                return list_limits(parts) or "a list with one comma between its items"
             is_full = any(
                 count == part.maxItems or (part.items is False and count == len(part.prefixItems))
                 for part in parts

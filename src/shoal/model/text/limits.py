@@ -52,14 +52,18 @@ class Fields(Document):
     def has_numbers(self, path: Path) -> bool:
         return bool(number_limits(self.at(path)))
 
-    def listed_keys(self, path: Path) -> list[str]:
-        """Those that an object may have, whichever of its choices it takes."""
-        lists = [part.properties for part in self.at(path) if part.properties]
-        return [
-            key
-            for key in (lists[0] if lists else ())
-            if all(each.get(key, False) is not False for each in lists)
-        ]
+    def invited(self, path: Path, keys: Iterable[str]) -> list[str]:
+        """Those of these keys that an object lists. A map invites them all."""
+        parts = self.at(path)
+        listed = {key for part in parts for key, schema in part.properties.items() if schema is not False}
+        is_map = any(part.patternProperties or isinstance(part.additionalProperties, dict) for part in parts)
+        is_free = not any(part.properties or part.additionalProperties is False for part in parts)
+        return [key for key in keys if is_map or is_free or key in listed]
+
+    def may_name(self, key: str) -> bool:
+        """Whether this key may have a place anywhere in the answer."""
+        text = _to_json(self.root)
+        return '"properties": {"' not in text or f"{_to_json(key)}: " in text
 
     def may_hold_list(self) -> bool:
         """Whether the whole answer, an object, has a place for one."""
@@ -136,6 +140,10 @@ def enum_words(parts: list[Keywords]) -> list[str]:
     if any(part.enum is None and "string" in _types(part) and not _has_parts(part) for part in parts):
         return []
     return [value for part in parts for value in part.enum or [] if isinstance(value, str)]
+
+
+def is_list(parts: list[Keywords]) -> bool:
+    return any("array" in _types(part) for part in parts)
 
 
 def is_scalar(parts: list[Keywords]) -> bool:

@@ -11,12 +11,15 @@ from shoal.model.text.meant import JSON, Number
 
 MOST_TOKENS = 256
 
-_COMMENT = re.compile(r"\s+(?:#|//|/\*).*")
-_NULLS = ("nil", "null", "none", "nan")
+_COMMENT = re.compile(r"\s+(?:#\s|//|/\*).*")
+_NULL = re.compile("(?i:nil|null|none)|NaN|nan")
 _NEXT_MEMBER = r""",\s*(?:"[^"\n]*"|'\w+'|\w+)\s*:"""
 _BARE = re.compile(rf"""(.*?)(?:[}}\]\n]|{_NEXT_MEMBER})""")
 _BARE_ITEM = re.compile(r"(.*?)[,}\]\n]")
 _GOES_ON_AS_JSON = re.compile(rf"[\s\]}},]*(?:{_NEXT_MEMBER}|,\s*[\[{{]|}}[<`])")
+_ENDS_QUOTED = re.compile(rf",?\s*[\]}}]|\s*\n|\s+(?:#|//|/\*)|\s*{_NEXT_MEMBER}")
+_MAY_END_QUOTED = re.compile(r"\s*(?:/|,[^\]}]*)?")
+_AMID_NUMBER = r'(?:, ?|["#<])'
 _CLOSING_QUOTE = re.compile(rf'"(?:\s*[\]}}]|\s*{_NEXT_MEMBER}|,? *\n)')
 
 
@@ -33,29 +36,40 @@ def value_of(text: str, is_over: bool, is_item: bool) -> Any:
                 return [first, ...]
     if text.startswith(('"', "[", "{")):
         with contextlib.suppress(ValueError, RecursionError):
-            return JSON.raw_decode(text)[0]
+            value, end = JSON.raw_decode(text)
+            return value if text[0] != '"' or _ends_quoted(text[end:], is_over, is_item) else ...
     elif text.startswith("'"):
-        if quoted := re.match(r"'([^\\\n]*?)'\s*[,}\]\n]", text):
-            return quoted[1]
+        if quoted := re.match(r"'([^\\\n]*?)'(?=\s*[,}\]\n])", text):
+            return quoted[1] if _ends_quoted(text[quoted.end() :], is_over, is_item) else ...
     elif bare := (_BARE_ITEM if is_item else _BARE).match(text + "\n" if is_over else text):
-        return _word(_COMMENT.sub("", bare[1]).strip().removesuffix(","))
+        word = _COMMENT.sub("", bare[1]).strip().removesuffix(",")
+        return ... if re.search(r"[\[{]", word) else _word(word)  # The bracket after it may be its own.
     if not is_over:
         raise Undecided
     return ...
+
+
+def _ends_quoted(text: str, is_over: bool, is_item: bool) -> bool:
+    """Of the text after a value in quotes: whether none of it belongs to that, as in "5" million."""
+    if _ENDS_QUOTED.match(text) or (is_item and text.lstrip().startswith(",")):
+        return True
+    if _MAY_END_QUOTED.fullmatch(text) and not is_over:
+        raise Undecided
+    return not text.strip(", ")
 
 
 def _word(word: str) -> Any:
     with contextlib.suppress(ValueError):
         if isinstance(number := JSON.decode(word), Number):
             return number
-    return None if word.lower() in _NULLS else word
+    return None if _NULL.fullmatch(word) else word
 
 
 def continues_number(text: str, is_over: bool) -> bool:
     """Of the text after a number, as in 1,250."""
-    if text == "," and not is_over:
+    if re.fullmatch(_AMID_NUMBER, text) and not is_over:
         raise Undecided
-    return bool(re.match(",[0-9]", text))
+    return bool(re.match(f"{_AMID_NUMBER}[0-9]", text))
 
 
 def continues_string(text: str, is_over: bool) -> bool:

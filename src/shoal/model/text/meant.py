@@ -10,15 +10,18 @@ import json
 import re
 from collections.abc import Iterator
 from decimal import Decimal
+from functools import cached_property
 from typing import Any, NamedTuple
 
 from shoal.model.text.cursor import Container, Cursor, Path
 from shoal.model.text.limits import Fields, enum_words
 
-_AMOUNT = re.compile(r"([-+]?)[$€£]?((?:[1-9][0-9]{0,2}(?:,[0-9]{3})+|[0-9]+)(?:\.[0-9]+)?|\.[0-9]+)")
-_NUMBER_IN_WORD = re.compile(r"(?:(?<!\w)-)?[0-9]+")
+_AMOUNT = re.compile(r"([-+]?)[$€£]?((?:[1-9][0-9]{0,2}(?:,[0-9]{3})+|0|[1-9][0-9]*)(?:\.[0-9]+)?|\.[0-9]+)")
+_NUMBER_IN_WORD = re.compile(r"(?:(?<!\w)[-.<>]+)?[0-9]+")
 _BOOLEANS = {"true": "true", "yes": "true", "1": "true", "false": "false", "no": "false", "0": "false"}
 _UNSAID = object()
+_DUE_BYTES = 2048  # Of an object, in which the values of a look ahead must have come again.
+_STEM = 3  # Letters. With so many in common, a listed word would be chosen for its spelling.
 
 
 class Number(str):
@@ -46,6 +49,10 @@ class Meant:
 
     def is_written(self, cursor: Cursor, text: bytes) -> bool:
         return any(self._is_over(*move) for move in self._moves(cursor, text.decode(errors="replace")))
+
+    def loses_value(self, cursor: Cursor, text: bytes) -> bool:
+        """Of those that have no fixed place, and that `miss` therefore can't follow."""
+        return False
 
     def is_choosing(self, cursor: Cursor) -> bool:
         """Whether the cursor is in an enum's word, in place of one that the enum lacks."""
@@ -92,15 +99,18 @@ class Meant:
                 return count == container.commas + (was.state != "before")
             return now.container is container or container.commas + 1 < count
         members = _single(value) if isinstance(_single(value), dict) else {}
-        left = [key for key in self.fields.listed_keys(path) if members.get(key) is not None]
+        left = [key for key in self.fields.invited(path, members) if members[key] is not None]
         left = [_quoted(key) for key in left if key not in container.keys]
         if left and "key" in (was.state, now.state):
-            return any(key.startswith(now.written) for key in left) or self._is_listed(path, now.written)
+            return any(key.startswith(now.written) for key in left) or self._is_unused(
+                path, container, now.written
+            )
         return not (left and is_closed)
 
-    def _is_listed(self, path: Path, begun_key: str) -> bool:
+    def _is_unused(self, path: Path, container: Container, begun_key: str) -> bool:
         keys = (key for part in self.fields.at(path) for key in [*part.properties, *part.required])
-        return any(_quoted(key).startswith(begun_key) for key in [*keys, *_single(self._at(path))])
+        unused = {*keys, *_single(self._at(path))}.difference(container.keys)
+        return any(_quoted(key).startswith(begun_key) for key in unused)
 
     def _may_begin(self, cursor: Cursor, more: bytes = b"") -> bool:
         """Whether one of the value's spellings begins so. Each ends with a zero byte."""
@@ -108,7 +118,8 @@ class Meant:
         if path not in self._spellings:
             value = self._at(cursor.path)
             ended = (
-                f"{each}\0".encode(errors="replace") for each in self._spell(cursor.path, _single(value))
+                f"{each}\0".encode(errors="surrogatepass")
+                for each in self._spell(cursor.path, _single(value))
             )
             self._spellings[path] = None if value is _UNSAID else list(ended)
         spellings, begun = self._spellings[path], cursor.written.encode() + more
@@ -125,9 +136,7 @@ class Meant:
             yield value
         if text.lower() in _BOOLEANS and not (isinstance(value, Number) and self.fields.has_numbers(path)):
             yield _BOOLEANS[text.lower()]
-        if amount := _AMOUNT.fullmatch(text.strip().replace("\u2212", "-")):
-            plain = f"{Decimal(amount[1] + amount[2].replace(',', '')):f}"
-            yield from (plain, plain.rstrip("0").rstrip(".") if "." in plain else plain)
+        yield from _amounts(text)
 
     def _words_for(self, text: str, listed: list[str]) -> list[str]:
         if not listed or text in listed:
@@ -135,7 +144,16 @@ class Meant:
         numbers = _NUMBER_IN_WORD.findall(text)
         near = [word for word in listed if numbers in ([], _NUMBER_IN_WORD.findall(word))]
         alike = [word for word in near if _letters(word) == _letters(text)]
-        return alike or (near if self._may_choose else [])
+        if not alike and (sense := _BOOLEANS.get(text.lower())):
+            alike = [word for word in near if _BOOLEANS.get(word.lower()) == sense]
+        if alike or not self._may_choose:
+            return alike
+        if numbers:  # It may gain a unit, but not change one.
+            return [word for word in near if _letters(text) in _letters(word)]
+        is_begun = len(text) >= _STEM and any(
+            _letters(word)[:_STEM] == _letters(text)[:_STEM] for word in listed
+        )
+        return [] if is_begun else near
 
     def _at(self, path: Path) -> Any:
         if path[: len(self.path)] != self.path:
@@ -150,7 +168,41 @@ class Meant:
 
 
 class Several(Meant):
-    """A list of answers, where the whole answer is one object. That may hold them, but not be one."""
+    """A list of answers, where the whole answer is one object. That may hold several, but not be one of them.
+
+    The model has written only the first. Its values must come again, under their keys or under new ones.
+    """
+
+    def miss(self, cursor: Cursor, text: bytes) -> Path | None:
+        return super().miss(cursor, text) if len(self._value) > 1 else None
+
+    def is_written(self, cursor: Cursor, text: bytes) -> bool:
+        is_owing, is_due = self._account(cursor, text)
+        return (is_due or not is_owing) and super().is_written(cursor, text)
+
+    def loses_value(self, cursor: Cursor, text: bytes) -> bool:
+        return all(self._account(cursor, text))
+
+    def _account(self, cursor: Cursor, text: bytes) -> tuple[bool, bool]:
+        """Whether a value has yet to come, and whether all should have."""
+        owed, keys, cursor = self._owed.copy(), {key for key, _ in self._owed}, copy.copy(cursor)
+        for character in text[:_DUE_BYTES].decode(errors="replace"):
+            was = copy.copy(cursor)
+            cursor.feed(character)
+            if was.container and was.state in ("key", "string", "word") and cursor.state != was.state:
+                key = "" if was.state == "key" else was.container.key
+                with contextlib.suppress(ValueError, StopIteration):
+                    gist = _gist(JSON.decode((cursor if was.is_in_quotes else was).written))
+                    is_new = not key or key not in keys
+                    owed.remove(next(each for each in owed if each[1] == gist and (is_new or each[0] == key)))
+            if cursor.state == "after" and not cursor.container:
+                return bool(owed), True
+        return bool(owed), len(text) >= _DUE_BYTES
+
+    @cached_property
+    def _owed(self) -> list[tuple[str, str]]:
+        leaves = _leaves(self._value[0])
+        return [(key, _gist(value)) for key, value in leaves if not key or self.fields.may_name(key)]
 
     def _is_over(self, was: Cursor, now: Cursor) -> bool:
         """It has ended, or has got to a second answer."""
@@ -188,8 +240,38 @@ class Rewrite(NamedTuple):
     def miss(self, text: bytes) -> Path | None:
         return self.meant.miss(self.cursor, self.begun + text)
 
+    def loses_value(self, text: bytes) -> bool:
+        return self.meant.loses_value(self.cursor, self.begun + text)
+
     def is_written(self, text: bytes) -> bool:
         return self.meant.is_written(self.cursor, self.begun + text)
+
+
+def _amounts(text: str) -> list[str]:
+    """As JSON's numbers, the shortest last."""
+    if not (amount := _AMOUNT.fullmatch(text.strip().replace("\u2212", "-"))):
+        return []
+    plain = f"{Decimal(amount[1] + amount[2].replace(',', '')):f}"
+    return [plain, plain.rstrip("0").rstrip(".") if "." in plain else plain]
+
+
+def _leaves(value: Any) -> Iterator[tuple[str, str | bool]]:
+    """Each string, number and boolean, with the nearest key."""
+    unseen = [("", value)]
+    while unseen:
+        key, value = unseen.pop()
+        if isinstance(value, dict):
+            unseen += value.items()
+        elif isinstance(value, list):
+            unseen += ((key, item) for item in value)
+        elif value is not None:
+            yield key, value
+
+
+def _gist(value: object) -> str:
+    """The same for each spelling of a value."""
+    text = [_letters(str(value)), *_amounts(str(value))][-1]
+    return _BOOLEANS.get(text, text)
 
 
 def _as_list(value: Any) -> list[Any] | None:

@@ -125,6 +125,7 @@ class Sampler:
     ) -> int:
         """To its grammar, and to what the model has meant."""
         position, likeliest = self._reply_start + len(reply), int(logits.argmax())
+        self.doubts.note_draw(reply, token, token == likeliest)
         if self._facts and token != likeliest and left[token] and left[likeliest]:
             if self.doubts.has_tried(position) and not self._options.uncalled:
                 token = likeliest
