@@ -98,3 +98,6 @@ And a version that was "about to retire" went 15 s after the store's return, whe
 **The short run in CI** took 129 s on seed 1 and 120 s on seed 164, and passed both times. Seed 68 was chosen for dealing a kill and a pause in less time. It takes about 92 s.
 
 **Left as it is.** `keys: revoked` takes a 504 for a request that lay unread as a breach. That happened twice in the draft's starved run.
+
+The suite's `nodes` run and its run with jobs then passed on 2cf4a72. In a whole run of the suite at 96f8adf, on a machine with a load of 75,
+`faults-short.toml` completed 22 replies of the 30 that it needs, and broke no promise. Its limits are unchanged.
