@@ -27,6 +27,10 @@ One pair of runs, on four cores that other work shared. Requests cost 0.2.1 abou
 The aim was 0.5 for each, so the benchmark fails. It has not been run on a quiet machine. The soak has not been run to its end: on crowded cores its first
 10,000 chats took two minutes, left 215 MiB and had a pause of 0.48 s.
 
+At `31b33da` each ran on three cores of a VM, beside [the check with herds](surges.md#on-26-cores), until a timeout of 480 s. The cost benchmark had printed nothing by then; we don't know whether it was slow or hung.
+The soak passed 80,000 of its 100,000 chats. **Its longest pause was 0.47 s, over the limit of 0.2**, and came in the first 20,000. After each 10,000 the front had 221, 232, 243, 255, 263, 270, 274 and 278 MiB.
+That is 0.79 KiB a chat after the first 20,000, and falling.
+
 ## Where a token's time goes
 
 By a sampling profile at 5,000 streams: 31% in the event loop itself, with its calls to the kernel; 25% in the TLS write; 21% in our own calls from the engine's link to that

@@ -87,6 +87,21 @@ Those runs waited about twice as long for their host's CPUs as the ones in the t
 The emulated drafter read every turn's context again, and needed three cores at the lowest priority. It now keeps a conversation's KV, which we give to both versions in a comparison.
 A rejected draft's `Keep` or `Drop` now travels with the next job, and not in a frame of its own. We did not time that by itself.
 
+### Against 0.2.1
+
+The whole `drafted-tenth.toml` ran alternately on a VM of 32 cores that ran nothing else. Each cell is `8a0946a`; `14e3db3`. The first was given the emulator's two changes and the newer emulated drafter.
+No answer was wrong, no deadline missed, and no credit lost or doubled. Every run exited with 1, and **none came near 6,500 tokens a second**.
+
+| Seed | Tokens a second | Work a second | p99 gap, s | Median gap, s | First token, median, s | At p99, s | A dispatcher's row, µs | CPU withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 10901 | 3,556; 3,969 | 4,789; 5,352 | 0.178; 0.171 | 0.122; 0.109 | 1.82; 1.72 | 2.53; 2.40 | 152; 137 | 785; 647 |
+| 10902 | 3,869; 4,685 | 5,217; 6,316 | 0.151; 0.114 | 0.112; 0.090 | 1.62; 1.69 | 2.21; 2.22 | 155; 124 | 559; 379 |
+| 10903 | 4,090; 4,940 | 5,470; 6,602 | 0.164; 0.102 | 0.105; 0.085 | 1.20; 1.58 | 1.83; 2.14 | 164; 124 | 401; 265 |
+
+By the medians, tokens are 1.21 of what they were, and the p99 gap 0.69. **That probably overstates the gain.** The VM's host was busy and grew quieter with each run, and the new code always ran second.
+Against the old code's following run, which has the opposite bias, tokens are 1.03 and 1.15, and the p99 gap 1.13 and 0.69. The second of those pairs lost about equal CPU, and its first tokens took 0.5 s longer.
+On seed 10902 the new code's market had not settled before the ramp.
+
 ## Short prompts in a wave
 
 The aim was a first token's p99 within twice the median, on nine seeds of ten of `--load 0.3 --bursts`. It holds on **four** of seeds 10111 to 10120, and held on four of 10101 to 10110, before and after.

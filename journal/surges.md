@@ -89,6 +89,15 @@ A turn has four handshakes however long it is, so they lose their share as token
 The untrue `store_away` has not been reproduced. One possible cause is mended: a call's wait in a [queue that moved](changed-tests.md) counted against the store.
 Long turns alone did not cause it. With one real member, 32 guarded writes needed up to about a hundred turns each, and all passed at turns of 5, 20, 40 and 80 ms.
 
+### On 26 cores
+
+**The herds held, but the check failed.** Seed 10911 ran once at `31b33da`, with `--seconds 210 --lease-s 8`, and took 448 s with its judge.
+Two front benchmarks used the VM's other six cores, and its host withheld 600 CPU-seconds while giving 4,400.
+
+All 8,000 requests of four herds passed `ends: herd`. But 2 of 3,484 requests broke `ends: in time`, and 1 of 104 broke `ends: kept alive`.
+The judge's last example had a deadline of 1 s, and got a 504 that said "It was waiting for the store, to look its id up".
+Only a part of the verdict was kept, and no record. So we don't know how late they were, or why, or whether every other check held.
+
 ## True errors
 
 Each fault now records what it hit, and an error needs a cause of its own kind. Costly requests are held to their deadline, their names and
