@@ -1,10 +1,12 @@
 """Which cores this process may use."""
 
 import contextlib
+import math
 import os
 import sys
 from pathlib import Path
 
+from shoal import cgroups
 from shoal.errors import BadInput
 
 
@@ -14,7 +16,8 @@ def core_numbers() -> list[int]:
 
 
 def usable_cores() -> int:
-    return len(core_numbers())
+    """No more than a container's quota of CPU time can keep busy."""
+    return math.ceil(min(len(core_numbers()), cgroups.most_cores()))
 
 
 def check_pinnable(cores: list[int]) -> None:
