@@ -21,9 +21,9 @@ def narrow_fleet(**rules):
     return fleet
 
 
-def ask(fleet, tokens, patience_s=1000.0, max_tokens=1, party="", **options):
+def ask(fleet, tokens, patience_s=1000.0, max_tokens=1, party="", owner="", **options):
     reply = Reply(fleet.rng.choices(range(200), k=tokens), max_tokens, **options)
-    reply.patience_s, reply.party = patience_s, party
+    reply.patience_s, reply.party, reply.owner = patience_s, party, owner
     return fleet.start(reply)
 
 
@@ -71,6 +71,44 @@ def test_the_accounts_of_a_party_get_the_turns_of_one():
     split = [ask(fleet, LONG, account=str(number), party="volunteers") for number in range(24)]
     run_out(fleet, [ask(fleet, LONG, account="bob") for _ in range(8)])
     assert 6 <= sum(reply.done for reply in split) <= 11
+
+
+def test_a_volunteers_document_does_not_hold_up_anothers_shorter_prompt():
+    fleet = narrow_fleet()
+    document = ask(fleet, 1000, account="1", party="volunteers")
+    fleet.run(0.2)
+    run_out(fleet, [ask(fleet, 120, account="2", party="volunteers")])
+    assert not document.done
+    run_out(fleet, [document])
+
+
+def test_volunteers_share_by_owner_however_many_keys_each_has():
+    fleet = narrow_fleet()
+    many = [ask(fleet, LONG, account=str(number), party="volunteers", owner="ada") for number in range(24)]
+    run_out(fleet, [ask(fleet, LONG, account="one", party="volunteers", owner="bob") for _ in range(8)])
+    assert 6 <= sum(reply.done for reply in many) <= 11
+
+
+@pytest.mark.parametrize("step", [-25, 25])
+@pytest.mark.parametrize("pause_s", [0.0, 0.1])
+def test_many_owners_who_pass_each_other_take_no_more_from_a_member(step, pause_s):
+    fleet, split = narrow_fleet(), []
+    member = [ask(fleet, LONG, account="bob") for _ in range(10)]
+    for tokens in range(150, 900)[::step]:
+        split.append(ask(fleet, tokens, account=str(tokens), party="volunteers", owner=str(tokens)))
+        fleet.run(pause_s)
+    run_out(fleet, member)
+    assert 7 * LONG <= sum(len(reply.prompt) for reply in split if reply.done) <= 11 * LONG
+
+
+def test_an_owner_cannot_keep_another_back_by_asking_and_leaving():
+    fleet = narrow_fleet()
+    member = [ask(fleet, LONG, account="bob") for _ in range(20)]
+    document = ask(fleet, 2 * LONG, account="1", party="volunteers")
+    for _ in range(60):
+        ask(fleet, 150, account="2", party="volunteers").stop_on(fleet.engine, fleet.now)
+    run_out(fleet, [document])
+    assert sum(reply.done for reply in member) <= 6
 
 
 def test_the_expected_wait_is_repeated_and_is_about_right():

@@ -54,7 +54,7 @@ class Reply:
         self.cached_tokens = self.failure = self.waiting_for = None
         self.clock, self.heard_at, self.waits_s, self.waited_s = clock, [], [], 0.0
         self.mirror, self.patience_s, self.options, self.retry_after_s = None, math.inf, b"", None
-        self.party, self.read_tokens = "", 0
+        self.party, self.owner, self.read_tokens = "", "", 0
         self.revision, self.may_go_on, self.is_batch = REVISION, False, False
 
     @property
@@ -74,6 +74,7 @@ class Reply:
             self.patience_s,
             self.waited_s,
             party=self.party,
+            owner=self.owner,
             revision=self.revision,
             may_go_on=self.may_go_on,
             is_batch=self.is_batch,

@@ -38,6 +38,7 @@ class Turn(NamedTuple):
     kind: Kind = Kind.SHORT
     due: float = 0.0  # On its queue's clock.
     since: float = 0.0  # When it began to wait, at any engine.
+    party_due: float = 0.0  # On its party's clock, if it has a party.
 
 
 class GuessRecord:

@@ -40,10 +40,15 @@ class Start(Message):
     revision: int = 0  # The lowest that gives this reply. An engine of a lower one is not asked.
     may_go_on: bool = False  # The reply's own limit is higher than `max_tokens`, which is all that fits.
     is_batch: bool = False  # Nobody reads along. It gets only the capacity and the memory that others leave.
+    owner: str = ""  # Within a party, the accounts of one owner take their turns as one.
 
     @property
     def in_line_as(self) -> str:
         return self.party or self.account
+
+    @property
+    def in_party_as(self) -> str:
+        return f"owner {self.owner}" if self.owner else self.account  # No account's name has a space.
 
 
 class Mirror(Message):

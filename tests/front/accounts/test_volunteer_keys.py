@@ -13,6 +13,7 @@ from shoal.cluster.bans import Bans
 from shoal.cluster.secrets import admin_key
 from shoal.front.accounts import keys as accounts
 from shoal.front.accounts.shares import ACCOUNT_PREFIX, ShareTerms
+from shoal.ledger.writer import CreditWriter
 from shoal.store import keys as suspension
 from shoal.store.base import update
 from shoal.worker.deed import move_id
@@ -110,6 +111,20 @@ async def test_volunteers_stand_in_line_as_one_party_but_keep_their_own_accounts
     named, first, second = [(await rig.next_stream()).start for _ in given]
     assert first.in_line_as == second.in_line_as != named.in_line_as == "device-lab"
     assert first.account != second.account
+
+
+async def test_a_key_stands_in_line_for_its_devices_owner_however_that_is_spelt(rig, tmp_path):
+    await keys(rig, "volunteers", "--credit", 1)
+    writer, sharers = CreditWriter(rig.store), []
+    await writer.commit()
+    for number, owner in enumerate(["Ada  L", "ada l", "bob", None, None]):
+        device = load_identity(folder := tmp_path / str(number)).id
+        writer.describe(device, None, owner)
+        writer.credit(device, *writer.issue(device, 1), 1)
+        await writer.commit()
+        assert await works(rig, (await ask(rig, folder)).stdout.strip())
+        sharers.append((await rig.next_stream()).start.in_party_as)
+    assert sharers[0] == sharers[1] and len(set(sharers)) == 4
 
 
 async def test_a_volunteer_undoes_no_revocation_and_no_ban(rig, tmp_path):

@@ -285,8 +285,8 @@ class Admission:
         if (kept := self._kept.get(request.key)) and kept[1].kind is kind:
             return kept[1]
         queue, since = self._queues[chat.version.id][kind], now - request.waited_s
-        due = queue.next_due(request.in_line_as, self._tokens_to_promise(chat) - chat.sequence.settled)
-        return Turn(kind, min(due, queue.due_of_later(since)) if request.waited_s else due, since)
+        due, party_due = queue.next_dues(request, self._tokens_to_promise(chat) - chat.sequence.settled)
+        return Turn(kind, min(due, queue.due_of_later(since)) if request.waited_s else due, since, party_due)
 
     def _queue(self, chat: Chat) -> Queue:
         return self._queues[chat.version.id][chat.turn.kind]

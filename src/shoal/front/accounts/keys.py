@@ -45,6 +45,16 @@ class Account(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     tokens_per_minute: TokenLimit = 0
 
 
+class VolunteerAccount(Account, frozen=True):
+    """Under the operator's present terms. It is never stored."""
+
+    owner: str = ""
+
+
+def owner_of(account: Account) -> str:
+    return account.owner if isinstance(account, VolunteerAccount) else ""
+
+
 class Limits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """Changes to an account's limits."""
 
@@ -58,12 +68,13 @@ class _Stored(msgspec.Struct, omit_defaults=True):
     key_hash: str | None  # None once revoked. The account stays, and so do its request ids.
     suspended_key_hash: str | None = None  # After a restore: see `shoal.store.keys`.
     credit: int | None = None  # A volunteer's, when it got its key. Its limits follow the operator's terms.
+    owner: str = ""  # Its device's at that time, in one spelling.
 
     def under(self, terms: ShareTerms | None) -> Account | None:
         if self.credit is None:
             return self.account
         limits = terms.limits(self.credit) if terms else None
-        return Account(self.account.name, **limits) if limits else None
+        return VolunteerAccount(self.account.name, **limits, owner=self.owner) if limits else None
 
 
 # Whoever needs no key. No account can be created under this name.
@@ -173,13 +184,15 @@ class Accounts:
         """For a volunteer to sign. It changes with the key, so a signature is good once."""
         return _nonce(await self._get(shares.ACCOUNT_PREFIX + device))
 
-    async def give_volunteer(self, device: str, nonce: str, credit: int, limits: dict[str, int]) -> str:
+    async def give_volunteer(
+        self, device: str, nonce: str, credit: int, limits: dict[str, int], owner: str = ""
+    ) -> str:
         """Its earlier key ends. It cannot undo what the operator did to its account."""
         name = shares.ACCOUNT_PREFIX + device
         record, key = await self._get(name), self._new_key(name)
         if record and not (_read(record).key_hash and _read(record).credit):
             raise ApiError(403, "key_withheld", "The operator has revoked, suspended or taken over this key.")
-        value = msgspec.json.encode(_Stored(Account(name, **limits), _hash(key), credit=credit))
+        value = msgspec.json.encode(_Stored(Account(name, **limits), _hash(key), credit=credit, owner=owner))
         if nonce == _nonce(record) and (
             await self._store.cas(f"account/{name}", record.revision, value)
             if record

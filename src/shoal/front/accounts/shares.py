@@ -2,6 +2,7 @@
 
 Limits grow in step with credit, and have no ceiling. So several identities never get more than one would
 that had done all their work. Turns in an engine's line go by account, so there all volunteers count as one.
+Their owners divide those turns.
 """
 
 import re

@@ -15,6 +15,7 @@ from shoal.front.accounts.shares import ShareTerms
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response, read_json
 from shoal.ledger import deeds
+from shoal.ledger.labels import likeness, tidy
 from shoal.store.base import Store
 from shoal.wire.credentials import asks_for_key, device_id
 from shoal.wire.messages import KeyRequest
@@ -44,11 +45,12 @@ class VolunteerKeys:
             raise BadInput("this key does not hold that id. For an id from 0.1, run `shoal identity move`")
         if device in bans.devices or bans.has_address(Visit.of(request).address):
             raise ApiError(403, "banned", "The operator has banned this device or its address.")
-        credit = (await self._credits.of(device, request)).total
-        if (limits := terms.limits(credit)) is None:
-            message = f"A key needs {terms.credit:,} credit, and this device has {credit:,}."
+        credit = await self._credits.of(device, request)
+        if (limits := terms.limits(credit.total)) is None:
+            message = f"A key needs {terms.credit:,} credit, and this device has {credit.total:,}."
             raise ApiError(403, "too_little_credit", message)
-        key = await self._accounts.give_volunteer(device, asked.nonce, credit, limits)
+        owner = likeness(tidy(credit.owner))
+        key = await self._accounts.give_volunteer(device, asked.nonce, credit.total, limits, owner)
         return json_response({"key": key, **limits})
 
     async def _terms(self) -> ShareTerms:

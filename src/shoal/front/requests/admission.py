@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from shoal.cluster.role import Role
 from shoal.front import errors
+from shoal.front.accounts.keys import owner_of
 from shoal.front.accounts.quotas import Bill, Quotas
 from shoal.front.accounts.shares import party_of
 from shoal.front.engines.chat import ChatSurroundings, RemoteChat
@@ -296,6 +297,7 @@ class Admission:
                 options=pack(resolved.options),
                 patience_s=math.inf if index or key in found else patience_s,
                 party=party_of(account),
+                owner=owner_of(attempt.account),
                 revision=revision,
                 is_batch=is_batch,
             )
