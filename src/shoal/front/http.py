@@ -26,7 +26,7 @@ SITES = web.AppKey("sites", Sites)
 
 T = TypeVar("T")
 
-_EXPOSED_HEADERS = "Retry-After, X-Request-Id, X-Seed, X-Should-Retry, X-Stream-Early"
+_EXPOSED_HEADERS = "Retry-After, Server-Timing, X-Request-Id, X-Seed, X-Should-Retry, X-Stream-Early"
 _PREFLIGHT = {
     "Access-Control-Allow-Methods": "GET, POST, DELETE",
     "Access-Control-Allow-Headers": "Authorization, *",

@@ -5,6 +5,7 @@ import logging
 import traceback
 from datetime import UTC, datetime
 
+from shoal.cluster.process.event_log import events
 from shoal.terminal import without_secrets
 
 
@@ -43,6 +44,7 @@ def _without_requests(record: logging.LogRecord) -> bool:
 
 def start_logging(process: str, level: str) -> None:
     """Libraries log only their warnings, whatever the level."""
+    events.process = process
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(process))
     # Anyone can fail a handshake on a public port, so that must not fill the log.

@@ -92,6 +92,7 @@ class RemoteChat:
         self.waiting_for: str | None = None  # A slice without a holder.
         self.expected_wait_s: float | None = None  # From when it is queued until it starts.
         self.on_piece: OnPiece | None = None
+        self.on_change: Callable[[], None] | None = None  # Hears whenever it waits for something else.
         self.on_free: Callable[[int], None] | None = None  # Hears once how much of its prompt costs nothing.
         self._marks, self._around = marks, around
         self._least_tokens = least_tokens  # Of the reply, that an engine must have room for.
@@ -129,7 +130,7 @@ class RemoteChat:
 
     def close(self) -> None:
         self._leave(Status.ENDED)
-        self._failure = self.on_piece = None  # Both lead back to it.
+        self._failure = self.on_piece = self.on_change = None  # All lead back to it.
 
     async def _run_until(self, status: Status) -> None:
         while self.status < status:
@@ -181,8 +182,13 @@ class RemoteChat:
 
     def _become(self, status: Status) -> None:
         self.status = status
+        self._tell_change()
         if self._changed and not self._changed.done():
             self._changed.set_result(None)
+
+    def _tell_change(self) -> None:
+        if self.on_change:
+            self.on_change()
 
     # Once a second:
 
@@ -231,7 +237,9 @@ class RemoteChat:
             cost.is_shared = started.is_shared
 
     def on_token(self, token: Token, now_s: float) -> None:
-        self.waiting_for, stream = None, self._stream
+        if self.waiting_for:
+            self.on_waiting("")
+        stream = self._stream
         assert stream
         if not token.scores:
             self._take(token, stream, now_s)
@@ -243,6 +251,7 @@ class RemoteChat:
 
     def on_waiting(self, slice_name: str) -> None:
         self.waiting_for = slice_name or None
+        self._tell_change()
 
     def on_failed(self, failure: Failed) -> None:
         assert self._stream
@@ -314,6 +323,8 @@ class RemoteChat:
         self._cost.new_tokens += not token.is_repeat
         self._cost.taken_back += token.taken_back
         tokens.append(token.token)
+        if len(tokens) == 1:
+            self._tell_change()
         self._losses.on_token(self._size)
         if token.digest:
             self._digest, self._digested = token.digest, len(tokens)

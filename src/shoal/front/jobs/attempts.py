@@ -1,23 +1,31 @@
 """Runs a job's request as a patient client would: in its turn, and again after each refusal that may pass."""
 
 import asyncio
+import time
 import weakref
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from shoal.front.errors import ApiError
 from shoal.front.http import as_api_error
+from shoal.front.requests.trace import Trace
 from shoal.model.text.transcript import Transcript
 
 STARTING, ACCOUNT_STARTING = 16, 4  # Attempts at once that no engine has taken yet.
 FIRST_PAUSE_S, MAX_PAUSE_S = 1.0, 8.0
 MAX_INTERNAL_ERRORS = 3
+TURN = "turn"  # What a job waits for before its attempts at this front, and between them.
+STOPPED = "stopped"  # The outcome of one that was cancelled, or that another front ends.
 
 T = TypeVar("T")
 
 
 def is_final(error: ApiError) -> bool:
     return error.status < 500 and error.status != 429
+
+
+def outcome_name(outcome: object) -> str:
+    return outcome.code if isinstance(outcome, ApiError) else "completed"
 
 
 class Progress:
@@ -30,6 +38,7 @@ class Progress:
         self.note: Callable[[], str] = str  # What its present attempt waits for, if anything.
         self.refusal = ""  # The last, until an engine takes it.
         self.listeners: set[asyncio.Event] = set()
+        self.trace = Trace(TURN, time.monotonic())
 
     def wake(self, *_: object) -> None:
         for listener in self.listeners:
@@ -80,6 +89,7 @@ class Turns:
                     return await attempt()
                 except Exception as failure:
                     error = as_api_error(failure)
+                progress.trace.wait_for(TURN)
                 progress.refusal, internal_errors = str(error), internal_errors + (error.status == 500)
                 if is_final(error) or internal_errors >= MAX_INTERNAL_ERRORS:
                     return error

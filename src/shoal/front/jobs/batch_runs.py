@@ -10,7 +10,7 @@ from functools import partial
 from shoal.front.errors import ApiError
 from shoal.front.http import as_api_error
 from shoal.front.jobs import objects
-from shoal.front.jobs.attempts import Progress, Turns
+from shoal.front.jobs.attempts import STOPPED, Progress, Turns, outcome_name
 from shoal.front.jobs.files import Room, read_lines
 from shoal.front.jobs.lines import Entries, Entry
 from shoal.front.jobs.records import BatchJob, Ticket
@@ -142,14 +142,19 @@ class _Run:
             kind = KINDS[batch.endpoint]
             return await self._runs.requester.run_line(batch.account, kind, entry.body, progress)
 
-        outcome = await self._runs.turns.insist(batch.account, progress, attempt)
+        trace = progress.trace
+        trace.account, trace.facts = batch.account, {"job": batch.id, "line": id}
+        try:
+            outcome = await self._runs.turns.insist(batch.account, progress, attempt)
+        except asyncio.CancelledError:
+            trace.write("batch_line", STOPPED)
+            raise
         if isinstance(outcome, ApiError):
-            self._add(
-                "error", index, objects.answered_line(id, entry.custom_id, outcome.status, outcome.body())
-            )
+            file, status, body = "error", outcome.status, outcome.body()
         else:
-            body = format_of(outcome.heading).whole(outcome.answers)
-            self._add("output", index, objects.answered_line(id, entry.custom_id, 200, body))
+            file, status, body = "output", 200, format_of(outcome.heading).whole(outcome.answers)
+        self._add(file, index, objects.answered_line(id, entry.custom_id, status, body, trace.waits_ms()))
+        trace.write("batch_line", outcome_name(outcome))
 
     async def _give_up_rest(self, cause: ApiError) -> None:
         try:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from shoal.front.errors import ApiError
 from shoal.front.jobs.lines import Entry
 from shoal.front.jobs.records import BatchJob, File, ResponseJob
+from shoal.front.requests.trace import TIMING_HEADER
 from shoal.model.text.body import parse_request
 from shoal.model.text.completion import Heading
 from shoal.model.text.fields import Json, RequestError
@@ -45,6 +46,10 @@ def failed(job: ResponseJob, error: ApiError) -> ResponseJob:
 
 def cancelled(job: ResponseJob) -> ResponseJob:
     return replace(job, body=b"", final=_encode(_decode(job.queued) | {"status": "cancelled"}))
+
+
+def timing(job: ResponseJob) -> dict[str, str]:
+    return {TIMING_HEADER: job.timing} if job.timing else {}
 
 
 def response_object(job: ResponseJob, place: int | None) -> Json:
@@ -161,11 +166,12 @@ def line_id(batch: BatchJob, index: int) -> str:
     return "batch_req_" + hashlib.sha256(f"{batch.id}/{index}".encode()).hexdigest()[:32]
 
 
-def answered_line(id: str, custom_id: str | None, status: int, body: Json) -> bytes:
+def answered_line(id: str, custom_id: str | None, status: int, body: Json, waits_ms: dict[str, int]) -> bytes:
     response = {
         "status_code": status,
         "request_id": body.get("shoal", {}).get("request_id", id),
         "body": body,
+        "waits_ms": waits_ms,
     }
     return _encode({"id": id, "custom_id": custom_id, "response": response, "error": None}) + b"\n"
 

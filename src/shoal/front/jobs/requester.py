@@ -19,6 +19,7 @@ from shoal.front.jobs.attempts import Progress
 from shoal.front.jobs.records import ResponseJob, Ticket
 from shoal.front.requests.attempt import Attempt, Listener
 from shoal.front.requests.replies import Replies
+from shoal.front.requests.trace import Trace
 from shoal.model.text.body import Kind, Request, parse_request
 from shoal.model.text.completion import Heading
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
@@ -53,10 +54,10 @@ def _parse(body: bytes, kind: Kind) -> Request:
 
 
 def _attempt(
-    account: Account, request_id: str | None, request: Request, body: bytes, is_batch: bool
+    account: Account, request_id: str | None, request: Request, body: bytes, trace: Trace, is_batch: bool
 ) -> Attempt:
     ends_s = time.monotonic() + MAX_DEADLINE_S  # A job keeps its own time.
-    return Attempt(account, request_id, request, body, MAX_DEADLINE_S, ends_s, is_batch=is_batch)
+    return Attempt(account, request_id, request, body, MAX_DEADLINE_S, ends_s, trace, is_batch=is_batch)
 
 
 class Requester:
@@ -76,9 +77,12 @@ class Requester:
     def count_request(self, account: Account) -> None:
         self._quotas.count_request(account, time.monotonic())
 
-    async def check(self, account: Account, request_id: str, request: Request, body: bytes) -> Heading:
+    async def check(
+        self, account: Account, request_id: str, request: Request, body: bytes, trace: Trace
+    ) -> Heading:
         """Raises what no wait would mend. The heading has no version and no seed yet."""
-        name = (await self._replies.check(_attempt(account, request_id, request, body, False))).manifest.name
+        attempt = _attempt(account, request_id, request, body, trace, False)
+        name = (await self._replies.check(attempt)).manifest.name
         return Heading(request=request, request_id=request_id, created=0, model_name=name, version="", seed=0)
 
     @contextlib.asynccontextmanager
@@ -99,11 +103,12 @@ class Requester:
 
     async def run_response(self, job: ResponseJob, progress: Progress) -> Reply:
         account, request = await self.account(job.account), _parse(job.body, "response")
-        return await self._run(_attempt(account, job.request_id, request, job.body, False), progress)
+        attempt = _attempt(account, job.request_id, request, job.body, progress.trace, False)
+        return await self._run(attempt, progress)
 
     async def run_line(self, name: str, kind: Kind, body: bytes, progress: Progress) -> Reply:
         """Nothing of it is shown until its batch has stored it, so it needs no id that is bound for good."""
-        attempt = _attempt(await self.account(name), None, _parse(body, kind), body, True)
+        attempt = _attempt(await self.account(name), None, _parse(body, kind), body, progress.trace, True)
         try:
             async with asyncio.timeout(None) as timeout:
                 self._spare[attempt] = timeout
@@ -120,5 +125,7 @@ class Requester:
         except Exception:
             progress.note = str  # The attempt has the body, which a waiting job must not hold.
             raise
+        finally:
+            progress.trace.request_id = attempt.request_id or ""
         assert attempt.heading
         return Reply(attempt.heading, answers)

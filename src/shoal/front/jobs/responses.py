@@ -10,13 +10,14 @@ from functools import partial
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from shoal.allowance import Allowance
 from shoal.front.accounts.keys import Account
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response
 from shoal.front.jobs import objects
-from shoal.front.jobs.attempts import Progress, Turns, is_final
+from shoal.front.jobs.attempts import STOPPED, TURN, Progress, Turns, is_final, outcome_name
 from shoal.front.jobs.records import Name, ResponseJob, Ticket, key_of
 from shoal.front.jobs.requester import Reply, Requester
 from shoal.front.jobs.runner import Runner
@@ -24,6 +25,7 @@ from shoal.front.jobs.storage import Storage, even_if_cancelled, not_found
 from shoal.front.jobs.streams import Streams
 from shoal.front.requests.completions import JobView
 from shoal.front.requests.exchange import Exchange
+from shoal.front.requests.trace import Trace
 from shoal.model.text.body import parse_request
 from shoal.model.text.fields import RequestError
 
@@ -51,11 +53,11 @@ class Responses:
         # Where all share one account, a job is private because nobody can work out its id.
         owner = msgspec.json.encode([account.name, request_id])
         id = "resp_" + hmac.digest(self._id_secret, owner, "sha256")[:24].hex()
-        key = key_of("response", account.name, id)
+        key, exchange.trace.facts["job"] = key_of("response", account.name, id), id
         content = hashlib.sha256(msgspec.json.encode(parsed.content())).digest()
         if not (exchange.given_id and (job := await self._storage.find(ResponseJob, key))):
             self._runner.check_room("response", account.name)
-            heading = await self._requester.check(account, request_id, parsed, body)
+            heading = await self._requester.check(account, request_id, parsed, body, exchange.trace)
             queued = objects.queued_response(heading, id, now_s)
             self._charge_repeats(account, len(queued) - ORDINARY_BYTES, time.monotonic())
             job = ResponseJob(
@@ -69,6 +71,7 @@ class Responses:
                 queued=queued,
                 body=body,
             )
+            exchange.trace.wait_for("saving")
             job = await self._runner.accept("response", job)
         if job.content != content:
             raise ApiError(409, "id_reused", "This Idempotency-Key was used for a different request.")
@@ -108,7 +111,8 @@ class Responses:
 
     async def _show(self, request: web.Request, job: ResponseJob, after: int | None) -> web.StreamResponse:
         if after is None:
-            return json_response(objects.response_object(job, self._runner.roster.place(job.name)))
+            shown = objects.response_object(job, self._runner.roster.place(job.name))
+            return json_response(shown, headers=objects.timing(job))
         return await self.streams.follow(request, job, after)
 
     async def _find(self, request: web.Request, account: Account) -> ResponseJob:
@@ -135,10 +139,17 @@ class Responses:
         return await self._storage.change(ResponseJob, name, lambda job: job if job.final else end(job))
 
     async def _work(self, ticket: Ticket, progress: Progress) -> ResponseJob | None:
+        age_s = max(time.time() - ticket.created_s, 0.0)
+        trace = progress.trace = Trace(TURN, time.monotonic() - age_s)
+        trace.account = ticket.account
         noting = asyncio.create_task(self._note_start(ticket, progress))
         try:
             async with asyncio.timeout(ticket.ends_s - time.time()):
                 outcome = await self._run(ticket, progress)
+        except asyncio.CancelledError:
+            if trace.request_id:  # Otherwise it has had no turn here.
+                trace.write("job", STOPPED)
+            raise
         except TimeoutError:
             outcome = _overdue(progress)
         except ApiError as error:
@@ -153,8 +164,10 @@ class Responses:
             end = partial(
                 objects.completed, heading=outcome.heading, answer=outcome.answers[0], now_s=time.time()
             )
+        timing = trace.server_timing()
+        trace.write("job", outcome_name(outcome))
         async with self._runner.writing:
-            return await self._end(ticket.name, end)
+            return await self._end(ticket.name, lambda job: replace(end(job), timing=timing))
 
     async def _run(self, ticket: Ticket, progress: Progress) -> Reply | ApiError:
         async def attempt() -> Reply:
@@ -162,6 +175,7 @@ class Responses:
             job = await self._storage.read(ResponseJob, ticket.name)
             if job is None or job.final:
                 raise not_found("response")
+            progress.trace.facts["job"] = job.id
             return await self._requester.run_response(job, progress)
 
         turns = self._rejoining if ticket.has_started else self._turns

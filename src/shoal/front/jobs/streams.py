@@ -14,7 +14,7 @@ from shoal.front import errors
 from shoal.front.errors import ApiError
 from shoal.front.http import as_api_error
 from shoal.front.jobs.attempts import Progress
-from shoal.front.jobs.objects import ResponseEvents
+from shoal.front.jobs.objects import ResponseEvents, timing
 from shoal.front.jobs.records import ResponseJob
 from shoal.front.jobs.runner import Runner
 from shoal.front.requests.events import EventStream
@@ -99,6 +99,7 @@ class Streams:
             job = await self._refresh(job)
         if job.answer:
             await self._catch_up(stream, job.answer)
+        stream.outlet.send_headers(timing(job))
         stream.outlet.send(stream.events.closing(job))
 
     async def _send_while_open(self, stream: _Stream, job: ResponseJob) -> None:

@@ -10,6 +10,7 @@ from shoal.front.engines.chat import OnPiece, RemoteChat, Status
 from shoal.front.errors import ApiError
 from shoal.front.ids.records import request_key
 from shoal.front.ids.signed import SignedId, new_nonce
+from shoal.front.requests.trace import Trace
 from shoal.front.weights import Weight
 from shoal.model.text.body import Request
 from shoal.model.text.completion import Heading
@@ -31,6 +32,9 @@ class Step(enum.Enum):
     SAVING = "the store, to keep its answer"
 
 
+_WAITS = {step: step.name.lower() for step in Step}
+
+
 def quota_key(account: Account, request_id: str) -> str:
     """The same for all attempts at a request, even the first, which has only the nonce of its signed id."""
     signed = SignedId.read(request_id)
@@ -46,6 +50,7 @@ class Attempt:
         body: bytes,
         deadline_s: float,
         ends_s: float,
+        trace: Trace,
         *,
         is_batch: bool = False,
         nonce: str | None = None,
@@ -53,7 +58,7 @@ class Attempt:
     ) -> None:
         self.account, self.request, self.body, self.is_batch = account, request, body, is_batch
         self.request_id = request_id  # Without one, the front makes one from the nonce.
-        self.nonce = nonce or new_nonce()
+        self.nonce, self.trace = nonce or new_nonce(), trace
         self.deadline_s, self.ends_s = deadline_s, ends_s  # How long it was given, and when that is up.
         self.refusal = refusal  # Of its body, by this release. Then `request` is as earlier ones read it.
         self.heading: Heading | None = None  # Once its id is bound,
@@ -61,10 +66,29 @@ class Attempt:
         self.is_replay = False  # Its answer was stored.
         self.version: str | None = None  # While it needs one, which must not retire.
         self.running: list[RemoteChat] = []  # One that broke off stays, to say what it was waiting for.
-        self.step = Step.LOOKUP  # Its stage while no chat runs.
         self.finished_s = -math.inf  # When the last of its finished choices did.
         self.is_cut_off = False  # Then its front can't know which slices have holders.
         self.uncovered: Container[str] = ()  # The slices that have none, by the leader's word.
+        self.step = Step.LOOKUP
+
+    @property
+    def step(self) -> Step:
+        """Its stage while no chat runs."""
+        return self._step
+
+    @step.setter
+    def step(self, step: Step) -> None:
+        self._step = step
+        self.on_change()
+
+    def on_change(self) -> None:
+        """What it waits for may have changed."""
+        for chat in self.running:
+            if chat.waiting_for:
+                self.trace.facts["slice"] = chat.waiting_for
+                self.trace.wait_for("slice")
+                return
+        self.trace.wait_for(_WAITS[self.stage])
 
     @property
     def stage(self) -> Step:

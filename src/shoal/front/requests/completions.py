@@ -9,6 +9,7 @@ from functools import partial
 from aiohttp import web
 
 from shoal.client import EARLY_HEADER
+from shoal.cluster.public.strangers import Visit
 from shoal.cluster.role import Role
 from shoal.front import errors
 from shoal.front.accounts.keys import Account, Accounts
@@ -25,6 +26,7 @@ from shoal.front.requests.background import without_background
 from shoal.front.requests.exchange import Exchange, Stage
 from shoal.front.requests.replies import Replies
 from shoal.front.requests.senders import StreamSender, WholeSender
+from shoal.front.requests.trace import Trace
 from shoal.model.text.body import Kind, Request, parse_as_before, parse_request
 from shoal.model.text.fields import RequestError
 from shoal.tracebacks import drop_locals
@@ -81,7 +83,12 @@ class Completions:
             exchange.end(errors.unavailable("it is stopping"))
 
     async def _handle(self, request: web.Request, kind: Kind) -> web.StreamResponse:
-        exchange = Exchange(request, self._line, self._deadlines)
+        trace = Trace("arrival", Visit.of(request).asked_s)
+        try:
+            exchange = Exchange(request, self._line, self._deadlines, trace)
+        except errors.ApiError as error:
+            trace.write(kind, error.code)
+            raise
         try:
             response = await self._answer_in_time(exchange, kind)
         except Exception as failure:
@@ -89,6 +96,7 @@ class Completions:
             drop_locals(failure)
         finally:
             self._traffic.outcomes[exchange.outcome or "hung_up"] += 1
+            trace.write(kind, exchange.outcome or "hung_up")
         if callable(response):
             return await response()
         if exchange.outlet:
@@ -113,6 +121,7 @@ class Completions:
 
     async def _answer(self, exchange: Exchange, kind: Kind) -> web.StreamResponse | JobView:
         account = await self._accounts.authenticate(bearer_key(exchange.request))
+        exchange.trace.account = account.name
         party, exchange.stage = party_of(account.name) or account.name, Stage.LINE
         await self._line.arrivals.wait(party)
         exchange.stage = Stage.BODY
@@ -135,7 +144,14 @@ class Completions:
                 raise RequestError(f"{EARLY_HEADER} needs 'stream'", "stream")
             times_s = exchange.deadline_s, exchange.ends_s
             attempt = Attempt(
-                account, exchange.given_id, parsed, body, *times_s, nonce=nonce, refusal=refusal
+                account,
+                exchange.given_id,
+                parsed,
+                body,
+                *times_s,
+                exchange.trace,
+                nonce=nonce,
+                refusal=refusal,
             )
             return await self._reply(exchange, attempt)
         finally:

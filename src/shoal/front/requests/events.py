@@ -10,10 +10,11 @@ import socket
 import struct
 from collections.abc import Callable, Iterable, Iterator
 from functools import lru_cache
-from typing import Self
+from typing import Self, cast
 
 import msgspec
 from aiohttp import HttpVersion11, web
+from aiohttp.http import StreamWriter
 
 from shoal.cluster.public.arrival import taken_bytes
 from shoal.cluster.public.port import UNREAD_S
@@ -56,7 +57,7 @@ class OpenResponse:
         self.response = response
         self._transport, self._is_old = request.transport, request.version < HttpVersion11
         self._chunked = not self._is_old or _needs_chunks(request, self.content_type)
-        self._drain, self._protocol = request.writer.drain, request.protocol
+        self._writer, self._protocol = cast(StreamWriter, request.writer), request.protocol
         self._quiet_ticks = self._turn_bytes = self._unread_bytes = self._seen_taken_bytes = 0
         self._has_failed = False
         self._held: list[bytes] | None = None
@@ -105,7 +106,7 @@ class OpenResponse:
         self._turn_bytes = 0
         try:
             async with patience(LAST_READ_S, self._taken_bytes):
-                await self._drain()
+                await self._writer.drain()
         except TimeoutError:
             self._transport.abort()
         async with _turnstile(asyncio.get_running_loop()):
@@ -208,6 +209,7 @@ class PaddedJson(OpenResponse):
     """A whole reply that is slow or large. JSON may begin with white space, which keeps timeouts at bay."""
 
     content_type = "application/json"
+    trailers: dict[str, str] | None = None  # Headers that follow the body. HTTP/1.0 has none.
     _has_begun = False
 
     async def send(self, whole: Json) -> None:
@@ -234,9 +236,17 @@ class PaddedJson(OpenResponse):
     async def _finish(self) -> None:
         """An error waits behind all that is unread, and the connection ends once it has gone out."""
         if not self._has_failed:
+            self._send_trailers()
             await super()._finish()
         while self._has_failed and self._protocol.transport:
             await asyncio.sleep(FLUSH_POLL_S)
+
+    def _send_trailers(self) -> None:
+        """aiohttp has no call for them, so this writes the last chunk in its place."""
+        if self.trailers and not (self._is_old or self._transport.is_closing()):
+            lines = "".join(f"{name}: {value}\r\n" for name, value in self.trailers.items())
+            self._transport.write(f"0\r\n{lines}\r\n".encode())
+            self._writer.chunked = False
 
 
 def _parts(value: object) -> Iterator[bytes]:

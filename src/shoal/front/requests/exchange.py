@@ -16,10 +16,12 @@ from shoal.client import DEFAULT_DEADLINE_S, EARLY_HEADER, MAX_DEADLINE_S
 from shoal.cluster.public.strangers import Visit
 from shoal.front import errors
 from shoal.front.errors import ApiError
+from shoal.front.http import json_response
 from shoal.front.queue.deadlines import Deadlines
 from shoal.front.queue.line import Line, Place
 from shoal.front.requests.attempt import Attempt
 from shoal.front.requests.events import EventStream, OpenResponse
+from shoal.front.requests.trace import TIMING_HEADER, Trace
 from shoal.model.text.response import Format, Response
 
 # The error has to reach the client before the deadline, and a busy front's timers are late by a turn.
@@ -43,6 +45,9 @@ class Stage(enum.Enum):
     LINE = "in this coordinator's line"
     START = "while it was checked"
     REPLY = "while it was answered"
+
+
+_WAITS = {Stage.KEY: "key", Stage.BODY: "body", Stage.LINE: "line", Stage.START: "prompt"}
 
 
 def _deadline_s(request: web.Request) -> float:
@@ -70,11 +75,11 @@ def allowed_s(deadline_s: float) -> float:
 
 
 class Exchange:
-    def __init__(self, request: web.Request, line: Line, deadlines: Deadlines) -> None:
-        self.request = request
-        self.deadline_s = _deadline_s(request)
+    def __init__(self, request: web.Request, line: Line, deadlines: Deadlines, trace: Trace) -> None:
+        self.request, self.trace = request, trace
         self.given_id = _given_id(request)
-        self.request_id = self.given_id or uuid.uuid4().hex
+        self.request_id = trace.request_id = self.given_id or uuid.uuid4().hex
+        self.deadline_s = _deadline_s(request)
         self.outlet: OpenResponse | None = None
         self.stage = Stage.KEY
         self.outcome: str | None = None
@@ -92,6 +97,16 @@ class Exchange:
         self.end: Callable[[ApiError], None] = lambda error: None  # At once, whatever it waits for.
 
     @property
+    def stage(self) -> Stage:
+        return self._stage
+
+    @stage.setter
+    def stage(self, stage: Stage) -> None:
+        self._stage = stage
+        if wait := _WAITS.get(stage):  # Afterwards its attempt knows better.
+            self.trace.wait_for(wait)
+
+    @property
     def left_s(self) -> float:
         return self.ends_s - time.monotonic()
 
@@ -100,8 +115,11 @@ class Exchange:
         """It no longer waits to hear whether an engine takes it."""
         return self.stage is Stage.REPLY
 
-    def begin(self) -> None:
-        self.stage = Stage.REPLY
+    def timing(self) -> dict[str, str]:
+        return {TIMING_HEADER: self.trace.server_timing()}
+
+    def begin(self, request_id: str) -> None:
+        self.stage, self.trace.request_id = Stage.REPLY, request_id
         self._leave_line()
 
     def _leave_line(self) -> None:
@@ -154,10 +172,11 @@ class Exchange:
     def fail(self, error: ApiError) -> web.StreamResponse:
         """Once the headers are out, the error has to go into the body."""
         self.outcome = self.outcome or error.code
+        headers = error.headers() | {"X-Request-Id": self.trace.request_id} | self.timing()
         if self.outlet is None:
-            raise error from None
-        if self.is_early and isinstance(self.outlet, EventStream):
-            self.outlet.send_headers(error.headers())
+            return json_response(error.body(), error.status, headers)
+        if isinstance(self.outlet, EventStream):
+            self.outlet.send_headers(headers if self.is_early else self.timing())
         self.outlet.fail(self.format.failure(error.body()) if self.format else error.body())
         return self.outlet.response
 

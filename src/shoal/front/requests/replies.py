@@ -38,7 +38,7 @@ class _Choices:
     """A chat exists only while it runs. Those of many attempts at a large `n` would slow collections."""
 
     def __init__(self, attempt: Attempt, plan: Plan, listener: Listener, checkpoints: Checkpoints) -> None:
-        self.used_tokens = 0  # By the chats that are closed.
+        self.used_tokens = self._reply_tokens = 0  # By the chats that are closed.
         self.answers: dict[int, ChoiceAnswer] = {}  # In the order in which they end.
         self._attempt, self._plan, self._listener, self._checkpoints = attempt, plan, listener, checkpoints
         self._chats: dict[int, RemoteChat] = {}
@@ -48,6 +48,7 @@ class _Choices:
         """Returns once an engine has taken it."""
         chat = self._open(0)
         self._attempt.running.append(chat)
+        self._attempt.on_change()
         try:
             async with asyncio.timeout(ENGINE_ANSWER_S):
                 await chat.until_taken()
@@ -95,6 +96,7 @@ class _Choices:
         attempt, chat = self._attempt, self._open(index)
         chat.on_piece = await self._listener.begin(index, chat.transcript)
         attempt.running.append(chat)
+        attempt.on_change()
         answer = None
         try:
             with self._checkpoints.following(chat.start.key, self._plan.seal, chat.progress):
@@ -107,6 +109,7 @@ class _Choices:
             self._refusals[index] = str(error)
             drop_locals(error)
         attempt.running.remove(chat)
+        attempt.on_change()
         attempt.finished_s = max(attempt.finished_s, chat.progressed_s)
         if answer:
             await self._listener.catch_up(index)
@@ -117,12 +120,19 @@ class _Choices:
         if index not in self._chats:
             assert self._plan.make_chat
             self._chats[index] = self._plan.make_chat(index)
+            self._chats[index].on_change = self._attempt.on_change
         return self._chats[index]
 
     def _close(self, index: int) -> None:
         chat = self._chats.pop(index)
         chat.close()
         self.used_tokens += chat.used_tokens
+        self._reply_tokens += len(chat.tokens)
+        self._attempt.trace.facts.update(
+            engine=chat.placement.copies[0],
+            prompt_tokens=len(chat.start.prompt),
+            reply_tokens=self._reply_tokens,
+        )
 
 
 class Replies:

@@ -31,7 +31,7 @@ class WholeSender(Listener):
         self._exchange, self._attempt = exchange, attempt
 
     async def wait(self, heading: Heading) -> None:
-        self._exchange.begin()
+        self._exchange.begin(heading.request_id)
         self._exchange.open_at(self._exchange.asked_s + SILENT_S, PaddedJson, _headers(heading))
 
     async def open(self, heading: Heading) -> None:
@@ -44,9 +44,10 @@ class WholeSender(Listener):
         if is_large or self._exchange.outlet:
             padded = await self._exchange.open(PaddedJson, _headers(heading))
             await padded.send(whole)
+            padded.trailers = self._exchange.timing()
             self.response = padded.response
         else:
-            self.response = json_response(whole, headers=_headers(heading))
+            self.response = json_response(whole, headers=_headers(heading) | self._exchange.timing())
 
 
 class _Backlog:
@@ -91,7 +92,7 @@ class StreamSender(Listener):
     async def wait(self, heading: Heading) -> None:
         exchange = self._exchange
         if not exchange.has_begun:
-            exchange.begin()
+            exchange.begin(heading.request_id)
             self._events = await exchange.open(EventStream, _headers(heading))
             if exchange.is_early:
                 self._events.send_headers(_headers(heading))
@@ -120,4 +121,6 @@ class StreamSender(Listener):
         self._events.send(self._format.end(index, answer))
 
     async def close(self, answers: list[ChoiceAnswer]) -> None:
+        self._events.hold()
+        self._events.send_headers(self._exchange.timing())
         self._events.send(self._format.closing(answers))
