@@ -21,6 +21,7 @@ COMMANDS = {
     "init": "Write the settings, secrets and certificates of a deployment.",
     "coordinator": "Run one coordinator of a deployment.",
     "keys": "Manage the accounts' API keys.",
+    "devices": "List devices, with their addresses, speeds and offences.",
     "ban": "Ban devices or addresses, or blank a public name.",
     "rotate": "Replace the admin key, the secret or the certificates.",
     "store": "Repair, back up or restore the store.",

@@ -111,7 +111,7 @@ def call(
 
 def echo_table(headings: list[str], rows: list[list[object]]) -> None:
     """Numbers are aligned to the right."""
-    numeric = [bool(rows) and isinstance(rows[0][i], int | float) for i in range(len(headings))]
+    numeric = [bool(rows) and isinstance(rows[0][i], int | float | None) for i in range(len(headings))]
     lines = [headings, *([_cell(value) for value in row] for row in rows)]
     widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
     for line in lines:
@@ -121,6 +121,8 @@ def echo_table(headings: list[str], rows: list[list[object]]) -> None:
 
 
 def _cell(value: object) -> str:
+    if value is None:
+        return "-"
     if isinstance(value, float):
         return f"{value:.3g}"
     return f"{value:,}" if isinstance(value, int) else printable(str(value))

@@ -37,6 +37,7 @@ from shoal.dispatch.session import Session
 from shoal.dispatch.tables import Tables
 from shoal.ledger.writer import CreditWriter
 from shoal.wire.connection import Connection
+from shoal.wire.listing_messages import ListDevices
 from shoal.wire.market_messages import FromMarket, Grants, Lead
 from shoal.wire.row_messages import Attach, Drop, Health, Keep, Rows, Stuck, ToDispatcher
 
@@ -69,6 +70,7 @@ class Dispatcher:
         )
         lessor: Lessor = Lessor(tables, planner, results, patience, ticket_secrets[0], lease_s, rules)
         self._lessor, self._reports = lessor, Reports(lessor, planner, rules)
+        self.register = lessor.register
         self._rounds = Rounds(tables.seats, lessor, planner, results, self._reports, patience, rules)
 
         self._chores = 0
@@ -96,7 +98,7 @@ class Dispatcher:
         self._rounds.on_session(session)
         return session
 
-    def on_message(self, link: Link, message: ToDispatcher | FromMarket, now: float) -> None:
+    def on_message(self, link: Link, message: ToDispatcher | FromMarket | ListDevices, now: float) -> None:
         if type(message) is Rows:
             client = self._jobs.clients[link]
             if policy := self._planner.policies.get((message.cell, message.version)):
@@ -118,15 +120,19 @@ class Dispatcher:
                 self._reports.follow(link, message, now)
             case Grants():
                 self._reports.take_grants(link, message, now)
+            case ListDevices():
+                self.register.send_page(link, now)
 
     def on_link_closed(self, link: Link) -> None:
         if link is self._reports.market:
             self._reports.market = None
         self._jobs.detach(link)
+        self.register.on_link_closed(link)
 
     def follow(self, duties: Duties, now: float) -> None:
         """The cluster's map has changed, or keys that were missing may be back."""
         self._lessor.duties, policies = duties, self._planner.policies
+        self.register.slice_names = duties.slice_names
         if retired := policies.keys() - duties.pool_keys():
             self._retire(retired)
         for key in sorted(duties.pool_keys() - policies.keys()):

@@ -18,13 +18,10 @@ class Duties:
         self.epoch, self.serving, self._cluster = cluster.epoch, cluster.serving, cluster
         self.dispatcher_count = max(1, len({name for cell in cluster.cells for name in cell.dispatchers}))
         self._manifests = {version: manifest_of(version) for version in cluster.versions}
-        self._offers = {
-            info.hash: Offer(info.hash, info.size_bytes)
-            for manifest in self._manifests.values()
-            for layer in manifest.slices
-            for info in layer
-        }
+        infos = [info for each in self._manifests.values() for layer in each.slices for info in layer]
+        self._offers = {info.hash: Offer(info.hash, info.size_bytes) for info in infos}
         self.offered = marks_of(self._offers)
+        self.slice_names = {info.hash: info.name for info in infos}
         urls = {process.name: process.device_url for process in cluster.dispatchers}
         self._urls = {
             cell: [urls[name] for name in place.dispatchers if name in urls] for cell, place in places.items()

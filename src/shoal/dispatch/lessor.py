@@ -16,6 +16,7 @@ from shoal.dispatch.planning.calls import PROBE
 from shoal.dispatch.planning.planner import Planner
 from shoal.dispatch.planning.pool import Holder, Pool
 from shoal.dispatch.planning.probes import load_probe
+from shoal.dispatch.register import Register
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Tables
 from shoal.model.experts.work import BOTH, PROOFS
@@ -40,6 +41,7 @@ class Lessor:
         self.devices: dict[str, ConnectedDevice] = {}
         self.holders: dict[ConnectedDevice, dict[Pool, Holder]] = {}
         self.bars = Bars()
+        self.register = Register(self.devices, tables.seats, self.bars)
         self.duties: Duties | None = None
         self.changed: set[str] = set()  # Devices that the market should hear of.
         self.turned_away: dict[str, str] = {}  # Those too, each with the cause.
@@ -74,6 +76,7 @@ class Lessor:
             self.reconcile(device, now)
             del self.holders[device]
             self._left_seats.append(device.seat)
+            self.register.on_gone(device, now)
             if device.grant and device.grant.slots:
                 _remember(self._remembered, device.id, device.grant)
             if device.state not in COUNTING and not device.conduct.is_fit(False):
@@ -101,8 +104,10 @@ class Lessor:
             device.proven |= holder.lease_ids
             self.reconcile(device, now)
 
-    def on_lie(self, device: ConnectedDevice, now: float) -> None:
-        self.bars.offend(device.id, now)
+    def on_lie(self, device: ConnectedDevice, now: float, offence: str = "a wrong result") -> None:
+        if not self.bars.left_s(device.id, now):
+            self.bars.offend(device.id, now)
+            self.register.on_offence(device, offence, now)
         if current := self.devices.get(device.id):
             self.reconcile(current, now)
 

@@ -10,7 +10,10 @@ from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 
+from msgspec.structs import asdict
+
 from shoal.cluster.library import Library
+from shoal.cluster.process.event_log import events
 from shoal.cluster.role import Role
 from shoal.dispatch import _kernels, clock, limits
 from shoal.dispatch.bouncer import Bouncer
@@ -22,6 +25,7 @@ from shoal.dispatch.duties import Duties
 from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.planning.planner import MakePolicy
 from shoal.dispatch.planning.policy import Policy
+from shoal.dispatch.register import Offender
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
 from shoal.dispatch.ticker import Ticker
@@ -33,12 +37,19 @@ from shoal.store.base import StoreAway
 from shoal.wire import peers, sockets
 from shoal.wire.cluster_map import ClusterMap
 from shoal.wire.connection import Connection
+from shoal.wire.listing_messages import ListDevices
 from shoal.wire.market_messages import FromMarket
 from shoal.wire.row_messages import ToDispatcher
 
 log = logging.getLogger(__name__)
 
 MOST_COMMITS_A_ROUND = 80  # Of all dispatchers together, or the store's cost would grow with the cluster.
+
+
+def log_verdict(offender: Offender, cause: str, barred_s: int | None, is_stranger: bool) -> None:
+    fields = {**asdict(offender), "cause": cause, "barred_s": barred_s}
+    del fields["offence"]
+    events.add(log, logging.WARNING, "barred" if barred_s else "banned", fields, is_stranger)
 
 
 class DeviceListener:
@@ -62,6 +73,7 @@ class DispatcherService:
         )
         self._max_connections = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - limits.SPARE_DESCRIPTORS
         self._has_map = False
+        dispatcher.register.on_verdict = log_verdict
         self._bouncer = Bouncer(lambda: role.bans)
         role.on_bans = lambda: self._bouncer.on_bans(clock.now())
 
@@ -75,6 +87,7 @@ class DispatcherService:
         now, address = clock.now(), self._domains.observe(peer, forwarded)
         block, refusal = self._blocks.enter(address, now)
         session = self._dispatcher.connect(connection, self._domains.domain(address), now, block.chatter)
+        session.address = str(address)
         if self._dispatcher.connections > self._max_connections:
             refusal = "this dispatcher is full"
         if refusal:
@@ -139,7 +152,7 @@ async def main(
     )
     service = DispatcherService(role, dispatcher, rules, make_ticker)
     role.follow_map(service.on_map)
-    ticker, accepts = service.ticker, ToDispatcher | FromMarket
+    ticker, accepts = service.ticker, ToDispatcher | FromMarket | ListDevices
     role.report_metrics(ticker.metrics)
     await peers.serve(
         settings.listen,

@@ -12,6 +12,7 @@ from shoal.dispatch.devices.shelf import Shelf
 from shoal.dispatch.judging.credit import Credit
 from shoal.dispatch.judging.results import Results
 from shoal.dispatch.lessor import Lessor
+from shoal.dispatch.register import Offender, seen
 from shoal.errors import BadInput
 from shoal.wire import frames, messages
 from shoal.wire.connection import Connection
@@ -31,6 +32,7 @@ class Session:
         now: float,
     ) -> None:
         self.device: ConnectedDevice | None = None
+        self.address = ""
         self.opened_at, self.closed = now, False
         self._connection, self._domain, self._venue, self._on_change = connection, domain, venue, on_change
         self._lessor, self._results, self._credit = lessor, results, credit
@@ -66,6 +68,12 @@ class Session:
 
     def turn_away(self, turned: TurnedAway, now: float) -> None:
         self._lessor.turned_away[turned.who] = turned.cause
+        if self.device:
+            self._lessor.register.on_banned(seen(self.device), turned.refusal.reason, was_connected=True)
+        elif hello := turned.hello:
+            labels = hello.name or "", hello.owner or ""
+            offender = Offender(turned.who, *labels, self.address, self._domain, hello.release)
+            self._lessor.register.on_banned(offender, turned.refusal.reason, was_connected=False)
         self._end(turned.refusal, now)
 
     def refuse(self, reason: str, retry_after_s: float | None, now: float) -> None:
@@ -89,6 +97,7 @@ class Session:
     def _admit(self, hello: messages.Hello, now: float) -> None:
         lessor = self._lessor
         device = self.device = lessor.admit(hello, self._connection, self._domain, now)
+        device.address = self.address
         self._on_change(self)
         self._credit.describe(device.id, hello.name, hello.owner)
         device.say(
@@ -117,7 +126,7 @@ class Session:
                 self._credit.tell(device, "claims_deferred", claim.id)
                 return
         if not self._credit.judge(device, claim):
-            self._lessor.on_lie(device, now)
+            self._lessor.on_lie(device, now, "a wrong or forged claim")
 
     def _on_control(self, device: ConnectedDevice, message: messages.FromDevice, now: float) -> bool:
         """Returns whether it answers something that the dispatcher sent."""

@@ -35,6 +35,7 @@ class ConnectedDevice:
         self.budget_bytes, self.name, self.owner = hello.budget_bytes, hello.name or "", hello.owner or ""
         self.connection, self.domain, self.leases = connection, domain, leases
         self.shelf, self.release, self.arithmetic = Shelf(hello.holdings), hello.release, hello.arithmetic
+        self.address = ""  # As we observe it. It is only for the operator.
         self.connected = True
         self.leaving = False
 

@@ -19,14 +19,17 @@ BANNED_RETRY_S = 10.0
 class TurnedAway(BadInput):
     """The operator sees how many were, and why. `who` is an id or an address."""
 
-    def __init__(self, who: str, cause: str, refusal: messages.Refusal) -> None:
+    def __init__(
+        self, who: str, cause: str, refusal: messages.Refusal, hello: messages.Hello | None = None
+    ) -> None:
         super().__init__(refusal.reason)
         self.who, self.cause, self.refusal = who, cause, refusal
+        self.hello = hello  # If it was proven, and the device was not admitted.
 
 
-def banned(who: str) -> TurnedAway:
+def banned(who: str, hello: messages.Hello | None = None) -> TurnedAway:
     reason = f"the operator has banned {who}. Its credit stays"
-    return TurnedAway(who, "banned", messages.Refusal(reason, BANNED_RETRY_S))
+    return TurnedAway(who, "banned", messages.Refusal(reason, BANNED_RETRY_S), hello)
 
 
 def rebound(device: str) -> TurnedAway:
@@ -69,7 +72,7 @@ class Handshake:
         if not is_signed(self._hello.key, self._venue.url, self._challenge, signature):
             raise BadInput(f"the signature is not this key's, for this challenge, at {self._venue.url}")
         if (device := device_id(self._hello.key, self._hello.deed)) in self._venue.banned_devices():
-            raise banned(device)
+            raise banned(device, self._hello)
         if deed_name(device, self._hello.key) in self._venue.banned_devices():
             raise rebound(device)
         hello, self._hello = self._hello, None  # It may be large, and the session outlives it.

@@ -1,6 +1,7 @@
 """The routes behind `shoal keys` and `shoal ban`."""
 
 import hmac
+import logging
 from collections.abc import Callable
 from functools import partial
 
@@ -10,12 +11,15 @@ from aiohttp import web
 from shoal.cluster import bans, orders
 from shoal.cluster.admin_keys import REPLACED, is_replaced
 from shoal.cluster.bans import Bans, read_bans
+from shoal.cluster.process.event_log import events
 from shoal.front.accounts.keys import Account, Accounts, Limits
 from shoal.front.accounts.shares import ShareTerms
 from shoal.front.accounts.usage import UNUSED, Usage
 from shoal.front.errors import ApiError
 from shoal.front.http import bearer_key, json_response, read_json
 from shoal.store.base import Store, upsert
+
+log = logging.getLogger(__name__)
 
 
 class _Named(msgspec.Struct, forbid_unknown_fields=True):
@@ -95,6 +99,8 @@ class AdminRoutes:
         await upsert(
             self._store, bans.KEY, lambda value: msgspec.json.encode(change(read_bans(value), subject, holds))
         )
+        order = f"{'ban' if change is Bans.with_ban else 'blank'} {'added' if holds else 'lifted'}"
+        events.add(log, logging.WARNING, order, {"subject": subject}, of_stranger=False)
         response = await self._list_bans(request)
         await orders.wait_until_saved(self._store)
         return response

@@ -1,0 +1,133 @@
+"""What an operator may learn of devices: those that are connected, and the barred or banned that have left.
+
+It works only when it is asked, a page at a time, so no row waits for a whole list. No I/O.
+"""
+
+import math
+from collections import OrderedDict
+from collections.abc import Callable, Mapping
+
+import msgspec
+from msgspec.structs import asdict
+
+from shoal.dispatch.devices.bars import Bars
+from shoal.dispatch.devices.device import ConnectedDevice
+from shoal.dispatch.devices.health import IN_DOUBT, State
+from shoal.dispatch.outbox import Link
+from shoal.dispatch.tables import Seats
+from shoal.wire.listing_messages import DevicePage, ListedDevice
+
+PAGE_DEVICES, PAGE_SLICES = 200, 4000
+REMEMBERED = 10_000
+
+
+class Offender(msgspec.Struct, gc=False):
+    """As it was last seen."""
+
+    device: str
+    name: str
+    owner: str
+    address: str
+    network: str
+    version: str
+    offences: int = 0  # That were found here. It has none if it is banned, or another dispatcher barred it.
+    offence: str = ""  # The last.
+
+
+class Register:
+    def __init__(self, devices: Mapping[str, ConnectedDevice], seats: Seats, bars: Bars) -> None:
+        self.slice_names: Mapping[str, str] = {}  # By hash.
+        # Hears who is barred or banned, the cause, for how long a bar lasts, and whether it is a stranger.
+        self.on_verdict: Callable[[Offender, str, int | None, bool], None] = lambda *verdict: None
+        self._devices, self._seats, self._bars = devices, seats, bars
+        self._offenders = OrderedDict[str, Offender]()  # The latest last.
+        self._banned: set[str] = set()  # Offenders whose ban has been told, and that have not been back.
+        self._unlisted: dict[Link, list[str]] = {}
+
+    def on_offence(self, device: ConnectedDevice, offence: str, now: float) -> None:
+        """Once it is barred, and before its leases end."""
+        offender = self._remember(seen(device))
+        offender.offences, offender.offence = offender.offences + 1, offence
+        self.on_verdict(
+            offender, offence, round(self._bars.left_s(device.id, now)), not device.leases.by_hash
+        )
+
+    def on_banned(self, offender: Offender, cause: str, was_connected: bool) -> None:
+        """A banned worker keeps dialling, which is no news."""
+        if was_connected or offender.device not in self._banned:
+            self._banned.add(offender.device)
+            self.on_verdict(offender, cause, None, not was_connected)
+        self._remember(offender)
+
+    def on_gone(self, device: ConnectedDevice, now: float) -> None:
+        if device.id in self._offenders or self._bars.left_s(device.id, now):
+            self._remember(seen(device))
+
+    def send_page(self, link: Link, now: float) -> None:
+        if link not in self._unlisted:
+            self._unlisted[link] = [
+                *self._devices,
+                *(id for id in self._offenders if id not in self._devices),
+            ]
+        unlisted, page, slices = self._unlisted[link], list[ListedDevice](), 0
+        while unlisted and len(page) < PAGE_DEVICES and slices < PAGE_SLICES:
+            id = unlisted.pop()
+            if device := self._devices.get(id):
+                page.append(self._describe(device, now))
+                slices += len(page[-1].slices)
+            elif offender := self._offenders.get(id):
+                page.append(self._describe_gone(offender, now))
+        link.send(DevicePage(page))
+
+    def on_link_closed(self, link: Link) -> None:
+        self._unlisted.pop(link, None)
+
+    def _remember(self, offender: Offender) -> Offender:
+        if earlier := self._offenders.pop(offender.device, None):
+            offender.offences, offender.offence = earlier.offences, earlier.offence
+        self._offenders[offender.device] = offender
+        if len(self._offenders) > REMEMBERED:
+            self._banned.discard(self._offenders.popitem(last=False)[0])
+        return offender
+
+    def _describe(self, device: ConnectedDevice, now: float) -> ListedDevice:
+        barred_s, offender = math.ceil(self._bars.left_s(device.id, now)), self._offenders.get(device.id)
+        names, grant, pace, speed = self.slice_names, device.grant, device.pace, device.pace.speed
+        return ListedDevice(
+            device=device.id,
+            state="barred" if barred_s else _state(device, now),
+            reason=grant.idle_reason if grant else "",
+            name=device.name,
+            owner=device.owner,
+            address=device.address,
+            network=device.domain,
+            version=device.release,
+            budget_bytes=device.budget_bytes,
+            slices=[names.get(slice_hash, slice_hash) for _, slice_hash in grant.slots] if grant else [],
+            round_trip_ms=round(speed.rtt_s * 10_000) / 10 if pace.timed else None,
+            pieces_per_s=round(10 / speed.piece_s) / 10 if speed.piece_s else None,
+            idle_s=int(now - self._seats.called_at.item(device.seat)),
+            offences=offender.offences if offender else 0,
+            offence=offender.offence if offender else "",
+            barred_s=barred_s,
+        )
+
+    def _describe_gone(self, offender: Offender, now: float) -> ListedDevice:
+        barred_s = math.ceil(self._bars.left_s(offender.device, now))
+        return ListedDevice(**asdict(offender), state="barred" if barred_s else "gone", barred_s=barred_s)
+
+
+def seen(device: ConnectedDevice) -> Offender:
+    return Offender(device.id, device.name, device.owner, device.address, device.domain, device.release)
+
+
+def _state(device: ConnectedDevice, now: float) -> str:
+    if device.leaving:
+        return "leaving"
+    if device.state is State.ABSENT or device.leases.expired(now):
+        return "silent"
+    if device.state in IN_DOUBT:
+        return "slow"
+    if device.proven:
+        return "serving"
+    return "loading" if device.grant and device.grant.slots else "idle"

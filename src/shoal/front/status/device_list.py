@@ -1,0 +1,111 @@
+"""Joins the dispatchers' accounts of devices into one list, and filters and sorts that. No I/O."""
+
+import math
+from collections.abc import Callable, Iterator
+from functools import cached_property
+from operator import attrgetter
+from typing import Annotated, Any
+
+import msgspec
+
+from shoal.addresses import read_address
+from shoal.cluster.bans import Bans
+from shoal.ledger.labels import likeness, tidy
+from shoal.wire.listing_messages import SORTS, STATES, ListedDevice
+
+_RANKS = {state: rank for rank, state in enumerate(STATES)}
+_ORDERS: dict[str, Callable[[ListedDevice], Any]] = {
+    "state": lambda each: _RANKS[each.state],
+    "offences": lambda each: -each.offences,
+    "slow": lambda each: each.pieces_per_s or math.inf,
+    "fast": lambda each: -(each.pieces_per_s or 0),
+    "far": lambda each: -(each.round_trip_ms or 0),
+    "slices": lambda each: -len(each.slices),
+    "budget": lambda each: -each.budget_bytes,
+    "owner": lambda each: each.owner.casefold(),
+    "address": attrgetter("address"),
+    "version": attrgetter("version"),
+}
+
+
+class DeviceList:
+    def __init__(self, bans: Bans) -> None:
+        self.unanswered: list[str] = []  # Dispatchers.
+        self._bans = bans
+        self._devices: dict[str, ListedDevice] = {}
+
+    def add(self, dispatcher: str, devices: list[ListedDevice]) -> None:
+        for new in devices:
+            new.dispatcher = dispatcher
+            if (known := self._devices.setdefault(new.device, new)) is not new:
+                kept = self._devices[new.device] = new if _rank(new) < _rank(known) else known
+                if new.offences or known.offences:
+                    kept.offences, kept.offence = new.offences + known.offences, new.offence or known.offence
+
+    def in_parts(self, size: int) -> Iterator[list[ListedDevice]]:
+        """With every banned id, even if no dispatcher remembers it. A deed's name has a slash."""
+        unseen = [id for id in self._bans.devices if id not in self._devices and "/" not in id]
+        devices = [*self._devices.values(), *(ListedDevice(id, "gone") for id in unseen)]
+        for start in range(0, len(devices), size):
+            some = devices[start : start + size]
+            for each in filter(self._is_banned, some):
+                each.state = "banned"
+            yield [each for each in some if each.state != "gone" or each.offences]
+
+    def _is_banned(self, each: ListedDevice) -> bool:
+        if each.device in self._bans.devices:
+            return True
+        return each.idle_s is None and self._bans.has_address(read_address(each.address))
+
+
+def _rank(each: ListedDevice) -> tuple[int, float]:
+    """The worst news counts, and then the dispatcher that last called the device, which knows its speed."""
+    return _RANKS[each.state], math.inf if each.idle_s is None else each.idle_s
+
+
+class Query(msgspec.Struct, forbid_unknown_fields=True, dict=True):
+    device: str = ""
+    state: str = ""
+    owner: str = ""
+    name: str = ""
+    address: str = ""
+    network: str = ""
+    version: str = ""
+    slice: str = ""
+    sort: str = "state"
+    limit: Annotated[int, msgspec.Meta(ge=0)] | None = None
+
+    def __post_init__(self) -> None:
+        if self.state and not set(self.state.split(",")) <= set(STATES):
+            raise ValueError(f"`state` takes some of {','.join(STATES)}")
+        if self.sort not in SORTS:
+            raise ValueError(f"`sort` takes one of {', '.join(SORTS)}")
+        if self.address and not self._range.networks:
+            raise ValueError("`address` takes an address, or a range like 192.0.2.0/24")
+
+    @cached_property
+    def _range(self) -> Bans:
+        """So the list shows just whom that ban would cover."""
+        return Bans().with_ban(self.address, True)
+
+    def filter(self, devices: list[ListedDevice]) -> list[ListedDevice]:
+        id, states = self.device.strip().lower(), self.state.split(",")
+        owner, name = likeness(tidy(self.owner)), likeness(tidy(self.name))
+        tests: list[tuple[str, Callable[[ListedDevice], object]]] = [
+            (id, lambda each: each.device.startswith(id)),
+            (self.state, lambda each: each.state in states),
+            (self.network, lambda each: each.network == self.network),
+            (self.version, lambda each: each.version == self.version),
+            (self.slice, lambda each: self.slice in each.slices),
+            (owner, lambda each: owner in likeness(tidy(each.owner))),
+            (name, lambda each: name in likeness(tidy(each.name))),
+            (self.address, lambda each: each.address and self._range.has_address(read_address(each.address))),
+        ]
+        for wanted, passes in tests:
+            if wanted:
+                devices = list(filter(passes, devices))
+        return devices
+
+    def first(self, devices: list[ListedDevice]) -> list[ListedDevice]:
+        """Ties go by id, so that a list is the same each time."""
+        return sorted(sorted(devices, key=attrgetter("device")), key=_ORDERS[self.sort])[: self.limit]
