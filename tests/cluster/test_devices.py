@@ -32,7 +32,7 @@ async def lend_badly(url, folder):
 
 
 def logged(cluster, message):
-    lines = [line for path in cluster.folder.glob("c*/*.log") for line in path.read_text().splitlines()]
+    lines = [line for path in cluster.folder.glob("c*/log") for line in path.read_text().splitlines()]
     return [
         each
         for line in lines

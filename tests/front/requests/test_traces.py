@@ -115,7 +115,7 @@ async def test_a_job_keeps_its_timings_for_every_front(rig: Rig, logged):
         await once(client.responses.retrieve, id, "in_progress")
         await asyncio.sleep(2 * PAUSE_MS / 1000)
         stream.send()
-        await once(client.responses.retrieve, id, "completed")
+        await once(client.responses.retrieve, id, "incomplete")
     accepted, ended = await logged(2)
     assert [(each["job"], each["outcome"]) for each in (accepted, ended)] == [
         (id, "accepted"),

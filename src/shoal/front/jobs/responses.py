@@ -165,9 +165,14 @@ class Responses:
                 objects.completed, heading=outcome.heading, answer=outcome.answers[0], now_s=time.time()
             )
         timing = trace.server_timing()
-        trace.write("job", outcome_name(outcome))
-        async with self._runner.writing:
-            return await self._end(ticket.name, lambda job: replace(end(job), timing=timing))
+        try:
+            async with self._runner.writing:
+                job = await self._end(ticket.name, lambda job: replace(end(job), timing=timing))
+            if job:  # It may have had no turn, and a ticket has neither id.
+                trace.request_id, trace.facts["job"] = job.request_id, job.id
+            return job
+        finally:
+            trace.write("job", outcome_name(outcome))
 
     async def _run(self, ticket: Ticket, progress: Progress) -> Reply | ApiError:
         async def attempt() -> Reply:

@@ -40,7 +40,7 @@ class Trace:
 
     def write(self, kind: str, outcome: str) -> None:
         waits_ms = self.waits_ms()
-        fields = {
+        fields: dict[str, object] = {
             "request_id": self.request_id,
             "account": self.account,
             "kind": kind,
