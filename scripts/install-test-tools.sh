@@ -12,6 +12,17 @@ if ! has weed && [ ! -x .tools/weed/bin/weed ]; then
     has micromamba || lacks "SeaweedFS 4's weed" "Put it on PATH, or install micromamba and run this again."
     micromamba create --quiet --yes --prefix "$PWD/.tools/weed" --channel conda-forge seaweedfs=4.18
 fi
+if ! has promtool && [ ! -x .tools/prometheus/usr/bin/promtool ]; then
+    # conda-forge's Prometheus lacks it. Debian's is only unpacked, since installing it would start a server.
+    has apt-get || lacks "Prometheus's promtool" "Put it on PATH."
+    [ "$(id -u)" != 0 ] || apt-get update -qq
+    mkdir -p .tools/prometheus
+    (
+        cd .tools/prometheus
+        apt-get download -qq $(apt-cache search --names-only '^(prometheus|promtool)$' | cut -d' ' -f1)
+        for package in *.deb; do dpkg -x "$package" . && rm "$package"; done
+    )
+fi
 for pair in chromium:chromium npm:npm ip:iproute2 nsenter:util-linux; do
     program=${pair%:*} package=${pair#*:}
     if ! has $program; then

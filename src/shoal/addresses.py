@@ -5,11 +5,15 @@ import re
 from collections.abc import Iterable
 from ipaddress import IPv4Address, IPv6Address, ip_address
 
+from shoal.errors import BadInput
+
 Address = IPv4Address | IPv6Address
 
 EVERY_ADDRESS = "::"  # Of IPv4 too.
 UNKNOWN = IPv6Address("100::")  # A caller whose proxy names no address. No host has this one (RFC 6666).
 _MAY_HAVE_PORT = re.compile(r"[\w:]*::[\w:]*:[1-9]\d{0,3}")
+_LABEL = r"[A-Za-z0-9][A-Za-z0-9_-]{0,62}"
+_HOST_NAME = re.compile(rf"(?!.{{255}})({_LABEL}\.)*(?![0-9]+\.?\Z){_LABEL}\.?")
 
 # A hop of `Forwarded` is read whole, since its quoted `host` is the caller's own text.
 _VALUE = r'(?>"[^"\\]*"|[^"\\;]*)'
@@ -36,6 +40,20 @@ def bind_host(listen: str) -> str | None:
 def local_host(listen: str) -> str:
     """Where this machine reaches a server of its own."""
     return {"0.0.0.0": "127.0.0.1", EVERY_ADDRESS: "::1"}.get(listen, listen)
+
+
+def parse_host(host: str) -> Address | None:
+    """Of a machine that others dial. None for a name."""
+    if _HOST_NAME.fullmatch(host):
+        return None
+    try:
+        address = ip_address(host)
+    except ValueError:
+        hint = "leave out any scheme, port, path or brackets"
+        raise BadInput(f"{host!r} is neither a host name nor an IP address: {hint}") from None
+    if address.is_unspecified or address.is_multicast:
+        raise BadInput(f"{host} is no address that another machine can dial")
+    return address
 
 
 def is_loopback(host: str) -> bool:

@@ -35,12 +35,47 @@ def load(tmp_path, text):
         ("prefix_table = 3", "prefix_table"),
         ('public_cert_file = "a.pem"', "public_key_file"),
         ('store_members = {a = {hots = "x"}}', "hots"),
+        ('public_host = "https://a.example"', "public_host"),
+        ('public_host = "a.example:8600"', "public_host"),
+        ('public_host = "a.example/shoal"', "public_host"),
+        ('public_host = "0.0.0.0"', "public_host"),
+        ('peer_host = "[::1]"', "peer_host"),
+        ('peer_host = "10.0.0.256"', "peer_host"),
+        ('peer_host = "10.0.0.1/24"', "peer_host"),
+        ('peer_host = "root@a.example"', "peer_host"),
+        ('peer_host = "a.example "', "peer_host"),
+        ('peer_host = ""', "peer_host"),
+        ('store_members = {a = {host = "a:8610"}}', "store_members"),
+        ('store_members = {a = {host = "a"}, b = {host = "a"}}', "store_members"),
+        ('store_uri = ""', "store_uri"),
+        ('store_uri = "a.example:27017"', "store_uri"),
+        ('front_url = ""', "front_url"),
+        ('front_url = "https://a.example:86000"', "front_url"),
+        ('origin_url = "https://https://a.example"', "origin_url"),
+        ('slice_store = "http://a.example,b.example"', "slice_store"),
+        ('drafter = "~/small"', "drafter"),
+        ('ca_file = "$HOME/ca.pem"', "ca_file"),
+        ('prefix_table = ""', "prefix_table"),
         ("= broken", "line 4"),
     ],
 )
 def test_a_bad_setting_is_refused_by_name(tmp_path, line, named):
     with pytest.raises(BadInput, match=re.escape(named)):
         load(tmp_path, LEAST + line)
+
+
+@pytest.mark.parametrize("host", ["a", "shoal_a_1", "3com.example.", "192.0.2.1", "2001:db8::1"])
+def test_any_name_or_address_is_a_host(tmp_path, host):
+    assert load(tmp_path, LEAST + f'peer_host = "{host}"').peer_host == host
+
+
+def test_a_tilde_makes_no_folder_but_data_that_is_in_one_still_opens(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for words in ["--dir=~/shoal"], ["--set", "dir=~/shoal"]:
+        assert "write the full path" in CliRunner().invoke(main, ["up", "--port", "0", *words]).output
+    assert not list(tmp_path.rglob("~"))
+    (tmp_path / "~" / "shoal").mkdir(parents=True)
+    assert load(tmp_path, LEAST.replace("data", "~/shoal")).dir == tmp_path / "~" / "shoal"
 
 
 def test_off_loopback_tls_and_keys_are_on_until_each_is_turned_off(tmp_path):

@@ -11,10 +11,11 @@ from shoal.cli.loopback import LoopbackCluster, Wishes
 from shoal.cluster.settings import parse_assignments
 from shoal.cluster.supervisor import own_folder
 from shoal.model.format import Model
+from shoal.paths import given_path
 
 
 @click.command()
-@click.option("--dir", "folder", type=click.Path(path_type=Path), default=".shoal", show_default=True)
+@click.option("--dir", "folder", type=given_path, metavar="PATH", default=".shoal", show_default=True)
 @click.option(
     "--port", type=click.IntRange(0, 65535), help="The first front's; 0 finds one.  [default: 8600]"
 )

@@ -26,6 +26,7 @@ from shoal.cluster.bans import Bans, read_bans
 from shoal.cluster.library import Library
 from shoal.cluster.ports import bind
 from shoal.cluster.process import handover, siblings
+from shoal.cluster.process.event_log import events
 from shoal.cluster.process.fitness import cluster_obstacle
 from shoal.cluster.process.logs import start_logging
 from shoal.cluster.process.steward_link import News, StewardLink
@@ -199,6 +200,7 @@ class Role:
         process = psutil.Process()
         while True:
             values = {"cpu_seconds_total": time.process_time(), "resident_bytes": process.memory_info().rss}
+            values["dropped_log_lines_total"] = events.dropped
             for read in self._metric_readers:
                 values |= read()
             serving = self.map.serving if self.map else None

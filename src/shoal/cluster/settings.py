@@ -2,6 +2,7 @@
 
 import ipaddress
 import json
+import os
 import re
 import tomllib
 from collections.abc import Callable, Iterable
@@ -13,11 +14,12 @@ import msgspec
 import tomli_w
 from msgspec import Meta
 
-from shoal.addresses import local_host
+from shoal.addresses import local_host, parse_host
 from shoal.cores import usable_cores
 from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.memory import usable_memory_bytes
+from shoal.paths import given_path
 
 Kind = Literal["front", "engine", "dispatcher", "steward", "origin", "store"]
 WORKING_KINDS: tuple[Kind, ...] = "front", "engine", "dispatcher"  # Those that a request passes through.
@@ -121,6 +123,9 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     def __post_init__(self) -> None:
         _check_each("listen", [self.listen], ipaddress.ip_address)
         _check_each("trusted_proxies", self.trusted_proxies, ipaddress.ip_network)
+        _check_each("peer_host", [self.peer_host], self._check_host)
+        _check_each("public_host", [self.public_host], self._check_host)
+        _check_each("store_members", [each.host for each in self.store_members.values()], self._check_host)
         if self.uses_tls and not (self.ca_file and self.cert_file):
             raise ValueError(
                 "TLS needs `ca_file` and `cert_file`, which `shoal init` makes; "
@@ -129,9 +134,12 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         if bool(self.public_cert_file) != bool(self.public_key_file):
             raise ValueError("`public_cert_file` and `public_key_file` go together")
         for key in ("origin_url", "slice_store", "front_url"):
-            url = getattr(self, key)
-            if url and not (re.fullmatch(r"https?://[^\s?#/][^\s?#]*", url) and urlsplit(url).hostname):
-                raise ValueError(f"`{key}` begins with http:// or https://, and has no query")
+            if (url := getattr(self, key)) is not None:
+                _check_url(key, url)
+        if self.store_uri is not None and not self.store_uri.startswith(("mongodb://", "mongodb+srv://")):
+            raise ValueError("`store_uri` begins with mongodb:// or mongodb+srv://. For SQLite, leave it out")
+        if len(set(self.store_members.values())) < len(self.store_members):
+            raise ValueError("two of `store_members` have the same `host` and `first_port`")
         if self.slice_store and "@" in urlsplit(self.slice_store).netloc:
             raise ValueError("`slice_store` is told to every device, so it can't hold a login")
         if self.store_members and self.store_uri:
@@ -140,6 +148,11 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             raise ValueError(f"`store_members` has at most {STORE_MEMBERS} entries")
         if self.ports.stop > 65536 or self.port in self.ports:
             raise ValueError(f"`first_port` needs {len(self.ports)} ports below 65536, apart from `port`")
+
+    def _check_host(self, host: str) -> None:
+        parse_host(host)
+        if self.uses_tls and host.endswith("."):
+            raise ValueError(f"no certificate can name {host!r}: leave out its last dot")
 
     @property
     def on_loopback(self) -> bool:
@@ -238,13 +251,26 @@ def _check_each(key: str, values: Iterable[str], parse: Callable[[str], object])
             raise ValueError(f"`{key}`: {error}") from None
 
 
+def _check_url(key: str, url: str) -> None:
+    if not re.fullmatch(r"https?://[^\s?#/][^\s?#]*", url):
+        raise ValueError(f"`{key}` begins with http:// or https://, and has no query. For none, leave it out")
+    _check_each(key, [url], _check_host_and_port)
+
+
+def _check_host_and_port(url: str) -> None:
+    parts = urlsplit(url)
+    parse_host((parts.hostname or "").encode("idna").decode())
+    if parts.port == 0 or parts.netloc.endswith(":"):
+        raise ValueError("the colon after its host needs a port from 1 to 65535")
+
+
 def make_url(scheme: str, tls: bool, host: str, port: int) -> str:
     return f"{scheme}{'s' if tls else ''}://{f'[{host}]' if ':' in host else host}:{port}"
 
 
 def parse_settings(values: dict[str, Any], folder: Path) -> Settings:
     def read_path(kind: type, value: Any) -> Path:
-        return folder / Path(value)
+        return given_path(os.fspath(value), folder)
 
     try:
         return msgspec.convert(values, Settings, dec_hook=read_path)

@@ -9,6 +9,7 @@ import re
 import shutil
 import signal
 import socket
+import subprocess
 import time
 from collections.abc import Iterator
 
@@ -21,6 +22,7 @@ from shoal.store.settings import REPLICA_SET, MemberSettings
 
 log = logging.getLogger(__name__)
 
+LEAST_RELEASE = 8
 MIN_FREE_BYTES = 512 << 20
 MAX_LOG_BYTES = 64 << 20
 KNOCK_S = 3.0
@@ -49,12 +51,13 @@ PARAMETERS = {
 
 
 def find_mongod() -> str:
-    program = shutil.which("mongod")
-    if program is None:
-        raise BadInput(
-            "several coordinators need MongoDB 8's `mongod` on PATH. Install it with "
-            "`micromamba install -c conda-forge mongodb=8.0`, or from mongodb.com"
-        )
+    advice = "Install it with `micromamba install -c conda-forge mongodb=8.0`, or from mongodb.com"
+    if (program := shutil.which("mongod")) is None:
+        raise BadInput(f"several coordinators need MongoDB 8's `mongod` on PATH. {advice}")
+    # One that can't say its version can't start either, and `explain_exit` then tells why.
+    said = subprocess.run([program, "--version"], capture_output=True, env=environment()).stdout
+    if (found := re.search(rb"db version v((\d+)[\d.]*)", said)) and int(found[2]) < LEAST_RELEASE:
+        raise BadInput(f"{program} is MongoDB {found[1].decode()}, and the store needs MongoDB 8. {advice}")
     return program
 
 

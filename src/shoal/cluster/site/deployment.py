@@ -1,8 +1,6 @@
 """The operator's folder: the cluster's secret and authority, and a folder to copy to each coordinator."""
 
-import ipaddress
 import itertools
-import re
 import tomllib
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -11,6 +9,7 @@ from typing import Any
 import msgspec
 import tomli_w
 
+from shoal.addresses import parse_host
 from shoal.cluster import secrets
 from shoal.cluster.settings import STORE_MEMBERS, Address, Settings, load_settings, parse_settings
 from shoal.cluster.site import copies
@@ -20,7 +19,6 @@ from shoal.errors import BadInput
 
 DATA_DIR = "/var/lib/shoal"
 UNFINISHED = "put both back from a backup, or run `shoal rotate certificates --new-authority` to its end"
-_HOST_NAME = re.compile(r"(?!.{254})[A-Za-z0-9][A-Za-z0-9-]*(\.[A-Za-z0-9][A-Za-z0-9-]*)*")
 
 
 def homes_in(folder: Path) -> dict[Path, Settings]:
@@ -77,7 +75,7 @@ def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, An
 def _draft(name: str, hosts: str) -> dict[str, Any]:
     peer_host, _, public_host = hosts.partition(",")
     public_host = public_host or peer_host
-    public, address = _parse_host(public_host), _parse_host(peer_host)
+    public, address = parse_host(public_host), parse_host(peer_host)
     listen = "::" if any(each and each.version == 6 for each in (public, address)) else "0.0.0.0"
     return {
         "name": name,
@@ -100,15 +98,6 @@ def _seated(values: dict[str, Any], vacant: dict[str, Address], folder: Path) ->
     if (seat := vacant.get(settings.name, address)) != address:
         raise BadInput(f"`store_members` has {settings.name} at {seat.host}: change that first, or the name")
     return values | {"name": next((name for name, seat in vacant.items() if seat == address), settings.name)}
-
-
-def _parse_host(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
-    try:
-        return ipaddress.ip_address(host)
-    except ValueError:
-        if _HOST_NAME.fullmatch(host):
-            return None
-        raise BadInput(f"{host!r} is neither a host name nor an IP address") from None
 
 
 def _store_settings(existing: Sequence[Settings], planned: Sequence[Settings]) -> dict[str, Any]:

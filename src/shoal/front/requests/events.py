@@ -90,9 +90,9 @@ class OpenResponse:
         """What is written in the rest of this turn of the loop goes out as one chunk."""
         if self._held is None:
             self._held = []
-            asyncio.get_running_loop().call_soon(self._flush)
+            asyncio.get_running_loop().call_soon(self.flush)
 
-    def _flush(self) -> None:
+    def flush(self) -> None:
         held, self._held, turn_bytes = self._held, None, self._turn_bytes
         if held:
             self.write(b"".join(held))
@@ -102,7 +102,7 @@ class OpenResponse:
         """After a turn's worth of writes, waits for the reader, and lets other replies go on."""
         if self._turn_bytes < TURN_BYTES and not self.is_full:
             return
-        self._flush()
+        self.flush()
         self._turn_bytes = 0
         try:
             async with patience(LAST_READ_S, self._taken_bytes):
@@ -133,7 +133,7 @@ class OpenResponse:
 
     def fail(self, error: Json) -> None:
         """Nothing follows it, though the reply may take some turns of the loop to stop."""
-        self._flush()
+        self.flush()
         self._send_error(error)
         self._has_failed = True
 
@@ -141,7 +141,7 @@ class OpenResponse:
         raise NotImplementedError
 
     async def close(self) -> None:
-        self._flush()
+        self.flush()
         if self._is_old and self._chunked and not self._transport.is_closing():
             self._transport.write(b"0\r\n\r\n")
         most_s = LAST_READ_S + self._transport.get_write_buffer_size() / LAST_BYTES_PER_S

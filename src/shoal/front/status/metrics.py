@@ -11,6 +11,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Histo
 from prometheus_client.registry import Collector
 
 from shoal.front.status.figures import Figures
+from shoal.front.status.meanings import OF_CHATS, OF_CLUSTER, OF_PROCESSES
 from shoal.front.traffic import Histogram, Traffic
 
 
@@ -30,32 +31,32 @@ class Sample(Collector):
     def _of_chats(self) -> Iterator[Metric]:
         for name, value in msgspec.structs.asdict(self.overview).items():
             if isinstance(value, int | float):
-                yield GaugeMetricFamily(f"shoal_chats_{name}", f"the cluster's {name}, lately", value)
+                yield GaugeMetricFamily(f"shoal_chats_{name}", OF_CHATS[name], value)
 
     def _of_processes(self) -> Iterator[Metric]:
         for name in sorted({name for values in self.processes.values() for name in values}):
             kind = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
-            family = kind(f"shoal_{name}", name.replace("_", " "), labels=["process"])
+            family = kind(f"shoal_{name}", OF_PROCESSES.get(name, ""), labels=["process"])
             for process, values in self.processes.items():
                 if name in values:
                     family.add_metric([process], values[name])
             yield family
 
     def _of_cluster(self) -> Iterator[Metric]:
-        yield GaugeMetricFamily("shoal_cluster_has_leader", "1 if a leader answers", bool(self.status))
-        for name, value in self.status.items():
+        for name, value in {"has_leader": bool(self.status), **self.status}.items():
             if isinstance(value, int | float):
-                yield GaugeMetricFamily(f"shoal_cluster_{name}", f"the leader's {name}", value)
+                yield GaugeMetricFamily(f"shoal_cluster_{name}", OF_CLUSTER.get(name, ""), value)
 
     def _of_traffic(self) -> Iterator[Metric]:
-        requests = CounterMetricFamily("shoal_requests", "completion requests that ended", labels=["outcome"])
+        about = "Requests for a reply that have ended at this coordinator, by outcome or error code."
+        requests = CounterMetricFamily("shoal_requests", about, labels=["outcome"])
         for outcome, count in self.traffic.outcomes.items():
             requests.add_metric([outcome], count)
         yield requests
-        yield _histogram(
-            "shoal_first_token_seconds", "time to a reply's first token", self.traffic.first_tokens
-        )
-        yield _histogram("shoal_token_gap_seconds", "time between a reply's tokens", self.traffic.gaps)
+        about = "Time from offering a chat to an engine until its first token, at this coordinator."
+        yield _histogram("shoal_first_token_seconds", about, self.traffic.first_tokens)
+        about = "Time between two tokens of a reply, at this coordinator."
+        yield _histogram("shoal_token_gap_seconds", about, self.traffic.gaps)
 
 
 def _histogram(name: str, about: str, histogram: Histogram) -> Metric:
