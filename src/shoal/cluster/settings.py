@@ -136,8 +136,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         for key in ("origin_url", "slice_store", "front_url"):
             if (url := getattr(self, key)) is not None:
                 _check_url(key, url)
-        if self.store_uri is not None and not self.store_uri.startswith(("mongodb://", "mongodb+srv://")):
-            raise ValueError("`store_uri` begins with mongodb:// or mongodb+srv://. For SQLite, leave it out")
+        if self.store_uri == "":
+            raise ValueError("`store_uri` is empty. For SQLite, leave it out")
         if len(set(self.store_members.values())) < len(self.store_members):
             raise ValueError("two of `store_members` have the same `host` and `first_port`")
         if self.slice_store and "@" in urlsplit(self.slice_store).netloc:

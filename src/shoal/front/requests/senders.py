@@ -118,9 +118,10 @@ class StreamSender(Listener):
         await self._backlogs.pop(index).send_all()
 
     def end(self, index: int, answer: ChoiceAnswer) -> None:
+        self._events.hold()  # So that the timings cost no write of their own.
         self._events.send(self._format.end(index, answer))
 
     async def close(self, answers: list[ChoiceAnswer]) -> None:
-        self._events.hold()
         self._events.send_headers(self._exchange.timing())
+        self._events.flush()
         self._events.send(self._format.closing(answers))
