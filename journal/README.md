@@ -13,6 +13,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [The trunk on a GPU, built without a card](gpu-trunk.md)
 - [A paged cache, and attention over long contexts](paged-cache.md)
 - [A status that names the cause](bottleneck.md)
+- [Finding the bad device and the slow chat](seeing-the-fleet.md)
 - [API keys for 40,000 volunteers](volunteer-keys.md)
 - [Chains of drafts](chains.md)
 - [Checking every result](checking-results.md)
