@@ -87,9 +87,7 @@ def measure(url: str, dispatcher_url: str, key: str, devices: int) -> None:
         while not watching.done():
             get("")
     for who, before_s, during_s in zip(("front", "dispatcher"), usual_s, watching.result(), strict=True):
-        print(
-            f"  The {who}'s slowest answer: {before_s * 1000:.0f} ms before, and {during_s * 1000:.0f} now"
-        )
+        print(f"  The {who}'s slowest answer: {before_s * 1000:.0f} ms before, and {during_s * 1000:.0f} now")
     assert max(times_s.values()) < MOST_S and max(watching.result()) < max(usual_s) + MOST_HELD_S
 
 

@@ -8,10 +8,10 @@ from pathlib import Path
 import click
 
 from shoal.cli.loopback import LoopbackCluster, Wishes
+from shoal.cluster.paths import given_path
 from shoal.cluster.settings import parse_assignments
 from shoal.cluster.supervisor import own_folder
 from shoal.model.format import Model
-from shoal.paths import given_path
 
 
 @click.command()

@@ -15,11 +15,11 @@ import tomli_w
 from msgspec import Meta
 
 from shoal.addresses import local_host, parse_host
+from shoal.cluster.paths import given_path
 from shoal.cores import usable_cores
 from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.memory import usable_memory_bytes
-from shoal.paths import given_path
 
 Kind = Literal["front", "engine", "dispatcher", "steward", "origin", "store"]
 WORKING_KINDS: tuple[Kind, ...] = "front", "engine", "dispatcher"  # Those that a request passes through.
