@@ -64,6 +64,9 @@ FAMILIES = {
     "granite": GRANITE,
     "granite with biases": GRANITE | {"attention_bias": True, "tie_word_embeddings": False},
     "qwen": QWEN | {"norm_topk_prob": True},
+    "qwen with yarn": QWEN | {"rope_parameters": YARN},
+    "qwen with yarn's other settings": QWEN
+    | {"rope_parameters": YARN | {"mscale": 1.0, "mscale_all_dim": 2.0}},
     "qwen with raw gates": QWEN | {"norm_topk_prob": False, "head_dim": 128},
 }
 

@@ -110,6 +110,21 @@ def test_yarn_at_full_size_matches_transformers(settings):
     )
 
 
+@pytest.mark.parametrize(("given", "context"), [(40_960, 131_072), (200_000, 200_000)])
+def test_qwens_yarn_at_full_size_matches_transformers_and_lengthens_the_context(given, context):
+    import transformers
+    from transformers.modeling_rope_utils import ROPE_INIT_FUNCTIONS
+
+    scaling = {"rope_type": "yarn", "factor": 4.0, "original_max_position_embeddings": 32_768}
+    settings = {"head_dim": 128, "rope_theta": 1e6, "max_position_embeddings": given}
+    theirs = transformers.Qwen3MoeConfig(rope_scaling=dict(scaling), **settings)
+    ours = read_config(theirs.to_dict() | settings | {"rope_scaling": scaling, "rope_parameters": None})
+    frequencies, table_factor = ROPE_INIT_FUNCTIONS["yarn"](theirs, "cpu")
+    assert ours.yarn.stretch(rope_frequencies(128, 1e6), 1e6) == pytest.approx(frequencies.numpy(), rel=1e-5)
+    assert ours.yarn.table_factor == pytest.approx(table_factor)
+    assert (ours.architecture.context, ours.architecture.attention_scale) == (context, 128**-0.5)
+
+
 def test_a_model_without_experts_cannot_be_served(tmp_path):
     make_checkpoint(tmp_path / "checkpoint", FAMILIES["llama"])
     command = [*SHOAL, "up", "--dir", tmp_path / "up", "--model", tmp_path / "checkpoint"]
@@ -148,11 +163,11 @@ def test_the_command_imports_without_torch(checkpoint, tmp_path):
         ({"model_type": "mixtral"}, "mixtral"),
         ({"model_type": "deepseek_v3"}, "deepseek_v3"),
         ({"hidden_act": "gelu"}, "hidden_act"),
-        ({"rope_parameters": {"rope_type": "yarn", "factor": 4}}, "rope_type = 'yarn'"),
+        ({"rope_parameters": {"rope_type": "llama3", "factor": 4}}, "rope_type = 'llama3'"),
         ({"rope_scaling": {"type": "linear"}}, "rope_scaling"),
         ({"use_sliding_window": True}, "use_sliding_window"),
         ({"mlp_only_layers": [0]}, "mlp_only_layers"),
-        ({"quantization_config": {"quant_method": "fp8"}}, "quantization_config"),
+        ({"quantization_config": {"quant_method": "gptq"}}, "quant_method = 'gptq'"),
         ({"head_dim": 24}, "head_dim"),
         ({"hidden_size": "wide"}, "hidden_size"),
         ({"num_hidden_layers": 4}, "no tensor model.layers.3"),

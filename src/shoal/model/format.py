@@ -14,6 +14,7 @@ from shoal.version import ARITHMETIC_REVISION as ARITHMETIC_REVISION
 
 MANIFEST_NAME = "manifest.json"
 MAX_MANIFEST_BYTES = 16 * 2**20
+MAX_CONTEXT = 2**20
 
 Hash = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 Size = Annotated[int, msgspec.Meta(ge=1)]
@@ -28,7 +29,7 @@ _RANGES = {
     "kv_heads": (1, 256, 1),
     "head_dim": (16, 256, 16),
     "vocab": (1, 2**20, 1),
-    "context": (2, 2**20, 1),
+    "context": (2, MAX_CONTEXT, 1),
     "dense_layers": (0, 1024, 1),
     "dense_intermediate": (0, 65536, 16),
     "shared_intermediate": (0, 65536, 16),

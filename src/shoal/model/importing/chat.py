@@ -10,6 +10,7 @@ from tokenizers import AddedToken, Tokenizer, decoders
 from shoal.errors import BadInput
 from shoal.model.format import ChatTemplate
 from shoal.model.importing.source import read_json
+from shoal.model.importing.tiktoken import KIMI_CLASS, RANKS_FILE, read_tiktoken
 from shoal.model.text.template import compile_template
 from shoal.model.text.tokenizer import load_tokenizer
 
@@ -25,6 +26,9 @@ class _Token(msgspec.Struct):
     rstrip: bool = False
     normalized: bool = False
 
+    def added(self) -> AddedToken:
+        return AddedToken(**msgspec.structs.asdict(self))
+
 
 class _NamedTemplate(msgspec.Struct):
     name: str
@@ -34,14 +38,17 @@ class _NamedTemplate(msgspec.Struct):
 class _Settings(msgspec.Struct):
     chat_template: str | list[_NamedTemplate] | dict[str, str] | None = None
     added_tokens_decoder: dict[str, _Token] | None = None
+    auto_map: Any = None
 
 
 def read_tokenizer(folder: Path, vocab: int) -> tuple[Tokenizer, bytes]:
     """With its file, which gains the tokens that only tokenizer_config.json lists."""
-    tokenizer = load_tokenizer(folder / "tokenizer.json")
+    path = folder / "tokenizer.json"
+    is_converted = not path.exists() and (folder / RANKS_FILE).exists()
+    tokenizer = _kimi_tokenizer(folder) if is_converted else load_tokenizer(path)
     known = {token.content for token in tokenizer.get_added_tokens_decoder().values()}
     missing = [token for token in _listed_tokens(folder) if token.content not in known]
-    tokenizer.add_tokens([AddedToken(**msgspec.structs.asdict(token)) for token in missing])
+    tokenizer.add_tokens([token.added() for token in missing])
     if not isinstance(tokenizer.decoder, decoders.ByteLevel):
         raise BadInput("the tokenizer's decoder is not supported: it must be ByteLevel")
     if tokenizer.encode("").ids:
@@ -51,7 +58,15 @@ def read_tokenizer(folder: Path, vocab: int) -> tuple[Tokenizer, bytes]:
             raise BadInput(f"lstrip, rstrip and single_word are not supported, and {token.content} has one")
     if max(tokenizer.get_vocab().values()) >= vocab:
         raise BadInput(f"the tokenizer has more tokens than the checkpoint's vocab_size, {vocab}")
-    return tokenizer, tokenizer.to_str().encode() if missing else (folder / "tokenizer.json").read_bytes()
+    return tokenizer, tokenizer.to_str().encode() if missing or is_converted else path.read_bytes()
+
+
+def _kimi_tokenizer(folder: Path) -> Tokenizer:
+    settings = _settings(folder)
+    if KIMI_CLASS not in str(settings.auto_map):
+        raise BadInput(f"the checkpoint needs a tokenizer.json, since its {RANKS_FILE} is not Kimi's")
+    named = {index: token.added() for index, token in (settings.added_tokens_decoder or {}).items()}
+    return read_tiktoken(folder / RANKS_FILE, named)
 
 
 def read_chat(folder: Path, date: datetime.date) -> ChatTemplate:

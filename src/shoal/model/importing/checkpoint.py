@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -11,11 +12,11 @@ from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats
 from shoal.model.importing import tensor_names
 from shoal.model.importing.config import read_config
+from shoal.model.importing.fp8 import SCALE_SUFFIXES, UNUSED_SCALE
 from shoal.model.importing.shard import FLOAT_TYPES, FP8, StoredTensor, list_tensors
 from shoal.model.importing.source import FolderSource, read_json
 from shoal.model.importing.tensor_names import EMBEDDING, FUSED_STACKS, GRANITE_STACKS, HEAD, in_layer
 
-_SCALES = "_scale_inv"  # After an FP8 tensor's name: what each of its blocks is multiplied by.
 _ROPE_BUFFER = "rotary_emb.inv_freq"  # Older checkpoints hold it, and `transformers` computes it anew.
 
 
@@ -27,7 +28,7 @@ class Checkpoint:
 
     def __init__(self, source: FolderSource) -> None:
         self._source = source
-        self.config = read_config(read_json(source.folder / "config.json", dict[str, Any]))
+        self.config = read_config(_read_settings(source.folder))
         shards, index = source.weight_files(self.config.weights_file)
         self._stored: dict[str, StoredTensor] = {}
         self._shard_of = index.weight_map
@@ -82,14 +83,13 @@ class Checkpoint:
 
     def tensor(self, name: str, start: int = 0, end: int | None = None) -> Floats:
         """A range of its first axis."""
-        stored = self._stored[self._aliases.get(name, name)]
+        name = self._aliases.get(name, name)
+        stored = self._stored[name]
         end = stored.shape[0] if end is None else min(end, stored.shape[0])
-        tensor = stored.read(start, end)
-        if stored.dtype == FP8 and self.config.fp8_block:
-            height, width = self.config.fp8_block
-            first = start // height
-            scales = self._stored[self._aliases.get(name, name) + _SCALES].read(first, -(-end // height))
-            tensor *= scales.repeat(width, axis=1)[np.arange(start, end) // height - first, : tensor.shape[1]]
+        if self.config.fp8 and (scales := self._scales_name(name)):
+            tensor = self.config.fp8.read(stored, self._stored[scales], start, end)
+        else:
+            tensor = stored.read(start, end)
         if not np.isfinite(tensor).all():
             raise BadInput(f"the checkpoint's tensor {name} has values that are not finite")
         return tensor
@@ -123,7 +123,13 @@ class Checkpoint:
         shape, count = self.config.architecture, self.config.spare_layers
         spare = [in_layer(index) for index in range(shape.cached_layers, shape.depth + count)]
         spare += [in_layer(shape.depth, copied) for copied in tensor_names.COPIED_ENDS if count]
-        return name.startswith(tuple(spare)) or name.endswith(_ROPE_BUFFER)
+        is_unused_scale = bool(self.config.fp8 and UNUSED_SCALE.search(name))
+        return name.startswith(tuple(spare)) or name.endswith(_ROPE_BUFFER) or is_unused_scale
+
+    def _scales_name(self, name: str) -> str:
+        """Empty if that tensor has none."""
+        names = (name + suffix for suffix in SCALE_SUFFIXES if self.config.fp8)
+        return next((each for each in names if each in self._shard_of), "")
 
     def _tie(self) -> dict[str, str]:
         """Either of a tied pair stands in for the other. If both are there, each keeps its own values."""
@@ -139,8 +145,9 @@ class Checkpoint:
 
     def _names(self, parts: Iterable[int]) -> list[str]:
         """Those of their tensors that are stored, with their scales."""
-        suffixes = ("", _SCALES) if self.config.fp8_block else ("",)
-        names = (name + suffix for part in parts for name in self._parts[part] for suffix in suffixes)
+        names = (
+            each for part in parts for name in self._parts[part] for each in (name, self._scales_name(name))
+        )
         return [name for name in names if name in self._shard_of]
 
     def _shards(self, parts: Iterable[int]) -> set[str]:
@@ -159,20 +166,23 @@ class Checkpoint:
         for name, size in sizes.items():
             if name in self._aliases:
                 continue
-            scales = self._stored.get(name + _SCALES)
-            is_scaled = scales is not None and len(size) == 2
-            self._check_size(name, size, {FP8} if is_scaled else FLOAT_TYPES.keys() - {FP8})
-            if scales and self.config.fp8_block:
-                blocks = [
-                    -(-length // block) for length, block in zip(size, self.config.fp8_block, strict=False)
-                ]
-                self._check_size(name + _SCALES, blocks if is_scaled else [], FLOAT_TYPES.keys() - {FP8})
+            if (shape := self._stored[name].shape) != size:
+                raise BadInput(f"{name} must be floats of shape {size}, not {shape}")
+            fp8, scales = self.config.fp8, self._scales_name(name)
+            plain = scales or name
+            if (dtype := self._stored[plain].dtype) not in FLOAT_TYPES.keys() - {FP8}:
+                raise BadInput(
+                    f"{plain} is {dtype}: it must be BF16, F16 or F32, or else {FP8} with its scales"
+                )
+            if fp8 and scales:
+                if (dtype := self._stored[name].dtype) != FP8 or len(size) < 2:
+                    raise BadInput(f"{name} is {dtype} and has scales, so it must be {FP8}, and a matrix")
+                fp8.block_of(scales, size, self._stored[scales].shape)
 
-    def _check_size(self, name: str, size: list[int], dtypes: set[str]) -> None:
-        _, _, dtype, shape = self._stored[name]
-        if shape != size:
-            raise BadInput(f"{name} must be floats of shape {size}, not {shape}")
-        if dtype not in dtypes:
-            raise BadInput(
-                f"{name} is {dtype}: it must be BF16, F16 or F32, or else {FP8} with its block scales"
-            )
+
+def _read_settings(folder: Path) -> dict[str, Any]:
+    """NVIDIA's older checkpoints have their quantization in a file of its own."""
+    settings, apart = read_json(folder / "config.json", dict[str, Any]), folder / "hf_quant_config.json"
+    if not settings.get("quantization_config") and apart.exists():
+        settings["quantization_config"] = read_json(apart, dict[str, Any]).get("quantization")
+    return settings

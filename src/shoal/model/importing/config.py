@@ -5,7 +5,8 @@ from typing import Annotated, Any, ClassVar, NamedTuple
 import msgspec
 
 from shoal.errors import BadInput
-from shoal.model.format import Architecture, Index, Latent, SigmoidRouter, Size
+from shoal.model.format import MAX_CONTEXT, Architecture, Index, Latent, SigmoidRouter, Size
+from shoal.model.importing.fp8 import Fp8, read_fp8
 from shoal.model.importing.settings import refuse_unread, unsupported
 from shoal.model.importing.yarn import Yarn
 
@@ -37,7 +38,7 @@ class Config(NamedTuple):
     logits_factor: float = 1.0
     yarn: Yarn | None = None
     rope_in_pairs: bool = False  # A RoPE key's values turn with their neighbours, not with the other half.
-    fp8_block: tuple[int, int] | None = None
+    fp8: Fp8 | None = None
     spare_layers: int = 0  # After the model's own. They are multi-token modules, and only the first is used.
 
 
@@ -123,28 +124,22 @@ class _Qwen(_Family, kw_only=True):
     moe_intermediate_size: Size
     num_key_value_heads: Size | None = 4
     norm_topk_prob: bool = False
+    yarn: Yarn | None = None
 
     implied: ClassVar = {"qkv_bias": False, "shared_expert_intermediate_size": 0, "use_qk_norm": True}
     unused: ClassVar = ("intermediate_size", "max_window_layers", "sliding_window")
 
     def config(self) -> Config:
+        """Qwen's users add YaRN for a longer context, and are not told to change the config's own."""
+        stretched = self.yarn.factor * self.yarn.original_max_position_embeddings if self.yarn else 0
         return self._with(
+            context=max(self.max_position_embeddings, int(min(stretched, MAX_CONTEXT))),
             experts=self.num_local_experts,
             top_k=self.num_experts_per_tok,
             intermediate=self.moe_intermediate_size,
             qk_norm=True,
             renormalize_gates=self.norm_topk_prob,
-        )
-
-
-class _Fp8(msgspec.Struct):
-    quant_method: str
-    fmt: str = "e4m3"
-    weight_block_size: tuple[Size, Size] = (128, 128)
-
-    def __post_init__(self) -> None:
-        if (self.quant_method, self.fmt) != ("fp8", "e4m3"):
-            raise ValueError(f"only fp8 in e4m3 is supported, not {self.quant_method:.32} in {self.fmt:.32}")
+        )._replace(yarn=self.yarn)
 
 
 class _DeepSeek(_Family, kw_only=True):
@@ -166,7 +161,6 @@ class _DeepSeek(_Family, kw_only=True):
     rope_interleave: bool | None = True
     num_nextn_predict_layers: Index = 1
     yarn: Yarn | None = None
-    quantization_config: _Fp8 | None = None
 
     implied: ClassVar = {"scoring_func": "sigmoid", "topk_method": "noaux_tc"}
     unused: ClassVar = ("qk_head_dim",)
@@ -200,7 +194,6 @@ class _DeepSeek(_Family, kw_only=True):
             gates_factor=self.routed_scaling_factor,
             yarn=self.yarn,
             rope_in_pairs=bool(self.rope_interleave),
-            fp8_block=self.quantization_config.weight_block_size if self.quantization_config else None,
             spare_layers=self.num_nextn_predict_layers,
         )
 
@@ -208,14 +201,13 @@ class _DeepSeek(_Family, kw_only=True):
 _FAMILIES: dict[str, type[_Family]] = {
     "deepseek_v3": _DeepSeek,
     "granitemoe": _Granite,
+    "kimi_k2": _DeepSeek,
     "llama": _Llama,
     "qwen3_moe": _Qwen,
 }
 # Releases of `transformers` differ in these names.
 _OLDER_NAMES = {"num_experts": "num_local_experts", "num_mtp_layers": "num_nextn_predict_layers"}
-_READ_ELSEWHERE = ("eos_token_id", "rope_parameters", "rope_scaling")
-# Activations are not rounded to FP8 here, and each tensor says for itself how it is stored.
-_UNUSED_OF_FP8 = ("activation_scheme", "dequantize", "ignored_layers", "modules_to_not_convert", "scale_fmt")
+_READ_ELSEWHERE = ("eos_token_id", "quantization_config", "rope_parameters", "rope_scaling")
 
 
 def read_config(settings: dict[str, Any]) -> Config:
@@ -231,12 +223,10 @@ def read_config(settings: dict[str, Any]) -> Config:
     full = ["full_attention"] * len(kinds) if isinstance(kinds, list) else None
     refuse_unread(f"{model_type} config", flat, known, layer_types=full, **_IMPLIED, **family.implied)
     try:
-        config = msgspec.convert(flat, family).config()
+        fp8 = read_fp8(flat.get("quantization_config"))
+        return msgspec.convert(flat, family).config()._replace(fp8=fp8)
     except msgspec.ValidationError as error:
         raise BadInput(f"the checkpoint's config.json is unusable for {model_type}: {error}") from None
-    quantization = flat.get("quantization_config") or {}
-    refuse_unread("quantization_config", quantization, {*_Fp8.__struct_fields__, *_UNUSED_OF_FP8})
-    return config
 
 
 def _rope_settings(settings: dict[str, Any], knows_yarn: bool) -> dict[str, Any]:

@@ -12,12 +12,13 @@ import huggingface_hub
 import msgspec
 
 from shoal.errors import BadInput
+from shoal.model.importing.tiktoken import RANKS_FILE
 
 Parsed = TypeVar("Parsed")
 
 _SINGLE_FILE = "model.safetensors"
 _INDEX_FILE = "model.safetensors.index.json"
-_SMALL_FILES = ["*.json", "*.jinja"]
+_SMALL_FILES = ["*.json", "*.jinja", RANKS_FILE]
 _DOWNLOADS_AT_ONCE = 4
 
 
