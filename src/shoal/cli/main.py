@@ -6,7 +6,7 @@ from typing import Any
 import click
 
 from shoal.errors import BadInput
-from shoal.terminal import printable, without_secrets
+from shoal.terminal import printable, shortened, without_secrets
 from shoal.version import __version__
 
 COMMANDS = {
@@ -38,7 +38,7 @@ class CommandError(click.ClickException):
 
 def _harmless(message: str) -> str:
     """It may quote a server, or a URL."""
-    return printable(without_secrets(message), keep="\n")
+    return printable(shortened(without_secrets(message)), keep="\n")
 
 
 class Commands(click.Group):

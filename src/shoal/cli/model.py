@@ -1,8 +1,9 @@
 """`shoal model`"""
 
 from datetime import datetime
+from io import BufferedReader
 from pathlib import Path
-from typing import Any, TextIO
+from typing import Any
 
 import click
 from aiohttp import web
@@ -21,6 +22,7 @@ from shoal.model.toy import make_seeded, make_toy
 from shoal.model.toy_text import toy_sample
 from shoal.model.toy_trunk import DEEPSEEK_V3
 from shoal.model.uploading import Uploader
+from shoal.texts import NOT_TEXT, decoded
 
 _FOLDER = click.Path(file_okay=False, path_type=Path)
 
@@ -96,7 +98,8 @@ def serve_slices(folder: Path, listen: str, port: int) -> None:
 def import_(source: str, out: Path, date: datetime | None, **options: Any) -> None:
     """Convert a checkpoint into the folder OUT. Run again after a kill, it resumes.
 
-    SOURCE is a folder, or a name on Hugging Face: DeepSeek-V3, Granite MoE, Qwen3-MoE, or a Llama to draft.
+    SOURCE is a folder, or a name on Hugging Face: DeepSeek-V3, Granite MoE, Kimi K2, Qwen3-MoE,
+    or a Llama to draft.
     """
     model = import_model(source, out, date=date.date() if date else None, **options)
     if not has_known_calls(Text(model)):
@@ -108,18 +111,18 @@ def import_(source: str, out: Path, date: datetime | None, **options: Any) -> No
 @click.argument("folder", metavar="DIR", type=_FOLDER)
 @click.option(
     "--text",
-    type=click.File(encoding="utf-8-sig"),
+    type=click.File("rb"),
     help="A sample of your chats.  [default: an import's text]",
 )
-def calibrate_(folder: Path, text: TextIO | None) -> None:
+def calibrate_(folder: Path, text: BufferedReader | None) -> None:
     """Count which experts a text picks in the model in DIR, so that a fleet is ready for the hot ones.
 
     An import has done this already. The version stays the same.
     """
     try:
-        sample = text.read(MAX_TEXT_CHARACTERS + 1) if text else None
-    except UnicodeDecodeError:
-        raise BadInput("the text is not UTF-8") from None
+        sample = decoded(text).read(MAX_TEXT_CHARACTERS + 1) if text else None
+    except UnicodeError:
+        raise BadInput(f"the text {NOT_TEXT}") from None
     if sample and len(sample) > MAX_TEXT_CHARACTERS:
         raise BadInput(f"the text may have at most {MAX_TEXT_CHARACTERS:,} characters")
     model = Model.open(folder)

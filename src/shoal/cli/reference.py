@@ -1,7 +1,6 @@
 """`shoal reference`"""
 
 import asyncio
-import codecs
 import contextlib
 import functools
 import mmap
@@ -15,6 +14,7 @@ import click
 import msgspec
 from tqdm import tqdm
 
+from shoal.cli.json_input import read_objects
 from shoal.cli.recorded import Record, Response
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
@@ -62,10 +62,10 @@ def command(
 ) -> None:
     """Answer requests on this machine alone.
 
-    Reads chat request bodies, each with its seed, as JSON lines on standard input.
+    Reads chat request bodies, each with its seed, on standard input, as JSON lines or indented.
     Prints one completion object a line. A cluster's answers are the same, text and digest.
 
-    With --check, each line is {"request": BODY, "response": COMPLETION}. It prints a verdict
+    With --check, each is {"request": BODY, "response": COMPLETION}. It prints a verdict
     for each, and ends with status 1 if any differs from the reference.
     """
     kind: Kind = "completion" if plain else "response" if responses else "chat"
@@ -85,7 +85,7 @@ def command(
 
 def _answer_all(model: Model, read: Callable[[bytes], Request]) -> None:
     reference = Reference(model)
-    for number, body in _lines(MAX_BODY_BYTES):
+    for number, body in read_objects(MAX_BODY_BYTES):
         with _blaming(f"line {number}: "):
             heading, wanted = _resolve(reference.vocabulary, read(body), number)
             answers = [reference.generate(resolved).answer for resolved in wanted]
@@ -96,7 +96,7 @@ def _check_all(
     model: Model, read: Callable[[bytes], Request], c_kernels: bool, store_url: str | None
 ) -> bool:
     vocabulary, checks = Vocabulary(model), []
-    for number, line in _lines(MAX_RECORD_BYTES):
+    for number, line in read_objects(MAX_RECORD_BYTES):
         with _blaming(f"line {number}: "):
             record = msgspec.json.decode(line, type=Record)
             response = record.response
@@ -143,12 +143,6 @@ def _difference(heading: Heading, recorded: Response, replays: list[Replay]) -> 
     if len(answers) < len(replays):
         return "text"
     return recorded.difference(msgspec.convert(format_of(heading).whole(answers), Response))
-
-
-def _lines(most_bytes: int) -> Iterator[tuple[int, bytes]]:
-    for number, line in enumerate(iter(lambda: sys.stdin.buffer.readline(most_bytes + 2), b""), 1):
-        if (body := line.removeprefix(codecs.BOM_UTF8).rstrip(b"\n")).strip():
-            yield number, body
 
 
 @contextlib.contextmanager

@@ -21,6 +21,7 @@ from shoal.cluster.settings import Settings
 from shoal.durable import sync, sync_names, write_whole
 from shoal.errors import BadInput
 from shoal.store.mark import Witness
+from shoal.texts import read_text
 
 MIN_SECRET_CHARS = 32
 # The purposes that a rotation leaves alone, since their bytes let nobody do or read anything. One gives a
@@ -266,10 +267,10 @@ def read_private(path: Path) -> str:
     try:
         if path.stat().st_mode & 0o077:
             raise BadInput(f"others can read the secret {path}: run `chmod 600` on it")
-        return path.read_text("utf-8-sig").strip()
+        return read_text(path).strip()
     except OSError as error:
         raise BadInput(f"cannot read the secret {path}: {error.strerror}") from None
-    except UnicodeDecodeError:
+    except UnicodeError:
         raise BadInput(f"the secret {path} must be text, in UTF-8") from None
 
 

@@ -20,6 +20,7 @@ from shoal.cores import usable_cores
 from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.memory import usable_memory_bytes
+from shoal.texts import read_text
 
 Kind = Literal["front", "engine", "dispatcher", "steward", "origin", "store"]
 WORKING_KINDS: tuple[Kind, ...] = "front", "engine", "dispatcher"  # Those that a request passes through.
@@ -298,7 +299,7 @@ def _quoted(assignment: str) -> str:
 
 def load_settings(path: Path) -> Settings:
     try:
-        return parse_settings(tomllib.loads(path.read_text("utf-8-sig")), path.absolute().parent)
+        return parse_settings(tomllib.loads(read_text(path)), path.absolute().parent)
     except (OSError, ValueError) as error:
         raise BadInput(f"{path}: {error}") from None
 

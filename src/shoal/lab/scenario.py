@@ -10,6 +10,7 @@ import msgspec
 
 from shoal.errors import BadInput
 from shoal.lab.fields import LIMITABLE_FIELDS
+from shoal.texts import read_text
 
 Z_95 = 1.6448536269514722  # the 95th percentile of the standard normal distribution
 MAX_EXTENDS_DEPTH = 8
@@ -330,7 +331,7 @@ def load_scenario(path: Path, *, seed: int | None = None, coordinators: int | No
 
 def _read(path: Path, depth_left: int) -> dict[str, Any]:
     try:
-        tables = tomllib.loads(path.read_text("utf-8-sig"))
+        tables = tomllib.loads(read_text(path))
     except (OSError, ValueError) as error:
         raise BadInput(f"cannot read the scenario {path}: {error}") from None
     if "extends" not in tables:

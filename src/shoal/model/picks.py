@@ -13,6 +13,7 @@ from shoal.durable import write_whole
 from shoal.errors import BadInput
 from shoal.model.experts.work import read_rows
 from shoal.model.format import Architecture, Model
+from shoal.texts import read_text
 
 PICKS_NAME = "picks.json"
 
@@ -34,10 +35,10 @@ def read_slice_picks(model: Model) -> Picks:
     path, shape = model.files.parent / PICKS_NAME, model.manifest.architecture
     remedy = "remove it, or run `shoal model calibrate`"
     try:
-        by_expert = msgspec.json.decode(path.read_text("utf-8-sig"), type=Picks)
+        by_expert = msgspec.json.decode(read_text(path), type=Picks)
     except FileNotFoundError:
         return []
-    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+    except (OSError, UnicodeError, msgspec.DecodeError) as error:
         raise BadInput(f"{path} is unusable ({error}): {remedy}") from None
     if list(map(len, by_expert)) != [shape.experts] * shape.layers:
         raise BadInput(f"{path} is not for {shape.layers} layers of {shape.experts} experts: {remedy}")

@@ -16,6 +16,7 @@ from shoal.cluster.site import copies
 from shoal.cluster.site.certificates import is_key_of, make_authority, make_certificate
 from shoal.durable import write_private, write_whole
 from shoal.errors import BadInput
+from shoal.texts import read_text
 
 DATA_DIR = "/var/lib/shoal"
 UNFINISHED = "put both back from a backup, or run `shoal rotate certificates --new-authority` to its end"
@@ -68,7 +69,7 @@ def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, An
     members = store.get("store_members", {})
     if existing and existing[0].store_members.keys() != members.keys():
         for config in folder.glob("*/shoal.toml"):
-            write_private(config, tomli_w.dumps(tomllib.loads(config.read_text("utf-8-sig")) | store))
+            write_private(config, tomli_w.dumps(tomllib.loads(read_text(config)) | store))
     return [_write_coordinator(folder, values | store) for values in drafts]
 
 

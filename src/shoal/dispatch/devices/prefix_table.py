@@ -1,6 +1,5 @@
 """Which network announces an address. A table of the whole internet has over a million prefixes."""
 
-import codecs
 import contextlib
 import hashlib
 import os
@@ -17,6 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.errors import BadInput
+from shoal.texts import decoded
 
 # `names`, and for each group of prefixes its sorted `starts GROUP` and their `networks GROUP`, which
 # are indices of names. A group is an address's bits and a prefix's length, as in "32/24".
@@ -87,9 +87,7 @@ def _compile(path: Path) -> Compiled:
 
 def _read(path: Path) -> Iterator[tuple[int, bytes, int, str]]:
     """Each prefix's line, first address, length and network."""
-    with path.open("rb") as file:
-        is_wide = file.read(2) in (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)
-    with path.open(encoding="utf-16" if is_wide else "utf-8-sig", errors="replace") as lines:
+    with decoded(path.open("rb"), "replace") as lines:
         for number, line in enumerate(lines, 1):
             if not (fields := line.partition("#")[0].split()):
                 continue

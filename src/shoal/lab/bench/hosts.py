@@ -12,6 +12,7 @@ import msgspec
 
 from shoal.cluster.secrets import MIN_SECRET_CHARS
 from shoal.errors import BadInput
+from shoal.texts import read_text
 
 PRIVATE_NETWORKS = ["10.0.0.0/8", "100.64.0.0/10", "127.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16"]
 FIRST_PORT_OFFSET = 10
@@ -43,7 +44,7 @@ class Hosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def load_hosts(path: Path, coordinators: int) -> Hosts:
     try:
-        hosts = msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), Hosts)
+        hosts = msgspec.convert(tomllib.loads(read_text(path)), Hosts)
     except (OSError, ValueError, msgspec.ValidationError) as error:
         raise BadInput(f"{path}: {error}") from None
     if len(set(hosts.coordinators[:coordinators])) < coordinators:

@@ -13,6 +13,7 @@ from shoal.model.importing.source import read_json
 from shoal.model.importing.tiktoken import KIMI_CLASS, RANKS_FILE, read_tiktoken
 from shoal.model.text.template import compile_template
 from shoal.model.text.tokenizer import load_tokenizer
+from shoal.texts import read_text
 
 _NO_TEMPLATE = "{{ raise_exception('the checkpoint has none, so use /v1/completions') }}"
 _ALWAYS_DEFINED: dict[str, str | None] = {"tools": None, "documents": None}
@@ -102,9 +103,9 @@ def _templates(folder: Path) -> dict[str, str]:
 
 def _read_text(path: Path) -> str:
     try:
-        return path.read_text(encoding="utf-8-sig")
-    except (OSError, UnicodeDecodeError) as error:
-        raise BadInput(f"the checkpoint's {path.name} is not readable as UTF-8: {error}") from None
+        return read_text(path)
+    except (OSError, UnicodeError) as error:
+        raise BadInput(f"the checkpoint's {path.name} is unusable: {error}") from None
 
 
 def _token_settings(folder: Path) -> dict[str, Any]:

@@ -1,5 +1,6 @@
 """A request's body, as checked parameters. Whatever could change the answer is honoured or refused."""
 
+import json
 import sys
 from collections.abc import Container, Mapping
 from typing import Any
@@ -16,6 +17,11 @@ sys.setrecursionlimit(max(sys.getrecursionlimit(), 5 * MAX_DEPTH))
 Json = dict[str, Any]
 
 _TOO_DEEP = f"the body is nested too deeply: it may have {MAX_DEPTH} levels"
+_NOT_PLAIN_UTF8 = {
+    "utf-8-": "it begins with a byte order mark",
+    "utf-16": "it is UTF-16, and must be UTF-8",
+    "utf-32": "it is UTF-32, and must be UTF-8",
+}
 
 # Whatever their values, these leave the answer as it is.
 _IGNORED = {
@@ -89,7 +95,8 @@ def decode_body(body: bytes) -> Json:
     try:
         given = msgspec.json.decode(body, type=Json)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise RequestError(f"the body is not a JSON object: {error}") from None
+        cause = _NOT_PLAIN_UTF8.get(json.detect_encoding(body)[:6], error)
+        raise RequestError(f"the body is not a JSON object: {cause}") from None
     except RecursionError:
         raise RequestError(_TOO_DEEP) from None
     if body.count(b"[") + body.count(b"{") > MAX_DEPTH and _is_too_deep(given):
