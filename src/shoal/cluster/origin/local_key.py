@@ -8,6 +8,7 @@ the same reach as loopback, and ends with its process.
 import asyncio
 import contextlib
 import hashlib
+import socket
 from collections.abc import AsyncIterator
 
 PATIENCE_S = 5.0
@@ -29,9 +30,12 @@ async def offering(key: str, publish_url: str) -> AsyncIterator[None]:
 
 async def ask_for(publish_url: str) -> str | None:
     """None if that origin is not a private one on this machine, or is down."""
-    with contextlib.suppress(ConnectionError, FileNotFoundError):
+    with contextlib.suppress(ConnectionError, FileNotFoundError), socket.socket(socket.AF_UNIX) as sock:
+        sock.setblocking(False)
         async with asyncio.timeout(PATIENCE_S):
-            reader, writer = await asyncio.open_unix_connection(_socket_name(publish_url))
+            # Given only the name, uvloop would refuse an abstract one.
+            await asyncio.get_running_loop().sock_connect(sock, _socket_name(publish_url))
+            reader, writer = await asyncio.open_unix_connection(sock=sock)
             with contextlib.closing(writer):
                 return (await reader.readline()).decode()
     return None
