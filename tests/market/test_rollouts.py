@@ -10,7 +10,8 @@ from shoal.lab.simulator.simulation import Simulation
 from shoal.market import cover, review
 from shoal.market.forecast import Cohort, forecast
 from shoal.market.market import Market
-from tests.market.bazaar import SIZE, Bazaar, layers
+from shoal.wire.market_messages import Speed
+from tests.market.bazaar import SIZE, Bazaar, cells, layers
 from tests.market.test_expected_demand import NEW, OLD, ask, join
 
 WHOLE = Path(__file__).parents[2] / "scenarios" / "market" / "whole-rollout.toml"
@@ -41,6 +42,75 @@ def test_a_staged_version_takes_no_device_from_the_serving_one_until_the_switch(
     assert not bazaar.market.carries("b")
     bazaar.run(3)
     assert bazaar.market.carries("b") and len(holding(bazaar, "b")) > 45
+
+
+def lapse(bazaar, turn):
+    """A holder's leases end, so it must prove its slices again."""
+    name = f"laptop{turn % 3}-0"
+    bazaar.mute, bazaar.devices[name].proven = {name}, []
+
+
+def come_and_go(bazaar, turn):
+    """Some newcomer is always downloading."""
+    if earlier := bazaar.devices.get(f"guest{turn - 2}-0"):
+        bazaar.leave(earlier)
+    (guest,) = bazaar.join(f"guest{turn}-", 1, slices=2, network=f"cafe{turn}")
+    bazaar.links[guest.device] = SIZE / 2
+
+
+def churn_until(bazaar, churn, holds):
+    bazaar.run(2)
+    for turn in range(15):
+        if holds():
+            return
+        churn(bazaar, turn)
+        bazaar.run(2)
+    pytest.fail(bazaar.market.status()["rollout_wait"])
+
+
+def uneven_fleet():
+    """Each device has room for both versions, but those of one cell are far slower."""
+    bazaar = Bazaar(OLD, cells_per_layer=2)
+    join(bazaar, "laptop", 12, slices=8)
+    bazaar.run(5)
+    for device in bazaar.devices.values():
+        if cells(device) == {0}:
+            device.speed = Speed(0.02, 0.005, 0.005)
+    bazaar.demand = ask(20, 20, 20, 20)
+    bazaar.run(5)
+    return bazaar
+
+
+@pytest.mark.parametrize("churn", [lapse, come_and_go])
+def test_a_fleet_that_has_given_what_it_can_switches_though_it_is_never_still(churn):
+    bazaar = uneven_fleet()
+    bazaar.offer("a", a=OLD, b=NEW)
+    churn_until(bazaar, churn, lambda: bazaar.market.carries("b"))
+
+
+@pytest.mark.parametrize("churn", [lapse, come_and_go])
+def test_staging_ends_in_a_fleet_that_is_never_still(churn):
+    bazaar = busy_fleet()
+    bazaar.is_staged = True
+    bazaar.offer("a", a=OLD, b=NEW)
+    churn_until(bazaar, churn, lambda: bazaar.market.status()["rollout_idle"])
+
+
+def test_a_rollout_waits_for_its_own_slow_downloads_and_for_those_that_replace_a_large_loss():
+    bazaar = busy_fleet()
+    bazaar.is_staged, bazaar.links = True, {"laptop0-0": SIZE / 20}
+    bazaar.offer("a", a=OLD, b=NEW)
+    bazaar.run(15)
+    assert not bazaar.market.status()["rollout_idle"]
+    bazaar.run(15)
+    assert bazaar.market.status()["rollout_idle"]
+    for name in holding(bazaar, "b")[:16]:
+        bazaar.leave(bazaar.devices[name])
+    bazaar.run(3)
+    join(bazaar, "relief", 8, slices=1)
+    bazaar.links = dict.fromkeys(bazaar.devices, SIZE / 20)
+    bazaar.run(15)
+    assert not bazaar.market.status()["rollout_idle"]
 
 
 @pytest.mark.parametrize("sessions", [25, 83])

@@ -21,7 +21,6 @@ from shoal.wire.market_messages import Grant, Report
 READS_PER_ROUND = 400
 MANY_DOWNLOADS = 1000  # Each look at so many is a round's work.
 TICK_S = 1.0
-ROLLOUT_IDLE_S = 4.0  # Longer than the allocator rests between reviews.
 
 
 class Market:
@@ -35,7 +34,8 @@ class Market:
         self._outdated = 0  # After so many more reads, no device holds a retired slot.
         self._stock = 1  # Counts the catalogues.
         self._ticked_at: float | None = None
-        self._measuring_since = self._rollout_idle_s = 0.0
+        self._measuring_since = 0.0
+        self._plateau = rollouts.Plateau()
         self._doubted_at = -math.inf
         self._unaided_s = 0.0  # Since a slot that will turn hot last had a holder on the way.
 
@@ -62,7 +62,7 @@ class Market:
         holdings, old = self.holdings, self.holdings.catalogue
         before = old.offering
         if list(offering.versions) != list(before.versions) or offering.is_staged != before.is_staged:
-            self._rollout_idle_s = self._unaided_s = 0.0
+            self._plateau, self._unaided_s = rollouts.Plateau(), 0.0
         if offering.serving != before.serving:  # Another router has other hot experts.
             self._measuring_since = now
             holdings.book.demand.begin_version(is_calibrated=bool(offering.picks.get(offering.serving or "")))
@@ -132,22 +132,21 @@ class Market:
             return False
         if self._warming() and version != self.holdings.catalogue.offering.serving:
             return False
-        return self._rollout_idle_s > ROLLOUT_IDLE_S or not rollouts.lack(self.holdings, slots)
+        return self._plateau.is_reached or not rollouts.lack(self.holdings, slots)
 
     def status(self) -> dict[str, Any]:
         return status.describe(self.holdings, self.roster) | {
             **self._census.describe(),
             "waiting_devices": len(self.allocator.volunteers),
             "moves": self.allocator.moves,
-            "rollout_wait": rollouts.explain(self.holdings, self._rollout_idle_s > ROLLOUT_IDLE_S)
-            or self._warming(),
-            "rollout_idle": self._rollout_idle_s > ROLLOUT_IDLE_S and not self._warming(),
+            "rollout_wait": rollouts.explain(self.holdings, self._plateau.is_reached) or self._warming(),
+            "rollout_idle": self._plateau.is_reached and not self._warming(),
             "settled": self.settled,
         }
 
     def _warming(self) -> str:
         """Empty unless the wanted version waits for holders of unchanged slices."""
-        count = len(rollouts.unready(self.holdings)) if self._unaided_s <= ROLLOUT_IDLE_S else 0
+        count = len(rollouts.unready(self.holdings)) if self._unaided_s <= rollouts.IDLE_S else 0
         return f"{count} unchanged slices will turn hot, and need more holders first" if count else ""
 
     def _read_some(self, now: float) -> list[Device]:
@@ -201,9 +200,7 @@ class Market:
             holdings.book.demand.forget_waits()
         holdings.book.repost()
         deciding = self._caught_up and not self._outdated and now >= self.roster.frozen_until
-        self._rollout_idle_s = (
-            self._rollout_idle_s + TICK_S if deciding and rollouts.is_idle(holdings) else 0.0
-        )
+        self._plateau.tick(holdings, TICK_S if deciding else 0.0)
         is_aided = any(slot.present > len(slot.live) for slot in rollouts.unready(holdings))
         self._unaided_s = self._unaided_s + TICK_S if deciding and not is_aided else 0.0
         holdings.tick(now)

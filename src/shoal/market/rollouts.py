@@ -6,13 +6,15 @@ gets only what the serving one would not miss.
 """
 
 from shoal.market.catalogue import Slot
-from shoal.market.devices import Device, Holding
+from shoal.market.devices import COMING, Device, Holding
 from shoal.market.expectation import could_carry
 from shoal.market.holdings import FleetHoldings
 
 TAKEOVER_UTILISATION = 0.25  # Any new slice may be a hot one, and chats lose their cached prefixes.
 TAKEOVER_SHARE = 0.48  # Of what the old and new slices have together: a full fleet has no more to give.
 WEAKEST_SHARE = 0.5  # Of what the new slices need on average.
+CHURN_SHARE = 0.25  # If more of the new holders are on the way, they are making up for a large loss.
+IDLE_S = 4.0  # Longer than the allocator rests between reviews.
 
 
 def lack(holdings: FleetHoldings, slots: list[Slot]) -> str:
@@ -60,11 +62,36 @@ def may_give_up(holdings: FleetHoldings, device: Device, dropped: list[Holding],
     return not device.devoted_share and len(device.holdings) > len(dropped)
 
 
-def is_idle(holdings: FleetHoldings) -> bool:
-    """Whether the origin has room, and yet no new slice is on its way: the fleet has given what it can."""
-    coming = any(slot.filling and slot.present > len(slot.live) for slot in holdings.catalogue.slots)
-    downloads = holdings.downloads
-    return not coming and not downloads.origin_down and downloads.admits(holdings.rules.urgent_price)
+class Plateau:
+    """Whether the fleet has given a new version what it can: its slices have stopped gaining holders.
+
+    A fleet is never still. So a holder that returns, or takes the place of one that left, is not waited for.
+    """
+
+    def __init__(self) -> None:
+        self._most_holders = 0  # Of all new slots together, live or on the way, at any tick so far.
+        self._awaited: list[Holding] = []  # The downloads that were among those, and have not ended.
+        self._level_s = 0.0  # For how long the market has been free to order more, and has gained none.
+
+    @property
+    def is_reached(self) -> bool:
+        return self._level_s > IDLE_S
+
+    def tick(self, holdings: FleetHoldings, deciding_s: float) -> None:
+        """`deciding_s` is the time since the last tick in which the market could move holders."""
+        filling, downloads = [slot for slot in holdings.catalogue.slots if slot.filling], holdings.downloads
+        holders, live = sum(slot.present for slot in filling), sum(len(slot.live) for slot in filling)
+        if holders > self._most_holders:
+            self._most_holders, self._level_s = holders, 0.0
+            self._awaited = [each for device in downloads.running for each in device.holdings.values()]
+        self._awaited = [
+            each
+            for each in self._awaited
+            if each.standing is COMING and each.slot.filling and not each.cached
+        ]
+        origin_has_room = not downloads.origin_down and downloads.admits(holdings.rules.urgent_price)
+        is_level = origin_has_room and not self._awaited and holders - live <= CHURN_SHARE * holders
+        self._level_s = self._level_s + deciding_s if is_level else 0.0
 
 
 def explain(holdings: FleetHoldings, idle: bool) -> str:
