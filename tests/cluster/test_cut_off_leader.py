@@ -1,5 +1,6 @@
 """A leader that reaches the store, but not all of the other coordinators."""
 
+import asyncio
 import contextlib
 import itertools
 import socket
@@ -8,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from shoal.cluster.settings import Address
-from shoal.cluster.steward import soundings
+from shoal.cluster.steward import service, soundings
 from shoal.cluster.steward.leader import Leader
 from shoal.cluster.steward.membership import LIVE_S, OUTDONE_S
 from shoal.wire.cluster_map import Process
@@ -91,6 +92,28 @@ async def test_a_steward_knows_whose_working_dispatchers_it_cannot_dial(monkeypa
         assert not own.cut_from(state)
         await eventually(lambda: own.cut_from(state) == {"c"})
         assert not own.cut_from(None)
+
+
+async def test_a_follower_that_reaches_only_the_store_stands_in_until_it_hears_the_leader(world, monkeypatch):
+    monkeypatch.setattr(service, "CUT_AFTER_S", 0)
+    steward, standing = object.__new__(service.Steward), []
+    steward._state, steward._store_answers, steward._leader = world.state, True, None
+    steward._hub = SimpleNamespace(hears_leader=False)
+
+    def stand_in(cluster_map, is_cut):
+        standing.append((cluster_map.versions, is_cut))
+        return SimpleNamespace(close=standing.pop)
+
+    steward._stand_in = stand_in
+    task = asyncio.create_task(steward._stand_in_when_leaderless())
+    await eventually(lambda: standing == [(["v1"], True)])
+    world.wanted, world.ready = "v2", {name: ["v1", "v2"] for name in NAMES}
+    world.run(2)
+    steward._state = world.state
+    await eventually(lambda: standing == [(["v1", "v2"], True)])
+    steward._hub.hears_leader = True
+    await eventually(lambda: not standing)
+    task.cancel()
 
 
 def test_short_cuts_do_not_add_up(world):

@@ -109,6 +109,25 @@ async def test_a_stand_in_grants_only_what_a_device_without_a_grant_has():
     dispatcher.server.close()
 
 
+async def test_a_stand_in_beyond_a_cut_follows_what_devices_download():
+    dispatcher = Dispatcher()
+    process = await dispatcher.start("1")
+    cluster_map = ClusterMap(7, 1, "beyond", [], [], [process], [Cell(0, ("0", "1"))], ["a"], "a")
+    offering = Offering([0], {"a": layers(1, 3)}, "a")
+    stand_in = StandIn(cluster_map, offering, [process], SECURITY, market_runs=True)
+    for _ in Lead, Grants:
+        await asyncio.wait_for(dispatcher.inbox.get(), 30)
+    moved, steady, new, loading = (volunteer(name, 2) for name in ("moved", "steady", "new", "loading"))
+    moved.cached, moved.granted = ["a/0/1"], [(0, "a/0/0")]
+    steady.cached, steady.granted = ["retired", "a/0/0"], [(0, "a/0/0")]
+    new.cached, loading.loading = ["a/0/2"], "a/0/2"
+    dispatcher.link.send(Report([moved, steady, new, loading], [], []))
+    message = await asyncio.wait_for(dispatcher.inbox.get(), 30)
+    assert message.grants == [Grant("moved", [(0, "a/0/1")]), Grant("new", [(0, "a/0/2")])]
+    stand_in.close()
+    dispatcher.server.close()
+
+
 async def test_no_download_is_ordered_while_a_dispatcher_has_more_holders_to_report(cluster):
     service, first, second = cluster
     second.link.send(Report([volunteer("newcomer", 1)], [], []))

@@ -7,7 +7,7 @@ from shoal.dispatch.planning.policy import Policy
 from shoal.lab.baselines.whole_proof_dispatch import WholeProofPolicy
 from shoal.model.experts.work import PROOFS, SUMS
 from shoal.wire import messages
-from shoal.wire.market_messages import Grant, Grants, Lead
+from shoal.wire.market_messages import STAND_IN_SERIAL, Grant, Grants, Lead
 from tests.dispatch.asking import Asker
 from tests.promises.rig import Rig
 from tests.promises.station import Link
@@ -165,6 +165,18 @@ def test_a_stand_in_leads_only_where_no_market_of_its_epoch_does():
     assert (needed.closed, returned.closed) == (True, False)
     station.tell(newer, Lead(rig.epoch + 1, stands_in=True))
     assert (returned.closed, newer.closed) == (True, False)
+
+
+def test_a_stand_in_changes_leases_but_not_what_the_market_has_told_a_device():
+    rig = Rig()
+    device, station, stand_in = rig.device(), rig.station, Link(lambda report: None)
+    rig.warm_up()
+    connected = station.dispatcher._lessor.devices[device.id]
+    told = connected.assignment
+    station.dispatcher.on_link_closed(station.market)
+    station.tell(stand_in, Lead(rig.epoch, stands_in=True))
+    station.tell(stand_in, Grants(STAND_IN_SERIAL, [Grant(device.id, connected.grant.slots[:1])]))
+    assert len(lease_ids(device)) == 1 < len(told.slices) and connected.assignment is told
 
 
 def test_a_lease_ends_at_the_instant_of_its_term():

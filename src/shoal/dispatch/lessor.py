@@ -22,7 +22,7 @@ from shoal.dispatch.tables import Tables
 from shoal.model.experts.work import BOTH, PROOFS
 from shoal.wire import messages
 from shoal.wire.connection import Connection
-from shoal.wire.market_messages import Grant
+from shoal.wire.market_messages import STAND_IN_SERIAL, Grant
 
 T = TypeVar("T")
 
@@ -153,6 +153,8 @@ class Lessor:
 
     def _assign(self, device: ConnectedDevice) -> None:
         if self.duties and device.grant and device.grant_order:
+            if device.assignment and device.grant_order[1] == STAND_IN_SERIAL:
+                return  # A device between leases takes any word, and may have had a newer one elsewhere.
             assignment = self.duties.assignment(device.grant, device.grant_order)
             if assignment and assignment != device.assignment:
                 device.assignment = assignment

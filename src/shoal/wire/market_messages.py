@@ -11,6 +11,8 @@ import msgspec
 from shoal.wire.peers import Message
 
 Slot = tuple[int, str]  # A cell's id and a slice's hash.
+# Below every grant of the epoch's own market, so a device that still works under one keeps it.
+STAND_IN_SERIAL = 0
 
 
 class Speed(msgspec.Struct, array_like=True, frozen=True):

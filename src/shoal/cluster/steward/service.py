@@ -34,7 +34,10 @@ log = logging.getLogger(__name__)
 
 TICK_S = 0.1
 STAND_IN_AFTER_S = 2.0  # Time to reach the store or the leader, after a start.
+CUT_AFTER_S = 10.0  # The same while the store answers. A leader that had died would be replaced by then.
 LAST_VISIT_S = 2.0
+LEADERLESS_WARNING = "neither the store nor the leader answers, so devices keep what they have"
+CUT_WARNING = "the store answers but the leader does not, so devices get leases here for what they have"
 
 
 class Steward:
@@ -158,19 +161,27 @@ class Steward:
 
     async def _stand_in_when_leaderless(self) -> None:
         while True:
-            state = self._leaderless_state()
-            await asyncio.sleep(STAND_IN_AFTER_S if state else TICK_S)
-            if state and self._leaderless_state() is state:
-                log.warning("neither the store nor the leader answers, so devices keep what they have")
-                with contextlib.closing(self._stand_in(state.map)):
-                    while self._leaderless_state() is state:
+            if not (silence := self._silence()):
+                await asyncio.sleep(TICK_S)
+                continue
+            _, is_cut = silence
+            due_at = time.monotonic() + (CUT_AFTER_S if is_cut else STAND_IN_AFTER_S)
+            while self._silence() == silence and time.monotonic() < due_at:
+                await asyncio.sleep(TICK_S)
+            if self._silence() == silence:
+                log.warning(CUT_WARNING if is_cut else LEADERLESS_WARNING)
+            while self._silence() == silence and (state := self._state):
+                with contextlib.closing(self._stand_in(state.map, is_cut)):
+                    while self._silence() == silence and self._state is state:
                         await asyncio.sleep(TICK_S)
 
-    def _leaderless_state(self) -> State | None:
-        """The last state, while its market is gone and no other can be elected."""
-        return None if self._store_answers or self._leader or self._hub.hears_leader else self._state
+    def _silence(self) -> tuple[int, bool] | None:
+        """While it neither leads nor hears the leader: that one's epoch, and whether the store answers."""
+        if self._state is None or self._leader or self._hub.hears_leader:
+            return None
+        return self._state.map.epoch, self._store_answers
 
-    def _stand_in(self, cluster_map: ClusterMap) -> StandIn:
+    def _stand_in(self, cluster_map: ClusterMap, is_cut: bool) -> StandIn:
         """A leader that has restarted serves all dispatchers, since the other stewards leave them to it."""
         role = self._role
         dispatchers = [
@@ -181,7 +192,7 @@ class Steward:
         manifests = {
             name: manifest for name in cluster_map.versions if (manifest := role.library.manifest(name))
         }
-        return StandIn(cluster_map, Offering.of(cluster_map, manifests), dispatchers, role.security)
+        return StandIn(cluster_map, Offering.of(cluster_map, manifests), dispatchers, role.security, is_cut)
 
     def _sure_leader(self) -> Leader | None:
         return self._leader if self._leader and self._election.epoch == self._leader.epoch else None
