@@ -284,6 +284,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Two overlapping refusals left an id bound](bugs/overlapping-refusals-left-an-id-bound.md)
 - [A late refusal left an id bound](bugs/a-late-refusal-left-an-id-bound.md)
 - [An id was freed after an older front had answered it](bugs/an-id-was-freed-behind-an-older-front.md)
+- [A rollout waited for a still fleet](bugs/a-rollout-waited-for-a-still-fleet.md)
 - [A waiting rollout closed fronts that could serve](bugs/a-rollout-stranded-working-fronts.md)
 - [Six lost engines were taken for proof](bugs/six-losses-were-taken-for-proof.md)
 - [A retry waited for a prompt that it did not need](bugs/a-retry-waited-for-its-prompt.md)

@@ -16,7 +16,20 @@ No stored or wire format changed. A leader of 0.2.1 moves the lead only for fewe
 
 **Measured.** Three real coordinators ran in network namespaces, and only the leader's way to the others' dispatchers was cut. In one run the lead moved after 21 s, and stayed for the remaining 49 s.
 
-**What is left.** Where no coordinator can dial all dispatchers, as between two that are cut both ways, some get no grants. A cut of only some of a coordinator's dispatchers is missed unless it takes the last.
+**Two that are cut both ways** were mended later. No lead helps there.
+
+| Option | Verdict |
+| --- | --- |
+| The leader takes all cells from dispatchers that it can't dial | It is the least code. But if it is the leader that has lost its network, it stops the one coordinator that still served |
+| **The follower's steward stands in, as it does when no leader can be elected** | Chosen. Each cell has a dispatcher on both, so the market places devices through its own, and the stand-in leases what they then have |
+
+It begins after 10 s, so that an ordinary election makes no dispatcher report all its devices twice. Its grants change no assignment that a dispatcher has already sent, since a device between leases would take the older word.
+
+Two real coordinators on `store_uri` were cut in network namespaces, and all three workers were replaced, once before and once after. Before, the follower gave 503 until the cut healed, 55 s later.
+Now it served again after 16 s, and within 8 s of its dispatcher's crash. The leader served in both. The tests have `stand_in` or `stands_in` in their names.
+
+**What is left.** With three or more that are all cut from each other, the market can't see the devices of a cell that has no dispatcher on the leader.
+Nobody stands in if the stewards hear each other and only the dispatchers' ports are cut both ways. A cut of only some of a coordinator's dispatchers is missed unless it takes the last.
 Of three or more, one whose dispatchers nobody else can dial does not get the lead.
 
 **Tests.** The two in `tests/cluster/test_cut_off_leader.py` with `dial` in their names. They replace two expected failures, one of which gave the stewards' word by hand, so that no steward could have noticed the cut.
