@@ -19,19 +19,19 @@ from tests.model.test_doubts import CALL, NO_CALLS, ONE_KEY
 from tests.model.test_facts import DOSE, INTEGERS, NUMBER, TEXT, closed, held_to
 from tests.promises.toys import TEMPERATURE, TOP_P, Reply, reference, toy
 
-ROWS = held_to({"type": "array", "items": closed(a=NUMBER), "minItems": 60})
+ROWS = held_to({"type": "array", "items": closed(a=NUMBER)})
 
 
 def write_rows(monkeypatch):
-    """The toy picks each row's digit, and whether it wants a second key, which is then taken back."""
+    """The toy picks each row's space, and whether it wants a comma too many, which is then taken back."""
 
     def steer(sampler, logits, tokens, reply):
         wanted, text = np.full_like(logits, -100), reference(toy()).text.show(reply)
-        if re.search(r"\d,\Z", text):
-            liked = " "
-        else:
-            liked = [*'{"a":', "123456789", ",}", ","][(len(text) - 1) % 8] if text else "["
-        wanted[spelled(liked)] = logits[spelled(liked)] % 1 + np.isin(spelled(liked), spelled(","))
+        rows, row = text.count("{"), text.rpartition("{")[2].replace(",}", "}")
+        steps = [*'"a":', " \t", str(rows % 10), ",}" if rows > 1 else ",", "," if rows < 3 else "]", "{"]
+        liked = "}" if re.search(r"\d,\Z", row) else steps[len(row) % 9] if rows else "{" if text else "["
+        wanted[spelled(liked)] = logits[spelled(liked)] % 1 + np.isin(spelled(liked), spelled(",")) / 2
+        wanted[sampler._end_tokens] = 100 if "]" in text else -100
         return wanted
 
     steer_with(monkeypatch, steer)
@@ -97,7 +97,7 @@ def test_a_reply_of_rows_is_valid_and_the_same_wherever_it_moves(monkeypatch, ta
     oracle.defer = fleet.deferred.append
     finish(fleet, first)
     assert taken_back
-    assert not re.search(r"\d,.", first.right.text)
+    assert not re.search(r"\d,", first.right.text)
     for count in range(1 + seed % 3, len(first.tokens), 3):
         moved = Held(ROWS, seed=seed, max_tokens=48, prompt=first.prompt)
         moved.tokens, moved.digest = first.tokens[:count], first.digests[count - 1]
@@ -212,7 +212,7 @@ def test_an_engine_that_cannot_hold_the_whole_reply_keeps_back_what_is_in_doubt(
         ({"type": "boolean"}, "null", ""),
         ({"type": "string"}, "null", ""),
         (TEXT, '"f(",")"', '"f("'),
-        (DOSE, '"450"', ""),  # Outside the quotes, this model writes noise.
+        (DOSE, '"450"', ""),  # Outside the quotes, this model writes another number.
         ({"const": [1, 2]}, "[1, 3]", "[1, "),
     ],
 )
@@ -220,7 +220,7 @@ def test_a_refusal_is_the_references_under_lies_and_drafts_and_after_any_move(
     monkeypatch, schema, wish, kept
 ):
     text, options = f'{{"a": {wish}}}', held_to(closed(a=schema))
-    script(monkeypatch, {text: 160})
+    script(monkeypatch, {text: 160, '{"a": 45}': 140})
     with pytest.raises(ValueRefused) as raised:
         Held(options)
     shown = spelled(f'{{"a": {kept}')

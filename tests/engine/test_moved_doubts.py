@@ -56,5 +56,5 @@ def test_a_reply_that_is_cut_anywhere_is_the_same_after_whichever_token_it_moves
 def test_a_reply_that_is_cut_at_a_comma_in_doubt_can_move(monkeypatch):
     script(monkeypatch, {'{"a":1, "b":2}': 160, '{"a":1}': 140})
     fleet = Fleet()
-    texts = [move_after_each_token(fleet, ONE_KEY, max_tokens=cut) for cut in range(6, 10)]
-    assert texts == ['{"a":1', '{"a":1,', '{"a":1, ', '{"a":1}']
+    texts = [move_after_each_token(fleet, ONE_KEY, max_tokens=cut) for cut in (6, 7, 8, 14, 15)]
+    assert texts == ['{"a":1', '{"a":1,', '{"a":1, ', '{"a":1, "b":2}', '{"a":1}']

@@ -90,19 +90,19 @@ def refusal(options):
         *((closed(x=DOSE), wish, "an object") for wish in ("null", '[{"x": 1}, {"x": 2}]')),
         ({"anyOf": [TEXT, INTEGERS]}, "null", "a string or a list"),
         (INTEGERS, "null", "a list"),
-        (TEXT, '"a\x1bb"', "a valid string"),
+        (TEXT, '"a\x1bb"', "a string"),
         (NUMBER, "5;6", "a decimal number"),
         *(
             ({"enum": ["Australia", "Niger", "Guinea-Bissau"]}, wish, 'one of ["Australia"')
             for wish in ('"Austria"', '"Nigeria"', '"Niger-Congo"', '"Guinea"')
         ),
-        ({"enum": ["no"], "maxLength": 9}, '"never"', 'one of ["no"]'),
+        *(({"enum": ["no"], "maxLength": 9}, wish, 'one of ["no"]') for wish in ('"never"', '"hardly"')),
         *(({"enum": [[1, 2]]}, wish, "one of [[1, 2]]") for wish in ("[1, 2, 3]", "[1]", "[]")),
         (INTEGERS | {"maxItems": 3}, "[40, 15, 70, 22]", "of at most 3 items"),
         (INTEGERS | {"maxItems": 0}, "[true]", "of 0 items"),
         (INTEGERS | {"minItems": 3}, "[40, 15]", "of at least 3 items"),
         (INTEGERS | {"minItems": 1}, "[]", "of at least 1 item"),
-        (INTEGERS, "[40, ]", "no comma after its last item"),
+        (INTEGERS, "[40, ]", "a list"),
         ({"prefixItems": [TEXT], "items": False}, '["a", "b"]', "of at most 1 item"),
         ({"maxItems": 1}, "[{}, {}]", "of at most 1 item"),
         ({"maxProperties": 1}, '{"x": 1, "y": 2}', "of at most 1 key"),
@@ -173,7 +173,6 @@ def test_the_error_has_the_path_through_references_and_choices(monkeypatch):
         (closed(a=TEXT | {"maxLength": 4}), '{"a": "b\nc"}', r'{"a": "b\nc"}'),
         (closed(a=TEXT), '{"a": "b\rc"}', r'{"a": "b\rc"}'),
         (closed(a=TEXT), '{"a": "b', '{"a": "b"}'),
-        (closed(a={"enum": ["no"], "maxLength": 9}), '{"a": "hardly"}', '{"a": "no"}'),
         (closed(a=INTEGERS | {"maxItems": 2}), '{"a": [1, 2], "b": 1}', '{"a": [1, 2]}'),
     ],
 )
@@ -244,7 +243,8 @@ def test_arguments_that_come_before_their_name_are_not_mended_by_a_second_try(
 def test_a_second_try_may_not_put_another_number_in_quotes(monkeypatch):
     start = '<tool_call>[{"arguments": {"a": 650}, "name": "give"'
     script(monkeypatch, {start + "}]": 60, start + ', "arguments": {"a": "65"}}]': 40})
-    assert "a string" in refusal(calling(LISTED, give=closed(a=TEXT), note=closed()))
+    text = generate(calling(LISTED, give=closed(a=TEXT), note=closed()), 90).text
+    assert text.startswith(start + ', "arguments": {"a": "650"')
 
 
 @pytest.mark.parametrize(("first", "second"), [("30", "30"), ("$1,250.50", "1250.5"), ("-3", "-3")])
@@ -276,7 +276,7 @@ def merging():
         ({"minLength": 1}, ['"a", "b": 1}', '"a"}'], "a"),
         (NUMBER, ['"-62"}', "62}", "-62}"], -62),
         (DOSE, ['"-62"}', "62}", "-62}"], None),
-        ({"enum": ["negative", "positive"]}, ['"neutral"}', '"positive"}'], "positive"),
+        ({"enum": ["negative", "positive"]}, ['"neutral"}', '"positive"}'], None),
         (TEXT, ["null}", '"Bob"}'], None),
         (TEXT, ["Nora}", '"Nora"}'], "Nora"),
         ({"type": ["integer", "null"]}, ["nine}", "5}"], None),

@@ -1,6 +1,7 @@
 """A value that the model has to write again says the same, or the reply ends with an error."""
 
 import json
+import re
 
 import numpy as np
 import pytest
@@ -11,7 +12,7 @@ from shoal.model.text.request import Resolved
 from shoal.model.text.sampler import Sampler
 from tests.model.grammars import script, spelled, steer_with
 from tests.model.test_doubts import generate
-from tests.model.test_facts import INTEGER, INTEGERS, NUMBER, TEXT, calling, closed, held_to, refusal
+from tests.model.test_facts import DOSE, INTEGER, INTEGERS, NUMBER, TEXT, calling, closed, held_to, refusal
 from tests.promises.toys import reference, toy
 
 FLAG, TEXTS = {"type": "boolean"}, {"type": "array", "items": TEXT}
@@ -97,8 +98,8 @@ def test_a_quote_in_a_call_is_told_by_what_follows_it(monkeypatch, dialect):
 @pytest.mark.parametrize("schema", [closed(a=INTEGER), closed(a=INTEGER, b=INTEGERS), {"type": "object"}])
 @pytest.mark.parametrize("before", [[], ["```json"]])
 def test_a_list_of_answers_does_not_become_its_first(monkeypatch, schema, before):
-    wishing(monkeypatch, *before, '[{"a": 1}, {"a": 2}]', '{"a": 1}')
-    assert "the answer" in refusal(held_to(schema))
+    wishing(monkeypatch, *before, '[{"a": 1}, {"a": 2}]', '{"a": 1}', '{"a": 1, "b": []}')
+    assert re.search("the answer|'b'", refusal(held_to(schema)))
 
 
 @pytest.mark.parametrize(
@@ -120,7 +121,6 @@ def test_a_second_answer_is_not_dropped(monkeypatch, between):
     ("first", "second"),
     [
         ('[{"a": 1}]', '{"a": 1}'),
-        ('["x", "y"]', '{"a": "x", "b": "y"}'),
         ("[Note] So.", '{"a": 1}'),
         ('[{"a": 1}, {}]', '{"all": [{"a": 1}, {}]}'),
     ],
@@ -210,14 +210,47 @@ def test_nor_is_a_whole_answer(monkeypatch, schema, first, second):
     [
         (closed(a=INTEGER), '[{"a": "650", "note": "x"}]', '{"a": 650}'),
         ({"type": "object"}, '["x", "y"]', '{"count": 2, "all": ["x", "y"]}'),
-        ({"type": "object"}, '["x", "y"]', '{"all": [{"id": 1, "name": "X"}, {"id": 2, "name": "Y"}]}'),
-        ({"type": "object"}, '[{"a": "x", "b": 1}, {}]', '{"x": {"b": 1}, "y": {}}'),
+        (closed(mg=DOSE, day=INTEGER), '{"MG": 65, "Day": 2}', '{"day": 2, "mg": 65}'),
+        (closed(a=INTEGER), '{"note": "x", "a": 5}', '{"a": 5}'),
+        (DOSE, '{"mg": 65}', "65"),
         (closed(a=INTEGER, b=TEXT), '{"a": "5", "b": "x"}', '{"a": 5, "b": "x"}'),
     ],
 )
 def test_an_answer_may_change_its_shape_around_its_values(monkeypatch, schema, first, second):
     wishing(monkeypatch, first, second)
     assert generate(held_to(schema)).text == second
+
+
+@pytest.mark.parametrize(
+    ("schema", "first", "second", "field"),
+    [
+        (closed(a=INTEGERS), "[1, 2, 3]", '{"a": [1, 7]}', "the answer"),
+        (closed(a=DOSE), '{"A": 650}', '{"a": 500}', "'a'"),
+        (closed(a=DOSE), "650", '{"a": 500}', "the answer"),
+        (DOSE, '{"a": 650}', "500", "the answer"),
+        (closed(a=INTEGERS), "[]", '{"a": [7]}', "the answer"),
+        (closed(a=INTEGER), '{"a": 1, "a": 2}', '{"a": 1}', "'a'"),
+        (closed(a=INTEGER), '{"a": 5\n+ 6}', '{"a": 5\n}', "'a'"),
+        (closed(a=INTEGERS), '{"a": 1,200}', '{"a": [1200]}', "'a'"),
+        (closed(a=INTEGER, b=DOSE), '{"a": "5", "b": 650}', '{"a": 5, "b": 500}', "'b'"),
+        ({"enum": ["up", "down"]}, "up", '"down"', "the answer"),
+    ],
+)
+def test_every_value_that_the_model_wanted_is_compared(monkeypatch, schema, first, second, field):
+    wishing(monkeypatch, first, second)
+    assert f"for {field} breaks" in refusal(held_to(schema))
+
+
+def test_a_second_try_keeps_the_value_of_a_key_that_it_renames(monkeypatch):
+    start = '<tool_call>[{"arguments": {"MG": 650}, "name": "give"'
+    wishing(monkeypatch, start + "}]", start + ', "arguments": {"mg": 500}}]')
+    assert "'mg'" in refusal(calling(LISTED, give=closed(mg=DOSE), note=closed()))
+
+
+def test_a_second_try_is_not_made_to_put_a_value_under_another_key(monkeypatch):
+    start = '<tool_call>[{"arguments": {"days": 20}, "name": "give"'
+    wishing(monkeypatch, start + "}]", *(f'{start}, "arguments": {{"mg": {mg}}}}}]' for mg in (50, 20)))
+    assert "'mg'" in refusal(calling(LISTED, give=closed(mg=DOSE), note=closed()))
 
 
 def test_an_item_that_differs_by_a_draw_is_the_models_own(monkeypatch):

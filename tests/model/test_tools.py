@@ -381,7 +381,11 @@ def test_an_odd_tool_frees_no_other(toy, odd):
         ('{"dry_run": true, "path": 1}', "{}", False),
         ('{"dry_run": true, "path": 1}', '{"path": "1", "deep": true}', False),
         ('{"dry_run": true, "path": 1}', '{"path": "1", "dry_run": true}', True),
-        ('{"dry_run": "yes", "x": [{}]}', '{"deep": true, "dry_run": true, "path": "1"}', True),
+        (
+            '{"dry_run": "yes", "x": [{}], "deep": 1, "path": 1}',
+            '{"deep": true, "dry_run": true, "path": "1"}',
+            True,
+        ),
         ('{"dry_run": null, "path": 1}', '{"path": "1"}', True),
         ("{}", '{"path": "1"}', True),
     ],

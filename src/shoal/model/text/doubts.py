@@ -1,7 +1,7 @@
 """Some tokens are told only by those that follow. Nobody sees them until then, and they may be taken back.
 
 Where no tool may be called, a `<` may begin XML or a call. Under a schema, the model may look ahead beyond
-its grammar (see `facts`), and a value that it then writes again is held until it is whole. So is a
+its grammar (see `facts`), and what it then writes again is held until it has said the same. So is a
 short string with limits, from an unlucky draw on: if it breaks them, that draw goes.
 
 A reply may be taken over after any token, and `max_tokens` may keep any that are held. So what is learned by
@@ -15,7 +15,7 @@ from collections.abc import Sequence
 import regex
 
 from shoal.model.text.constraints import Constraint
-from shoal.model.text.facts import SHORT_STRING, Place, refusal_at
+from shoal.model.text.facts import SHORT_STRING, Place, refusal_for
 from shoal.model.text.grammar import Allowed, Vocabulary
 from shoal.model.text.markup import Splitter
 from shoal.model.text.meant import Rewrite
@@ -87,8 +87,6 @@ class Doubts:
         self._departures: tuple[tuple[list[int], Place], ...] = ()
         # Likewise those whose last token was an unlucky draw in a string, with that string so far.
         self._unlucky: dict[tuple[int, ...], bytes] = {}
-        # And those with such a draw amid a rewrite. What differs after it is not the schema's doing.
-        self._by_chance: set[tuple[int, ...]] = set()
         self.rewrites: dict[int, Rewrite] = {}  # By position. One goes once all its tokens are kept.
 
     def kept(self, tokens: Sequence[int], length: int) -> int:
@@ -100,27 +98,21 @@ class Doubts:
         departure = self.departure(tokens, length)
         kept = departure[0] if departure else length
         kept = self.first_unlucky(tokens, kept) or kept
-        for at, rewrite in reversed(self.rewrites.items()):
-            if not rewrite.is_written(self.spell(tokens[at:kept])):
+        for at, rewrite in self.rewrites.items():
+            if at >= kept or not rewrite.is_settled(self.spell(tokens[at:kept])):
                 kept = min(kept, at)
+                break
         self.rewrites = {at: rewrite for at, rewrite in self.rewrites.items() if at >= kept}
         for reply in list(self._unlucky):  # A pick may add or remove one meanwhile.
             if self._reply_start + len(reply) <= kept:
                 self._unlucky.pop(reply, None)
         return kept
 
-    def note_draw(self, reply: list[int], token: int, is_likeliest: bool) -> None:
-        """This replaces what was noted of any draw after this reply, which may have rested on a lie."""
-        before = tuple(reply)
-        self._by_chance = {each for each in self._by_chance if each[:-1] != before}
+    def forget_draws(self, reply: list[int]) -> None:
+        """What was noted of any draw after this reply may have rested on a lie."""
         for each in list(self._unlucky):
-            if each[:-1] == before:
+            if list(each[:-1]) == reply:
                 self._unlucky.pop(each, None)
-        if self.rewrites and not is_likeliest and not self._is_by_chance(before):
-            self._by_chance.add((*before, token))
-
-    def _is_by_chance(self, reply: tuple[int, ...]) -> bool:
-        return any(reply[: len(each)] == each for each in self._by_chance)
 
     def note_unlucky(self, reply: list[int], string: bytes) -> None:
         self._unlucky[tuple(reply)] = string
@@ -162,8 +154,8 @@ class Doubts:
             at: earlier.get(at, []) + [taken.with_traceback(None)] * (at == position) for at in self._wasted
         }
 
-    def has_tried(self, position: int) -> bool:
-        return position in self._ruled_out
+    def tries(self, position: int) -> int:
+        return len(self._ruled_out.get(position, []))
 
     def left(self, allowed: Allowed, position: int) -> Allowed:
         """The allowed tokens that have not been tried here."""
@@ -174,19 +166,20 @@ class Doubts:
 
     def check_push(self, tokens: Sequence[int], position: int, shortfall: float) -> None:
         """The model is to be pushed to a token whose logit is so far below the best."""
-        if self._open_call and self.has_tried(position) and shortfall > NEAR_TAG:
+        if self._open_call and self.tries(position) and shortfall > NEAR_TAG:
             tail = self._tail(tokens, position)  # It has no other tag in mind, so the `<` goes too.
             if (found := self._open_call.search(tail.text, partial=True)) and found[0]:
                 self._try(tail.taking_back(found.start()), tail)
 
-    def check_rewrites(self, tokens: Sequence[int], position: int, token: int) -> None:
+    def check_rewrites(self, tokens: Sequence[int], position: int, token: int, likeliest: int) -> None:
+        """A value that only an unlikely draw changes is the temperature's doing. It settles the rewrite."""
         for at, rewrite in self.rewrites.items():
-            text = self.spell([*tokens[at:position], token])
-            if at < position and (path := rewrite.miss(text)) is not None:
-                raise refusal_at(rewrite.meant.fields, path)
-            reply = *tokens[self._reply_start : position], token
-            if at < position and not self._is_by_chance(reply) and rewrite.loses_value(text):
-                raise refusal_at(rewrite.meant.fields, [])
+            text = self.spell(tokens[at:position])
+            lost = rewrite.loss(text + self.spell([token])) if at < position else None
+            if lost and rewrite.loss(text + self.spell([likeliest])):
+                earlier = (self.spell(tokens[at:end]) for end in range(position, at, -1))
+                if not any(map(rewrite.is_settled, earlier)):  # Then `kept` may have dropped it already.
+                    raise refusal_for(rewrite.meant.fields, lost)
 
     def check(self, tokens: Sequence[int], position: int, token: int) -> None:
         """The model is to write this token."""

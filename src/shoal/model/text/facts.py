@@ -1,50 +1,56 @@
-"""A constraint gives a reply its shape, but never changes a value that the model has begun.
+"""A constraint gives a reply its shape, but never changes a value in silence.
 
-A number's sign, digits and end are the model's, and so are a string's characters and a list's length.
-If the grammar refuses one of those, the reply ends with `ValueRefused`. If it refuses anything else, such as
-a key, a bracket or the first token of an enum's word, the model is pushed to a token that is allowed.
+When the grammar refuses the token that the model wants, the model looks ahead: it writes on by itself, to the
+end of its answer or for `MOST_TOKENS`. That is taken back, and is what it has `Meant`. From there the reply
+is held, and **goes on only once it is shown to have every value of that text**. Whatever can't be read
+(`lookahead`) or matched (`meant`) ends the reply with `ValueRefused`.
 
-Where the refused token does not tell which it is, the model looks ahead: it writes on by itself, and that is
-then taken back. A value that it wrote so, or before its call had a name, is `Meant`, and must come again.
+Only prose around the answer is no value. And a refused character of a string or digit of a number is all
+that the model has to say: that must come next, if need be as an escape.
 """
 
 import codecs
 import copy
 import re
 
-from shoal.model.text import lookahead
+import regex
+
 from shoal.model.text.constraints import Constraint
 from shoal.model.text.cursor import Cursor, Path, path_in
 from shoal.model.text.grammar import Allowed, Vocabulary
 from shoal.model.text.limits import (
     Fields,
     boolean_limits,
-    digit_limits,
     enum_limits,
     enum_words,
-    is_list,
     is_scalar,
     key_limits,
     kind_limits,
     list_limits,
     number_limits,
-    string_limits,
+)
+from shoal.model.text.lookahead import (
+    ESCAPED,
+    UNWRITABLE,
+    Lost,
+    Said,
+    Undecided,
+    continues_string,
+    read,
+    text_before,
 )
 from shoal.model.text.markup import Splitter
-from shoal.model.text.meant import Meant, Rewrite, Several
-from shoal.model.text.parsing.schemas import Keywords
+from shoal.model.text.meant import Meant, Rewrite
 from shoal.model.text.steps import Steps
 
 SHORT_STRING = 100  # Bytes. A longer one is not held, so that it streams.
 
-# What the model may write after a value that it has ended: punctuation, a comment, a fence, a tag or nothing.
-_AFTER_VALUE = re.compile(r"\s*(?:[,}\]`#<]|//|/\*|\n|\Z)")
-# Anything else after a quote shows that it belongs to the string, as in href="#top".
-_AFTER_STRING = re.compile(r"\s*(?:[,}\]\n]|\Z)|\s+(?:#|//|/\*)")
-_NO_VALUE = re.compile(r"\s*(?:[,}\]]|\Z)")
-_JSON_LIST = re.compile(r"\[\s*(?:[-0-9\"'\[{]|\Z)")
-_ESCAPED = "a string whose own quotes are escaped"
-_LITERALS = ("true", "false", "null")
+_VALUE = regex.compile(r"""[-\u2212+$<>.]*\d(?!\d*[.)] )|["'{]|\[(?![A-Z])|(?:true|false|null)\b""")
+_BARE_STRING = re.compile(r"\w[^\s:]*(?: +[^\s:]+){0,2} *(?:\n|\Z)")  # More words are prose.
+_NOTHING = re.compile(r"[\s,\]}]*[/#]?")
+_ANOTHER_VALUE = re.compile(r"""[\s\]}]*[,\[{"'0-9]""")
+_PROSE_AFTER_SCALAR = re.compile(r"\s*(?:`|<\D|#\s|//|/\*)|\s*\n(?:\s*\n\s*[^\W\d]|\s*[*A-Z])")
+_LONGEST_SPELLING = 40  # Of a value that may be spelled in another way. A part of one shows nothing.
 _LONGEST_NAME = 200
 
 
@@ -53,189 +59,82 @@ class ValueRefused(Exception):
 
 
 class Place:
-    """The first character that the grammar refuses of a token, and where in the JSON that would stand."""
+    """Where in the JSON a token was refused."""
 
     def __init__(
-        self, fields: Fields, start: Cursor, begun: bytes, allowed: bytes, wish: str, may_end_number: bool
+        self, fields: Fields, start: Cursor, is_call: bool, begun: bytes, allowed: bytes, refused: bytes
     ) -> None:
         """Before the token, the reply had got to `start` and to the `begun` bytes of a character."""
-        self._fields, self._start, self._begun = fields, start, begun
-        self._cursor = copy.copy(start)
-        self._cursor.feed((begun + allowed).decode(errors="ignore"))
-        self._may_end_number, self._allowed_bytes = may_end_number, len(allowed)
-        self.wish = wish  # From that character on. Empty if the model wants to end its reply.
-
-    def refusal(self) -> ValueRefused | None:
-        """None unless it is plain already that another token here would change a value."""
-        path = self._cursor.path
-        for depth, parts in enumerate(self._fields.along(path)[:-1]):
-            if (limits := enum_limits(parts, (list, dict))) and self._changes_member:
-                return _refusal(self._fields, path[:depth], limits)
-        if self._cursor.container and (limits := self._limits_of_container()):
-            return _refusal(self._fields, path[:-1], limits)
-        if limits := self._limits_of_value():
-            return _refusal(self._fields, path, limits)
-        return None
+        self._fields, self._start, self._begun, self._refused = fields, start, begun, refused
+        self._before, self._is_call, self._token = text_before(start), is_call, allowed + refused
+        self.cursor = copy.copy(start)  # Before the token's first refused byte.
+        self.cursor.feed((begun + allowed).decode(errors="ignore"))
+        self.parts = fields.at(self.cursor.path)
+        self.may_add = False  # As in `Meant`.
 
     @property
-    def needs_lookahead(self) -> bool:
-        if self._begins_value or self._is_in_listed_word:
-            return True
+    def is_after_comma(self) -> bool:
+        """A push from here would begin a member that the model had not wanted."""
+        return self.cursor.state == "before key" and "," in self.cursor.gap
+
+    def judge(self, ahead: bytes, has_ended: bool, is_cut: bool = False) -> Rewrite | None:
+        """The model wrote this, from the refused token on. Raises `ValueRefused` or `Undecided`.
+
+        None if it has begun no answer.
+        """
+        if self._is_amid_value:
+            ahead, has_ended = self._token, False
+        text = self._before + (self._begun + ahead).decode(errors="surrogateescape")
+        if not self._before and self._is_prose(text.lstrip(), has_ended or is_cut):
+            return None
         try:
-            return bool(self.wish and self._goes_on(self.wish, is_over=False))
-        except lookahead.Undecided:
-            return True
+            wanted = self._wanted(text, has_ended, is_cut)
+        except Lost as lost:
+            raise refusal_for(self._fields, lost) from None
+        return Rewrite(Meant(self._fields, wanted, self.may_add), self._before, self._begun)
 
-    def judge(self, ahead: bytes, is_over: bool) -> Rewrite | None:
-        """The model wrote this, from the refused token on. Raises `ValueRefused` or `Undecided`."""
-        cursor, text = self._cursor, ahead[self._allowed_bytes :].decode(errors="replace")
-        is_item, kind = bool(cursor.container and cursor.container.is_list), Meant
-        if self._is_in_listed_word:
-            text = self._start.written + (self._begun + ahead).decode(errors="replace")
-        elif not self._begins_value:
-            if refusal := self._goes_on(text, is_over):
-                raise refusal
-            return None
-        text = text.lstrip()
-        is_whole_list = not cursor.container and text.startswith("[")
-        if is_whole_list and not _JSON_LIST.match(text):  # It began prose or a tag.
-            return None
-        value = lookahead.value_of(text, is_over, is_item)
-        if is_whole_list and not is_scalar(self._parts()):
-            if value == []:  # Nothing is lost if the answer begins anew.
-                return None
-            if value is ... or (len(value) > 1 and not self._fields.may_hold_list()):
-                raise refusal_at(self._fields, [])
-            kind = Several
-        meant = kind(self._fields, cursor.path, value, may_choose=not self._is_in_listed_word)
-        return Rewrite(meant, self._start, self._begun)
+    def _wanted(self, text: str, has_ended: bool, is_cut: bool) -> Said:
+        said, rest = read(text, has_ended)
+        last = said.last
+        if self._is_amid_value:
+            last.text += UNWRITABLE if last.begun else ""
+        elif said.is_whole:
+            self._check_rest(said, rest, has_ended or is_cut)
+        elif not (has_ended or is_cut):
+            raise Undecided
+        elif not last.is_whole and len(last.text) < _LONGEST_SPELLING:
+            last.kind = ""
+        return said
 
     @property
-    def is_before_value(self) -> bool:
-        cursor = self._cursor
-        lacks_colon = cursor.container and not cursor.container.is_list and ":" not in cursor.gap
-        return cursor.state == "before" and not lacks_colon
+    def _is_amid_value(self) -> bool:
+        if self.cursor.state == "word":
+            return self._refused[:1].isdigit()
+        return self.cursor.state == "string" and bool(self._refused) and not enum_words(self.parts)
 
-    @property
-    def is_before_number(self) -> bool:
-        return self.is_before_value and bool(number_limits(self._parts()))
+    def _is_prose(self, text: str, is_over: bool) -> bool:
+        found = _VALUE.match(text, partial=not is_over)
+        if found and found.partial:
+            raise Undecided
+        if found or not is_scalar(self.parts):
+            return not found
+        is_word = number_limits(self.parts) or boolean_limits(self.parts)
+        return not (text[:1].isalnum() if is_word else _BARE_STRING.match(text))
 
-    @property
-    def is_before_answer(self) -> bool:
-        return self.is_before_value and not self._cursor.container
-
-    @property
-    def is_in_string(self) -> bool:
-        return self._cursor.state == "string"
-
-    @property
-    def is_in_quotes(self) -> bool:
-        return self._cursor.is_in_quotes
-
-    @property
-    def _begins_value(self) -> bool:
-        if not self.is_before_value or _NO_VALUE.match(self.wish):
-            return False
-        if self._cursor.container or self.wish.lstrip().startswith(("[", "null")):
-            return True
-        is_word = self.is_before_number or boolean_limits(self._parts())
-        starts = r'[-\w."<>]' if is_word else '[-0-9"]'  # Anything else may begin prose.
-        return is_scalar(self._parts()) and bool(re.match(starts, self.wish.lstrip()))
-
-    @property
-    def _is_begun(self) -> bool:
-        """Earlier tokens hold a part of this string. An enum's word would then be chosen by its spelling."""
-        return self._start.state == "string" and (self._start.written != '"' or bool(self._begun))
-
-    @property
-    def _is_in_listed_word(self) -> bool:
-        is_same_string = self.is_in_string and self._start.container is self._cursor.container
-        return self._is_begun and is_same_string and bool(enum_words(self._parts()))
-
-    def _goes_on(self, text: str, is_over: bool) -> ValueRefused | None:
-        """If this text belongs to the last value, which seemed to have ended."""
-        cursor = self._cursor
-        if cursor.state == "word" and lookahead.continues_number(text, is_over):
-            return _refusal(self._fields, cursor.path, self._number_limits())
-        if cursor.last_string and lookahead.continues_string(cursor.last_string.after + text, is_over):
-            return _refusal(self._fields, path_in(cursor.last_string.container), _ESCAPED)
-        return None
-
-    @property
-    def _changes_member(self) -> bool:
-        """Of a list or an object that an enum lists whole."""
-        cursor = self._cursor
-        if self.is_in_string:
-            return self._is_begun or any(map(str.isdigit, cursor.written + self.wish))
-        is_in_list = bool(cursor.container and cursor.container.is_list)
-        return bool(self._limits_of_value()) or (
-            (is_in_list or self.is_before_value) and not self.wish.isspace()
-        )
-
-    def _limits_of_value(self) -> str:
-        cursor, wish = self._cursor, self.wish
-        is_number = bool(re.match("[-0-9]", cursor.written))
-        goes_on = "\n" not in cursor.gap and not _AFTER_VALUE.match(wish)
-        another = r"\s*[,{0-9]" if is_number else r"\s*[,{\[]" if is_list(self._parts()) else r"\s*[,{]"
-        match cursor.state:
-            case "string" if self._is_in_listed_word:
-                return "" if wish else enum_limits(self._parts(), str)
-            case "string" if re.match(r"[-\u2212.<>\d]", wish) or cursor.written[-1].isdigit():
-                return string_limits(self._parts()) or digit_limits(self._parts())
-            case "string":
-                is_chosen = any(part.enum for part in self._parts())
-                return string_limits(self._parts()) or ("" if is_chosen or not wish else "a valid string")
-            case "word" if is_number and not self._may_end_number:
-                return self._number_limits()
-            case "word" | "after" if is_number and goes_on and not wish.startswith('"'):
-                return self._number_limits()
-            case "word" if not is_number and cursor.written not in _LITERALS:
-                return kind_limits(self._parts()) or "valid JSON"
-            case "word" | "after" if cursor.written in _LITERALS and goes_on and re.match(r"\s*[\w/|]", wish):
-                return kind_limits(self._parts()) or "valid JSON"
-            case "after" if cursor.written.startswith('"') and not _AFTER_STRING.match(cursor.gap + wish):
-                is_chosen = any(part.enum for part in self._parts())
-                return "" if is_chosen else _ESCAPED
-            case "after" if not (cursor.container or self._fields.tool) and re.match(another, wish):
-                return f"a single value: {kind_limits(self._parts())}".removesuffix(": ")
-            case "before key" if is_number and cursor.gap == "," and wish[:1].isdigit():
-                return self._number_limits()
-        return ""
-
-    def _limits_of_container(self) -> str:
-        cursor, container, wish = self._cursor, self._cursor.container, self.wish.lstrip(" \t\r\n")
-        assert container
-        if cursor.state == "string" or (self.wish and not wish):
-            return ""
-        parts, closes = self._fields.at(cursor.path[:-1]), wish[:1] in ("", "]", "}")
-        is_after = cursor.state in ("word", "after")
-        count, adds = container.commas + is_after, wish.startswith(",") if is_after else not closes
-        if container.is_list:
-            if closes and count and not is_after:
-                return list_limits(parts) or "a list with no comma after its last item"
-            if re.match(r"[\[{]" if is_after else ",", wish) or (
-                "\n" in cursor.gap and is_after and wish[:1].isdigit()
-            ):
-                return list_limits(parts) or "a list with one comma between its items"
-            is_full = any(
-                count == part.maxItems or (part.items is False and count == len(part.prefixItems))
-                for part in parts
-            )
-            is_short = any(count < part.minItems for part in parts)
-            return list_limits(parts) if (adds and is_full) or (closes and is_short) else ""
-        if cursor.state == "key":  # One that the schema does not list is the model's, as a string is.
-            listed = (key for part in parts for key in [*part.properties, *part.required])
-            is_free = not any(key.startswith(cursor.written[1:]) for key in listed)
-            return key_limits(parts) if is_free and self._fields.limits_keys(parts) else ""
-        is_full = cursor.state != "before" and any(count == part.maxProperties for part in parts)
-        is_short = any(count < part.minProperties for part in parts)
-        return key_limits(parts) if (adds and is_full) or (closes and is_short) else ""
-
-    def _number_limits(self) -> str:
-        return number_limits(self._parts()) or "a number"
-
-    def _parts(self) -> list[Keywords]:
-        return self._fields.at(self._cursor.path)
+    def _check_rest(self, said: Said, rest: str, is_over: bool) -> None:
+        """What follows the answer may be neither a part of it, nor another."""
+        string, is_inside = self._start.last_string, self._start.container
+        if string and continues_string(("}" if is_inside else string.after) + rest, is_over):
+            raise Lost(path_in(string.container), ESCAPED)
+        if self._is_call or (is_over and _NOTHING.fullmatch(rest)):
+            return
+        if _NOTHING.fullmatch(rest):
+            raise Undecided
+        if said.kind in ("list", "object"):
+            if _ANOTHER_VALUE.match(rest):
+                raise Lost([], f"a single value: {kind_limits(self._fields.at([]))}".removesuffix(": "))
+        elif not _PROSE_AFTER_SCALAR.match(rest):
+            raise Lost([], ESCAPED if said.kind == "string" else "")
 
 
 class _Reading:
@@ -292,17 +191,21 @@ class Facts:
         self._has_limited_strings = bool(re.search('"(?:pattern|format|maxLength)"', constraint.pack()))
         self._drafts: dict[tuple[str, str], Meant] = {}  # Only the last, by its tool and its text.
 
-    def place(self, allowed: Allowed, reply: list[int], refused: int) -> Place | None:
-        """None outside the JSON that a schema holds, and for a character that only needs its escape."""
-        if not (found := self._json_at_end(reply)):
-            return None
+    def is_in_json(self, reply: list[int]) -> bool:
+        return bool(self._fields and self._json_at_end(reply))
+
+    def place(self, allowed: Allowed, reply: list[int], refused: int) -> Place:
+        found = self._json_at_end(reply)
+        assert found
         spelling, taken = self._vocabulary.spell(refused), self._vocabulary.allowed_bytes(allowed, refused)
-        if found[1].state == "before" and spelling[: taken + 1].strip().isalpha() and spelling[taken:]:
-            taken = 0  # A word is judged whole, though "nine" begins as "null" does.
-        wish = spelling[taken:].decode(errors="replace")
-        may_end_number = not taken and self._vocabulary.may_end_number(allowed)
-        place = Place(*found, self._reading.begun, spelling[:taken], wish, may_end_number)
-        return None if place.is_in_quotes and self._vocabulary.can_escape(allowed, reply, refused) else place
+        is_call = self._reading.splitter.has_reached_calls
+        place = Place(*found, is_call, self._reading.begun, spelling[:taken], spelling[taken:])
+        place.may_add = bool(self.second_try(reply)) and not place.is_after_comma  # Its first may have more.
+        return place
+
+    def is_in_quotes(self, reply: list[int]) -> bool:
+        found = self._json_at_end(reply)
+        return bool(found and found[1].is_in_quotes)
 
     def second_try(self, reply: list[int]) -> Rewrite | None:
         """If the reply ends amid arguments that had come before their tool's name, and did not suit it."""
@@ -314,10 +217,11 @@ class Facts:
             return None
         tool = reading.names[-1]
         if (tool, draft) not in self._drafts:
-            self._drafts = {
-                (tool, draft): Meant(self._fields[tool], [], lookahead.value_of(draft, True, False))
-            }
-        return Rewrite(self._drafts[tool, draft], copy.copy(reading.cursor), reading.begun)
+            try:
+                self._drafts = {(tool, draft): Meant(self._fields[tool], read(draft)[0], may_add=True)}
+            except Lost as lost:
+                raise refusal_for(self._fields[tool], lost) from None
+        return Rewrite(self._drafts[tool, draft], reading.arguments[-1], reading.begun)
 
     def limited_string(self, reply: list[int]) -> bytes:
         """From its quote on, if the reply ends amid a string that a short one could break the limits of."""
@@ -330,19 +234,10 @@ class Facts:
         return b""
 
     def for_push(self, place: Place, allowed: Allowed, plain: Allowed) -> Allowed:
-        """The choices in place of a refused token. They may begin a number or a list that is not allowed."""
+        """The choices in place of prose. They may begin a number or a list that is not allowed."""
         vocabulary = self._vocabulary
-        if place.is_before_answer:
-            plain = plain | vocabulary.list_starts
-        if place.is_before_number and (allowed & vocabulary.number_starts).any():
-            return plain | vocabulary.number_starts
-        if (
-            place.is_in_string
-            and not place.wish
-            and (closing := allowed & vocabulary.beginning_with(b'"')).any()
-        ):
-            return closing
-        return plain
+        has_numbers = number_limits(place.parts) and (allowed & vocabulary.number_starts).any()
+        return plain | vocabulary.list_starts | (vocabulary.number_starts if has_numbers else False)
 
     def check_steps(self, reply: list[int]) -> None:
         """Of a whole reply. Calls in an open thought show only once it has ended."""
@@ -376,13 +271,13 @@ class Facts:
         return self._reading
 
 
-def refusal_at(fields: Fields, path: Path) -> ValueRefused:
-    """For a value that can't be written as the model meant it."""
-    levels = fields.along(path)
+def refusal_for(fields: Fields, lost: Lost) -> ValueRefused:
+    levels = fields.along(lost.path)
     for depth, parts in enumerate(levels):
         if listed := enum_limits(parts, (list, dict)):
-            return _refusal(fields, path[:depth], listed)
-    return _refusal(fields, path, list_limits(levels[-1]) or kind_limits(levels[-1]) or "valid JSON")
+            return _refusal(fields, lost.path[:depth], listed)
+    limits = lost.limits or list_limits(levels[-1]) or key_limits(levels[-1]) or kind_limits(levels[-1])
+    return _refusal(fields, lost.path, limits or "valid JSON")
 
 
 def _refusal(fields: Fields, path: Path, limits: str) -> ValueRefused:

@@ -4,7 +4,8 @@ import contextlib
 import json
 import re
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Set
+from typing import NamedTuple
 
 from msgspec import UNSET
 
@@ -30,6 +31,19 @@ _KIND_NAMES = {"string": "a string", "array": "a list", "object": "an object"}
 _LONGEST_LIMIT = 300  # Characters. An enum or a pattern may have far more.
 
 
+class Keys(NamedTuple):
+    """Of an object, whichever of its choices is taken."""
+
+    listed: set[str]
+    required: set[str]
+    invites_others: bool  # As a map does.
+    closed: list[set[str]]  # Those of each choice that allows no others.
+
+    def has_place_beside(self, given: Set[str | None]) -> bool:
+        taken = self.listed & given
+        return self.invites_others or not (taken == self.listed or taken in self.closed)
+
+
 class Fields(Document):
     def __init__(self, root: Json, tool: str = "") -> None:
         super().__init__(root, False, Rules())
@@ -49,31 +63,15 @@ class Fields(Document):
             return levels
         return [[]]
 
-    def has_numbers(self, path: Path) -> bool:
-        return bool(number_limits(self.at(path)))
-
-    def invited(self, path: Path, keys: Iterable[str]) -> list[str]:
-        """Those of these keys that an object lists. A map invites them all."""
+    def keys(self, path: Path) -> Keys:
         parts = self.at(path)
+        required = {key for part in parts for key in part.required}
         listed = {key for part in parts for key, schema in part.properties.items() if schema is not False}
-        is_map = any(part.patternProperties or isinstance(part.additionalProperties, dict) for part in parts)
-        is_free = not any(part.properties or part.additionalProperties is False for part in parts)
-        return [key for key in keys if is_map or is_free or key in listed]
-
-    def may_name(self, key: str) -> bool:
-        """Whether this key may have a place anywhere in the answer."""
-        text = _to_json(self.root)
-        return '"properties": {"' not in text or f"{_to_json(key)}: " in text
-
-    def may_hold_list(self) -> bool:
-        """Whether the whole answer, an object, has a place for one."""
-        keys = [key for part in self.at([]) for key in part.properties]
-        return not keys or any(not is_scalar(self.at([key])) for key in keys)
-
-    def limits_keys(self, parts: list[Keywords]) -> bool:
-        """By a pattern or a length, and not only by listing them."""
-        names = self._parts(part.propertyNames for part in parts)
-        return bool(string_limits(names)) or any(part.patternProperties for part in parts)
+        closed = [set(part.properties) for part in parts if part.additionalProperties is False]
+        is_map = any(
+            part.patternProperties or part.additionalProperties not in (UNSET, False) for part in parts
+        )
+        return Keys(listed | required, required, is_map or not (listed or closed), closed)
 
     def sentences(self) -> Iterator[str]:
         """One for each limited field. A small model heeds them better than the schema's keywords."""
@@ -142,24 +140,13 @@ def enum_words(parts: list[Keywords]) -> list[str]:
     return [value for part in parts for value in part.enum or [] if isinstance(value, str)]
 
 
-def is_list(parts: list[Keywords]) -> bool:
-    return any("array" in _types(part) for part in parts)
-
-
 def is_scalar(parts: list[Keywords]) -> bool:
     kinds = {kind for part in parts for kind in [*_types(part), *map(kind_of, part.enum or [])]}
     return bool(kinds) and kinds.isdisjoint(("array", "object"))
 
 
 def string_limits(parts: list[Keywords]) -> str:
-    """An enum of strings or lists is no limit here, since its purpose is to make the model choose."""
     return _joined(_string(part) for part in parts if part.enum is None)
-
-
-def digit_limits(parts: list[Keywords]) -> str:
-    """An enum of strings with digits. Those are a number's, as in "9600", and so are the model's."""
-    enums = (part.enum for part in parts if part.enum)
-    return _joined(f"one of {_to_json(enum)}" for enum in enums if re.search("[0-9]", str(enum)))
 
 
 def list_limits(parts: list[Keywords]) -> str:
@@ -231,6 +218,8 @@ def _keys(part: Keywords) -> str:
         words.append(f"whose keys meet {_to_json(part.propertyNames)}")
     if part.patternProperties:
         words.append(f"whose keys match {' or '.join(part.patternProperties)}")
+    elif part.properties:
+        words.append(f"with the keys {_to_json(list(part.properties))}")
     return " ".join(["an object", *filter(None, words)]) if any(words) else ""
 
 

@@ -1,302 +1,228 @@
-"""A value that the model wrote once where no schema held it. Written again, it must say the same.
+"""Compares a reply with the answer that its model had wanted. Each difference is `Lost`, but for these:
 
-It may change its spelling: "650" may become 650, True may become true, and an item may gain or lose its list.
+- A value's spelling: "650" and 650, "yes" and true, HIGH and an enum's "high".
+- A list or an object around one value, and quotes around JSON.
+- The order of keys. A key that the schema lacks may give way to one that it lists.
+- A member may go if it is null, or if the schema has no place left for it. One may come if it is required.
 """
 
-import codecs
 import contextlib
-import copy
 import json
 import re
 from collections.abc import Iterator
 from decimal import Decimal
-from functools import cached_property
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
-from shoal.model.text.cursor import Container, Cursor, Path
-from shoal.model.text.limits import Fields, enum_words
+from shoal.model.text.cursor import Path
+from shoal.model.text.limits import Fields, Keys, enum_words, number_limits
+from shoal.model.text.lookahead import Lost, Said, read
 
 _AMOUNT = re.compile(r"([-+]?)[$€£]?((?:[1-9][0-9]{0,2}(?:,[0-9]{3})+|0|[1-9][0-9]*)(?:\.[0-9]+)?|\.[0-9]+)")
-_NUMBER_IN_WORD = re.compile(r"(?:(?<!\w)[-.<>]+)?[0-9]+")
+_NUMBER = re.compile(r"-?(?:0|[1-9][0-9]*)(?:\.[0-9]+)?(?:[eE][-+]?[0-9]+)?")
 _BOOLEANS = {"true": "true", "yes": "true", "1": "true", "false": "false", "no": "false", "0": "false"}
-_UNSAID = object()
-_DUE_BYTES = 2048  # Of an object, in which the values of a look ahead must have come again.
-_STEM = 3  # Letters. With so many in common, a listed word would be chosen for its spelling.
-
-
-class Number(str):
-    """As the model spelled it."""
-
-
-JSON = json.JSONDecoder(parse_int=Number, parse_float=Number, strict=False)
+_NULL = re.compile("(?i:nil|null|none)|NaN|nan")
+_JOINT = re.compile(r"(?<=[^\W\d])[-_ ](?=[^\W\d])|(?<=\d) (?=[^\W\d])")
+_MOST_RESHAPES = 3  # On the way to one value. Each may double the work.
 
 
 class Meant:
-    def __init__(self, fields: Fields, path: Path, value: Any, may_choose: bool = True) -> None:
-        """`may_choose`: whether a word that its enum lacks may give way to a listed one."""
-        self.fields, self.path, self._value, self._may_choose = fields, path, value, may_choose
-        self._spellings: dict[tuple[str | int, ...], list[bytes] | None] = {}
+    def __init__(self, fields: Fields, wanted: Said, may_add: bool = False) -> None:
+        """`may_add`: whether any listed key may come, and not only one that is required."""
+        self.fields, self._wanted, self._may_add = fields, wanted, may_add
 
-    def miss(self, cursor: Cursor, text: bytes) -> Path | None:
-        """The first value that this text would change, if it came after the cursor."""
-        decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
-        now = cursor
-        for was, now in self._moves(cursor, decoder.decode(text)):
-            if (path := self._miss(was, now)) is not None:
-                return path
-        is_spelled = now.state != "string" or self._may_begin(now, decoder.getstate()[0])
-        return None if is_spelled else now.path
+    def is_kept(self, text: str) -> bool:
+        """By JSON that begins so. False if that is not shown yet, and `Lost` if it can't be any more."""
+        return self._keeps(self._wanted, read(text)[0], [], _MOST_RESHAPES)
 
-    def is_written(self, cursor: Cursor, text: bytes) -> bool:
-        return any(self._is_over(*move) for move in self._moves(cursor, text.decode(errors="replace")))
-
-    def loses_value(self, cursor: Cursor, text: bytes) -> bool:
-        """Of those that have no fixed place, and that `miss` therefore can't follow."""
-        return False
-
-    def is_choosing(self, cursor: Cursor) -> bool:
-        """Whether the cursor is in an enum's word, in place of one that the enum lacks."""
-        listed = enum_words(self.fields.at(cursor.path)) if cursor.state == "string" else []
-        return bool(listed) and _letters(str(_single(self._at(cursor.path)))) not in map(_letters, listed)
-
-    def _moves(self, cursor: Cursor, text: str) -> Iterator[tuple[Cursor, Cursor]]:
-        """Before and after each character, until the value is over."""
-        for character in text:
-            was, cursor = cursor, copy.copy(cursor)
-            cursor.feed(character)
-            yield was, cursor
-            if self._is_over(was, cursor):
-                return
-
-    def _is_over(self, was: Cursor, now: Cursor) -> bool:
-        if was.state == "word" and now.state != "word" and was.path == self.path:
-            return True
-        return now.state == "after" and now.path == self.path
-
-    def _miss(self, was: Cursor, now: Cursor) -> Path | None:
-        if was.state == "word" and now.state != "word":
-            if not self._may_begin(was, b"\0"):
-                return was.path
-            if was.path == self.path:
-                return None
-        if was.state == "string" or now.state in ("string", "word"):
-            return None if self._may_begin(now) else now.path
-        if now.container and now.container.outer is was.container:
-            value = self._at(was.path)
-            opened = _as_list(value) if now.container.is_list else _single(value)
-            return None if value is _UNSAID or isinstance(opened, list | dict) else was.path
-        if was.container and not self._keeps_members(was.container, was, now):
-            return was.path[:-1]
-        return None
-
-    def _keeps_members(self, container: Container, was: Cursor, now: Cursor) -> bool:
-        path, is_closed = was.path[:-1], now.container is container.outer
-        if (value := self._at(path)) is _UNSAID:
-            return not (is_closed and len(path) < len(self.path))  # That would leave the value out.
-        if container.is_list:
-            count = len(_as_list(value) or [])
-            if is_closed:
-                return count == container.commas + (was.state != "before")
-            return now.container is container or container.commas + 1 < count
-        members = _single(value) if isinstance(_single(value), dict) else {}
-        left = [key for key in self.fields.invited(path, members) if members[key] is not None]
-        left = [_quoted(key) for key in left if key not in container.keys]
-        if left and "key" in (was.state, now.state):
-            return any(key.startswith(now.written) for key in left) or self._is_unused(
-                path, container, now.written
-            )
-        return not (left and is_closed)
-
-    def _is_unused(self, path: Path, container: Container, begun_key: str) -> bool:
-        keys = (key for part in self.fields.at(path) for key in [*part.properties, *part.required])
-        unused = {*keys, *_single(self._at(path))}.difference(container.keys)
-        return any(_quoted(key).startswith(begun_key) for key in unused)
-
-    def _may_begin(self, cursor: Cursor, more: bytes = b"") -> bool:
-        """Whether one of the value's spellings begins so. Each ends with a zero byte."""
-        path = tuple(cursor.path)
-        if path not in self._spellings:
-            value = self._at(cursor.path)
-            ended = (
-                f"{each}\0".encode(errors="surrogatepass")
-                for each in self._spell(cursor.path, _single(value))
-            )
-            self._spellings[path] = None if value is _UNSAID else list(ended)
-        spellings, begun = self._spellings[path], cursor.written.encode() + more
-        return spellings is None or any(each.startswith(begun) for each in spellings)
-
-    def _spell(self, path: Path, value: Any) -> Iterator[str]:
-        if value is None:
-            yield "null"
-        if not isinstance(value, str | bool):
-            return
-        text = json.dumps(value) if isinstance(value, bool) else value
-        yield from map(_quoted, self._words_for(text, enum_words(self.fields.at(path))))
-        if isinstance(value, Number):
-            yield value
-        if text.lower() in _BOOLEANS and not (isinstance(value, Number) and self.fields.has_numbers(path)):
-            yield _BOOLEANS[text.lower()]
-        yield from _amounts(text)
-
-    def _words_for(self, text: str, listed: list[str]) -> list[str]:
-        if not listed or text in listed:
-            return [text]
-        numbers = _NUMBER_IN_WORD.findall(text)
-        near = [word for word in listed if numbers in ([], _NUMBER_IN_WORD.findall(word))]
-        alike = [word for word in near if _letters(word) == _letters(text)]
-        if not alike and (sense := _BOOLEANS.get(text.lower())):
-            alike = [word for word in near if _BOOLEANS.get(word.lower()) == sense]
-        if alike or not self._may_choose:
-            return alike
-        if numbers:  # It may gain a unit, but not change one.
-            return [word for word in near if _letters(text) in _letters(word)]
-        is_begun = len(text) >= _STEM and any(
-            _letters(word)[:_STEM] == _letters(text)[:_STEM] for word in listed
-        )
-        return [] if is_begun else near
-
-    def _at(self, path: Path) -> Any:
-        if path[: len(self.path)] != self.path:
-            return _UNSAID
-        value = self._value
-        for step in path[len(self.path) :]:
-            members = dict(enumerate(_as_list(value) or [])) if isinstance(step, int) else _single(value)
-            if not isinstance(members, dict) or step not in members:
-                return _UNSAID
-            value = members[step]
-        return value
-
-
-class Several(Meant):
-    """A list of answers, where the whole answer is one object. That may hold several, but not be one of them.
-
-    The model has written only the first. Its values must come again, under their keys or under new ones.
-    """
-
-    def miss(self, cursor: Cursor, text: bytes) -> Path | None:
-        return super().miss(cursor, text) if len(self._value) > 1 else None
-
-    def is_written(self, cursor: Cursor, text: bytes) -> bool:
-        is_owing, is_due = self._account(cursor, text)
-        return (is_due or not is_owing) and super().is_written(cursor, text)
-
-    def loses_value(self, cursor: Cursor, text: bytes) -> bool:
-        return all(self._account(cursor, text))
-
-    def _account(self, cursor: Cursor, text: bytes) -> tuple[bool, bool]:
-        """Whether a value has yet to come, and whether all should have."""
-        owed, keys, cursor = self._owed.copy(), {key for key, _ in self._owed}, copy.copy(cursor)
-        for character in text[:_DUE_BYTES].decode(errors="replace"):
-            was = copy.copy(cursor)
-            cursor.feed(character)
-            if was.container and was.state in ("key", "string", "word") and cursor.state != was.state:
-                key = "" if was.state == "key" else was.container.key
-                with contextlib.suppress(ValueError, StopIteration):
-                    gist = _gist(JSON.decode((cursor if was.is_in_quotes else was).written))
-                    is_new = not key or key not in keys
-                    owed.remove(next(each for each in owed if each[1] == gist and (is_new or each[0] == key)))
-            if cursor.state == "after" and not cursor.container:
-                return bool(owed), True
-        return bool(owed), len(text) >= _DUE_BYTES
-
-    @cached_property
-    def _owed(self) -> list[tuple[str, str]]:
-        leaves = _leaves(self._value[0])
-        return [(key, _gist(value)) for key, value in leaves if not key or self.fields.may_name(key)]
-
-    def _is_over(self, was: Cursor, now: Cursor) -> bool:
-        """It has ended, or has got to a second answer."""
-        if not (was.container and now.container):
-            return now.state == "after"
-        is_comma = now.container.outer is was.container.outer and now.container.commas > was.container.commas
-        is_after_bracket = not was.written
-        return is_comma and (now.container.is_list or is_after_bracket or not self._item_keys)
-
-    def _miss(self, was: Cursor, now: Cursor) -> Path | None:
-        if not now.container:
-            return [] if now.state == "after" else None
-        is_item = not now.container.outer and any(key in self._item_keys for key in now.container.keys[:1])
-        return [] if is_item else None
-
-    def _may_begin(self, cursor: Cursor, more: bytes = b"") -> bool:
+    def covers(self, path: Path) -> bool:
+        """False under a key that the model had not given."""
+        said = self._wanted
+        for depth, step in enumerate(path):
+            if said.kind == "object" and step != "":
+                if not (found := _by_key(said, self.fields.keys(path[:depth])).get(str(step))):
+                    return False
+                said = found[0]
+            elif isinstance(step, int) and step < len(said.values):
+                said = said.values[step]
         return True
 
-    @property
-    def _item_keys(self) -> list[str]:
-        return list(self._value[0]) if isinstance(self._value[0], dict) else []
+    def _keeps(self, wanted: Said, written: Said, path: Path, reshapes: int) -> bool:
+        if not wanted.kind or not written.kind:
+            return not wanted.kind
+        if wanted.kind == written.kind or {wanted.kind, written.kind} == {"string", "word"}:
+            return self._keeps_alike(wanted, written, path, reshapes)
+        for form in _reshaped(wanted, written) if reshapes else []:
+            with contextlib.suppress(Lost):
+                return self._keeps(form, written, path, reshapes - 1)
+        raise Lost(path)
+
+    def _keeps_alike(self, wanted: Said, written: Said, path: Path, reshapes: int) -> bool:
+        if wanted.is_whole and wanted == written:
+            return True
+        if written.kind == "object":
+            is_kept = self._keeps_members(wanted, written, path, reshapes)
+        elif written.kind == "list":
+            is_kept = self._keeps_items(wanted, written, path, reshapes)
+        elif wanted.is_whole:
+            if not any(_may_spell(written, each) for each in self._spellings(wanted, written.kind, path)):
+                raise Lost(path)
+            is_kept = True
+        else:
+            is_kept = _bytes(written.text).startswith(_bytes(wanted.text))
+            if not (is_kept or _may_spell(written, wanted.text)):
+                raise Lost(path)
+        return is_kept and (written.is_whole or not wanted.is_whole)
+
+    def _keeps_items(self, wanted: Said, written: Said, path: Path, reshapes: int) -> bool:
+        more = len(written.values) - len(wanted.values)
+        if (more > 0 and wanted.is_whole) or (more < 0 and written.is_whole):
+            raise Lost(path)
+        pairs = enumerate(zip(wanted.values, written.values, strict=False), written.first)
+        kept = [self._keeps(old, new, [*path, at], reshapes) for at, (old, new) in pairs]
+        return more >= 0 and all(kept)
+
+    def _keeps_members(self, wanted: Said, written: Said, path: Path, reshapes: int) -> bool:
+        keys = self.fields.keys(path)
+        given = _by_key(wanted, keys)
+        names = {key.text for key in written.keys if key.is_whole}
+        owed = {name: values for name, values in given.items() if name not in names}
+        strays = [value for name in owed if name not in keys.listed for value in owed[name] if value.kind]
+        may_add = self._may_add or not wanted.is_whole or not keys.required <= given.keys()
+        kept, added = [], set()
+        for key, value in zip(written.keys, written.values, strict=True):
+            inner = [*path, key.text]
+            if not key.is_whole:
+                due = [*owed, *(keys.listed - names if strays or may_add else [])]
+                if wanted.is_whole and not any(name is not None and _may_spell(key, name) for name in due):
+                    raise Lost(path)
+            elif key.text in given:
+                try:
+                    kept += [self._keeps(each, value, inner, reshapes) for each in given[key.text]]
+                except Lost as lost:
+                    raise Lost(inner, "given only once") if given[key.text][1:] else lost from None
+            elif (key.text in keys.listed or None in given) and _has_rival(value, strays):
+                kept.append(self._takes_stray(strays, value, inner, reshapes))
+            elif may_add and (key.text in keys.listed or not wanted.is_whole):
+                added.add(key.text)
+            else:
+                raise Lost(path)
+        has_place = None in given or keys.has_place_beside((names | owed.keys()) - added)
+        left = [value for name in owed.keys() & keys.listed for value in owed[name]]
+        is_owing = any(each.kind and not _is_null(each) for each in left + (strays if has_place else []))
+        if is_owing and written.is_whole:
+            raise Lost(path)
+        return all(kept) and not is_owing
+
+    def _takes_stray(self, strays: list[Said], written: Said, path: Path, reshapes: int) -> bool:
+        """A new key's value must be one of those that lost their keys."""
+        for stray in strays:
+            with contextlib.suppress(Lost):
+                is_kept = self._keeps(stray, written, path, reshapes)
+                strays.remove(stray)
+                return is_kept
+        raise Lost(path)
+
+    def _spellings(self, wanted: Said, kind: str, path: Path) -> list[str]:
+        text, parts = wanted.text, self.fields.at(path)
+        sense = _BOOLEANS.get(text.lower())
+        if kind == "string":
+            if not (listed := enum_words(parts)):
+                return [] if _is_null(wanted) else [text]
+            alike = [word for word in listed if _letters(word) == _letters(text)]
+            alike = alike or [word for word in listed if sense and _BOOLEANS.get(word.lower()) == sense]
+            return alike if len(alike) == 1 else [text]
+        if _is_null(wanted):
+            return ["null"]
+        words = [sense] if sense and not (text.isdigit() and number_limits(parts)) else []
+        may_be_two = "," in text and (
+            wanted.kind == "word" or any(isinstance(step, int) for step in path[-1:])
+        )
+        amounts = [] if may_be_two else _amounts(text)
+        padded = [f"{each}.0" for each in amounts if wanted.kind == "string"]
+        return [*filter(_NUMBER.fullmatch, [text]), *words, *amounts, *padded]
 
 
 class Rewrite(NamedTuple):
     """A place from which a reply is held to what the model meant."""
 
     meant: Meant
-    cursor: Cursor
-    begun: bytes  # A part of a character that the cursor has not had.
+    before: str  # JSON that leads there.
+    begun: bytes  # Of a character, after that.
 
-    @property
-    def is_choosing(self) -> bool:
-        return self.meant.is_choosing(self.cursor)
+    def loss(self, text: bytes) -> Lost | None:
+        try:
+            self.meant.is_kept(self._with(text))
+        except Lost as lost:
+            return lost.with_traceback(None)
+        return None
 
-    def miss(self, text: bytes) -> Path | None:
-        return self.meant.miss(self.cursor, self.begun + text)
+    def is_settled(self, text: bytes) -> bool:
+        """For better or worse."""
+        try:
+            return self.meant.is_kept(self._with(text))
+        except Lost:
+            return True
 
-    def loses_value(self, text: bytes) -> bool:
-        return self.meant.loses_value(self.cursor, self.begun + text)
+    def _with(self, text: bytes) -> str:
+        return self.before + (self.begun + text).decode(errors="surrogateescape")
 
-    def is_written(self, text: bytes) -> bool:
-        return self.meant.is_written(self.cursor, self.begun + text)
+
+def _reshaped(wanted: Said, written: Said) -> Iterator[Said]:
+    if wanted.is_whole and len(wanted.values) == 1 and wanted.values[0].kind:
+        yield wanted.values[0]
+    if wanted.kind == "string" and wanted.text.startswith(("[", "{")):
+        with contextlib.suppress(Lost):
+            inner, rest = read(wanted.text)
+            if inner.is_whole and not rest.strip():
+                yield inner
+    if written.kind == "list" and not _is_null(wanted):
+        yield Said("list", wanted.is_whole, values=[wanted])
+    elif written.kind == "object":  # Under no key yet, and others may follow.
+        yield Said("object", values=[wanted], keys=[Said()])
+
+
+def _by_key(wanted: Said, keys: Keys) -> dict[str | None, list[Said]]:
+    """In the schema's spelling."""
+    listed = {_letters(name): name for name in sorted(keys.listed)}
+    given: dict[str | None, list[Said]] = {}
+    for key, value in zip(wanted.keys, wanted.values, strict=True):
+        if key.is_whole or value.kind:
+            is_exact = key.text in keys.listed or keys.invites_others
+            name = key.text if is_exact else listed.get(_letters(key.text), key.text)
+            given.setdefault(name if key.kind else None, []).append(value)
+    return given
+
+
+def _has_rival(written: Said, strays: list[Said]) -> bool:
+    """A new number or string beside a stray list is an addition, and the list may still come."""
+    is_scalar = written.kind in ("string", "word")
+    return any(not is_scalar or len(stray.values) < 2 for stray in strays)
+
+
+def _may_spell(written: Said, text: str) -> bool:
+    if written.is_whole:
+        return written.text == text
+    if not written.begun:
+        return _bytes(text).startswith(_bytes(written.text))
+    escape = json.dumps(text[len(written.text) :][:1])[1:].replace("/", r"\/")
+    return text.startswith(written.text) and escape.startswith(written.begun.lower())
 
 
 def _amounts(text: str) -> list[str]:
-    """As JSON's numbers, the shortest last."""
+    """As JSON's numbers."""
     if not (amount := _AMOUNT.fullmatch(text.strip().replace("\u2212", "-"))):
         return []
     plain = f"{Decimal(amount[1] + amount[2].replace(',', '')):f}"
-    return [plain, plain.rstrip("0").rstrip(".") if "." in plain else plain]
+    return [plain, plain.rstrip("0").rstrip(".")] if "." in plain else [plain]
 
 
-def _leaves(value: Any) -> Iterator[tuple[str, str | bool]]:
-    """Each string, number and boolean, with the nearest key."""
-    unseen = [("", value)]
-    while unseen:
-        key, value = unseen.pop()
-        if isinstance(value, dict):
-            unseen += value.items()
-        elif isinstance(value, list):
-            unseen += ((key, item) for item in value)
-        elif value is not None:
-            yield key, value
-
-
-def _gist(value: object) -> str:
-    """The same for each spelling of a value."""
-    text = [_letters(str(value)), *_amounts(str(value))][-1]
-    return _BOOLEANS.get(text, text)
-
-
-def _as_list(value: Any) -> list[Any] | None:
-    value = _unpacked(value)
-    return value if value is None or isinstance(value, list) else [value]
-
-
-def _single(value: Any) -> Any:
-    """A list of any other length is no single value."""
-    if isinstance(value, list):
-        return _single(value[0]) if len(value) == 1 else ...
-    return value
-
-
-def _unpacked(value: Any) -> Any:
-    """Models put whole lists in quotes too."""
-    if isinstance(value, str) and value.startswith("["):
-        with contextlib.suppress(ValueError, RecursionError):
-            return JSON.decode(value)
-    return value
+def _is_null(said: Said) -> bool:
+    return said.kind == "word" and bool(_NULL.fullmatch(said.text))
 
 
 def _letters(word: str) -> str:
-    return re.sub(r"(?<=\w)[-_ ](?=\w)", "", word).casefold()
+    return _JOINT.sub("", word).casefold()
 
 
-def _quoted(text: str) -> str:
-    return json.dumps(text, ensure_ascii=False)
+def _bytes(text: str) -> bytes:
+    return text.encode(errors="surrogateescape")

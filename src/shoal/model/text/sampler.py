@@ -7,6 +7,7 @@ Under a grammar, a pick may raise `TakeBack`. A caller that is sure of its logit
 It may also raise `ValueRefused`, which ends the reply.
 """
 
+import statistics
 from collections.abc import Sequence
 from functools import cached_property
 from typing import NamedTuple
@@ -18,7 +19,7 @@ from shoal.model.arithmetic import TABLE_STEPS, Floats
 from shoal.model.text import lookahead
 from shoal.model.text.constraints import Constraint
 from shoal.model.text.doubts import Doubts, TakeBack
-from shoal.model.text.facts import Facts, ValueRefused, refusal_at
+from shoal.model.text.facts import Facts, Place, ValueRefused, refusal_for
 from shoal.model.text.grammar import Allowed, Follower, Vocabulary
 from shoal.model.text.meant import Rewrite
 from shoal.model.text.options import Options
@@ -112,96 +113,125 @@ class Sampler:
         if (allowed := self._follower.allowed_after(reply)) is None:
             return self._look_ahead(int(logits.argmax()), tokens, position)
         try:
-            token = self._hold(token, self.doubts.left(allowed, position), logits, tokens, reply)
+            held = self._hold(token, self.doubts.left(allowed, position), logits, tokens, reply)
         except ValueRefused:
             if (unlucky := self.doubts.first_unlucky(tokens, position)) is None:
                 raise
             raise TakeBack(unlucky, b"", position - unlucky) from None
-        self.doubts.check_rewrites(tokens, position, token)
-        return token
+        if allowed[held]:
+            self.doubts.check_rewrites(
+                tokens, position, held, int(logits.argmax()) if held == token else held
+            )
+        return held
 
     def _hold(
         self, token: int, left: Allowed, logits: Floats, tokens: Sequence[int], reply: list[int]
     ) -> int:
         """To its grammar, and to what the model has meant."""
         position, likeliest = self._reply_start + len(reply), int(logits.argmax())
-        self.doubts.note_draw(reply, token, token == likeliest)
+        self.doubts.forget_draws(reply)
         if self._facts and token != likeliest and left[token] and left[likeliest]:
-            if self.doubts.has_tried(position) and not self._options.uncalled:
+            if self.doubts.tries(position) and not self._options.uncalled:
                 token = likeliest
             elif string := self._facts.limited_string(reply):
                 self.doubts.note_unlucky([*reply, token], string + self._vocabulary.spell(token))
-        rewrite = self.doubts.rewrites.get(position)
-        second_try = self._facts.second_try(reply) if self._facts else None
-        is_dictated = rewrite or (
-            second_try and self._changes(token, second_try) and not second_try.is_choosing
-        )
-        if not (left[token] or is_dictated):
-            token = self._or_replaced(token, left, logits, reply, position)
+        if self._facts and self._facts.is_in_json(reply):
+            # Only the likeliest token ends a reply with an error. An unlucky draw gives way to it.
+            token = self._in_json(self._facts, token if left[token] else likeliest, left, logits, reply)
+        elif not left[token]:
+            token = self._pushed(self._vocabulary.plainest(left, reply, token), logits, position)
             self.doubts.check_push(tokens, position, float(logits.max() - logits[token]))
-        if is_dictated or (left[token] and self._changes(token, second_try)):
-            token = self._as_meant(token, left, logits, [each for each in (rewrite, second_try) if each])
         self.doubts.check(tokens, position, token)
         if token in self._end_tokens and has_long_steps(self._options.grammar):  # Also for a toy.
             Facts(self._vocabulary, Constraint.unpack(self._options.grammar)).check_steps(reply)
         return token
 
-    def _or_replaced(
-        self,
-        token: int,
-        allowed: Allowed,
-        logits: Floats,
-        reply: list[int],
-        position: int,
-        is_pushed: bool = False,
-    ) -> int:
-        """Only the model's likeliest token ends a reply with an error. An unlucky draw gives way to that."""
+    def _in_json(self, facts: Facts, token: int, allowed: Allowed, logits: Floats, reply: list[int]) -> int:
+        """A refused token is returned only to begin a look ahead."""
+        position, second_try = self._reply_start + len(reply), facts.second_try(reply)
+        rewrites = [each for each in (self.doubts.rewrites.get(position), second_try) if each]
+
+        def as_meant(*more: Rewrite) -> int:
+            return self._as_meant(facts, token, allowed, logits, reply, [*more, *rewrites])
+
         if allowed[token]:
-            return token
-        likeliest = int(logits.argmax())
-        choices = self._vocabulary.plainest(allowed, reply, token)
-        place = self._facts.place(allowed, reply, token) if self._facts else None
-        if self._facts and place:
-            refusal = place.refusal()
-            if refusal and token == likeliest:
-                raise refusal
-            is_open = not refusal and not self.doubts.has_tried(position) and place.needs_lookahead
-            if is_open and token == likeliest:
-                self.doubts.depart([*reply, token], place)
+            if not (second_try and (lost := second_try.loss(self.doubts.spell([token])))):
                 return token
-            if refusal or is_open:
-                return self._or_replaced(likeliest, allowed, logits, reply, position, is_pushed)
-            if not is_pushed:
-                choices = self._facts.for_push(place, allowed, choices)
-        logits = np.where(choices, logits, np.float32(-np.inf))
-        drawn = self._draw_from_best(logits.copy(), ~self._seed, position)  # The same seed would bias it.
-        return self._or_replaced(drawn, allowed, logits, reply, position, is_pushed=True)
+            # Only the model can say that a value belongs under another key.
+            if not second_try.meant.covers(lost.path) and second_try.loss(
+                self.doubts.spell([int(logits.argmax())])
+            ):
+                raise refusal_for(second_try.meant.fields, lost)
+            return as_meant()
+        place = facts.place(allowed, reply, token)
+        is_known = second_try and not place.is_after_comma and second_try.meant.covers(place.cursor.path)
+        if is_known or position in self.doubts.rewrites:
+            return as_meant()
+        if not self.doubts.tries(position):
+            try:
+                rewrite = place.judge(self._vocabulary.spell(token), token in self._end_tokens)
+            except lookahead.Undecided:
+                return self._depart(token, reply, place)
+            if rewrite:
+                kept = as_meant(rewrite)  # If no token will do, an unlucky draw may still be taken back.
+                return kept if token in self._end_tokens else self._depart(token, reply, place)
+        # It wants prose, so its wish is the likeliest beginning of a value, unless that was prose too.
+        plain = self._vocabulary.plainest(allowed, reply, token)
+        wish = int(np.where(facts.for_push(place, allowed, plain), logits, -np.inf).argmax())
+        if allowed[wish] or self.doubts.tries(position) > 1:
+            return self._pushed(plain, logits, position)
+        return self._depart(wish, reply, facts.place(allowed, reply, wish))
+
+    def _pushed(self, choices: Allowed, logits: Floats, position: int) -> int:
+        """The first draw's seed would bias it."""
+        return self._draw_from_best(np.where(choices, logits, np.float32(-np.inf)), ~self._seed, position)
+
+    def _depart(self, token: int, reply: list[int], place: Place) -> int:
+        self.doubts.depart([*reply, token], place)
+        return token
 
     def _look_ahead(self, likeliest: int, tokens: Sequence[int], position: int) -> int:
-        """The reply has left its grammar. The model goes on until it is plain what it means."""
+        """The reply has left its grammar. The model goes on until it has said what it means."""
         if not (departure := self.doubts.departure(tokens, position)):
             return likeliest
         start, place = departure
-        is_over = likeliest in self._end_tokens or position - start >= lookahead.MOST_TOKENS
         ahead = b"".join(map(self._vocabulary.spell, [*tokens[start:position], likeliest]))
         try:
-            raise TakeBack(start, b"", position - start, place.judge(ahead, is_over))
+            rewrite = place.judge(
+                ahead, likeliest in self._end_tokens, position - start >= lookahead.MOST_TOKENS
+            )
         except lookahead.Undecided:
             return likeliest
+        raise TakeBack(start, b"", position - start, rewrite)
 
-    def _changes(self, token: int, rewrite: Rewrite | None) -> bool:
-        return rewrite is not None and rewrite.miss(self.doubts.spell([token])) is not None
-
-    def _as_meant(self, wanted: int, allowed: Allowed, logits: Floats, rewrites: list[Rewrite]) -> int:
+    def _as_meant(
+        self,
+        facts: Facts,
+        wanted: int,
+        allowed: Allowed,
+        logits: Floats,
+        reply: list[int],
+        rewrites: list[Rewrite],
+    ) -> int:
         """The likeliest token that changes no value. Beyond the first few, one byte must do."""
-        first, candidates = rewrites[0], np.flatnonzero(allowed)
+        vocabulary, candidates = self._vocabulary, np.flatnonzero(allowed)
         ranked = candidates[np.argsort(-logits[candidates], kind="stable")]
-        for token in map(int, [*ranked[:_TRIED_TOKENS], *ranked[self._vocabulary.single_bytes[ranked]]]):
-            is_padding = self._vocabulary.spell(token).isspace() and not first.cursor.is_in_quotes
-            if not (is_padding or any(self._changes(token, each) for each in rewrites)):
+        plain = ranked[vocabulary.plainest(allowed, reply, wanted)[ranked]]
+        tried = *plain[:_TRIED_TOKENS], *ranked[:_TRIED_TOKENS], *ranked[vocabulary.single_bytes[ranked]]
+        may_be_blank = facts.is_in_quotes(reply)  # Elsewhere it would only put the question off.
+        for token in dict.fromkeys(map(int, tried)):
+            is_padding = vocabulary.spell(token).isspace() and not may_be_blank
+            if not (is_padding or any(each.loss(self.doubts.spell([token])) for each in rewrites)):
                 return token
-        path = first.miss(self.doubts.spell([wanted]))
-        raise refusal_at(first.meant.fields, first.meant.path if path is None else path)
+        raise refusal_for(rewrites[0].meant.fields, self._blamed(plain[:_TRIED_TOKENS].tolist(), rewrites))
+
+    def _blamed(self, tried: Sequence[int], rewrites: list[Rewrite]) -> lookahead.Lost:
+        """What most of these tokens would lose."""
+        losses = [each.loss(self.doubts.spell([token])) for token in tried for each in rewrites]
+        path, limits = statistics.mode(
+            [(tuple(lost.path), lost.limits) for lost in losses if lost] or [((), "")]
+        )
+        return lookahead.Lost(list(path), limits)
 
     def _steer(self, logits: Floats, tokens: Sequence[int], reply: list[int]) -> Floats:
         """Each step is one rounded float32 operation, so every machine gets the same bits."""
