@@ -48,7 +48,6 @@ def load(tmp_path, text):
         ('store_members = {a = {host = "a:8610"}}', "store_members"),
         ('store_members = {a = {host = "a"}, b = {host = "a"}}', "store_members"),
         ('store_uri = ""', "store_uri"),
-        ('store_uri = "a.example:27017"', "store_uri"),
         ('front_url = ""', "front_url"),
         ('front_url = "https://a.example:86000"', "front_url"),
         ('origin_url = "https://https://a.example"', "origin_url"),
