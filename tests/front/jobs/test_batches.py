@@ -13,8 +13,9 @@ from openai.types import Batch, FileObject
 
 from shoal.front.jobs import batch_runs, files, lines, storage
 from shoal.front.jobs.roster import Roster
+from tests.front.engines.test_long_prompts import report
 from tests.front.jobs.clients import jsonl, line, once, results, submit, sweep_after
-from tests.front.scripted import until
+from tests.front.scripted import chat, until
 
 THREE = [line(name, f"the sea é {name}", seed=seed) for seed, name in enumerate("abc")]
 TEXT = "".join(json.dumps(each, ensure_ascii=False) + "\n" for each in THREE)
@@ -251,3 +252,14 @@ async def test_a_line_is_the_lowest_class_of_work_and_keeps_no_old_version(rig, 
     rig.serve(rig.models[1], rig.models[0])
     (good,), _ = await outcome(here, batch)
     assert starved.stopped and good["response"]["body"]["system_fingerprint"] == rig.models[1].version
+
+
+async def test_lines_avoid_an_engine_that_is_crowded_with_batch_work_and_chats_do_not(rig, here):
+    crowded = rig.engines[0]
+    await report(rig, [crowded], batch_chats=500)
+    many = [line(str(number), f"the sea {number}") for number in range(24)]
+    await outcome(here, await submit(here, jsonl(many)))
+    assert crowded not in [(await rig.next_stream()).engine for _ in many]
+    for number in range(len(many)):
+        await rig.ask(chat(f"the sky {number}"))
+    assert crowded in [(await rig.next_stream()).engine for _ in many]

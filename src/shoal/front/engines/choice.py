@@ -91,16 +91,17 @@ def rank(engines: Iterable[E], opening: bytes) -> list[E]:
     )
 
 
-def choose(ranked: Sequence[E], wish: Wish) -> E | None:
-    """None if no engine has room."""
+def choose(ranked: Sequence[E], wish: Wish, is_batch: bool = False) -> E | None:
+    """None if no engine has room. Batch work yields to chats, so it crowds only its own kind."""
     with_room = [engine for engine in ranked if engine.room > 0]
     if not with_room:
         return None
     fewest_lacking = min(engine.load.lacking_layers for engine in with_room)
     with_room = [engine for engine in with_room if engine.load.lacking_layers == fewest_lacking]
+    chats = {engine: engine.chats + (engine.load.batch_chats if is_batch else 0) for engine in ranked}
     sharing = [engine for engine in ranked if not engine.is_spared] or ranked
-    crowded = CROWDED_FACTOR * sum(engine.chats for engine in sharing) / len(sharing) + CROWDED_SLACK
-    calm = [engine for engine in with_room if engine.chats <= crowded] or with_room
+    crowded = CROWDED_FACTOR * sum(chats[engine] for engine in sharing) / len(sharing) + CROWDED_SLACK
+    calm = [engine for engine in with_room if chats[engine] <= crowded] or with_room
     is_long = wish.tokens >= LONG_PROMPT_TOKENS
     # Reading a long conversation again is worse than any crowd.
     bearable = with_room if is_long and wish.is_later_turn else calm
@@ -111,8 +112,8 @@ def choose(ranked: Sequence[E], wish: Wish) -> E | None:
         worthwhile = min(map(wish.new_tokens, quick)) - LONG_PROMPT_TOKENS
         calm = [engine for engine in calm if not engine.is_spared or wish.new_tokens(engine) <= worthwhile]
     # A popular prefix draws chats only until its holders are busier, so it comes to be held everywhere.
-    most_chats = calm[0].chats + CROWDED_SLACK
-    fair = [engine for engine in calm if engine.chats <= most_chats]
+    most_chats = chats[calm[0]] + CROWDED_SLACK
+    fair = [engine for engine in calm if chats[engine] <= most_chats]
     fewest_tokens = min(map(wish.new_tokens, fair))
     holders = [engine for engine in fair if wish.new_tokens(engine) == fewest_tokens]
     if fewest_tokens < LONG_PROMPT_TOKENS:

@@ -22,7 +22,7 @@ class Placement:
             return None
         copies = [engine for name in self.copies for engine in untried if engine.name == name]
         # Admission has let the request in, so even an engine that reports no room is asked.
-        engine = copies[0] if copies else choose(untried, wish) or untried[0]
+        engine = copies[0] if copies else choose(untried, wish, self._start.is_batch) or untried[0]
         return engine, copies[1].name if len(copies) > 1 else mirror_of(engine, untried)
 
     def mirror_for(self, engine: RemoteEngine, length: int) -> str | None:
