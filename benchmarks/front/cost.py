@@ -28,7 +28,7 @@ from shoal.wire.bearer import bearer
 from shoal.wire.tls import client_context
 
 ROUNDS, CONNECTIONS, STREAMS = 3, 64, 5000
-WARM_S, MEASURE_S = 2.0, 8.0
+WARM_S, MEASURE_S, ROUND_S = 2.0, 8.0, 280.0
 MOST_SHARE = 0.5
 
 
@@ -56,6 +56,13 @@ class Load:
         raise AssertionError("a stream ended")
 
 
+def open_session(coordinator: LocalCoordinator) -> aiohttp.ClientSession:
+    """It offers X25519, as browsers do. With P-384, opening the streams takes minutes."""
+    tls = client_context(coordinator.settings.ca_file)
+    tls.set_ecdh_curve("X25519")
+    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=tls))
+
+
 async def add_key(session: aiohttp.ClientSession, coordinator: LocalCoordinator) -> None:
     account, admin = (
         {"name": "ada", "chats": 0, "requests_per_minute": 0},
@@ -79,8 +86,7 @@ async def cpu_us(front: psutil.Process, count: Callable[[], int], tasks: list[as
 async def measure() -> dict[str, float]:
     async with three_fronts(tls=True, count=1, api_keys=True) as [coordinator]:
         front, figures = child(coordinator, "shoal.front"), {}
-        connector = aiohttp.TCPConnector(limit=0, ssl=client_context(coordinator.settings.ca_file))
-        async with aiohttp.ClientSession(connector=connector) as session:
+        async with asyncio.timeout(ROUND_S), open_session(coordinator) as session:
             await add_key(session, coordinator)
             load = Load(session, coordinator.url)
             for name, has_id in ("request with an id", True), ("request without", False):
@@ -96,7 +102,9 @@ async def measure() -> dict[str, float]:
 
 def main(baseline: str) -> None:
     def run(python: str) -> dict[str, float]:
-        return json.loads(subprocess.check_output([python, "-m", "benchmarks.front.cost", "--once"]))
+        figures = json.loads(subprocess.check_output([python, "-m", "benchmarks.front.cost", "--once"]))
+        print(f"{python}: {figures}", flush=True)
+        return figures
 
     rounds, missed = [(run(baseline), run(sys.executable)) for _ in range(ROUNDS)], []
     for name in rounds[0][0]:
