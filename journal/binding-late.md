@@ -41,19 +41,31 @@ The seed derives from the id, as before. The version's name and defaults don't f
 Once both the answer and the version are gone, other content gets 410 and not 409.
 
 0.2.1 would bind such an id afresh, and after a publish give it a second answer. So while one of its fronts may serve, a front makes plain ids and stores them.
-An independent review (model-run) replaced the first rule for that:
+The rule for that took three tries. An independent review (model-run) found the first one's fault.
 
 | when to sign | verdict |
 | --- | --- |
 | An hour after the last old front left the map | The first rule. A front can be away for longer, and a restart forgot the hour |
+| Once every coordinator that ever beat in the store's mark has last done so upgraded | The second. Installing 0.2.1 again gave a second answer, and only the manual stood in its way. A coordinator that had left for good stopped all signing |
 | Always, but with ids of 256 characters, which 0.2.1 refuses | Sound in every case. But every chunk of every stream would pay for one upgrade, for good |
-| After making the store one that 0.2.1 refuses | An upgrade that failed at the last host could not start the old release again |
-| **Once every coordinator that ever beat in the store's mark has last done so upgraded** | Chosen, and the only other one built |
+| After making the store one that 0.2.1 refuses, as soon as the last coordinator is upgraded | An upgrade that failed at the last host, or at the only one, could not be taken back |
+| The same, by an operator's command | A step that nobody misses until the store is full |
+| **The same, after a day of service in which 0.2.1 took no part** | Chosen. That day stores about 0.7 GB of bindings (derived), as each day of 0.2.1 did |
 
-The mark never forgets a name, where the leader forgets a member after `away_s`. Each beat adds its name to a new field, which any beat of 0.2.1 drops whole.
-A restore or forced start keeps the names that were not upgraded. If one of them never returns, fronts store every binding, as 0.2.1 did.
-The rule can't foresee an operator who installs 0.2.1 again after ids were signed.
-In one rolling upgrade of three real coordinators, ids stayed plain even once the last old one had left the map, and were signed after it came back upgraded. All 674 replies were exact.
+The day is counted in one coordinator's beats, in a field that any beat of 0.2.1 drops. By a clock, a cluster that was off for a day in mid-upgrade could come back
+with most of its coordinators shut out. A store that 0.3.0 founded is upgraded from the start. Restores and forced starts keep the state, and a folder that has seen it
+gives it to any store that it serves. So an older backup does not open the way for 0.2.1, unless 0.2.1 itself restores that, which gives up later ids as any restore does.
+
+0.2.1 checks no format number, so the refusal had to come from what it does check:
+
+| what 0.2.1 finds | verdict |
+| --- | --- |
+| Another secret in the mark, or a doubted mark | Its message advises `force-start`, which would clear that |
+| The key of a half-done restore | It advises a restore, and this release would have to tell the two apart everywhere |
+| **A mark that it can't decode** | Chosen. Serving, forcing and restoring all read the mark first. The price is a traceback in place of a sentence |
+
+`benchmarks/cluster/downgrade.py` plays this with 0.2.1 itself, and passed on SQLite and on three MongoDB members. With a mark that it could read, 0.2.1 gave the retry a second answer there.
+Releases before 0.2.1 read no mark, so this does not stop them.
 
 That review also read the new order for other ways to a second answer, and found none. A look-up reads only what a majority has, so it shows no binding that can be rolled back.
 A loser's chat has another key unless its content, revision, version and seed are the winner's. A stale binding of 0.2.1 is read again before it runs.

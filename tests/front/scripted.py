@@ -33,6 +33,7 @@ from shoal.model.text.scores import Scores
 from shoal.model.text.tokenizer import Text
 from shoal.model.toy import toy_words
 from shoal.model.trunk.sampling import FIRST_DIGEST
+from shoal.store import mark
 from shoal.store.base import StoreAway
 from shoal.store.sqlite import SqliteStore
 from shoal.wire.chat_messages import (
@@ -215,6 +216,7 @@ class Rig:
 
     async def start(self, **settings: Any) -> None:
         self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+        await self.store.real.put_if_absent(mark.KEY, b'{"id": "new", "is_upgraded": true}')
         self._processes = [await engine.listen() for engine in self.engines]
         for name in ("c0", "c1"):
             self.roles.append(self._role(name, settings))

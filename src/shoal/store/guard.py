@@ -245,6 +245,7 @@ class Guarded:
         first = Mark(mark.new_id(), founded=is_empty, secret=self._expected.secret())
         if is_empty and may_found:
             first = replace(mark.successor(first.id, seen), founded=True, secret=first.secret)
+        first = replace(first, is_upgraded=is_empty)
         return mark.decode((await store.put_if_absent(mark.KEY, mark.encode(first))).value)
 
     def _another(self) -> NotTheLatest:

@@ -30,6 +30,8 @@ KEY = "mark"
 RESTORING = "restoring"  # While this key exists, the store holds nothing but part of a backup.
 TRIED = "tried/"  # In `past`, before a name that a forced start stands for. No store need have had it.
 TRIAL = "trial/"  # In `past`, before a declared trial's identity. A beat of 0.2.1 would drop a new field.
+UPGRADE_BEATS = 172_800  # Of one coordinator, which takes a day or more. An outage adds none.
+_UNREADABLE_BEFORE = {"paces": "0.3.0"}  # 0.2.1 needs an object there, even to restore or to force a store.
 
 
 class Mark(msgspec.Struct, frozen=True):
@@ -41,16 +43,17 @@ class Mark(msgspec.Struct, frozen=True):
     beats: dict[str, int] = {}
     owed: bool = False  # The keys must be suspended and the epoch raised before it serves.
     doubted: bool = False  # A coordinator has seen it further on.
-    # Those of `beats` whose last one was of 0.3.0 or later. A beat of 0.2.1 empties it.
-    upgraded: frozenset[str] = frozenset()
-
-    @property
-    def not_upgraded(self) -> set[str]:
-        """The coordinators that may come back with 0.2.1, however long they have been away."""
-        return self.beats.keys() - self.upgraded
+    is_upgraded: bool = False  # For good. 0.2.1 can't read it then, so fronts may sign ids.
+    new_beats: dict[str, int] = {}  # Until then, those since the last beat of 0.2.1, which drops them.
 
     def without_beats(self) -> "Mark":
-        return replace(self, beats={}, upgraded=frozenset())
+        return replace(self, beats={}, new_beats={})
+
+    def after_beat(self, name: str) -> "Mark":
+        mark = replace(self, beats=self.beats | {name: self.beats.get(name, 0) + 1})
+        if self.is_upgraded or (count := self.new_beats.get(name, 0) + 1) >= UPGRADE_BEATS:
+            return replace(mark, is_upgraded=True, new_beats={})
+        return replace(mark, new_beats=self.new_beats | {name: count})
 
     @property
     def is_trial(self) -> bool:
@@ -88,6 +91,7 @@ def seen_after(last: Seen | None, mark: Mark) -> Seen:
     """For this folder, the store succeeds all that it has seen, even if the restore knew nothing of those."""
     last = last or Seen(mark.id)
     past = mark.past | last.past | ({last.id} - {mark.id})
+    mark = replace(mark, is_upgraded=mark.is_upgraded or last.is_upgraded)
     return Seen(**asdict(replace(mark, past=past)), replaced=last.replaced if mark.is_trial else past)
 
 
@@ -104,7 +108,7 @@ def new_id() -> str:
 
 
 def encode(mark: Mark) -> bytes:
-    return msgspec.json.encode(mark)
+    return msgspec.json.encode(asdict(mark) | _UNREADABLE_BEFORE if mark.is_upgraded else mark)
 
 
 def decode(value: bytes) -> Mark:
@@ -115,8 +119,8 @@ def successor(name: str, *earlier: Mark | None) -> Mark:
     known = [mark for mark in earlier if mark]
     begun = max([int(time.time()), *(mark.begun + 1 for mark in known)])
     past = frozenset(each for mark in known for each in (mark.id, *mark.past))
-    beats = {each: 0 for mark in known for each in mark.not_upgraded}
-    return Mark(name, begun, secret=known[0].secret if known else "", past=past, beats=beats)
+    is_upgraded = any(mark.is_upgraded for mark in known)
+    return Mark(name, begun, secret=known[0].secret if known else "", past=past, is_upgraded=is_upgraded)
 
 
 async def read(store: Store) -> Mark | None:
@@ -136,8 +140,7 @@ async def beat(store: Store, name: str, of: Mark, secret: str) -> Mark | None:
     while record and (mark := decode(record.value)).id == of.id:
         if mark.is_behind(of):
             break
-        beats = mark.beats | {name: mark.beats.get(name, 0) + 1}
-        mark = replace(mark, beats=beats, upgraded=mark.upgraded | {name})
+        mark = replace(mark, is_upgraded=mark.is_upgraded or of.is_upgraded).after_beat(name)
         mark = replace(mark, secret=mark.secret or secret)  # An old backup names none.
         if await store.cas(KEY, record.revision, encode(mark)):
             return mark
@@ -209,7 +212,8 @@ class Witness:
         return _decode_seen(value) if value else None
 
     async def save(self, mark: Mark) -> None:
-        await asyncio.to_thread(write_whole, self.path, summed.with_sum(encode(mark)))
+        """0.2.1 can read it, so that it can restore a backup from before the upgrade."""
+        await asyncio.to_thread(write_whole, self.path, summed.with_sum(msgspec.json.encode(mark)))
         self.allow_founding(False)
 
     @property

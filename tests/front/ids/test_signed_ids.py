@@ -73,30 +73,27 @@ async def test_beside_a_front_that_reads_no_signature_the_store_has_the_binding(
     await assert_stored(rig)
 
 
-async def beat(rig: Rig, *names: str) -> None:
-    for name in names:
-        assert await mark.beat(rig.store.real, name, await mark.read(rig.store.real), "")
+@pytest.mark.parametrize("has_mark", [False, True])
+async def test_so_it_has_for_as_long_as_the_old_release_could_serve_again(rig: Rig, monkeypatch, has_mark):
+    monkeypatch.setattr(versions, "WATCH_S", 0.05)
+    monkeypatch.setattr(mark, "UPGRADE_BEATS", 2)
+    store, old = rig.store.real, b'{"id": "of 0.2.1", "beats": {"c0": 9, "c1": 9}}'
 
+    async def beat(*names: str) -> None:
+        await store.put_if_absent(mark.KEY, old)
+        for name in names:
+            assert await mark.beat(store, name, mark.decode(old), "")
 
-async def look_as_new_fronts(rig: Rig) -> None:
-    """Returns once they sign, or have each read the mark and come back for it."""
+    await store.delete(mark.KEY)
+    if has_mark:
+        await beat("c0", "c1")
     rig.store.calls.clear()
     for front in rig.fronts:
-        front._versions.are_all_upgraded = False
+        front._versions._is_store_upgraded = False
     await until(lambda: rig.fronts[0]._versions.may_sign or rig.store.calls.count("get") >= 4)
-
-
-@pytest.mark.parametrize("is_forced", [False, True])
-async def test_so_it_has_until_one_that_is_away_comes_back_upgraded(rig: Rig, monkeypatch, is_forced):
-    monkeypatch.setattr(versions, "WATCH_S", 0.05)
-    await rig.store.real.put_if_absent(mark.KEY, b'{"id": "of 0.2.1", "beats": {"c0": 9, "c1": 9, "c2": 9}}')
-    if is_forced:
-        await mark.set_back(rig.store.real, "forced")
-    await beat(rig, "c0", "c1")
-    await look_as_new_fronts(rig)
     await assert_stored(rig)
 
-    await beat(rig, "c2")
+    await beat("c0", "c0")
     await until(lambda: rig.fronts[0]._versions.may_sign)
     assert SignedId.read((await rig.ask(chat()))[1]["shoal"]["request_id"])
 

@@ -22,7 +22,7 @@ class Versions:
     def __init__(self, role: Role, around: ChatSurroundings) -> None:
         self.old = OldVersions(role.settings.old_version_s)
         self._role, self._engines, self._bulletins = role, around.engines, around.bulletins
-        self.are_all_upgraded = False  # Of the coordinators that ever served the store, in the map or not.
+        self._is_store_upgraded = False  # Then 0.2.1 never serves it again.
 
     async def serving(self, request: Request) -> str:
         trusted = self._role.map if self._is_map_trusted(time.monotonic()) else None
@@ -83,16 +83,14 @@ class Versions:
     @property
     def may_sign(self) -> bool:
         """A front that can't read a signed id would bind it afresh, and might give a second answer."""
-        return self.are_all_upgraded and not self.are_fronts_mixed
+        return self._is_store_upgraded and not self.are_fronts_mixed
 
     async def watch_forever(self, store: Store) -> None:
         while True:
-            if self._role.map and self.are_fronts_mixed:
-                self.are_all_upgraded = False
-            elif not self.are_all_upgraded:
+            if not self._is_store_upgraded:
                 with contextlib.suppress(StoreAway):
                     found = await mark.read(store)
-                    self.are_all_upgraded = not (found and found.not_upgraded)
+                    self._is_store_upgraded = bool(found and found.is_upgraded)
             await asyncio.sleep(WATCH_S)
 
     def _is_map_trusted(self, now_s: float) -> bool:
