@@ -2,8 +2,8 @@
 
     python -m benchmarks.cluster.downgrade OLD_PYTHON COORDINATORS     # 1 uses SQLite, and 3 MongoDB
 
-OLD_PYTHON has 0.2.1 installed, and `mongod` is on the PATH. A request gets its id from a new front, and another
-version is published, so that 0.2.1 would answer its retry differently if it took the id for a new one.
+OLD_PYTHON has 0.2.1 installed, and `mongod` is on the PATH. A request gets its id from a new front, and
+another version is published. So 0.2.1 would answer its retry differently, if it took the id for a new one.
 The day that ends an upgrade is not waited for: its beats are added to the store's mark.
 """
 
