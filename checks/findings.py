@@ -76,6 +76,8 @@ CHECKS = {
     "split: hedged proofs": "proofs that were asked again in a call of their own are blamed only if wrong",
     "split: bundles": "several rows' right sums in one call are used, and never blamed",
     "split: false bundles": "a call with a wrong sum among several is called wrong",
+    "compact: right": "a right compact proof is never blamed",
+    "compact: colluding": "one that is flawless for the weights of a ring of liars is called wrong",
     "mends: files": "a coordinator's damaged model files and check keys are whole again",
     "mends: slices": "a worker that restarts on damaged slices fetches them again",
     "mends: hangs": "a hung role is replaced",
@@ -84,6 +86,7 @@ CHECKS = {
     "workers survive": "no worker crashes, or ends with unsettled calls",
 }
 SPLIT_CHECKS = [name for name in CHECKS if name.startswith("split")]
+COMPACT_CHECKS = [name for name in CHECKS if name.startswith("compact")]
 CALM_CHECKS = ["exact: choices", "bystanders: served"]  # Only a calm is sure to reach these.
 LIMP_CHECKS = ["exact: moved"]
 SURGE_CHECKS = ["ends: herd", "ends: restarts"]

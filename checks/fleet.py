@@ -17,7 +17,7 @@ import msgspec
 from checks.clients import Clients
 from checks.coordinator import SHOAL
 from checks.device import Plan, is_rounded, sleep_until
-from checks.findings import SPLIT_CHECKS
+from checks.findings import COMPACT_CHECKS, SPLIT_CHECKS
 from checks.harms import content_of, damage
 from checks.records import Blackout, Drought, Ended, Journal, Mending, Reading, Unsought, now_ms
 from checks.web import NETWORK_ERRORS, open_session
@@ -63,6 +63,8 @@ class Fleet:
                 liars += ["colluder", "accomplice", "accomplice"]
         else:
             self._journal.add(Unsought(SPLIT_CHECKS))
+        if "colluder" not in liars:
+            self._journal.add(Unsought(COMPACT_CHECKS))
         roles += ["creditor", "shirker"]
         Path(self._plan.debts).mkdir()
         async with asyncio.TaskGroup() as group:

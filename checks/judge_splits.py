@@ -49,6 +49,10 @@ def judge_splits(record: Record, skew_ms: int, out: Findings) -> None:
         if call.wants == PROOFS:
             if answer.trick:
                 out.expect("split: false proofs", told.fate == "wrong", *evidence)
+            if answer.compact and not answer.trick:
+                out.expect("compact: right", told.fate != "wrong", *evidence)
+            if answer.compact and answer.trick == "other_version":
+                out.expect("compact: colluding", told.fate == "wrong", *evidence)
             if call.hedge:
                 out.expect("split: hedged proofs", (told.fate == "wrong") == bool(answer.trick), *evidence)
         elif answer.trick:

@@ -266,6 +266,7 @@ class Called(Event):
 class Answered(Event):
     call: int
     trick: str
+    compact: bool = False
 
 
 class Claimed(Event):

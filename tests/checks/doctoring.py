@@ -304,6 +304,16 @@ def retell_half(wants, lie, fate, rows=1, hedge=False):
     return doctor
 
 
+def retell_compact(trick, fate):
+    def doctor(record, pick):
+        compact = [each for each in halves(record) if each.told and each.answer.compact]
+        half = pick([each for each in compact if each.answer.trick == trick])
+        life = record.lives[half.life]
+        give_fate(life, life.index(half.told), half.call.call, fate)
+
+    return doctor
+
+
 def prove_late(record, pick):
     """One piece of a credited sum is proved only after the credit."""
     results = list(halves(record))
@@ -539,4 +549,6 @@ DOCTORS = [
     ("split: hedged proofs", retell_half(PROOFS, lie=True, fate="used", hedge=True)),
     ("split: bundles", retell_half(SUMS, lie=False, fate="wrong", rows=3)),
     ("split: false bundles", retell_half(SUMS, lie=True, fate="used", rows=3)),
+    ("compact: right", retell_compact("", fate="wrong")),
+    ("compact: colluding", retell_compact("other_version", fate="used")),
 ]
