@@ -136,6 +136,7 @@ def figures(world, chats, scenario, devices, seconds):
         "tokens_per_s": counts["replies"] / seconds,
         "hedge_share": counts["hedged"] / counts["pieces"],
         "kb_a_row": counts["bytes"] / counts["rows"] / 1000,
+        "kb_down_a_row": counts["call bytes"] / counts["rows"] / 1000,
         "frames_a_row": 2 * counts["calls"] / counts["rows"],
         "us_a_row": world.cpu_s / counts["rows"] * 1e6,
         "unit_s": chats.health.unit_s,

@@ -157,7 +157,8 @@ class Emulated:
         call, flags, ticket, _, work = frames.unpack_call(frame)
         rows, pieces, _, wants = HEADER.unpack_from(work)
         sums, proofs = compute(self._slices, work)
-        self.timeline.receive(world.now, charges.call_bytes(len(frame), rows))
+        call_bytes = charges.call_bytes(len(frame), rows)
+        self.timeline.receive(world.now, call_bytes)
         size_bytes, proving_s = charges.result_bytes(rows, pieces, wants, sums, proofs), 0.0
         if nonce := frames.nonce_of(frame):
             size_bytes, proving_s = charges.compact_result(work, proofs)
@@ -170,6 +171,7 @@ class Emulated:
         counts["pieces"] += pieces
         counts["hedged"] += pieces * (flags & frames.HEDGE)
         counts["bytes"] += size_bytes
+        counts["call bytes"] += call_bytes
         counts[group.name, wants] += size_bytes
 
 

@@ -304,6 +304,18 @@ def test_a_long_prompts_proofs_do_not_stay_behind_replies_while_a_large_device_i
     assert job in asker.checked_at
 
 
+def test_a_row_travels_once_for_all_the_proofs_that_one_device_makes_of_it():
+    rig = Rig()
+    device = rig.device()
+    rig.warm_up()
+    device.works.clear()
+    asker = Asker(rig)
+    job = asker.ask(*(asker.row() for _ in range(5)), prompt_tokens=5)
+    rig.run_until(lambda: job in asker.checked_at)
+    headers = [HEADER.unpack_from(work) for work in device.works]
+    assert [(rows, count) for rows, count, _, wants in headers if wants == PROOFS] == [(5, 5 * TOP_K)]
+
+
 def test_proofs_that_were_dealt_to_a_device_that_then_leaves_go_to_another(monkeypatch):
     rig = Rig()
     _, phones = rig.device(), rig.phones(copies=3)

@@ -34,21 +34,34 @@ static inline double wait_s(const Plan *p, Size slice) {
     return later(p->l->queued[slice] / p->l->slice_pieces_per_s[slice], p->now - p->l->served_at[slice]);
 }
 
+static inline bool may_prove(const Plan *p, Size holder, Size slice) {
+    return held_by(p, holder)[slice] && (!SEAT(handicap_s, holder) || p->l->uncovered[slice]);
+}
+
 /* The slices whose proofs this prover may take. The longer they wait, the higher the ranks that do. */
 static Size find_offers(const Plan *p, const Queue *queues, Size prover, double standing_share, Size *offers) {
     const Pool *l = p->l;
     const Size holder = l->provers[prover];
     Size found = 0;
     for (Size slice = 0; slice < l->slice_count; slice++) {
-        if (!held_by(p, holder)[slice] || !l->queued[slice] || queues[slice].reserved) continue;
-        if (SEAT(handicap_s, holder) && !l->uncovered[slice]) continue;
+        if (!may_prove(p, holder, slice) || !l->queued[slice] || queues[slice].reserved) continue;
         const double waited_s = later(wait_s(p, slice), standing_share * (p->now - l->emptied_at[slice]));
         if ((l->ranks[prover] - l->lowest_rank[slice]) * l->rank_units * l->unit_s <= waited_s) offers[found++] = slice;
     }
     return found;
 }
 
-/* Takes up to `size` proofs, from the longest wait first. Returns (holder, items). */
+/* With one proof go its row's others that the holder can make, up to `most` in all, so the row travels once. */
+static Item take_row(const Plan *p, Size holder, Item item, Size most) {
+    const uint16_t *slices = p->t->rows.slices + item.row * p->t->width;
+    EACH_PICK(pick, p->t->rows.queued[item.row] & all_picks(p->l->top_k))
+        if (may_prove(p, holder, slices[pick]) && count_of(item.picks) < most) item.picks |= (Picks)1 << pick;
+    EACH_PICK(pick, item.picks) p->l->queued[slices[pick]]--;
+    move_picks(p->t, item, PROOF_PLACED);
+    return item;
+}
+
+/* Takes up to `size` proofs, of the rows in the longest wait first. Returns (holder, items). */
 static PyObject *take_batch(const Plan *p, Queue *queues, Size holder, Size *offers, Size found, Size size,
                             Item *batch) {
     Size count = 0, pieces = 0;
@@ -59,12 +72,10 @@ static PyObject *take_batch(const Plan *p, Queue *queues, Size holder, Size *off
         const Size slice = *longest;
         *longest = offers[--found];
         p->l->served_at[slice] = p->now;
-        for (Queue *queue = &queues[slice]; queue->next < queue->end && pieces < size; pieces++) {
-            const Item item = *queue->next++;
-            move_picks(p->t, item, PROOF_PLACED);
-            p->l->queued[slice]--;
-            if (count && batch[count - 1].row == item.row) batch[count - 1].picks |= item.picks;
-            else batch[count++] = item;
+        for (Queue *queue = &queues[slice]; queue->next < queue->end && pieces < size; queue->next++) {
+            if (!(p->t->rows.queued[queue->next->row] & queue->next->picks)) continue;
+            batch[count] = take_row(p, holder, *queue->next, size - pieces);
+            pieces += count_of(batch[count++].picks);
         }
     }
     return planned_call(holder, batch, count);
