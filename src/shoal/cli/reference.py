@@ -127,7 +127,7 @@ def _replay(model: Model, replays: list[Replay], c_kernels: bool, store_url: str
         if model.path(info.hash).exists() or not is_seeded(model.manifest):
             return Slice.from_bytes(model.read(info.hash))
         made = ToySlice.of(model.manifest, info)
-        if made.info((data := mmap.mmap(-1, made.size_bytes)).write) != info:
+        if made.info(data := mmap.mmap(-1, made.size_bytes)) != info:
             raise BadInput(f"the model's seed does not give its slice {info.hash}")
         return Slice(view_tensors(data))
 

@@ -2,6 +2,7 @@
 
 import hashlib
 import math
+import mmap
 from collections.abc import Callable, Iterator
 from functools import partial
 
@@ -57,12 +58,14 @@ class ToySlice:
                 yield from read(max(start, 0))
             start -= size_bytes
 
-    def info(self, write: Callable[[bytes], object] = len) -> SliceInfo:
-        """Generates and hashes the slice. `write` gets each chunk."""
-        digest = hashlib.sha256()
+    def info(self, into: mmap.mmap | None = None) -> SliceInfo:
+        """Generates and hashes the slice. NumPy copies it `into` a buffer, so that other threads can run."""
+        digest, offset = hashlib.sha256(), 0
         for chunk in self.chunks():
             digest.update(chunk)
-            write(chunk)
+            if into is not None:
+                np.frombuffer(into, np.uint8, len(chunk), offset)[:] = np.frombuffer(chunk, np.uint8)
+            offset += len(chunk)
         return SliceInfo(digest.hexdigest(), *self.place, self.size_bytes)
 
     def _add(

@@ -1,10 +1,10 @@
 """Rehearses the whole model on one machine: a seeded model at real width, with slices on no disk.
 
-    python -m benchmarks.model.seeded FOLDER [--layers 3] [--experts 32] [--chats 8] [--tokens 24]
+    python -m benchmarks.whole_model.rehearsal FOLDER [--layers 2] [--experts 32] [--chats 8] [--tokens 24]
 
 Three coordinators keep the trunk and the keys, a store generates the slices, and workers hold them in memory.
 A worker and then the leader are killed in mid-reply. It exits with 1 unless `shoal reference --check` finds
-every reply equal. journal/slice-store.md has its runs.
+every reply equal, and credit is exact. journal/slice-store.md has its runs.
 """
 
 import asyncio
@@ -14,12 +14,11 @@ import math
 import tempfile
 from pathlib import Path
 
-import aiohttp
 import click
-import msgspec
 
 from benchmarks.model.deepseek import gigabytes, peak_memory, shoal, step
-from shoal.client import Client
+from benchmarks.whole_model.chats import Recorder, draw_requests
+from benchmarks.whole_model.credit import audit
 from shoal.cluster import secrets
 from shoal.cluster.local import (
     SHOAL,
@@ -32,10 +31,6 @@ from shoal.cluster.local import (
 from shoal.cluster.ports import reserve_ports
 from shoal.cluster.publishing import publish
 from shoal.model.format import Model
-from tests.clusters import chat_body
-
-WORKERS = 3  # Any two can hold every slice.
-DEADLINE_S = 600
 
 
 async def serve(folder: Path, bodies: list[dict], cleanup: contextlib.ExitStack) -> list[dict]:
@@ -64,59 +59,50 @@ async def serve(folder: Path, bodies: list[dict], cleanup: contextlib.ExitStack)
             peak_memory(coordinators[0]),
         )
 
-    sizes = [info.size_bytes for info in model.manifest.slices_by_hash().values()]
-    budget_mb = math.ceil(len(sizes) / (WORKERS - 1)) * math.ceil(max(sizes) / 1e6)
+    layers = model.manifest.slices
+    budget_mb = math.ceil(max(sum(info.size_bytes for info in layer) for layer in layers) / 1e6)
     options = "--memory-only", "--budget", f"{budget_mb}MB", "--cores", 1
     with step("workers fill") as notes:
         workers = [
-            start(f"w{n}", "worker", *urls, "--dir", folder / f"w{n}", *options) for n in range(WORKERS)
+            start(f"w{n}", "worker", *urls, "--dir", folder / f"w{n}", *options)
+            for n in range(len(layers) + 1)  # One is spare.
         ]
         await wait_for_status(urls, is_filled, [*coordinators, *workers], ready=True)
         notes.append(
             f"{peak_memory(workers[0])} for a budget of {budget_mb / 1e3:.1f}, {gigabytes(folder / 'w0')}"
         )
 
-    pieces, total = [], sum(body["max_tokens"] for body in bodies)
+    leader = (await wait_for_status(urls))["leader"]
+    survivor = next(each for each in coordinators if each.settings.name != leader)
+    recorder = Recorder(bodies)
 
     async def kill_at(share: float, victim: ProcessGroup) -> None:
-        while len(pieces) < share * total:
+        while recorder.share_done < share:
             await asyncio.sleep(0.01)
         victim.kill()
-        assert len(pieces) < total, "the replies ended before the kill"
+        assert recorder.share_done < 1, "the replies ended before the kill"
 
-    leader = (await wait_for_status(urls))["leader"]
-    with step("replies, with two kills"):
-        async with aiohttp.ClientSession() as session:
-            client = Client(session, urls, None)
-            _, _, *replies = await asyncio.gather(
-                kill_at(0.2, workers[0]),
-                kill_at(0.6, next(each for each in coordinators if each.settings.name == leader)),
-                *(
-                    client.complete(body, pieces.append, first=n % 3, deadline_s=DEADLINE_S)
-                    for n, body in enumerate(bodies)
-                ),
-            )
-    return [
-        {"request": body, "response": completion(reply)} for body, reply in zip(bodies, replies, strict=True)
-    ]
+    with step("replies, with two kills") as notes:
+        lines, *_ = await asyncio.gather(
+            recorder.run(urls),
+            kill_at(0.2, workers[0]),
+            kill_at(0.6, next(each for each in coordinators if each.settings.name == leader)),
+        )
+        notes.append(recorder.summary())
+    with step("settle, and audit the credit") as notes:
+        await asyncio.gather(*(worker.stop(grace_s=60) for worker in workers[1:]))
+        ledger = json.loads(shoal("credits", "--url", survivor.url, "--json"))["credits"]
+        notes.append(audit(ledger, sorted(folder.glob("w*.log"))))
+    return lines
 
 
 def is_filled(status: dict) -> bool:
     return status["serving"] and not status["uncovered_slices"] and status["settled"]
 
 
-def completion(reply) -> dict:
-    choice = {"message": {"content": "".join(reply.pieces)}, "finish_reason": reply.finish_reason}
-    return {
-        "system_fingerprint": reply.version,
-        "choices": [choice],
-        "shoal": msgspec.to_builtins(reply.receipt),
-    }
-
-
 @click.command()
 @click.argument("parent", metavar="FOLDER", type=click.Path(exists=True, file_okay=False, path_type=Path))
-@click.option("--layers", default=3)
+@click.option("--layers", default=2)
 @click.option("--experts", default=32)
 @click.option("--chats", default=8)
 @click.option("--tokens", default=24)
@@ -127,7 +113,7 @@ def main(parent: Path, layers: int, experts: int, chats: int, tokens: int) -> No
             shoal("model", "seeded", folder / "model", "--layers", layers, "--experts", experts, notes=notes)
             notes.append(gigabytes(folder / "model"))
         with contextlib.ExitStack() as cleanup:
-            lines = asyncio.run(serve(folder, [chat_body(seed, tokens) for seed in range(chats)], cleanup))
+            lines = asyncio.run(serve(folder, draw_requests(0, chats, tokens), cleanup))
         for title, checked, options in (
             ("check all in C", lines, ["--c-kernels"]),
             ("check one in NumPy", lines[:1], []),
