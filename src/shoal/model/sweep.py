@@ -1,11 +1,13 @@
 """The reference's forward pass for many known sequences at once, with one layer in memory at a time."""
 
 import itertools
+import math
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor
 
 import numpy as np
 
+from shoal.cores import usable_cores
 from shoal.model.arithmetic import Floats
 from shoal.model.experts import expert
 from shoal.model.experts.slices import Slice
@@ -85,7 +87,8 @@ class Sweeper:
     def _run_experts(self, layer: int, rows: bytes) -> bytes:
         manifest, top_k = self._model.manifest, self._shape.top_k
         slices = tuple(self._pool.map(self._read_slice, manifest.slices[layer]))
-        step = ROWS_PER_PASS * row_bytes(self._shape.hidden, top_k)
+        size = row_bytes(self._shape.hidden, top_k)
+        step = size * min(ROWS_PER_PASS, math.ceil(len(rows) / size / usable_cores()))
 
         def run(start: int) -> bytes:
             return run_experts(
