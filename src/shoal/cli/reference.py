@@ -12,6 +12,7 @@ from pathlib import Path
 
 import click
 import msgspec
+from threadpoolctl import threadpool_limits
 from tqdm import tqdm
 
 from shoal.cli.json_input import read_objects
@@ -134,7 +135,11 @@ def _replay(model: Model, replays: list[Replay], c_kernels: bool, store_url: str
     cores = usable_cores()
     kernels: Kernels = functools.partial(fastest_kernels, threads=cores) if c_kernels else NumpyTrunk
     compute = expert.compute if c_kernels else expert_numpy.compute
-    with ThreadPoolExecutor(cores) as pool, tqdm(unit="layer", disable=None, leave=False) as bar:
+    with (
+        ThreadPoolExecutor(cores) as pool,
+        threadpool_limits(1, "blas"),  # Its threads spin, which on a busy machine takes most of the time.
+        tqdm(unit="layer", disable=None, leave=False) as bar,
+    ):
         replay_all(replays, Sweeper(model, read_slice, kernels, compute, pool, bar.update).sweep)
 
 
