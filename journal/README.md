@@ -33,6 +33,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [A chat page for members](chat-page.md)
 - [DeepSeek-V3's architecture, and an importer for 700 GB](deepseek.md)
 - [Coordinators that keep no slices](slice-store.md)
+- [Serving the whole model](whole-model.md)
 - [System prompts that all accounts share](shared-prompts.md)
 - [Drafts from DeepSeek-V3's own module](multi-token.md)
 - [Drafts under load](drafts-under-load.md)

@@ -55,7 +55,7 @@ All toys are now made so. A test holds the bytes equal to the library's, and no 
 
 Each figure is from one run, on four cores of a crowded AMD EPYC VM, with slices of 705 MB and revision 1 of the arithmetic. They show sizes, and are no benchmark of speed.
 
-`python -m benchmarks.model.seeded FOLDER --layers 2` served two layers of 32 experts from three coordinators, with workers that kept slices in memory alone:
+`python -m benchmarks.whole_model.rehearsal FOLDER --layers 2` served two layers of 32 experts from three coordinators, with workers that kept slices in memory alone:
 
 | Step | Seconds | |
 | --- | --- | --- |
