@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from shoal.model.text.chat_types import Message
-from shoal.model.text.dialect import BARE, dialect_of
+from shoal.model.text.dialect import BARE, NUMBERED, dialect_of
 from shoal.model.text.fields import Json, RequestError
 from shoal.model.text.markup import END_THINK, THINK
 from shoal.model.text.tokenizer import Text
@@ -25,7 +25,7 @@ def thought_of(message: Message, text: Text) -> Thought | None:
         if apart:
             raise RequestError("this model does not think, so it can't go on from 'reasoning_content'")
         return None
-    gap = "" if dialect_of(text.chat_template) is BARE else "\n"
+    gap = "" if dialect_of(text.chat_template) in (BARE, NUMBERED) else "\n"
     if apart and not content:
         return Thought(gap + apart.lstrip("\n"), None)
     if apart:

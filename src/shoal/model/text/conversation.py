@@ -9,10 +9,10 @@ import msgspec
 from shoal.model.text.body import Extras
 from shoal.model.text.chat_types import Arguments, Function, Message
 from shoal.model.text.continuing import encode_continued
-from shoal.model.text.dialect import BARE, LISTED, TAGGED, Dialect, dialect_of
+from shoal.model.text.dialect import BARE, LISTED, NUMBERED, TAGGED, XML, Dialect, dialect_of
 from shoal.model.text.fields import Json, RequestError
 from shoal.model.text.limits import Fields
-from shoal.model.text.results import with_results_in_order
+from shoal.model.text.results import with_numbered_ids, with_results_in_order
 from shoal.model.text.tokenizer import Shielded, Text
 
 MAX_SHOWN_SCHEMA = 20_000  # Characters. A larger one could crowd the conversation out of the context.
@@ -31,13 +31,17 @@ def encode_conversation(
     template = text.chat_template
     dialect = dialect_of(template)
     is_tagged = dialect is TAGGED and TAGGED.openers[0] in template
-    lists_tools = dialect is LISTED or is_tagged
+    lists_tools = dialect in (LISTED, NUMBERED, XML) or is_tagged
     messages = with_results_in_order(messages)
-    if any("tool_calls" in message for message in messages) and not _writes_calls(text, dialect):
+    if dialect in (NUMBERED, XML):
+        messages = as_template_takes(messages, text)
+    elif any("tool_calls" in message for message in messages) and not _writes_calls(text, dialect):
         messages = [_with_calls_as_content(message, dialect, text) for message in messages]
     if dialect is TAGGED and not lists_tools:
         messages = [_with_result_as_content(message, text) for message in messages]
     tools = [{"type": "function", "function": _described(function)} for function in functions]
+    if dialect is NUMBERED:  # Its tokenizer's code sorts them.
+        tools = json.loads(json.dumps(tools, sort_keys=True))
     instructions = [f"Write these JSON keys in this order: {_to_json(key_order)}"] if key_order else []
     instructions += [_VERBOSITY[extras.verbosity]] if extras.verbosity else []
     wants_words = tools and not extras.may_call and extras.schema is None
@@ -62,6 +66,25 @@ def encode_conversation(
     if extras.continues:
         return encode_continued(text, messages, variables)
     return text.encode_chat(messages, **variables)
+
+
+def as_template_takes(messages: list[Message], text: Text) -> list[Message]:
+    """Most take calls as clients send them."""
+    dialect = dialect_of(text.chat_template)
+    if dialect is XML:
+        return [_with_arguments_parsed(each, text) if "tool_calls" in each else each for each in messages]
+    return with_numbered_ids(messages) if dialect is NUMBERED else messages
+
+
+def _with_arguments_parsed(message: Message, text: Text) -> Message:
+    calls = []
+    for call in message["tool_calls"]:
+        arguments = call["function"]["arguments"]
+        arguments = arguments.parsed() if isinstance(arguments, Arguments) else arguments
+        if isinstance(arguments, str):
+            return _with_calls_as_content(message, XML, text)
+        calls.append(call | {"function": call["function"] | {"arguments": arguments}})
+    return message | {"tool_calls": calls}
 
 
 def _about_schemas(extras: Extras) -> list[str]:

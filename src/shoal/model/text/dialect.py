@@ -5,9 +5,10 @@ from collections.abc import Callable, Iterable
 
 import msgspec
 
-from shoal.model.text.markup import CALL_BEGIN, SEPARATOR, CallStyle
+from shoal.model.text.markup import CALL_BEGIN, KIMI_ARGUMENTS, KIMI_CALL, SEPARATOR, CallStyle
+from shoal.model.text.parameters import END_FUNCTION, FUNCTION, PARAMETER, as_parameters
 
-_MARK = re.compile("<[^>]+>")
+_MARK = re.compile("<[^>=]+>")
 
 
 class Dialect(msgspec.Struct, frozen=True, kw_only=True):
@@ -28,12 +29,20 @@ class Dialect(msgspec.Struct, frozen=True, kw_only=True):
         parts = self.before_name + self.before_arguments + self.after_arguments + self.between + self.last
         return *self.openers, *_MARK.findall(parts)
 
-    def head(self, name: str) -> str:
-        return self.before_name + name + self.before_arguments
+    def head(self, name: str, number: int = 0) -> str:
+        return (
+            self.before_name
+            + (f"{name}:{number}" if self.style == "numbered" else name)
+            + self.before_arguments
+        )
+
+    def call(self, name: str, arguments: str, number: int = 0, shield: Callable[[str], str] = str) -> str:
+        written = as_parameters(arguments) if self.style == "xml" else arguments
+        return self.head(shield(name), number) + shield(written) + self.after_arguments
 
     def write(self, calls: Iterable[tuple[str, str]], shield: Callable[[str], str]) -> str:
-        """From each call's name and arguments."""
-        written = (self.head(shield(name)) + shield(text) + self.after_arguments for name, text in calls)
+        """From each call's name and arguments, which are JSON."""
+        written = (self.call(name, text, number, shield) for number, (name, text) in enumerate(calls))
         return self.openers[0] + self.first + self.between.join(written) + self.last
 
 
@@ -64,9 +73,26 @@ BARE = Dialect(
     before_arguments=SEPARATOR,
     after_arguments=_CALL_END,
 )
+# Kimi K2. A call's id holds its name, and its number in the conversation.
+NUMBERED = Dialect(
+    openers=("<|tool_calls_section_begin|>",),
+    last="<|tool_calls_section_end|>",
+    style="numbered",
+    before_name=f"{KIMI_CALL}functions.",
+    before_arguments=KIMI_ARGUMENTS,
+    after_arguments="<|tool_call_end|>",
+)
+# Qwen3-Coder.
+XML = msgspec.structs.replace(
+    TAGGED, style="xml", before_name=FUNCTION, before_arguments=">\n", after_arguments=END_FUNCTION
+)
 
 
 def dialect_of(template: str) -> Dialect:
+    if NUMBERED.openers[0] in template:
+        return NUMBERED
+    if all(mark in template for mark in (XML.openers[0], FUNCTION, PARAMETER)):
+        return XML
     if _CALLS_BEGIN in template:
         return FENCED if "```" in template else BARE
     return LISTED if LISTED.openers[1] in template else TAGGED

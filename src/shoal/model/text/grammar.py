@@ -137,6 +137,12 @@ class Vocabulary:
         return self.starting([b"["])
 
     @cached_property
+    def beyond_tag(self) -> Allowed:
+        """The tokens that could end a tag and begin the value after it."""
+        rests = (self.spell(token).partition(b">")[2] for token in range(len(self._first_bytes)))
+        return np.array([rest not in (b"", b"\n") for rest in rests])
+
+    @cached_property
     def single_bytes(self) -> Allowed:
         return np.array([len(self.spell(token)) == 1 for token in range(len(self._first_bytes))])
 

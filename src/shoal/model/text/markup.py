@@ -6,16 +6,21 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from shoal.model.text.parameters import FUNCTION, OTHER_KEYS, Kinds, ParameterReader
+
 THINK, END_THINK = "<think>", "</think>"
 CALL_BEGIN, SEPARATOR = "<｜tool▁call▁begin｜>", "<｜tool▁sep｜>"
+KIMI_CALL, KIMI_ARGUMENTS = "<|tool_call_begin|>", "<|tool_call_argument_begin|>"
 
-CallStyle = Literal["json", "fenced", "bare"]
+CallStyle = Literal["json", "fenced", "bare", "numbered", "xml"]
 
 # The grammar leaves a model no other way to begin a call.
 _CALL_HEADS = {
     "json": re.compile(r'\{\s*"name"\s*:\s*"([^"]+)"\s*,\s*"arguments"\s*:(?=[\s{])'),
     "fenced": re.compile(rf"{SEPARATOR}\s*([^\s`]+)\s*```json"),
     "bare": re.compile(rf"{CALL_BEGIN}\s*([^\s<]+)\s*{SEPARATOR}"),
+    "numbered": re.compile(rf"functions\.([^\s<]+):[0-9]+\s*{re.escape(KIMI_ARGUMENTS)}"),
+    "xml": re.compile(f"{FUNCTION}([^>]+)>"),
 }
 # In JSON, the arguments may come first. If they don't suit the tool that is then named, they come again.
 _EARLY_ARGUMENTS = re.compile(r'\{\s*"arguments"\s*:\s*(?=\{)')
@@ -32,6 +37,7 @@ class Markup(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     style: CallStyle = "json"
     is_mid_thought: bool = False  # The thinking that has begun has words already.
     may_draft_calls: bool = False  # In its thinking. Answers of before revision 2 were split without.
+    parameters: dict[str, Kinds] = {}  # By tool, in the style "xml".
 
 
 NO_MARKUP = Markup()
@@ -52,6 +58,7 @@ class Splitter:
         self.calls = 0
         self.content_span = 0, 0  # Where in the text the content so far stands.
         self.drafts: dict[int, str] = {}  # By a call's number from 1: arguments that it then wrote again.
+        self.parameters: ParameterReader | None = None  # Of the last call, in the style "xml".
         self._fed = 0
         self._markup = markup
         self._held = ""
@@ -88,6 +95,7 @@ class Splitter:
         return self._state in (
             Splitter._before_call,
             Splitter._arguments,
+            Splitter._parameters,
             Splitter._early_arguments,
             Splitter._late_name,
         )
@@ -148,11 +156,21 @@ class Splitter:
 
     def _begin_call(self, head: re.Match[str]) -> TextPart:
         self._held, self._state, self._trims = self._held[head.end() :], Splitter._arguments, True
+        if self._markup.style == "xml":
+            kinds = self._markup.parameters.get(head[1], {OTHER_KEYS: ("string",)})
+            self._state, self.parameters = Splitter._parameters, ParameterReader(kinds)
         self.calls += 1
         return TextPart("call", head[1])
 
     def _arguments(self) -> Iterator[TextPart]:
         yield TextPart("arguments", self._take_object(Splitter._before_call))
+
+    def _parameters(self) -> Iterator[TextPart]:
+        assert self.parameters
+        arguments, self._held = self.parameters.read(self._held)
+        if self.parameters.state == "over":
+            self._state = Splitter._before_call
+        yield TextPart("arguments", arguments)
 
     def _early_arguments(self) -> Iterator[TextPart]:
         self._early += self._take_object(Splitter._late_name)

@@ -7,7 +7,7 @@ from weakref import WeakKeyDictionary
 
 from shoal.model.text.body import Extras, Request, Tools
 from shoal.model.text.chat_types import Arguments, Function, Message
-from shoal.model.text.conversation import encode_conversation
+from shoal.model.text.conversation import as_template_takes, encode_conversation
 from shoal.model.text.dialect import TAGGED, Dialect, dialect_of
 from shoal.model.text.fields import RequestError
 from shoal.model.text.tokenizer import Text
@@ -98,7 +98,7 @@ def _calling() -> Iterator[list[Message]]:
 
 
 def _has_call(shown: str, dialect: Dialect) -> bool:
-    calls = [dialect.head(_CALLED) + _ARGUMENTS + dialect.after_arguments]
+    calls = [dialect.call(_CALLED, _ARGUMENTS)]
     if dialect.style == "json":
         calls.append(f'{{"arguments":{_ARGUMENTS},"name":"{_CALLED}"}}')
     return any(_dense(opener + dialect.first + call) in shown for opener in dialect.openers for call in calls)
@@ -107,7 +107,7 @@ def _has_call(shown: str, dialect: Dialect) -> bool:
 def _shown(text: Text, messages: list[Message], **variables: object) -> str:
     """Without white space. Empty if the template refuses them."""
     try:
-        return _dense(text.render(messages, variables))
+        return _dense(text.render(as_template_takes(messages, text), variables))
     except RequestError:
         return ""
 

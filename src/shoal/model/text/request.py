@@ -10,11 +10,12 @@ from shoal.model.text.body import REVISION, Defaults, Extras, Request, parse_req
 from shoal.model.text.constraints import Constraint, Shape, key_order
 from shoal.model.text.continuing import thought_of
 from shoal.model.text.conversation import encode_conversation
-from shoal.model.text.dialect import dialect_of
+from shoal.model.text.dialect import NUMBERED, dialect_of
 from shoal.model.text.fields import MAX_BODY_BYTES, RequestError, TooLong
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.markup import END_THINK, NO_MARKUP, THINK, Markup
 from shoal.model.text.options import PLAIN, Options
+from shoal.model.text.parsing.parameters import parameter_kinds
 from shoal.model.text.probes import refusal_by_template
 from shoal.model.text.stops import check_stops, is_plain_text
 from shoal.model.text.switches import is_passed_as_sent, template_variables
@@ -128,6 +129,8 @@ def lowest_revision(request: Request, text: Text) -> int:
         return _REVISION_OF_GRAMMARS
     if request.has_clusters_length or extras.verbosity or _thinking_tokens(request, text) is not None:
         return 5
+    if extras.continues and dialect_of(text.chat_template) is NUMBERED:
+        return 5
     is_heeded_as_before = is_plain_text(request.stop, text) and is_passed_as_sent(request, text)
     if request.has_messages_read_anew or refusal_by_template(request, text) or not is_heeded_as_before:
         return 4
@@ -212,7 +215,9 @@ def _markup(request: Request, prompt: list[int], text: Text) -> Markup:
         return NO_MARKUP
     tools, dialect = request.extras.tools if request.extras.may_call else None, dialect_of(text.chat_template)
     thought = thought_of(request.messages[-1], text) if request.extras.continues else None
+    typed = _shapes(request.extras)[1] if tools and dialect.style == "xml" else {}
     return Markup(
+        parameters={name: parameter_kinds(shape.schema) for name, shape in typed.items()},
         may_draft_calls=tools is not None and text.can_think,
         is_mid_thought=bool(thought and thought.answer is None and thought.text.strip()),
         thinking=_thinking(request, prompt, text),

@@ -1,6 +1,7 @@
-"""Tools' results. A client ties each to its call by an id, but templates show only their order."""
+"""Tools' results. A client ties each to its call by an id, but most templates show only their order."""
 
 import itertools
+from collections import deque
 
 from shoal.model.text.chat_types import Message
 from shoal.model.text.fields import RequestError
@@ -27,6 +28,27 @@ def with_results_in_order(messages: list[Message]) -> list[Message]:
             latest = [call["id"] for call in calls]
         ordered += run
     return ordered
+
+
+def with_numbered_ids(messages: list[Message]) -> list[Message]:
+    """Kimi reads a call's name from its id, so any id gives way to one of its own. Results are in order."""
+    numbered, numbers = [], itertools.count()
+    by_old_id: dict[str, str] = {}
+    latest: deque[tuple[str, str]] = deque()  # Both ids of the last message's calls that have no result yet.
+    for message in messages:
+        if calls := message.get("tool_calls"):
+            new = [call | {"id": f"functions.{call['function']['name']}:{next(numbers)}"} for call in calls]
+            latest = deque((old["id"], call["id"]) for old, call in zip(calls, new, strict=True))
+            by_old_id.update(latest)
+            message = message | {"tool_calls": new}
+        elif message["role"] == "tool":
+            given = message.get("tool_call_id", "")
+            is_next = latest and (given in ("", latest[0][0]) or given not in by_old_id)
+            message = message | {
+                "tool_call_id": latest.popleft()[1] if is_next else by_old_id.get(given, given)
+            }
+        numbered.append(message)
+    return numbered
 
 
 def _in_order(results: list[Message], ids: list[str]) -> list[Message]:

@@ -23,6 +23,7 @@ from shoal.model.text.facts import Facts, Place, ValueRefused, refusal_for
 from shoal.model.text.grammar import Allowed, Follower, Vocabulary
 from shoal.model.text.meant import Rewrite
 from shoal.model.text.options import Options
+from shoal.model.text.parameter_facts import ParameterFacts
 from shoal.model.text.scores import least_of_best, score
 from shoal.model.text.steps import has_long_steps
 from shoal.model.trunk import native
@@ -96,7 +97,8 @@ class Sampler:
     def _facts(self) -> Facts | None:
         if not (self._options.grammar and self._vocabulary.means_values):
             return None
-        return Facts(self._vocabulary, Constraint.unpack(self._options.grammar))
+        constraint = Constraint.unpack(self._options.grammar)
+        return (ParameterFacts if constraint.markup.style == "xml" else Facts)(self._vocabulary, constraint)
 
     def _choose(self, logits: Floats, tokens: Sequence[int], position: int) -> int:
         """A grammar steps in only if the model's own token breaks it. It changes no reply that meets it."""
@@ -138,6 +140,10 @@ class Sampler:
         if self._facts and self._facts.is_in_json(reply):
             # Only the likeliest token ends a reply with an error. An unlucky draw gives way to it.
             token = self._in_json(self._facts, token if left[token] else likeliest, left, logits, reply)
+        elif not left[token] and isinstance(self._facts, ParameterFacts) and self._facts.is_in_tags(reply):
+            token = likeliest
+            if not left[token]:
+                token = self._pushed(self._facts.for_tags(left, reply, token), logits, position)
         elif not left[token]:
             token = self._pushed(self._vocabulary.plainest(left, reply, token), logits, position)
             self.doubts.check_push(tokens, position, float(logits.max() - logits[token]))

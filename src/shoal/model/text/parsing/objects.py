@@ -18,6 +18,12 @@ class Members(NamedTuple):
     counts: tuple[int, int | None]
 
 
+class Punctuation(NamedTuple):
+    opening: str = "OPEN_OBJECT"
+    comma: str = "COMMA"
+    closing: str = "CLOSE_OBJECT"
+
+
 class Draft(NamedTuple):
     """An object with any members. The one that follows it can't leave out the optional keys that it has."""
 
@@ -29,8 +35,10 @@ class Draft(NamedTuple):
 class ObjectRule:
     """Keys for which no bit is left may repeat."""
 
-    def __init__(self, rules: Rules, members: Members, forgo: Callable[[str], None]) -> None:
-        self._rules, self._members, self._forgo = rules, members, forgo
+    def __init__(
+        self, rules: Rules, members: Members, forgo: Callable[[str], None], marks: Punctuation
+    ) -> None:
+        self._rules, self._members, self._forgo, self._marks = rules, members, forgo, marks
         self._member, self._after, self._after_spare = (rules.new_name() for _ in range(3))
         self._steps: list[str] = []
         self._used_bits = 0
@@ -38,6 +46,7 @@ class ObjectRule:
     def define(self, order: Sequence[str], draft: Draft | None = None) -> str | None:
         """`order` has the keys whose order the prompt gives."""
         required, optional, others, _, (least, most) = self._members
+        opening, comma, closing = self._marks
         if most is not None and most < max(least, len(required)):
             return None
         if not others and least > len(required) + len(optional):
@@ -64,15 +73,15 @@ class ObjectRule:
             )
             is_whole = has_required + ([f"ge({counter}, {least - added})"] if least else [])
             change = f"incr({counter})" if counter and added else "_"
-            comma = f"COMMA {self._member}::{change} %if {_joined('or', goes_on)}"
-            self._rules.define(f"{name}::_", f"{comma} | CLOSE_OBJECT %if {_all(is_whole)}")
+            more = f"{comma} {self._member}::{change} %if {_joined('or', goes_on)}"
+            self._rules.define(f"{name}::_", f"{more} | {closing} %if {_all(is_whole)}")
 
-        ways = [] if required or least else ["OPEN_OBJECT CLOSE_OBJECT"]
+        ways = [] if required or least else [f"{opening} {closing}"]
         if self._steps:
             define_after(self._after, 0)
             define_after(self._after_spare, 1)
             self._rules.define(f"{self._member}::_", " | ".join(self._steps))
-            ways.append(f"OPEN_OBJECT {self._member}::0")
+            ways.append(f"{opening} {self._member}::0")
         whole = self._rules.rule(" | ".join(ways))
         return self._after_draft(draft, drafted, whole) if draft else whole
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from shoal.model.text.constraints import Constraint, Shape
 from shoal.model.text.markup import END_THINK, THINK
+from shoal.model.text.parsing.parameters import Parameters
 from shoal.model.text.parsing.rules import LIMITS, Rules, TooIntricate, Unsupported, exactly
 from shoal.model.text.parsing.schemas import Document
 from shoal.model.text.parsing.strings import Strings
@@ -125,12 +126,35 @@ class _ReplyGrammar:
     def _calls(self) -> str:
         constraint, dialect = self._constraint, self._constraint.dialect
         first, between, last = map(self._spaced, (dialect.first, dialect.between, dialect.last))
-        arguments = {name: self._json(shape) for name, shape in constraint.tools.items()}
-        calls = [f"{self._spaced(dialect.head(name))} {rule}" for name, rule in arguments.items()]
+        arguments = {
+            name: self._parameters(name, shape) if dialect.style == "xml" else self._json(shape)
+            for name, shape in constraint.tools.items()
+        }
+        calls = [f"{self._head(name)} {rule}" for name, rule in arguments.items()]
         if dialect.style == "json":
             calls += self._arguments_first(arguments)
         call = self._rules.rule(f"({' | '.join(calls)}) {self._spaced(dialect.after_arguments)}")
         return f"{first} {call} {f'({between} {call})*' if constraint.is_parallel else ''} {last}"
+
+    def _head(self, name: str) -> str:
+        dialect = self._constraint.dialect
+        if dialect.style != "numbered":
+            return self._spaced(dialect.head(name))
+        mark, prefix = dialect.before_name.split(">")
+        named = f"SPACE {exactly(mark + '>')} SPACE {exactly(f'{prefix}{name}:')} /[0-9]{{1,9}}/"
+        return self._rules.terminal(f"{named} {self._spaced(dialect.before_arguments)}")
+
+    def _parameters(self, name: str, shape: Shape) -> str:
+        read_as, order = self._constraint.markup.parameters[name], self._constraint.key_order
+        if shape is _ANY_OBJECT:  # Its keys are still read by their types.
+            shape = Shape(shape.schema | {"properties": dict.fromkeys(read_as, True)}, False)
+        document, order = Document(shape.schema, shape.is_strict, self._rules), order * shape.is_strict
+        inner = Values(document, self._rules, self._strings, order)
+        if rule := Parameters(document, self._rules, order, inner, read_as).meeting([shape.schema]):
+            return rule
+        if shape.is_strict:
+            raise Unsupported("no value can meet it")
+        return self._parameters(name, _ANY_OBJECT)
 
     def _arguments_first(self, arguments: dict[str, str]) -> Iterator[str]:
         """Arguments never narrow the choice of a name, or a slip in them could call another tool."""

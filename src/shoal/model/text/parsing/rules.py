@@ -81,12 +81,15 @@ class Rules:
     def both(self, terminals: list[str]) -> str:
         return terminals[0] if len(terminals) == 1 else self.terminal(" & ".join(terminals))
 
-    def matches_any(self, terminal: str) -> bool:
-        """Of a string whose demands each can be met. A reply that needs one with no text is at a dead end."""
+    def matches_any(self, terminal: str, lead: str = "") -> bool:
+        """Of a string whose demands each can be met. A reply that needs one with no text is at a dead end.
+
+        One that may be empty, or begin with a space, needs a `lead`: a terminal to stand before it.
+        """
         if self._bodies[terminal] == NO_TEXT:
             return False
         if terminal not in self._tried and "&" in self._bodies[terminal] and len(self._tried) < _MOST_TRIALS:
-            self._tried[terminal] = self._try(terminal)
+            self._tried[terminal] = self._try(self.terminal(f"{lead} {terminal}") if lead else terminal)
         return self._tried.get(terminal, True)
 
     def _try(self, terminal: str) -> bool:

@@ -19,6 +19,7 @@ Spans = tuple[tuple[int, int], ...]  # Of code points, each with both its ends.
 
 QUOTE = r'"\""'
 _ALL: Spans = ((0, sys.maxunicode),)
+_CHARACTERS: Spans = ((0, 0xD7FF), (0xE000, sys.maxunicode))
 _AS_THEMSELVES: Spans = ((0x20, 0x21), (0x23, 0x5B), (0x5D, 0xD7FF), (0xE000, sys.maxunicode))
 _IN_ONE_ESCAPE: Spans = ((0, 0xD7FF), (0xE000, 0xFFFF))
 _SHORT_ESCAPES = dict(zip('"\\/\b\f\n\r\t', ['"', r"\\", r"\/", *"bfnrt"], strict=True))
@@ -77,19 +78,21 @@ FORMATS = {
 
 
 class Strings:
-    def __init__(self, rules: Rules) -> None:
-        self._rules, self._parts = rules, Parts(rules)
-        self._characters = functools.cache(lambda spans: rules.terminal(f"/{'|'.join(_spellings(spans))}/"))
+    def __init__(self, rules: Rules, is_raw: bool = False) -> None:
+        """Raw ones have neither quotes nor escapes."""
+        self._rules, self._parts, self._is_raw = rules, Parts(rules), is_raw
+        spellings = _raw_spellings if is_raw else _spellings
+        self._characters = functools.cache(lambda spans: rules.terminal(f"/{'|'.join(spellings(spans))}/"))
         self._spans = functools.cache(self._spans_of)
         self.matching = functools.cache(self._matching)
 
     def of_length(self, least: int = 0, most: int | None = None) -> str:
-        return self._rules.terminal(f"{QUOTE} {repeated(self._characters(_ALL), least, most)} {QUOTE}")
+        return self._whole(repeated(self._characters(_ALL), least, most))
 
     def literal(self, text: str) -> str:
         self._rules.spend(len(text) // 2)
         characters = (self._characters(((point, point),)) for point in map(ord, text))
-        return self._rules.terminal(" ".join([QUOTE, *characters, QUOTE]))
+        return self._whole(*characters)
 
     def of_format(self, name: str) -> str:
         if name not in FORMATS:
@@ -97,6 +100,12 @@ class Strings:
         length = [self.of_length(0, _LONGEST_HOSTNAME)] if name == "hostname" else []
         length += [self.matching(_LOCAL_PART)] if name == "email" else []
         return self._rules.both([self.matching(f"^({FORMATS[name]})$"), *length])
+
+    def matches_any(self, terminal: str) -> bool:
+        return self._rules.matches_any(terminal, QUOTE if self._is_raw else "")
+
+    def _whole(self, *parts: str) -> str:
+        return self._rules.terminal(" ".join(parts if self._is_raw else [QUOTE, *parts, QUOTE]) or '""')
 
     def _matching(self, pattern: str) -> str:
         self._rules.spend(len(pattern) // 2)
@@ -123,7 +132,7 @@ class Strings:
         if len(groups) > 1:
             raise Unsupported("a pattern has an unclosed group")
         found = self._parts.found(self._group(groups[0]), f"{self._characters(_ALL)}*")
-        return self._rules.terminal(f"{QUOTE} {found} {QUOTE}" if found else NO_TEXT)
+        return self._whole(found) if found else self._rules.terminal(NO_TEXT)
 
     def _group(self, branches: list[list[Part]]) -> Part:
         return self._parts.choice(list(map(self._parts.row, branches)))
@@ -165,9 +174,13 @@ def _code_points(last: int) -> str:
     return "".join(map(chr, range(last + 1)))
 
 
-def _spellings(spans: Spans) -> Iterator[str]:
-    if plain := "".join(rf"\x{{{low:x}}}-\x{{{high:x}}}" for low, high in _common(spans, _AS_THEMSELVES)):
+def _raw_spellings(spans: Spans, within: Spans = _CHARACTERS) -> Iterator[str]:
+    if plain := "".join(rf"\x{{{low:x}}}-\x{{{high:x}}}" for low, high in _common(spans, within)):
         yield f"[{plain}]"
+
+
+def _spellings(spans: Spans) -> Iterator[str]:
+    yield from _raw_spellings(spans, _AS_THEMSELVES)
     for character, letter in _SHORT_ESCAPES.items():
         if any(low <= ord(character) <= high for low, high in spans):
             yield rf"\\{letter}"

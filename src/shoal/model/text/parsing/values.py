@@ -12,7 +12,7 @@ from msgspec import UNSET
 
 from shoal.model.text.parsing.multiples import common_step, multiples, step_in_grammar
 from shoal.model.text.parsing.numbers import Bound, Range, number
-from shoal.model.text.parsing.objects import Draft, Members, ObjectRule
+from shoal.model.text.parsing.objects import Draft, Members, ObjectRule, Punctuation
 from shoal.model.text.parsing.rules import NO_TEXT, Rules, Unsupported, repeated
 from shoal.model.text.parsing.schemas import Case, Document, Keywords, Kind, Schema, constants, kind_of, kinds
 from shoal.model.text.parsing.strings import Strings
@@ -42,6 +42,8 @@ PUNCTUATION = {
 class Values:
     """Each method gives the name of a rule or a terminal, or None if no value would do."""
 
+    punctuation = Punctuation()
+
     def __init__(self, document: Document, rules: Rules, strings: Strings, order: Sequence[str]) -> None:
         """The prompt has told the model to write the keys of `order` in that order."""
         self._document, self._rules, self._strings, self._order = document, rules, strings, order
@@ -58,7 +60,7 @@ class Values:
             name = self._rules.new_name()
             self._known[key] = schemas, name
             self._depth += 1
-            found = [each for case in self._document.cases(schemas) for each in self._of_case(case) if each]
+            found = [each for case in self._document.cases(schemas) for each in self.of_case(case) if each]
             self._depth -= 1
             # It may be named already, by a part of itself. No text is both of these.
             self._rules.define(name, " | ".join(dict.fromkeys(found)) or self._rules.terminal(NO_TEXT))
@@ -71,7 +73,7 @@ class Values:
         is_plain = len(cases) == 1 and constants(cases[0]) is None and kinds(cases[0]) == ["object"]
         return self._object(cases[0], between) if is_plain else None
 
-    def _of_case(self, case: Case) -> Iterator[str | None]:
+    def of_case(self, case: Case) -> Iterator[str | None]:
         self._document.check_choices(case)
         if (values := constants(case)) is not None:
             texts = [value for value in values.values() if isinstance(value, str)]
@@ -120,7 +122,7 @@ class Values:
             return []
 
     def _string(self, case: Case, texts: list[str] | None = None) -> str | None:
-        least, most = _counts([(each.minLength, each.maxLength) for each in case])
+        least, most = counts([(each.minLength, each.maxLength) for each in case])
         if least > (_LONGEST if most is None else most):
             return None
         demands = []
@@ -137,7 +139,7 @@ class Values:
             demands.append(self._strings.of_length(least, most))
         terminal = self._rules.both(demands)
         try:
-            return None if has_pattern and not self._rules.matches_any(terminal) else terminal
+            return None if has_pattern and not self._strings.matches_any(terminal) else terminal
         except Unsupported as cause:
             self._document.forgo(cause)
             return self._string([Keywords(minLength=least, maxLength=most)], texts)
@@ -159,7 +161,7 @@ class Values:
         return found[0] if found else number(self._rules, Range(None, None), is_integer)
 
     def _array(self, case: Case) -> str | None:
-        least, most = _counts([(each.minItems, each.maxItems) for each in case])
+        least, most = counts([(each.minItems, each.maxItems) for each in case])
         listed = max((len(each.prefixItems) for each in case), default=0)
         items: list[str] = []  # The last stands for all further ones.
         for at in range(listed + 1 if most is None else min(listed + 1, most)):
@@ -196,30 +198,39 @@ class Values:
         for name, key in keys.items():
             matched = [pattern for pattern in patterns if regex.search(pattern, name)]
             allowed = self._key_spelling(case, name) if limits_names else key
-            if allowed and (value := self.meeting(_for_key(case, name, matched, patterns))):
-                listed[name] = f"{allowed} COLON {value}"
+            if allowed and (value := self._value(name, _for_key(case, name, matched, patterns))):
+                listed[name] = self._member(allowed, name, value)
             elif name in required:
                 return None
         others, is_open = [], not patterns and spelling == self._strings.of_length()
         for count in range(1 + (len(patterns) if len(patterns) <= MAX_KEY_PATTERNS else 1)):
             for chosen in itertools.combinations(patterns, count):
-                if spelling and (value := self.meeting(_for_key(case, None, chosen, patterns))):
+                if spelling and (value := self._value(None, _for_key(case, None, chosen, patterns))):
                     taken = [*keys.values(), *(patterns[each] for each in patterns if each not in chosen)]
                     demands = [spelling, *(patterns[each] for each in chosen)]
                     demands += [f"~{self._rules.either(taken)}"] if taken else []
                     key = self._rules.both(demands)
-                    if is_open or any(self._unless_unsupported(self._rules.matches_any, key) or [True]):
-                        others.append(f"{key} COLON {value}")
+                    if is_open or any(self._unless_unsupported(self._strings.matches_any, key) or [True]):
+                        others.append(self._member(key, None, value))
         members = Members(
             required={name: member for name, member in listed.items() if name in required},
             optional=[member for name, member in listed.items() if name not in required],
             others=others,
             invites_others=bool(patterns) or any(each.additionalProperties is not UNSET for each in case),
-            counts=_counts([(each.minProperties, each.maxProperties) for each in case]),
+            counts=counts([(each.minProperties, each.maxProperties) for each in case]),
         )
         optional = [keys[name] for name in listed if name not in required]
         draft = self._draft(optional, after_draft) if after_draft else None
-        return ObjectRule(self._rules, members, self._document.forgo).define(self._order, draft)
+        return ObjectRule(self._rules, members, self._document.forgo, self.punctuation).define(
+            self._order, draft
+        )
+
+    def _value(self, name: str | None, schemas: Sequence[Schema]) -> str | None:
+        """Of this key, or else of any that is not listed."""
+        return self.meeting(schemas)
+
+    def _member(self, key: str, name: str | None, value: str) -> str:
+        return f"{key} COLON {value}"
 
     def _draft(self, keys: list[str], between: str) -> Draft:
         any_key, not_null = self._strings.of_length(), self.meeting([_NOT_NULL])
@@ -256,7 +267,7 @@ def _for_key(case: Case, name: str | None, matched: Sequence[str], known: dict[s
     return schemas
 
 
-def _counts(limits: list[tuple[int, int | None]]) -> tuple[int, int | None]:
+def counts(limits: list[tuple[int, int | None]]) -> tuple[int, int | None]:
     most = min((most for _, most in limits if most is not None and most < _LONGEST), default=None)
     return max((least for least, _ in limits), default=0), most
 

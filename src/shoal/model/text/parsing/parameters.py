@@ -1,0 +1,134 @@
+"""The rules for arguments that stand between tags. They allow a text only if it is read as a valid value."""
+
+from collections.abc import Iterator, Sequence
+
+from msgspec.structs import replace
+
+from shoal.model.text.fields import Json
+from shoal.model.text.parameters import (
+    END_PARAMETER,
+    OTHER_KEYS,
+    PARAMETER,
+    WORDS,
+    Kinds,
+    no_string,
+)
+from shoal.model.text.parsing.objects import Punctuation
+from shoal.model.text.parsing.rules import Rules, TooIntricate, exactly
+from shoal.model.text.parsing.schemas import Case, Document, Keywords, Schema, constants, kind_of, kinds
+from shoal.model.text.parsing.strings import Strings
+from shoal.model.text.parsing.values import MAX_KEYS, Values, counts
+
+_ANY = tuple(kinds([]))
+_END = exactly(END_PARAMETER)
+
+
+def parameter_kinds(schema: Json) -> Kinds:
+    """Both the grammar and the reader go by these, so they agree even on a schema that is passed over."""
+    document = Document(schema, False, Rules())
+
+    def of_key(case: Case, key: str) -> Iterator[str]:
+        schemas = [
+            each.properties.get(key, (each.additionalProperties, *each.patternProperties.values()))
+            for each in case
+        ]
+        return (kind for inner in document.cases(schemas) for kind in _kinds_met(inner))
+
+    try:
+        cases = document.cases([schema])
+        keys = dict.fromkeys(
+            [OTHER_KEYS, *(key for case in cases for each in case for key in each.properties)]
+        )
+        if len(keys) > MAX_KEYS:
+            raise TooIntricate
+        found: Kinds = {}
+        for key in keys:
+            listing = [case for case in cases if any(key in each.properties for each in case)]
+            met = {kind for case in listing or cases for kind in of_key(case, key)}
+            found[key] = tuple(kind for kind in _ANY if kind in met) or _ANY
+        return found
+    except TooIntricate:
+        return {OTHER_KEYS: _ANY}
+
+
+def _kinds_met(case: Case) -> Sequence[str]:
+    listed = constants(case)
+    return kinds(case) if listed is None else list(map(kind_of, listed.values()))
+
+
+class Parameters(Values):
+    """Of one tool. Its keys and its strings are raw, and `inner` makes the rules for all that is JSON."""
+
+    punctuation = Punctuation("", "SPACE?", '""')  # llguidance fails on a rule that only passes a count on.
+
+    def __init__(
+        self, document: Document, rules: Rules, order: Sequence[str], inner: Values, read_as: Kinds
+    ) -> None:
+        super().__init__(document, rules, Strings(rules, is_raw=True), order)
+        self._inner, self._read_as = inner, read_as
+
+    def _member(self, key: str, name: str | None, value: str) -> str:
+        gap = r'"\n"?' if "string" in self._kinds_of(name) else "SPACE"
+        if name is None:  # Another choice of the schema may list a key, which is then read by its own types.
+            key = rf"({key} & /[^>\n]*/ & ~{self._rules.either(map(self._strings.literal, self._read_as))})"
+        tag, named = map(self._rules.terminal, [f"SPACE {exactly(PARAMETER)}", f'{key} ">" {gap}'])
+        return f"{tag} {named} {value}"
+
+    def _value(self, name: str | None, schemas: Sequence[Schema]) -> str | None:
+        """With its closing tag."""
+        if name and OTHER_KEYS in name:
+            self._document.forgo(f"this model can't write a parameter with '{OTHER_KEYS}' in its name")
+            return None
+        read_as, cases = self._kinds_of(name), self._document.cases(schemas)
+        ways = [
+            way
+            for case in cases
+            for way in (self._beside_strings(case, read_as) if "string" in read_as else self._as_json(case))
+        ]
+        return self._rules.rule(" | ".join(dict.fromkeys(ways))) if ways else None
+
+    def _kinds_of(self, name: str | None) -> tuple[str, ...]:
+        return self._read_as.get(OTHER_KEYS if name is None else name, self._read_as[OTHER_KEYS])
+
+    def _as_json(self, case: Case) -> Iterator[str]:
+        end = self._rules.terminal(f"SPACE {_END}")
+        return (f"{value} {end}" for value in self._json_values(case))
+
+    def _json_values(self, case: Case) -> Iterator[str]:
+        yield from filter(None, self._inner.of_case(case))
+        listed = constants(case)
+        for word in True, False, None:
+            if (
+                kind_of(word) in kinds(case)
+                if listed is None
+                else any(word is each for each in listed.values())
+            ):
+                yield exactly(str(word))
+
+    def _beside_strings(self, case: Case, read_as: Sequence[str]) -> Iterator[str]:
+        """The lexer never goes back, so a word that may begin a string is one terminal with its tag."""
+        self._document.check_choices(case)
+        for kind in kinds(case):
+            typed = [*case, Keywords(type=kind)]
+            if kind == "string":
+                yield from self._raw_string(typed, read_as)
+            elif kind in read_as and kind in WORDS:
+                for word in self._json_values(typed):
+                    yield self._rules.terminal(rf'({word} & /{WORDS[kind]}/) "\n"? {_END}')
+            elif kind in read_as:
+                yield from self._as_json(typed)
+
+    def _raw_string(self, case: Case, read_as: Sequence[str]) -> Iterator[str]:
+        """Up to the first closing tag. Lengths are held apart, since a count is costly beside a negation."""
+        if not any(self.of_case(case)):
+            return
+        least, most = counts([(each.minLength, each.maxLength) for each in case])
+        demands = [rf'({self._strings.of_length(0, most)} "\n"? {_END})']
+        demands += [rf'~({self._strings.of_length(0, least - 1)} "\n"? {_END} TEXT)'] if least else []
+        demands += [f"~(/{pattern}/ TEXT)"] if (pattern := no_string(read_as)) else []
+        if any(each.pattern or each.format or each.enum for each in case):
+            (text,) = self.of_case([replace(each, minLength=0, maxLength=None) for each in case])
+            demands += [rf'(({text} "\n" | ({text} & ~(TEXT "\n"))) {_END})', rf"~(TEXT {_END} /(.|\n)+/)"]
+        name = self._rules.new_name()
+        self._rules.define(f"{name}[lazy]", self._rules.terminal(" & ".join(demands)))
+        yield name
