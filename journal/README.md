@@ -32,6 +32,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [Replies that outlive their connection](jobs.md)
 - [A chat page for members](chat-page.md)
 - [DeepSeek-V3's architecture, and an importer for 700 GB](deepseek.md)
+- [FP8, YaRN, Qwen3-Coder and Kimi K2](more-models.md)
 - [Coordinators that keep no slices](slice-store.md)
 - [Serving the whole model](whole-model.md)
 - [System prompts that all accounts share](shared-prompts.md)
