@@ -74,6 +74,7 @@ Each argument stands raw between tags. So `5` is a number or a string, as the sc
 
 The grammar and the reader share one table of each key's types, and one pattern for what is no string. So a `7` that breaks an integer's maximum can't pass as a string and
 then be read as a number. A fuzzer checks that whatever the grammar allows is read as valid arguments. The table is stored with an answer, so a replay needs no schema.
+By its code, 0.2.1 fails to decode such an answer. A form that it could decode would be worse, since it would replay the answer without its calls.
 
 Only JSON inside brackets is ever spelled again. Any other refused token in a key or a value ends the reply, which is stricter than for JSON calls. We have no real model to say how often.
 The first draft pushed the model at any tag. That would have cut a file that holds `</parameter>` in silence, so text after a string's tags is an error too.
