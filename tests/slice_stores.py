@@ -1,5 +1,6 @@
 """Slice stores for tests: a real one, SeaweedFS, and one that misbehaves when it is told to."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -103,3 +104,13 @@ async def away(request, data):
 
 async def flipping_a_bit(request, data):
     return web.Response(body=data[:-1] + bytes([data[-1] ^ 1]))
+
+
+async def trickling(request, data):
+    response = web.StreamResponse()
+    await response.prepare(request)
+    with contextlib.suppress(ConnectionError):
+        for byte in data:
+            await response.write(bytes([byte]))
+            await asyncio.sleep(0.1)
+    return response

@@ -17,7 +17,7 @@ from shoal.cluster.publishing import publish
 from shoal.errors import BadInput
 from shoal.model.toy import make_toy, vary_toy
 from tests.clusters import chat, chat_body, eventually, reference_reply, roles_of, signal_each, status_when
-from tests.slice_stores import FaultyStore, away, flipping_a_bit, seaweedfs
+from tests.slice_stores import FaultyStore, away, flipping_a_bit, seaweedfs, trickling
 
 
 def held(coordinator, part):
@@ -129,3 +129,31 @@ async def test_a_store_that_is_away_or_wrong_costs_only_time(up, tmp_path):
         await eventually(lambda: old.version not in held(coordinator, "files"))
         await asyncio.sleep(0.2)
         assert all(path.exists() for path in old_keys), "late claims need them for a day"
+
+
+@pytest.mark.cluster
+async def test_the_serving_version_is_repaired_while_another_is_installed(up, tmp_path):
+    old, new = make_toy(tmp_path / "old"), make_toy(tmp_path / "new", seed=1)
+    new_slices, trickles = new.manifest.slices_by_hash(), []
+
+    async def trickling_the_new(request, data):
+        if request.match_info["name"] not in new_slices or request.http_range.stop == 1:
+            return aiohttp.web.Response(body=data)
+        trickles.append(asyncio.current_task())
+        return await trickling(request, data)
+
+    async with FaultyStore(old, new) as store:
+        options = "--model", tmp_path / "old", "--coordinators", 3
+        cluster = await asyncio.to_thread(up, *options, slice_store=store.url)
+        await eventually(lambda: all(held(each, "ready") for each in cluster.coordinators))
+        store.fault = trickling_the_new
+        publishing = asyncio.create_task(publish(tmp_path / "new", cluster.url))
+        await eventually(lambda: trickles)
+        lost = Path(cluster.coordinators[2]["dir"]) / "library" / "files" / old.manifest.ends.hash
+        await eventually(lambda: new.manifest.ends.hash in held(cluster.coordinators[2], "files"))
+        lost.unlink()
+        await eventually(lost.exists)
+        assert not any(each.done() for each in trickles)
+        for each in (publishing, *trickles):
+            each.cancel()
+        store.fault = None

@@ -3,7 +3,8 @@
 import psutil
 import pytest
 
-from shoal.cluster.engine_plan import plan_engines
+from shoal.cluster import engine_plan
+from shoal.cluster.engine_plan import plan_engines, runs_wide_trunk
 from shoal.cluster.settings import Settings
 from shoal.cores import core_numbers
 from shoal.model.toy import make_toy
@@ -40,3 +41,15 @@ async def test_a_wide_model_goes_to_one_engine_which_leaves_its_core(up, tmp_pat
     idle, working = sorted(roles_of(cluster.coordinators[0], "engine"), key=resident_bytes)
     assert resident_bytes(working) - resident_bytes(idle) > 0.8 * model.manifest.layers[0].size_bytes
     assert working.cpu_affinity() == cores and len(idle.cpu_affinity()) == 1
+
+
+def test_a_wide_version_takes_the_other_engines_only_while_it_is_used(tmp_path, monkeypatch):
+    models = [make_toy(tmp_path / str(hidden), layers=1, hidden=hidden) for hidden in (64, 128)]
+    monkeypatch.setattr(engine_plan, "WIDE_LAYER_BYTES", models[1].manifest.layers[0].size_bytes)
+    ready, (narrow, wide) = (
+        {each.version: each.manifest for each in models},
+        (each.version for each in models),
+    )
+    assert not runs_wide_trunk(ready, {narrow})
+    assert runs_wide_trunk(ready, {narrow, wide})
+    assert runs_wide_trunk(ready, set())

@@ -9,7 +9,7 @@ from shoal.errors import BadInput
 from shoal.model.slice_store import SliceStore
 from shoal.model.toy import make_toy
 from shoal.model.uploading import Uploader
-from tests.slice_stores import FaultyStore, away, flipping_a_bit, seaweedfs
+from tests.slice_stores import FaultyStore, away, flipping_a_bit, seaweedfs, trickling
 
 
 @pytest.fixture
@@ -87,3 +87,11 @@ def test_an_upload_without_a_key_or_an_address_is_refused(model, tmp_path, monke
     result = CliRunner().invoke(main, ["model", "upload", str(tmp_path), target])
     assert result.exit_code == 2
     assert cause in result.output
+
+
+async def test_a_store_that_trickles_is_given_up(model, monkeypatch):
+    monkeypatch.setattr("shoal.model.slice_store.PATIENCE_S", 0.3)
+    async with FaultyStore(model) as store, asyncio.timeout(30):
+        store.fault = trickling
+        with pytest.raises(BadInput, match="too slowly"):
+            await SliceStore(store.url).read(model.manifest.slices[0][0])

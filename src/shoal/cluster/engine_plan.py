@@ -5,6 +5,7 @@ goes to the first engine alone, with nearly all the cores: the machine then hold
 and all its chats can share each reading of them. The other engines stay idle, and out of the map.
 """
 
+from collections.abc import Mapping, Set
 from typing import NamedTuple
 
 from shoal.cluster.settings import Settings
@@ -22,6 +23,12 @@ class EnginePlan(NamedTuple):
 
 def has_wide_trunk(manifest: Manifest) -> bool:
     return manifest.layers[-1].size_bytes >= WIDE_LAYER_BYTES
+
+
+def runs_wide_trunk(ready: Mapping[str, Manifest | None], in_use: Set[str]) -> bool:
+    """A version that is only staged or rolling out takes no engine from the one that serves."""
+    manifests = (ready.get(version) for version in in_use or ready)
+    return any(has_wide_trunk(manifest) for manifest in manifests if manifest)
 
 
 def plan_engines(settings: Settings, is_wide: bool) -> EnginePlan:

@@ -13,7 +13,9 @@ import aiohttp
 from shoal.errors import BadInput
 from shoal.model.format import SliceInfo
 
-TIMEOUT = aiohttp.ClientTimeout(connect=6, sock_read=30)
+PATIENCE_S = 30.0
+TIMEOUT = aiohttp.ClientTimeout(connect=6, sock_read=PATIENCE_S)
+LEAST_BYTES_PER_S = 250_000  # A slice that comes more slowly is given up.
 BUFFER_BYTES = 1 << 20
 PARALLEL_CHECKS = 16
 
@@ -51,10 +53,12 @@ class SliceStore:
     async def read(self, info: SliceInfo) -> mmap.mmap:
         """The whole slice, verified. A transfer that breaks resumes, as long as each gets further."""
         data, farthest = mmap.mmap(-1, info.size_bytes), 0
+        deadline = asyncio.get_running_loop().time() + PATIENCE_S + info.size_bytes / LEAST_BYTES_PER_S
         with self._explaining(info):
             while True:
                 try:
-                    await self._read_rest(info, data)
+                    async with asyncio.timeout_at(deadline):
+                        await self._read_rest(info, data)
                     break
                 except (aiohttp.ClientError, TimeoutError):
                     if not farthest < data.tell() < info.size_bytes:
@@ -86,4 +90,5 @@ class SliceStore:
                 raise BadInput(f"{said}: run `shoal model upload`, and let anyone read the store") from None
             raise SliceStoreAway(said) from None
         except (aiohttp.ClientError, TimeoutError) as error:
-            raise SliceStoreAway(f"the slice store {self.url} is away: {str(error) or 'no answer'}") from None
+            cause = str(error) or "it answers too slowly, or not at all"
+            raise SliceStoreAway(f"the slice store {self.url} is away: {cause}") from None

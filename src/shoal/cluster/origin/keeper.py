@@ -7,6 +7,7 @@ import math
 import os
 import random
 import time
+from collections.abc import Awaitable, Callable
 
 import aiohttp
 import msgspec
@@ -112,12 +113,12 @@ class Keeper:
             self._make_folders()
             complaints: dict[str, str] = {}
             # Manifests come first: a leader needs them all for its market.
-            for step in (self._fetch_manifest, self.install, self._scrub):
-                for version in needed:
-                    try:
-                        await step(version)
-                    except (BadInput, OSError) as error:
-                        complaints.setdefault(version, str(error))
+            await _try_each(self._fetch_manifest, needed, complaints)
+            async with asyncio.TaskGroup() as tasks:
+                installing = tasks.create_task(_try_each(self.install, needed, complaints))
+                while not installing.done():  # A large version takes many minutes, and repairs can't wait.
+                    await asyncio.wait([installing], timeout=ROUND_S)
+                    await _try_each(self._scrub, needed, complaints)
             self._complain(complaints)
             async with self._installing:
                 self._sweep(self._state)
@@ -136,8 +137,7 @@ class Keeper:
         async with self._installing:
             self._note_room(version, manifest)
             sizes, slices = self.kept_files(manifest), manifest.slices_by_hash()
-            # In an order of its own, so that all coordinators have keys to make at all times.
-            waiting = iter([*manifest.files(with_slices=False), *random.sample(list(slices), len(slices))])
+            waiting = iter([*manifest.files(with_slices=False), *self.key_maker.in_order(slices)])
 
             async def work() -> None:
                 for name in waiting:
@@ -271,6 +271,16 @@ class Keeper:
         for version in complaints.keys() - self._role.lost.keys():
             log.error("version %s is not whole here: %s", version, complaints[version])
         self._role.lost = complaints
+
+
+async def _try_each(
+    step: Callable[[str], Awaitable[None]], versions: list[str], complaints: dict[str, str]
+) -> None:
+    for version in versions:
+        try:
+            await step(version)
+        except (BadInput, OSError) as error:
+            complaints.setdefault(version, str(error))
 
 
 def _needed(state: State) -> list[str]:

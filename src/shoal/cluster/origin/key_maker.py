@@ -10,8 +10,9 @@ import hashlib
 import logging
 import math
 import mmap
+import random
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from http import HTTPStatus
 
 import aiohttp
@@ -48,13 +49,20 @@ class KeyMaker:
         """For peers alone: whoever has the keys can lie unnoticed."""
         return [web.post("/keys/{slice:[0-9a-f]{64}}/of/{version:[0-9a-f]{64}}", self._make_for_peer)]
 
+    def in_order(self, slices: Collection[str]) -> list[str]:
+        """Its own share comes first, so that no coordinator idles while it waits for a busy one."""
+        own_name = self._role.settings.name
+        names = [own_name, *self._peers()]
+        shuffled = random.sample(list(slices), len(slices))
+        return sorted(shuffled, key=lambda each: _ranked(names, each)[0] != own_name)
+
     async def obtain(self, version: str, info: SliceInfo) -> None:
         """If no coordinator can make them, this raises what stopped this one."""
         if await self._depot.verify_keys(info.hash):
             return
         own_name, failure = self._role.settings.name, None
         peers = self._peers() if self._role.settings.slice_store else {}
-        for name in sorted([own_name, *peers], key=lambda name: _rank(name, info.hash)):
+        for name in _ranked([own_name, *peers], info.hash):
             if name != own_name:
                 if await self._ask("POST", peers[name], info.hash, f"/of/{version}"):
                     return
@@ -135,5 +143,5 @@ class KeyMaker:
         log.debug("made the keys of %s", info.hash)
 
 
-def _rank(name: str, slice_hash: str) -> bytes:
-    return hashlib.sha256(f"{name} {slice_hash}".encode()).digest()
+def _ranked(names: list[str], slice_hash: str) -> list[str]:
+    return sorted(names, key=lambda name: hashlib.sha256(f"{name} {slice_hash}".encode()).digest())

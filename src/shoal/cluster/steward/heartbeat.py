@@ -5,7 +5,7 @@ from functools import partial
 
 import msgspec
 
-from shoal.cluster.engine_plan import has_wide_trunk, plan_engines
+from shoal.cluster.engine_plan import plan_engines, runs_wide_trunk
 from shoal.cluster.role import Role
 from shoal.cluster.settings import WORKING_KINDS, Address, Kind, load_settings
 from shoal.cluster.state import MEMBERS_PREFIX, MISSING_DISK_METRIC, CoordinatorRecord, State, overwrite
@@ -54,8 +54,7 @@ class CoordinatorHeartbeat:
         working = [reports[name] for name in settings.process_names(WORKING_KINDS) if name in reports]
         busy.update(version for each in working for version in each.busy)
         unfit = self._hub.unfit(serving) + ([] if origin else settings.process_names(["origin"]))
-        manifests = (self._role.library.manifest(version) for version in ready)
-        is_wide = any(has_wide_trunk(manifest) for manifest in manifests if manifest)
+        is_wide = runs_wide_trunk({version: self._role.library.manifest(version) for version in ready}, busy)
         return CoordinatorRecord(
             coordinator=Coordinator(
                 settings.name,
