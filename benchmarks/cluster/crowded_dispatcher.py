@@ -15,7 +15,7 @@ from shoal.version import __version__
 from shoal.wire import frames, messages
 from shoal.wire.credentials import Credentials
 
-SLICES_EACH = 8
+SLICES_EACH = 4
 
 
 class Device:
@@ -49,6 +49,7 @@ class Device:
 class Crowded(service.DispatcherService):
     def __init__(self, role: Role, *rest) -> None:
         super().__init__(role, *rest)
+        self._max_connections = 1 << 20  # These take no descriptors.
         self._filling = asyncio.create_task(self._fill(role))
 
     async def _fill(self, role: Role) -> None:
