@@ -7,6 +7,7 @@ import pytest
 from shoal.dispatch import register
 from shoal.dispatch.devices.bars import FIRST_BAR_S
 from shoal.wire.listing_messages import ListDevices
+from shoal.wire.messages import Goodbye
 from tests.dispatch.test_reports import Idler, identity
 from tests.promises.rig import Rig
 
@@ -64,6 +65,19 @@ def test_a_device_that_was_banned_while_away_is_told_once_however_often_it_dials
     dispatcher._venue = dispatcher._venue._replace(banned_devices=lambda: [first.device.id])
     assert all(Idler(rig, identity(1)).closed for _ in range(3))
     assert [each.device for each in rig.verdicts] == list(Operator(rig).rest()) == [first.device.id]
+
+
+def test_a_device_that_rests_is_listed_until_it_stops_or_a_day_has_passed(rig):
+    def visit(number, rests):
+        idler = Idler(rig, identity(number))
+        idler.say(Goodbye(rests))
+        idler.session.on_close(rig.now)
+
+    for number, rests in (1, True), (2, False), (3, True), (3, False):
+        visit(number, rests)
+    assert {id: each.state for id, each in Operator(rig).rest().items()} == {identity(1).id: "resting"}
+    later = SimpleNamespace(station=rig.station, now=rig.now + register.LONGEST_REST_S)
+    assert Operator(later).rest()[identity(1).id].state == "gone"
 
 
 def test_only_so_many_offenders_are_remembered(rig, monkeypatch):

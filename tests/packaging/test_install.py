@@ -18,6 +18,12 @@ pytestmark = pytest.mark.cluster
 
 CHECKOUT = Path(__file__).parents[2]
 UV = (sys.executable, "-m", "uv")
+IMPORT_ALL = """
+import importlib, pkgutil, re, shoal
+for module in pkgutil.walk_packages(shoal.__path__, "shoal."):
+    if not re.search("__main__|gpu|cuda", module.name):
+        importlib.import_module(module.name)
+"""
 
 
 def run(*command, cwd, input="", **environment):
@@ -49,10 +55,12 @@ def source(tmp_path, monkeypatch):
     return folder
 
 
-def install(folder, requirement, **environment):
+def install(folder, requirement, *options, **environment):
     """Returns the new environment's folder of commands."""
     run(*UV, "venv", "--python", sys.executable, "venv", cwd=folder)
-    run(*UV, "pip", "install", "--python", "venv/bin/python", requirement, cwd=folder, **environment)
+    run(
+        *UV, "pip", "install", "--python", "venv/bin/python", *options, requirement, cwd=folder, **environment
+    )
     return folder / "venv" / "bin"
 
 
@@ -83,6 +91,14 @@ def test_a_wheel_holds_the_kernels_and_the_pages_and_runs(source, tmp_path, up, 
 
 def test_an_install_from_git_runs(source, tmp_path, up, monkeypatch):
     commands = install(tmp_path, f"shoal-moe[coordinator] @ git+{source.as_uri()}")
+    assert_runs_a_cluster(commands, up, monkeypatch)
+
+
+def test_the_lowest_declared_versions_of_its_libraries_work(source, tmp_path, up, monkeypatch):
+    commands = install(tmp_path, f"{source}[coordinator]", "--resolution", "lowest-direct")
+    versions = run(*UV, "pip", "freeze", "--python", commands / "python", cwd=tmp_path)
+    assert "numpy==2.0.0" in versions.split()
+    run(commands / "python", "-c", IMPORT_ALL, cwd=commands)
     assert_runs_a_cluster(commands, up, monkeypatch)
 
 

@@ -1,4 +1,4 @@
-"""What an operator may learn of devices: those that are connected, and the barred or banned that have left.
+"""What an operator may learn of devices: the connected, and the barred, banned or resting that have left.
 
 It works only when it is asked, a page at a time, so no row waits for a whole list. No I/O.
 """
@@ -18,11 +18,12 @@ from shoal.dispatch.tables import Seats
 from shoal.wire.listing_messages import DevicePage, ListedDevice
 
 PAGE_DEVICES, PAGE_SLICES = 200, 4000
-REMEMBERED = 10_000
+REMEMBERED = 10_000  # Offenders, and as many that rest.
+LONGEST_REST_S = 86_400  # Nobody hears of a worker that is stopped while it rests.
 
 
-class Offender(msgspec.Struct, gc=False):
-    """As it was last seen."""
+class Sighting(msgspec.Struct, gc=False):
+    """A device as it was last seen."""
 
     device: str
     name: str
@@ -30,7 +31,7 @@ class Offender(msgspec.Struct, gc=False):
     address: str
     network: str
     version: str
-    offences: int = 0  # That were found here. It has none if it is banned, or another dispatcher barred it.
+    offences: int = 0  # That were found here, and not by another dispatcher.
     offence: str = ""  # The last.
 
 
@@ -38,10 +39,11 @@ class Register:
     def __init__(self, devices: Mapping[str, ConnectedDevice], seats: Seats, bars: Bars) -> None:
         self.slice_names: Mapping[str, str] = {}  # By hash.
         # Hears who is barred or banned, the cause, for how long a bar lasts, and whether it is a stranger.
-        self.on_verdict: Callable[[Offender, str, int | None, bool], None] = lambda *verdict: None
+        self.on_verdict: Callable[[Sighting, str, int | None, bool], None] = lambda *verdict: None
         self._devices, self._seats, self._bars = devices, seats, bars
-        self._offenders = OrderedDict[str, Offender]()  # The latest last.
+        self._offenders = OrderedDict[str, Sighting]()  # The latest last.
         self._banned: set[str] = set()  # Offenders whose ban has been told, and that have not been back.
+        self._resting = OrderedDict[str, tuple[Sighting, float]]()  # With when each left, the latest last.
         self._unlisted: dict[Link, list[str]] = {}
 
     def on_offence(self, device: ConnectedDevice, offence: str, now: float) -> None:
@@ -52,7 +54,7 @@ class Register:
             offender, offence, round(self._bars.left_s(device.id, now)), not device.leases.by_hash
         )
 
-    def on_banned(self, offender: Offender, cause: str, was_connected: bool) -> None:
+    def on_banned(self, offender: Sighting, cause: str, was_connected: bool) -> None:
         """A banned worker keeps dialling, which is no news."""
         if was_connected or offender.device not in self._banned:
             self._banned.add(offender.device)
@@ -62,27 +64,29 @@ class Register:
     def on_gone(self, device: ConnectedDevice, now: float) -> None:
         if device.id in self._offenders or self._bars.left_s(device.id, now):
             self._remember(seen(device))
+        self._resting.pop(device.id, None)
+        if device.rests:
+            self._resting[device.id] = seen(device), now
+            if len(self._resting) > REMEMBERED:
+                self._resting.popitem(last=False)
 
     def send_page(self, link: Link, now: float) -> None:
         if link not in self._unlisted:
-            self._unlisted[link] = [
-                *self._devices,
-                *(id for id in self._offenders if id not in self._devices),
-            ]
+            self._unlisted[link] = list({**self._devices, **self._offenders, **self._resting})
         unlisted, page, slices = self._unlisted[link], list[ListedDevice](), 0
         while unlisted and len(page) < PAGE_DEVICES and slices < PAGE_SLICES:
             id = unlisted.pop()
             if device := self._devices.get(id):
                 page.append(self._describe(device, now))
                 slices += len(page[-1].slices)
-            elif offender := self._offenders.get(id):
-                page.append(self._describe_gone(offender, now))
+            elif gone := self._describe_gone(id, now):
+                page.append(gone)
         link.send(DevicePage(page))
 
     def on_link_closed(self, link: Link) -> None:
         self._unlisted.pop(link, None)
 
-    def _remember(self, offender: Offender) -> Offender:
+    def _remember(self, offender: Sighting) -> Sighting:
         if earlier := self._offenders.pop(offender.device, None):
             offender.offences, offender.offence = earlier.offences, earlier.offence
         self._offenders[offender.device] = offender
@@ -112,13 +116,17 @@ class Register:
             barred_s=barred_s,
         )
 
-    def _describe_gone(self, offender: Offender, now: float) -> ListedDevice:
-        barred_s = math.ceil(self._bars.left_s(offender.device, now))
-        return ListedDevice(**asdict(offender), state="barred" if barred_s else "gone", barred_s=barred_s)
+    def _describe_gone(self, id: str, now: float) -> ListedDevice | None:
+        rester, left_at = self._resting.get(id, (None, -math.inf))
+        if (sighting := self._offenders.get(id, rester)) is None:
+            return None
+        barred_s = math.ceil(self._bars.left_s(id, now))
+        state = "resting" if now < left_at + LONGEST_REST_S else "gone"
+        return ListedDevice(**asdict(sighting), state="barred" if barred_s else state, barred_s=barred_s)
 
 
-def seen(device: ConnectedDevice) -> Offender:
-    return Offender(device.id, device.name, device.owner, device.address, device.domain, device.release)
+def seen(device: ConnectedDevice) -> Sighting:
+    return Sighting(device.id, device.name, device.owner, device.address, device.domain, device.release)
 
 
 def _state(device: ConnectedDevice, now: float) -> str:

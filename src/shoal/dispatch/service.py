@@ -25,7 +25,7 @@ from shoal.dispatch.duties import Duties
 from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.planning.planner import MakePolicy
 from shoal.dispatch.planning.policy import Policy
-from shoal.dispatch.register import Offender
+from shoal.dispatch.register import Sighting
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
 from shoal.dispatch.ticker import Ticker
@@ -46,7 +46,7 @@ log = logging.getLogger(__name__)
 MOST_COMMITS_A_ROUND = 80  # Of all dispatchers together, or the store's cost would grow with the cluster.
 
 
-def log_verdict(offender: Offender, cause: str, barred_s: int | None, is_stranger: bool) -> None:
+def log_verdict(offender: Sighting, cause: str, barred_s: int | None, is_stranger: bool) -> None:
     fields = {**asdict(offender), "cause": cause, "barred_s": barred_s}
     del fields["offence"]
     events.add(log, logging.WARNING, "barred" if barred_s else "banned", fields, is_stranger)

@@ -12,7 +12,7 @@ from shoal.dispatch.devices.shelf import Shelf
 from shoal.dispatch.judging.credit import Credit
 from shoal.dispatch.judging.results import Results
 from shoal.dispatch.lessor import Lessor
-from shoal.dispatch.register import Offender, seen
+from shoal.dispatch.register import Sighting, seen
 from shoal.errors import BadInput
 from shoal.wire import frames, messages
 from shoal.wire.connection import Connection
@@ -72,7 +72,7 @@ class Session:
             self._lessor.register.on_banned(seen(self.device), turned.refusal.reason, was_connected=True)
         elif hello := turned.hello:
             labels = hello.name or "", hello.owner or ""
-            offender = Offender(turned.who, *labels, self.address, self._domain, hello.release)
+            offender = Sighting(turned.who, *labels, self.address, self._domain, hello.release)
             self._lessor.register.on_banned(offender, turned.refusal.reason, was_connected=False)
         self._end(turned.refusal, now)
 
@@ -153,8 +153,8 @@ class Session:
                     lessor.reconcile(device, now)
             case messages.Decline(call):
                 return self._results.on_decline(device, call, now)
-            case messages.Goodbye() if not device.leaving:
-                device.leaving = True
+            case messages.Goodbye(rests) if not device.leaving:
+                device.leaving, device.rests = True, rests
                 lessor.reconcile(device, now)
                 self._credit.flush(device)
             case messages.Hello():

@@ -5,8 +5,8 @@ import msgspec
 from shoal.wire.peers import Message
 
 # Where a device's dispatchers differ, the earliest of these counts.
-STATES = "banned", "barred", "leaving", "silent", "slow", "serving", "loading", "idle", "gone"
-SORTS = "state", "offences", "slow", "fast", "far", "slices", "budget", "owner", "address", "version"
+STATES = "banned", "barred", "leaving", "silent", "slow", "serving", "loading", "idle", "resting", "gone"
+SORTS = "state", "offences", "slow", "fast", "far", "idle", "slices", "budget", "owner", "address", "version"
 
 
 class ListedDevice(msgspec.Struct, array_like=True, gc=False):

@@ -74,6 +74,8 @@ class Decline(Control):
 class Goodbye(Control):
     """Send no more calls, and settle those that were answered."""
 
+    rests: bool = False  # It will be back by itself. This is only for the operator.
+
 
 class Challenge(Control):
     nonce: Hash

@@ -37,7 +37,7 @@ class ConnectedDevice:
         self.shelf, self.release, self.arithmetic = Shelf(hello.holdings), hello.release, hello.arithmetic
         self.address = ""  # As we observe it. It is only for the operator.
         self.connected = True
-        self.leaving = False
+        self.leaving = self.rests = False
 
         self.grant: Grant | None = None
         self.grant_order: tuple[int, int] | None = None  # None until a market has confirmed the grant.

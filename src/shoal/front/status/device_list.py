@@ -20,6 +20,7 @@ _ORDERS: dict[str, Callable[[ListedDevice], Any]] = {
     "slow": lambda each: each.pieces_per_s or math.inf,
     "fast": lambda each: -(each.pieces_per_s or 0),
     "far": lambda each: -(each.round_trip_ms or 0),
+    "idle": lambda each: -(each.idle_s or 0),
     "slices": lambda each: -len(each.slices),
     "budget": lambda each: -each.budget_bytes,
     "owner": lambda each: each.owner.casefold(),
