@@ -53,7 +53,7 @@ def command(
         counts = "".join(
             f", {found['states'][state]:,} {state}" for state in STATES if state in found["states"]
         )
-        rest = f" The first {len(devices):,} are shown: see --limit." if len(devices) < found["total"] else ""
+        rest = " For more, see --limit." if len(devices) < found["total"] else ""
         click.echo(f"Devices: {found['total']:,}{counts}.{rest}")
     if names := printable(", ".join(found["unanswered"])):
         click.secho(f"Some may be missing, since these did not answer: {names}.", fg="yellow", err=True)

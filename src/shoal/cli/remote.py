@@ -114,13 +114,16 @@ def echo_table(headings: list[str], rows: list[list[object]]) -> None:
     numeric = [bool(rows) and isinstance(rows[0][i], int | float | None) for i in range(len(headings))]
     lines = [headings, *([_cell(value) for value in row] for row in rows)]
     widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
-    for line in lines:
-        cells = zip(line, widths, numeric, strict=True)
-        text = "  ".join(cell.rjust(width) if right else cell.ljust(width) for cell, width, right in cells)
-        click.secho(text.rstrip(), bold=line is headings)
+    layout = "  ".join(
+        f"%{'' if right else '-'}{width}s" for width, right in zip(widths, numeric, strict=True)
+    )
+    heading, *texts = [(layout % tuple(line)).rstrip() for line in lines]
+    click.echo("\n".join([click.style(heading, bold=True), *texts]))
 
 
 def _cell(value: object) -> str:
+    if isinstance(value, str) and value.isprintable():
+        return value
     if value is None:
         return "-"
     if isinstance(value, float):

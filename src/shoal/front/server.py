@@ -16,6 +16,7 @@ from shoal.cluster.relay import Relay
 from shoal.cluster.role import Role
 from shoal.cluster.secrets import admin_key
 from shoal.cluster.stores import is_embedded
+from shoal.errors import BadInput
 from shoal.front import http, pages
 from shoal.front.accounts.admin import AdminRoutes
 from shoal.front.accounts.credits import Credits
@@ -40,6 +41,7 @@ from shoal.front.requests.completions import Completions
 from shoal.front.requests.prompts import Prompts
 from shoal.front.requests.replies import Replies
 from shoal.front.sites import Sites
+from shoal.front.status import devices
 from shoal.front.status.reports import ReadRoutes
 from shoal.front.traffic import Traffic
 from shoal.store import cadence
@@ -99,7 +101,7 @@ class Front:
         app[http.SITES] = self._sites = Sites(role.settings)
         app.on_response_prepare.extend([http.add_common_headers, self._close_if_draining])
         self._replying = set(app.add_routes([*self._completions.routes(), *self._jobs.routes()]))
-        admin = AdminRoutes(store, accounts, self._usage, lambda: admin_key(role.settings))
+        admin = self._admin = AdminRoutes(store, accounts, self._usage, lambda: admin_key(role.settings))
         self._reports = ReadRoutes(role, around, accounts, admin, prompts, self._completions, self._obstacle)
         app.add_routes(self._reports.routes())
         app.add_routes(credits.routes())
@@ -167,7 +169,10 @@ class Front:
         )
 
     def _has_key(self, request: web.Request) -> bool:
-        """Such a request has its account's limits instead of its address's."""
+        """Such a request has its account's limits instead of its address's. The operator's list has none."""
+        if request.path == devices.PATH:
+            with contextlib.suppress(BadInput):  # Its route says what is wrong with the secret.
+                return self._admin.may_know(http.bearer_key(request))
         return request.match_info.route in self._replying and self._accounts.may_know(
             http.bearer_key(request)
         )

@@ -61,12 +61,14 @@ FLEET = [
 )
 def test_filters_and_orders(query, ids):
     query = Query(**query)
-    assert [each.device for each in query.first(query.filter(FLEET))] == ids.split()
+    assert [
+        each.device for each in query.merge([query.select(FLEET[:2]), query.select(FLEET[2:])])
+    ] == ids.split()
 
 
 @pytest.mark.parametrize("sort", SORTS)
 def test_an_order_does_not_depend_on_who_answered_first(sort):
-    assert Query(sort=sort).first(FLEET) == Query(sort=sort).first(FLEET[::-1])
+    assert Query(sort=sort).select(FLEET) == Query(sort=sort).select(FLEET[::-1])
 
 
 @pytest.mark.parametrize(

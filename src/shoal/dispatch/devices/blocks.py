@@ -35,4 +35,5 @@ class Blocks:
         """Not before its allowances are whole again, or hanging up would renew them."""
         since = now - max(most / per_s for most, per_s in (limits.BLOCK_DIALS, limits.BLOCK_CHATTER))
         blocks = self._blocks.items()
-        self._blocks = {key: block for key, block in blocks if block.connections or block.dialled_at > since}
+        for key in [key for key, block in blocks if not block.connections and block.dialled_at <= since]:
+            del self._blocks[key]

@@ -49,9 +49,11 @@ class AdminRoutes:
             ),
         ]
 
+    def may_know(self, key: str) -> bool:
+        return key.isascii() and hmac.compare_digest(key, self._admin_key())
+
     async def check(self, request: web.Request) -> None:
-        key = bearer_key(request)
-        if not key.isascii() or not hmac.compare_digest(key, self._admin_key()):
+        if not self.may_know(key := bearer_key(request)):
             raise ApiError(401, "invalid_admin_key", "This needs the cluster's admin key.")
         if await is_replaced(self._store, key):
             raise ApiError(401, "invalid_admin_key", REPLACED)

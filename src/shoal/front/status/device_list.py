@@ -1,8 +1,10 @@
 """Joins the dispatchers' accounts of devices into one list, and filters and sorts that. No I/O."""
 
+import heapq
 import math
 from collections.abc import Callable, Iterator
 from functools import cached_property
+from itertools import islice
 from operator import attrgetter
 from typing import Annotated, Any
 
@@ -74,7 +76,7 @@ class Query(msgspec.Struct, forbid_unknown_fields=True, dict=True):
     version: str = ""
     slice: str = ""
     sort: str = "state"
-    limit: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    limit: Annotated[int, msgspec.Meta(ge=0, le=10**9)] | None = None
 
     def __post_init__(self) -> None:
         if self.state and not set(self.state.split(",")) <= set(STATES):
@@ -89,7 +91,8 @@ class Query(msgspec.Struct, forbid_unknown_fields=True, dict=True):
         """So the list shows just whom that ban would cover."""
         return Bans().with_ban(self.address, True)
 
-    def filter(self, devices: list[ListedDevice]) -> list[ListedDevice]:
+    def select(self, devices: list[ListedDevice]) -> list[ListedDevice]:
+        """Those that match, in order. One sort of the whole fleet would hold the loop."""
         id, states = self.device.strip().lower(), self.state.split(",")
         owner, name = likeness(tidy(self.owner)), likeness(tidy(self.name))
         tests: list[tuple[str, Callable[[ListedDevice], object]]] = [
@@ -105,8 +108,11 @@ class Query(msgspec.Struct, forbid_unknown_fields=True, dict=True):
         for wanted, passes in tests:
             if wanted:
                 devices = list(filter(passes, devices))
-        return devices
+        return sorted(devices, key=self._place)
 
-    def first(self, devices: list[ListedDevice]) -> list[ListedDevice]:
+    def merge(self, parts: list[list[ListedDevice]]) -> Iterator[ListedDevice]:
+        return islice(heapq.merge(*parts, key=self._place), self.limit)
+
+    def _place(self, each: ListedDevice) -> tuple[Any, str]:
         """Ties go by id, so that a list is the same each time."""
-        return sorted(sorted(devices, key=attrgetter("device")), key=_ORDERS[self.sort])[: self.limit]
+        return _ORDERS[self.sort](each), each.device

@@ -6,6 +6,8 @@ journal/seeing-the-fleet.md says why the leader is not asked.
 import asyncio
 import contextlib
 from collections import Counter
+from collections.abc import Iterator
+from itertools import islice
 
 import msgspec
 from aiohttp import web
@@ -20,6 +22,7 @@ from shoal.wire.cluster_map import Process
 from shoal.wire.listing_messages import DevicePage, ListDevices, ListedDevice
 from shoal.wire.peers import Dialer, Link
 
+PATH = "/v1/devices"
 SILENT_S = 2.0  # A dispatcher that sends no page for so long is named, and not waited for.
 DEVICES_A_TURN = 1000  # Of the loop.
 
@@ -31,7 +34,7 @@ class DeviceRoutes:
         self._role, self._admin = role, admin
 
     def routes(self) -> list[web.RouteDef]:
-        return [web.get("/v1/devices", self._list, allow_head=False)]
+        return [web.get(PATH, self._list, allow_head=False)]
 
     async def _list(self, request: web.Request) -> web.StreamResponse:
         await self._admin.check(request)
@@ -43,13 +46,13 @@ class DeviceRoutes:
             raise errors.unavailable("it has not joined its cluster yet")
         fleet = DeviceList(self._role.bans)
         await asyncio.gather(*(self._ask(each, fleet) for each in self._role.map.dispatchers))
-        matching: list[ListedDevice] = []
+        parts, states = list[list[ListedDevice]](), Counter[str]()
         for some in fleet.in_parts(DEVICES_A_TURN):
-            matching += query.filter(some)
+            parts.append(query.select(some))
+            states.update([each.state for each in parts[-1]])
             await asyncio.sleep(0)
-        states = Counter(each.state for each in matching)
-        head = {"total": len(matching), "states": states, "unanswered": sorted(fleet.unanswered)}
-        return await _send(request, head, query.first(matching))
+        head = {"total": states.total(), "states": states, "unanswered": sorted(fleet.unanswered)}
+        return await _send(request, head, query.merge(parts))
 
     async def _ask(self, dispatcher: Process, fleet: DeviceList) -> None:
         news = asyncio.Queue[tuple[Link, DevicePage] | None]()  # None if the link has closed.
@@ -59,7 +62,7 @@ class DeviceRoutes:
             self._role.security,
             DevicePage,
             on_message=lambda link, page: news.put_nowait((link, page)),
-            on_open=lambda link: link.send(ListDevices()),
+            on_open=_ask_twice,
             on_close=lambda link: news.put_nowait(None),
             patience_s=SILENT_S,
         )
@@ -76,15 +79,22 @@ class DeviceRoutes:
         fleet.unanswered.append(dispatcher.name)
 
 
-async def _send(request: web.Request, head: object, devices: list[ListedDevice]) -> web.StreamResponse:
+def _ask_twice(link: Link) -> None:
+    """So a dispatcher makes one page while this front reads another."""
+    link.send(ListDevices())
+    link.send(ListDevices())
+
+
+async def _send(request: web.Request, head: object, devices: Iterator[ListedDevice]) -> web.StreamResponse:
     """`head` with the field `devices`, which may have 20 MB."""
     response = web.StreamResponse(headers={"Content-Type": "application/json", "Cache-Control": "no-store"})
     await response.prepare(request)
     with contextlib.suppress(ConnectionError):
         await response.write(_encode(head)[:-1] + b',"devices":[')
-        for start in range(0, len(devices), DEVICES_A_TURN):
-            some = _encode([asdict(each) for each in devices[start : start + DEVICES_A_TURN]])
-            await response.write((b"," if start else b"") + some[1:-1])
+        comma = b""
+        while some := list(map(asdict, islice(devices, DEVICES_A_TURN))):
+            await response.write(comma + _encode(some)[1:-1])
+            comma = b","
             await asyncio.sleep(0)
         await response.write_eof(b"]}")
     return response
