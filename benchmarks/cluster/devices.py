@@ -22,13 +22,13 @@ from functools import partial
 
 import aiohttp
 
-from benchmarks.front.three_fronts import three_fronts
-from shoal.cluster.local import SHOAL
+from benchmarks.front.three_fronts import child, three_fronts
+from shoal.cluster.local import SHOAL, LocalCoordinator
 from shoal.cluster.secrets import admin_key
 from shoal.wire.bearer import bearer
 
 MOST_S, MOST_HELD_S, WATCH_S = 1.0, 0.1, 4.0
-OPTIONS = "", "--sort slow", "--sort offences", "--owner 1234", "--address 10.1.0.0/16", "--state barred"
+OPTIONS = "", "--sort slow", "--owner 1234", "--address 10.1.0.0/16"
 WHOLE_LISTS = "--json", "--limit 40000"
 
 
@@ -58,7 +58,13 @@ def longest_waits_s(front_url: str, dispatcher_url: str) -> list[float]:
     return asyncio.run(watch_both())
 
 
-def measure(url: str, dispatcher_url: str, key: str, devices: int) -> None:
+def measure(coordinator: LocalCoordinator, devices: int) -> None:
+    own, url, key = coordinator.settings, coordinator.url, admin_key(coordinator.settings)
+    dispatcher_url = own.public_url("ws", own.public_port("dispatcher"))
+
+    def cpus_s() -> list[float]:
+        return [sum(child(coordinator, word).cpu_times()[:2]) for word in ("shoal.front", "dispatcher")]
+
     def get(query: str) -> bytes:
         with urllib.request.urlopen(
             urllib.request.Request(f"{url}/v1/devices?{query}", None, bearer(key))
@@ -81,6 +87,10 @@ def measure(url: str, dispatcher_url: str, key: str, devices: int) -> None:
     print(f"{devices:,} devices, whose list has {len(whole):,} bytes")
     for what, time_s in (times_s | wholes_s).items():
         print(f"  {time_s:.3f} s  {what}")
+    before_s = cpus_s()
+    median_s(partial(get, "limit=50"))
+    front_s, dispatcher_s = ((now - before) / 5 for now, before in zip(cpus_s(), before_s, strict=True))
+    print(f"  CPU for one list: {front_s:.2f} s at the front, and {dispatcher_s:.2f} s at each dispatcher")
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
         usual_s = pool.submit(longest_waits_s, url, dispatcher_url).result()
         watching = pool.submit(longest_waits_s, url, dispatcher_url)
@@ -96,8 +106,7 @@ async def main(devices: int) -> None:
     settings = {"roles": ["front", "engine", "dispatcher"], "dispatchers": 2, "lease_s": 3600}
     modules = {"dispatcher": "benchmarks.cluster.crowded_dispatcher"}
     async with three_fronts(tls=False, count=1, modules=modules, **settings) as [coordinator]:
-        own = coordinator.settings
-        measure(own.url, own.public_url("ws", own.public_port("dispatcher")), admin_key(own), devices)
+        measure(coordinator, devices)
 
 
 if __name__ == "__main__":

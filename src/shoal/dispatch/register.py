@@ -5,7 +5,7 @@ It works only when it is asked, a page at a time, so no row waits for a whole li
 
 import math
 from collections import OrderedDict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 
 import msgspec
 from msgspec.structs import asdict
@@ -13,13 +13,16 @@ from msgspec.structs import asdict
 from shoal.dispatch.devices.bars import Bars
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.health import IN_DOUBT, State
+from shoal.dispatch.devices.pace import SHORTEST_S
 from shoal.dispatch.outbox import Link
 from shoal.dispatch.tables import Seats
 from shoal.wire.listing_messages import DevicePage, ListedDevice
+from shoal.wire.market_messages import Grant
 
 PAGE_DEVICES, PAGE_SLICES = 200, 4000
 REMEMBERED = 10_000  # Offenders, and as many that rest.
 LONGEST_REST_S = 86_400  # Nobody hears of a worker that is stopped while it rests.
+NO_GRANT = Grant("", [])
 
 
 class Sighting(msgspec.Struct, gc=False):
@@ -72,16 +75,17 @@ class Register:
 
     def send_page(self, link: Link, now: float) -> None:
         if link not in self._unlisted:
-            self._unlisted[link] = list({**self._devices, **self._offenders, **self._resting})
-        unlisted, page, slices = self._unlisted[link], list[ListedDevice](), 0
-        while unlisted and len(page) < PAGE_DEVICES and slices < PAGE_SLICES:
-            id = unlisted.pop()
-            if device := self._devices.get(id):
-                page.append(self._describe(device, now))
-                slices += len(page[-1].slices)
-            elif gone := self._describe_gone(id, now):
-                page.append(gone)
-        link.send(DevicePage(page))
+            remembered = self._offenders.keys() | self._resting.keys()
+            self._unlisted[link] = [*self._devices, *(id for id in remembered if id not in self._devices)]
+        unlisted, slices = self._unlisted[link], 0
+        connected, gone = list[ConnectedDevice](), list[ListedDevice]()
+        while unlisted and len(connected) + len(gone) < PAGE_DEVICES and slices < PAGE_SLICES:
+            if device := self._devices.get(id := unlisted.pop()):
+                connected.append(device)
+                slices += len(device.grant.slots) if device.grant else 0
+            elif listed := self._describe_gone(id, now):
+                gone.append(listed)
+        link.send(DevicePage([*self._describe(connected, now), *gone]))
 
     def on_link_closed(self, link: Link) -> None:
         self._unlisted.pop(link, None)
@@ -94,27 +98,33 @@ class Register:
             self._banned.discard(self._offenders.popitem(last=False)[0])
         return offender
 
-    def _describe(self, device: ConnectedDevice, now: float) -> ListedDevice:
-        barred_s, offender = math.ceil(self._bars.left_s(device.id, now)), self._offenders.get(device.id)
-        names, grant, pace, speed = self.slice_names, device.grant, device.pace, device.pace.speed
-        return ListedDevice(
-            device=device.id,
-            state="barred" if barred_s else _state(device, now),
-            reason=grant.idle_reason if grant else "",
-            name=device.name,
-            owner=device.owner,
-            address=device.address,
-            network=device.domain,
-            version=device.release,
-            budget_bytes=device.budget_bytes,
-            slices=[names.get(slice_hash, slice_hash) for _, slice_hash in grant.slots] if grant else [],
-            round_trip_ms=round(speed.rtt_s * 10_000) / 10 if pace.timed else None,
-            pieces_per_s=round(10 / speed.piece_s) / 10 if speed.piece_s else None,
-            idle_s=int(now - self._seats.called_at.item(device.seat)),
-            offences=offender.offences if offender else 0,
-            offence=offender.offence if offender else "",
-            barred_s=barred_s,
-        )
+    def _describe(self, devices: list[ConnectedDevice], now: float) -> Iterator[ListedDevice]:
+        seats, seat, names = self._seats, [device.seat for device in devices], self.slice_names
+        trips_ms = (1000 * seats.trip_s[seat]).round(1).tolist()
+        rates = (1 / (seats.proof_s[seat] + seats.expert_s[seat]).clip(SHORTEST_S)).round(1).tolist()
+        idles_s = (now - seats.called_at[seat]).astype(int).tolist()
+        for device, trip_ms, pieces_per_s, idle_s in zip(devices, trips_ms, rates, idles_s, strict=True):
+            grant = device.grant or NO_GRANT
+            listed = ListedDevice(
+                device.id,
+                _state(device, now),
+                grant.idle_reason,
+                device.name,
+                device.owner,
+                device.address,
+                device.domain,
+                device.release,
+                device.budget_bytes,
+                [names.get(slice_hash, slice_hash) for _, slice_hash in grant.slots],
+                trip_ms if trip_ms < math.inf else None,
+                pieces_per_s if device.pace.measured else None,
+                idle_s,
+            )
+            if offender := self._offenders.get(device.id):
+                listed.offences, listed.offence = offender.offences, offender.offence
+            if barred_s := self._bars.left_s(device.id, now):
+                listed.state, listed.barred_s = "barred", math.ceil(barred_s)
+            yield listed
 
     def _describe_gone(self, id: str, now: float) -> ListedDevice | None:
         rester, left_at = self._resting.get(id, (None, -math.inf))

@@ -4,8 +4,10 @@ import heapq
 import math
 from collections.abc import Callable, Iterator
 from functools import cached_property
+from ipaddress import ip_network
 from itertools import islice
 from operator import attrgetter
+from socket import AF_INET, AF_INET6, inet_pton
 from typing import Annotated, Any
 
 import msgspec
@@ -83,13 +85,24 @@ class Query(msgspec.Struct, forbid_unknown_fields=True, dict=True):
             raise ValueError(f"`state` takes some of {','.join(STATES)}")
         if self.sort not in SORTS:
             raise ValueError(f"`sort` takes one of {', '.join(SORTS)}")
-        if self.address and not self._range.networks:
-            raise ValueError("`address` takes an address, or a range like 192.0.2.0/24")
+        if self.address and len({len(end) for end in self._range}) > 1:
+            raise ValueError("`address` can't begin in IPv6 and end in IPv4")
 
     @cached_property
-    def _range(self) -> Bans:
-        """So the list shows just whom that ban would cover."""
-        return Bans().with_ban(self.address, True)
+    def _range(self) -> tuple[bytes, bytes]:
+        """Its first and its last address, packed. Those compare much faster than `ipaddress` parses."""
+        try:
+            network = ip_network(self.address.strip(), strict=False)
+        except ValueError:
+            raise ValueError("`address` takes an address, or a range like 192.0.2.0/24") from None
+        return read_address(str(network[0])).packed, read_address(str(network[-1])).packed
+
+    def _is_in_range(self, each: ListedDevice) -> bool:
+        if not each.address:
+            return False
+        (first, last), family = self._range, AF_INET6 if ":" in each.address else AF_INET
+        packed = inet_pton(family, each.address)
+        return len(packed) == len(first) and first <= packed <= last
 
     def select(self, devices: list[ListedDevice]) -> list[ListedDevice]:
         """Those that match, in order. One sort of the whole fleet would hold the loop."""
@@ -103,7 +116,7 @@ class Query(msgspec.Struct, forbid_unknown_fields=True, dict=True):
             (self.slice, lambda each: self.slice in each.slices),
             (owner, lambda each: owner in likeness(tidy(each.owner))),
             (name, lambda each: name in likeness(tidy(each.name))),
-            (self.address, lambda each: each.address and self._range.has_address(read_address(each.address))),
+            (self.address, self._is_in_range),
         ]
         for wanted, passes in tests:
             if wanted:
