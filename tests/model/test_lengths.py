@@ -10,6 +10,7 @@ from shoal.cli.reference import command
 from shoal.model.reference import Reference
 from shoal.model.text.body import Defaults, parse_request
 from shoal.model.text.fields import RequestError
+from shoal.model.text.markup import Splitter
 from shoal.model.text.request import lowest_revision, resolve_batch, samples_as_before
 from tests.model.grammars import script
 from tests.model.test_heeded_values import ask  # noqa: F401
@@ -34,6 +35,15 @@ def test_a_thought_is_closed_at_its_budget(monkeypatch, ask, template, body, exp
     script(monkeypatch, {whole: 60, f"{expected}\n</think>{{}}": 30})
     assert Reference(vocabulary.model).generate(resolved).text == f"{expected}\n</think>{{}}"
     assert lowest_revision(request, vocabulary.text) == 5 and not samples_as_before(resolved.options, 4)
+
+
+@pytest.mark.parametrize("max_tokens", range(4, 12))
+def test_a_cut_closing_mark_is_no_part_of_the_thought(monkeypatch, ask, max_tokens):  # noqa: F811
+    vocabulary, _, resolved = ask(ALWAYS_THINKS, thinking_budget=2, max_tokens=max_tokens, seed=1)
+    script(monkeypatch, {"abc": 60})
+    generated = Reference(vocabulary.model).generate(resolved)
+    splitter = Splitter(generated.answer.markup)
+    assert splitter.feed(generated.text) + splitter.finish(is_cut=True) == [("reasoning", "ab")]
 
 
 def test_a_reply_that_does_not_think_is_left_alone(monkeypatch, ask):  # noqa: F811

@@ -38,6 +38,7 @@ class Markup(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_mid_thought: bool = False  # The thinking that has begun has words already.
     may_draft_calls: bool = False  # In its thinking. Answers of before revision 2 were split without.
     parameters: dict[str, Kinds] = {}  # By tool, in the style "xml".
+    drops_cut_mark: bool = False  # The part of `END_THINK` that ends a cut reply. Since revision 5.
 
 
 NO_MARKUP = Markup()
@@ -213,6 +214,9 @@ class Splitter:
             at, mark = min(found)
             self._held, self._state, self._trims = held[at + len(mark) :], exits[mark], True
             return held[:at].rstrip()
+        if self._is_cut and self._markup.drops_cut_mark and END_THINK in exits:
+            thought, opening, rest = held.rpartition("<")
+            self._held = thought.rstrip() if opening and END_THINK.startswith(opening + rest) else held
         if self._is_over or not exits:
             return self._take(len(held))
         tails = range(max(len(held) - max(map(len, exits)), 0), len(held) + 1)

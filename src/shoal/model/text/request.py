@@ -219,6 +219,7 @@ def _markup(request: Request, prompt: list[int], text: Text) -> Markup:
     return Markup(
         parameters={name: parameter_kinds(shape.schema) for name, shape in typed.items()},
         may_draft_calls=tools is not None and text.can_think,
+        drops_cut_mark=text.can_think,
         is_mid_thought=bool(thought and thought.answer is None and thought.text.strip()),
         thinking=_thinking(request, prompt, text),
         openers=dialect.openers if tools else (),
