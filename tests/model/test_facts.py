@@ -332,10 +332,11 @@ def test_a_reply_is_what_the_model_meant_or_an_error(monkeypatch, seed):
 
 @pytest.mark.parametrize("is_tool", [False, True])
 def test_the_model_is_shown_the_schema_and_its_limits(is_tool):
-    schema = closed(mg={"$ref": "#/$defs/dose"}) | {"$defs": {"dose": DOSE}}
+    schema = closed(mg={"$ref": "#/$defs/dose"}, by={"enum": ["mouth"]}) | {"$defs": {"dose": DOSE}}
     tools = {"tools": [{"type": "function", "function": {"name": "give", "parameters": schema}}]}
     form = {"response_format": {"type": "json_schema", "json_schema": {"schema": schema}}}
     body = {"messages": [{"role": "user", "content": "Hi"}]} | (tools if is_tool else form)
     text = reference(toy()).text
     shown = text.show(resolve(parse_request(json.dumps(body).encode(), "chat"), text, toy()).prompt)
     assert json.dumps(schema) in shown and '"mg" must be an integer from 1 to 500.' in shown
+    assert '"by" must be one of ["mouth"].' in shown and ('{"mg": ..., "by": ...}' in shown) != is_tool

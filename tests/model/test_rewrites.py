@@ -253,6 +253,36 @@ def test_a_second_try_is_not_made_to_put_a_value_under_another_key(monkeypatch):
     assert "'mg'" in refusal(calling(LISTED, give=closed(mg=DOSE), note=closed()))
 
 
+def test_arguments_for_another_tool_may_go_unless_one_could_be_this_tools_number(monkeypatch):
+    start = '<tool_call>[{"arguments": {"city": "Oslo", "days": 650}, "name": "give"'
+    note, dose = (f'{start}, "arguments": {each}}}]' for each in ('{"note": "x"}', '{"mg": 500}'))
+    wishing(monkeypatch, start + "}]", note, dose)
+    weather = closed(city=TEXT, days=INTEGER)
+    assert generate(calling(LISTED, give=closed(note=TEXT), weather=weather), 300).text == note
+    assert "'mg'" in refusal(calling(LISTED, give=closed(mg=DOSE), weather=weather))
+
+
+def test_a_sentence_in_quotes_is_prose_but_a_name_is_a_value(monkeypatch):
+    wishing(monkeypatch, '"Here it is for you"', '{"a": "Bob"}')
+    assert generate(held_to(closed(a=TEXT))).text == '{"a": "Bob"}'
+    wishing(monkeypatch, '"Ann Lee"', '{"a": "Bob"}')
+    assert "the answer" in refusal(held_to(closed(a=TEXT)))
+
+
+def test_a_list_that_runs_on_is_refused_before_its_reply_is_cut(monkeypatch):
+    wishing(monkeypatch, json.dumps(list(range(50))))
+    with pytest.raises(ValueRefused, match="at most 2 items"):
+        generate(held_to(INTEGERS | {"maxItems": 2}), 20)
+
+
+def test_a_string_that_may_get_a_pattern_has_no_unlucky_draws_before_its_tool_is_named(monkeypatch):
+    call = '<tool_call>[{"arguments": {"at": "%s"}, "name": "wake"}]'
+    script(monkeypatch, {call % "6:45": 59.9, call % "06:45": 60})
+    options = calling(LISTED, wake=closed(at=TEXT | {"pattern": r"^\d\d:\d\d$"}), note=closed())
+    asked = (Resolved([5], 1.0, 1.0, 120, [], seed, options) for seed in range(4))
+    assert {reference(toy()).generate(each).text for each in asked} == {call % "06:45"}
+
+
 def test_an_item_that_differs_by_a_draw_is_the_models_own(monkeypatch):
     script(monkeypatch, {"[1]": 90, '{"a":1}': 60, '{"a":2}': 59.9})
     asked = (Resolved([5], 1.0, 1.0, 20, [], seed, held_to(closed(a=INTEGER))) for seed in range(8))

@@ -11,7 +11,7 @@ from shoal.model.text.chat_types import Arguments, Function, Message
 from shoal.model.text.continuing import encode_continued
 from shoal.model.text.dialect import BARE, LISTED, NUMBERED, TAGGED, XML, Dialect, dialect_of
 from shoal.model.text.fields import Json, RequestError
-from shoal.model.text.limits import Fields
+from shoal.model.text.limits import Fields, outline
 from shoal.model.text.results import with_numbered_ids, with_results_in_order
 from shoal.model.text.tokenizer import Shielded, Text
 
@@ -97,7 +97,7 @@ def _about_schemas(extras: Extras) -> list[str]:
         shown = _to_json(extras.schema)
         if extras.schema != {"type": "object"} and len(shown) <= MAX_SHOWN_SCHEMA:
             told.append(f"Answer with JSON that meets this schema: {shown}")
-        told.append(_limits(extras.schema))
+        told += [_limits(extras.schema), "" if extras.may_call else outline(extras.schema)]
     return list(filter(None, told))
 
 

@@ -35,7 +35,7 @@ class Cursor:
         self.written = ""  # The last key, string or word, as it is spelled. Empty after any bracket.
         self.gap = ""  # The white space and punctuation since then.
         self.last_string: LastString | None = None  # Only until another string or word begins as a value.
-        self._is_escaped = False
+        self.is_escaped = False
         self.feed(text)
 
     @property
@@ -64,8 +64,8 @@ class Cursor:
 
     def _quoted(self, piece: str) -> None:
         self.written += piece
-        if piece != '"' or self._is_escaped:
-            self._is_escaped = piece == "\\" and not self._is_escaped
+        if piece != '"' or self.is_escaped:
+            self.is_escaped = piece == "\\" and not self.is_escaped
         elif self.container and self.state == "key":
             keys = *self.container.keys, _key(self.written)
             self.state, self.container = "before", self.container._replace(keys=keys)

@@ -5,8 +5,8 @@ end of its answer or for `MOST_TOKENS`. That is taken back, and is what it has `
 is held, and **goes on only once it is shown to have every value of that text**. Whatever can't be read
 (`lookahead`) or matched (`meant`) ends the reply with `ValueRefused`.
 
-Only prose around the answer is no value. And a refused character of a string or digit of a number is all
-that the model has to say: that must come next, if need be as an escape.
+Only prose around the answer is no value. And within a string or a number there is no need to look ahead:
+a refused character must come next as an escape, or not at all.
 """
 
 import codecs
@@ -31,7 +31,6 @@ from shoal.model.text.limits import (
 )
 from shoal.model.text.lookahead import (
     ESCAPED,
-    UNWRITABLE,
     Lost,
     Said,
     Undecided,
@@ -40,15 +39,17 @@ from shoal.model.text.lookahead import (
     text_before,
 )
 from shoal.model.text.markup import Splitter
-from shoal.model.text.meant import Meant, Rewrite
+from shoal.model.text.meant import Meant, Rewrite, without_others
 from shoal.model.text.steps import Steps
 
 SHORT_STRING = 100  # Bytes. A longer one is not held, so that it streams.
 
-_VALUE = regex.compile(r"""[-\u2212+$<>.]*\d(?!\d*[.)] )|["'{]|\[(?![A-Z])|(?:true|false|null)\b""")
+_VALUE = regex.compile(r"""[-\u2212+$<>.]*\d(?!\d*[.)] )|["'{]|\[[^A-Z]|(?:true|false|null)\b""")
+_SENTENCE = re.compile(r"""["'](?:[^\s"\[{]+\s+){3}""")
 _BARE_STRING = re.compile(r"\w[^\s:]*(?: +[^\s:]+){0,2} *(?:\n|\Z)")  # More words are prose.
-_NOTHING = re.compile(r"[\s,\]}]*[/#]?")
-_ANOTHER_VALUE = re.compile(r"""[\s\]}]*[,\[{"'0-9]""")
+_NEXT_ITEM = re.compile(rb",\s*[^\s\]}]")
+_NOTHING = re.compile(r"[\s,\]}]*[/#\[]?")
+_ANOTHER_VALUE = re.compile(r"""[\s\]}]*(?:[,{"'0-9]|\[[^A-Z])""")
 _PROSE_AFTER_SCALAR = re.compile(r"\s*(?:`|<\D|#\s|//|/\*)|\s*\n(?:\s*\n\s*[^\W\d]|\s*[*A-Z])")
 _LONGEST_SPELLING = 40  # Of a value that may be spelled in another way. A part of one shows nothing.
 _LONGEST_NAME = 200
@@ -87,6 +88,8 @@ class Place:
         text = self._before + (self._begun + ahead).decode(errors="surrogateescape")
         if not self._before and self._is_prose(text.lstrip(), has_ended or is_cut):
             return None
+        if _NEXT_ITEM.match(ahead, len(self._token) - len(self._refused)) and self._is_list_full:
+            raise refusal_for(self._fields, Lost(self.cursor.path[:-1]))  # It may run on until `max_tokens`.
         try:
             wanted = self._wanted(text, has_ended, is_cut)
         except Lost as lost:
@@ -97,7 +100,8 @@ class Place:
         said, rest = read(text, has_ended)
         last = said.last
         if self._is_amid_value:
-            last.text += UNWRITABLE if last.begun else ""
+            if self._refused[0] >= ord(" ") and not self.cursor.is_escaped:
+                raise Lost(self.cursor.path)
         elif said.is_whole:
             self._check_rest(said, rest, has_ended or is_cut)
         elif not (has_ended or is_cut):
@@ -112,14 +116,20 @@ class Place:
             return self._refused[:1].isdigit()
         return self.cursor.state == "string" and bool(self._refused) and not enum_words(self.parts)
 
+    @property
+    def _is_list_full(self) -> bool:
+        container, parts = self.cursor.container, self._fields.at(self.cursor.path[:-1])
+        count = container.commas + 1 if container and not self.cursor.is_in_quotes else -1
+        return any(part.maxItems == count for part in parts)
+
     def _is_prose(self, text: str, is_over: bool) -> bool:
         found = _VALUE.match(text, partial=not is_over)
         if found and found.partial:
             raise Undecided
-        if found or not is_scalar(self.parts):
-            return not found
+        if not is_scalar(self.parts):
+            return not found or bool(_SENTENCE.match(text))
         is_word = number_limits(self.parts) or boolean_limits(self.parts)
-        return not (text[:1].isalnum() if is_word else _BARE_STRING.match(text))
+        return not (found or (text[:1].isalnum() if is_word else _BARE_STRING.match(text)))
 
     def _check_rest(self, said: Said, rest: str, is_over: bool) -> None:
         """What follows the answer may be neither a part of it, nor another."""
@@ -217,10 +227,13 @@ class Facts:
             return None
         tool = reading.names[-1]
         if (tool, draft) not in self._drafts:
+            fields = self._fields[tool]
+            others = {key for name in self._constraint.tools for key in self._fields[name].keys([]).listed}
             try:
-                self._drafts = {(tool, draft): Meant(self._fields[tool], read(draft)[0], may_add=True)}
+                wanted = without_others(read(draft)[0], fields, others)
             except Lost as lost:
-                raise refusal_for(self._fields[tool], lost) from None
+                raise refusal_for(fields, lost) from None
+            self._drafts = {(tool, draft): Meant(fields, wanted, may_add=True)}
         return Rewrite(self._drafts[tool, draft], reading.arguments[-1], reading.begun)
 
     def limited_string(self, reply: list[int]) -> bytes:
@@ -232,6 +245,16 @@ class Facts:
         if any(part.pattern or part.format or 0 < (part.maxLength or 0) <= SHORT_STRING for part in parts):
             return cursor.written.encode() + self._reading.begun
         return b""
+
+    def may_have_pattern(self, reply: list[int]) -> bool:
+        """Whether the reply ends amid a string that a tool would hold to one, before any tool is named."""
+        if not self._has_limited_strings or len(self._constraint.tools) < 2:
+            return False
+        if (reading := self._read(reply)).splitter.unnamed_arguments is None:
+            return False
+        cursor = reading.unnamed_cursor()
+        parts = (part for fields in self._fields.values() for part in fields.at(cursor.path))
+        return cursor.state == "string" and any(part.pattern for part in parts)
 
     def for_push(self, place: Place, allowed: Allowed, plain: Allowed) -> Allowed:
         """The choices in place of prose. They may begin a number or a list that is not allowed."""

@@ -27,6 +27,8 @@ _FORMAT_HINTS = {
 # Patterns that a model heeds far better in words (journal/values-are-the-models.md).
 _LETTER_CODE = re.compile(r"\^\[(A-Z|a-z)\]\{([23])\}\$")
 _DIGIT_CODE = re.compile(r"\^(?:\\d|\[0-9\])\{([0-9]+)\}\$")
+_CLOCK = re.compile(r"\^(?:(?:\\d|\[0-9\])\{2\}|\(.{8,14}2\[0-3\]\)):[^:]{5,10}\$")
+_COLOUR = re.compile(r"\^#\[(?:0-9|a-f|A-F){3}\]\{6\}\$")
 _KIND_NAMES = {"string": "a string", "array": "a list", "object": "an object"}
 _LONGEST_LIMIT = 300  # Characters. An enum or a pattern may have far more.
 
@@ -81,9 +83,11 @@ class Fields(Document):
             while unseen:
                 name, schema = unseen.popleft()
                 parts = self._parts([schema])
-                numbers = number_limits([part for part in parts if _bounds(part) or part.enum])
+                numbers = number_limits([part for part in parts if _bounds(part) and not part.enum])
                 strings = _joined(_code(part) or _string(part) for part in parts if part.enum is None)
-                if limits := " or ".join(filter(None, [numbers, strings, list_limits(parts)])):
+                if limits := " or ".join(
+                    filter(None, [enum_limits(parts), numbers, strings, list_limits(parts)])
+                ):
                     may_be_null = any("null" in _types(part) for part in parts)
                     hint = next(filter(None, map(_hint, parts)), "")
                     yield f"{name} must be {limits}{hint}{', or null' if may_be_null else ''}."
@@ -103,6 +107,20 @@ class Fields(Document):
                 found[id(schema)] = part = self._keywords(schema)
                 unseen += [self._target(part.ref), *part.allOf, *(part.anyOf or []), *(part.oneOf or [])]
         return list(found.values())
+
+
+def outline(schema: Json) -> str:
+    """Of an object that needs all its keys. Shown this, a small model no longer begins with a bare value."""
+    fields, required = schema.get("properties"), schema.get("required")
+    if not (fields and isinstance(fields, dict) and isinstance(required, list)):
+        return ""
+    form = ", ".join(f"{_to_json(key)}: ..." for key in fields)
+    is_whole = (
+        schema.get("type") == "object"
+        and len(form) <= _LONGEST_LIMIT
+        and all(key in required for key in fields)
+    )
+    return f"Answer in this form: {{{form}}}" if is_whole else ""
 
 
 def _within(part: Keywords, step: str | int) -> list[Schema]:
@@ -191,6 +209,10 @@ def _code(part: Keywords) -> str:
     if letters := _LETTER_CODE.fullmatch(part.pattern or ""):
         case = "capitals" if letters[1] == "A-Z" else "lowercase"
         return f"the standard {letters[2]}-letter abbreviation in {case}, and never a full name"
+    if _CLOCK.fullmatch(part.pattern or ""):
+        return "a zero-padded 24-hour time"
+    if _COLOUR.fullmatch(part.pattern or ""):
+        return "a hex colour code"
     digits = _DIGIT_CODE.fullmatch(part.pattern or "")
     return f"exactly {digits[1]} digits, and nothing else" if digits else ""
 

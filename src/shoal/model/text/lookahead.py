@@ -14,7 +14,7 @@ from shoal.model.text.cursor import Container, Cursor, Path
 MOST_TOKENS = 256
 MOST_DEPTH = 120
 ESCAPED = "one value, whose own quotes are escaped"
-UNWRITABLE = "\udcff"  # A byte that no valid text has.
+_UNWRITABLE = "\udcff"  # A byte that no valid text has.
 
 # No token decodes to these. They stand for the items and the values that the reply has left behind.
 _EARLIER_ITEMS, _EARLIER_VALUE = "\udc00", "[\udc01]"
@@ -162,9 +162,9 @@ class _Reader:
 
         def unescaped(escape: re.Match[str]) -> str:
             if not escape["begun"]:
-                return re.sub("[\ud800-\udfff]", UNWRITABLE, json.loads(f'"{escape[0]}"'))
+                return re.sub("[\ud800-\udfff]", _UNWRITABLE, json.loads(f'"{escape[0]}"'))
             said.begun = escape[0]
-            return UNWRITABLE if said.is_whole else ""
+            return _UNWRITABLE if said.is_whole else ""
 
         said.text = _ESCAPE.sub(unescaped, body)
         return said

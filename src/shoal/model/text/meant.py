@@ -167,6 +167,23 @@ class Rewrite(NamedTuple):
         return self.before + (self.begun + text).decode(errors="surrogateescape")
 
 
+def without_others(draft: Said, fields: Fields, others: set[str]) -> Said:
+    """Arguments under keys that only other tools have were for a call that the model then did not make.
+
+    A number among them still counts while this tool lacks one.
+    """
+    keys = fields.keys([])
+    given = _by_key(draft, keys)
+    lacks_number = any(number_limits(fields.at([key])) for key in keys.listed - given.keys())
+    foreign = set() if keys.invites_others else (others - keys.listed) & given.keys()
+    own = [
+        (key, value)
+        for key, value in zip(draft.keys, draft.values, strict=True)
+        if key.text not in foreign or (lacks_number and _amounts(value.text))
+    ]
+    return Said("object", True, values=[value for _, value in own], keys=[key for key, _ in own])
+
+
 def _reshaped(wanted: Said, written: Said) -> Iterator[Said]:
     if wanted.is_whole and len(wanted.values) == 1 and wanted.values[0].kind:
         yield wanted.values[0]

@@ -133,7 +133,8 @@ class Sampler:
         position, likeliest = self._reply_start + len(reply), int(logits.argmax())
         self.doubts.forget_draws(reply)
         if self._facts and token != likeliest and left[token] and left[likeliest]:
-            if self.doubts.tries(position) and not self._options.uncalled:
+            is_retry = self.doubts.tries(position) and not self._options.uncalled
+            if is_retry or self._facts.may_have_pattern(reply):
                 token = likeliest
             elif string := self._facts.limited_string(reply):
                 self.doubts.note_unlucky([*reply, token], string + self._vocabulary.spell(token))
