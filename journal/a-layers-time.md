@@ -57,7 +57,7 @@ Two equal ones differ by 1%. *In turns* means that all processes of a whole clus
 | Huge pages for the heap and Python's arenas | Rig: 157 to 151 µs, and a frame's wait from 2.7 ms to 1.8 | Yes |
 | Half as many calls count as overdue | Virtual time, on four fifths: 1.0 to 1.7% of pieces hedged in place of 1.4 to 2.0%. The p99 gap changed by -7 to +3% | Yes |
 | [The emulator reads first, and each shard has a core](emulator.md#a-third-attempt) | About 0.5 ms each. **That is the bench's gain** | Yes |
-| [The split by role](several-cores-a-layer.md#on-a-whole-machine) | Nothing beside longer batches on `tenth`, but much with real prompts | As a patch |
+| [The split by role](several-cores-a-layer.md#on-a-whole-machine) | Nothing beside longer batches on `tenth`, but much with real prompts | [Later](several-cores-a-layer.md#why-the-split-lost-at-first) |
 | Slots for each device's objects, a remembered fence, and one call less a frame | Rig: 98.8 to 98.1 µs | No |
 | A turn's tickets first, and then its writes | Rig: 41 µs a call to 43 | No |
 | Reno in place of BBR | Rig: 166 to 168 µs | No |

@@ -5,8 +5,8 @@
 Every token passes every layer's dispatcher. Each is one core that is nine tenths busy, while the uplinks are under half full.
 `cells_per_layer` gives a layer more cores, but an operator must set it, and each cell has only its share of the near GPUs.
 
-**We built two designs, and neither is in the product,** since each lost on one of the two loads that we ran. Those runs were short of cores. [On a whole machine](#on-a-whole-machine), the split by role gains much with real prompts.
-Each patch applies to the commit that last changed it.
+**We built two designs, and the split by role is in the product.** At first each lost on one of the two loads that we ran. Those runs were short of cores, and the split had [a flaw](#why-the-split-lost-at-first).
+The other design's patch applies to the commit that last changed it.
 
 ## The designs
 
@@ -14,16 +14,15 @@ Each patch applies to the commit that last changed it.
 whose primaries all use 0.8 of a core, as long as each cell would still have a process if the largest coordinator were lost. A core with half the rows is hardly less busy, so cells
 merge by their pieces: after a minute under 0.6 of what one cell fewer has carried. Only the rule is tested. It has not run in a cluster.
 
-**A split by role** ([`split-by-role.patch`](split-by-role.patch)). A cell's standby already has a lease on every device, and is idle. So a primary that uses 0.6 of a core keeps only replies' sums.
+**A split by role** ([`roles/`](../src/shoal/dispatch/roles/)). A cell's standby already has a lease on every device, and is idle. So a primary that uses 0.6 of a core keeps only replies' sums.
 
 - It sends those rows to the standby, which has them proved, and returns eight numbers a row. The primary holds its sums against those.
 - Engines send prompts straight to the standby. The two tell each other how long each device is booked.
 - Each fences, checks and credits only its own calls. If the link ends, or the standby is silent for 0.5 s or lacks a holder, the primary queues the proofs itself.
-- A standby offers this only while it is no cell's primary, gets no replies and does not limp. So it has room for a lost coordinator's work.
+- A standby offers this only while it is no cell's primary, gets no replies and does not limp badly. So it has room for a lost coordinator's work.
 - The offer names the check keys, since numbers made under another secret would convict honest devices. An earlier release makes no offer, and is sent no rows.
 
 Heartbeats and the credit for sums stay with the primary. A layer gets two cores at most, and a lone coordinator, which has no standby, only one.
-The patch's tests play the promises' random faults in virtual time, and kill and pause either side while proofs are away. It has met no faults and no upgrade on real sockets.
 
 ## The runs
 
@@ -81,4 +80,33 @@ We ported the split by role, and ran it alone on 32 cores, of which the host wit
 With short chats, longer batches gain as much on one core. With real prompts the split is far better, though all rows together stayed at 8,300 a second, and turns so short may flatter it.
 It costs the dispatchers 27 to 54% more CPU, and hedges 2.6% of the pieces in place of 0.7 to 1.6%. A run with drafts did not end in time, and gave no figures.
 
-**It stays a patch.** The main job has no idle standby, and the split has still met no fault or upgrade on real sockets. Give it those, and whole runs with drafts and with real prompts, and then take it.
+## Why the split lost at first
+
+Timed runs could not say why, so we gave `benchmarks.engine.scheduler` a second dispatcher, and counted each kind of device's bytes. With free CPU, the split made 5% *fewer* tokens than one dispatcher.
+Proofs took 57% of the GPUs' uplinks, where one dispatcher gives them 1%. A dispatcher keeps its largest holders for sums, as many as its sums have lately needed, and the standby knew only of the prompts' sums.
+Now the primary tells it of the replies' too. In virtual time, on seed 11002, with a dispatcher's costs at 0.8 of 0.2.1's:
+
+| Tokens a second; first token's median, s | One dispatcher | By role, before | By role, now |
+| --- | --- | --- | --- |
+| `tenth.toml` | 4,626; 1.22 | 5,172; 0.93 | 5,460; 0.60 |
+| The same, with free CPU | 5,540; 0.62 | 5,276; 0.82 | 5,546; 0.61 |
+| `drafted-tenth.toml` | 5,171; 1.58 | 6,790; 0.98 | 6,872; 0.95 |
+| Four layers of `real-chat-fifth.toml` | 3,203; 1.22 | | 4,013; 0.91 |
+
+Three more things changed before it became the default.
+
+- **A slight limp no longer ends a split.** On a full machine, dispatchers reach grade 1 now and then. Each time, one core got the work of two. A run with drafts in which that happened four times had a p99 gap of 1.85 times its median.
+- **It ends by the two cores' load,** and not by the rows since it began. A split that a herd of handshakes had begun, with no rows at all, would never have ended.
+- **A chain of drafts is one job while dispatchers are three quarters busy.** Frames hardly queue at a split cell, so engines took it to have room for a job for each draft.
+
+## Faults
+
+`tests/promises/test_roles.py` plays the promises' random faults in virtual time. On real sockets we made every primary split at any load, on eight crowded cores:
+
+| Run | Splits begun | Outcome |
+| --- | --- | --- |
+| `python -m checks local --faults all --set dispatchers=2`, seed 11003, 300 s | 10 | Passed |
+| Three layers with liars. Each of six dispatchers in turn is killed, or stopped for 0.4, 2 or 10 s, 14 times in all | 16 | 1,085 replies, all exact. No credit was lost or doubled |
+| The same fleet under 0.2.1, whose coordinators are killed in turn and come back as 0.3.0 | Only between new ones | The same |
+
+The run with drafts that once did not end has not come again, and we have no cause for it.

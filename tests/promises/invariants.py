@@ -13,13 +13,13 @@ from shoal.model.experts.work import PROOFS, SUMS, input_bytes
 def check_tables(dispatcher):
     tables, planner, devices = dispatcher._tables, dispatcher._planner, dispatcher._lessor.devices.values()
     owed = tables.calls.owed[tables.calls.taken & (tables.calls.fate == Fate.OWED)].tolist()
-    _check_jobs(
-        tables.rows, [job for client in dispatcher._jobs.clients.values() for job in client.jobs.values()]
-    )
+    jobs = [job for client in dispatcher._jobs.clients.values() for job in client.jobs.values()]
+    _check_jobs(tables.rows, jobs, dispatcher._roles.prover.orders)
+    away = [slot for split in dispatcher._roles.splits.values() for slot, _, _ in split.away.values()]
     _check_calls(tables, owed, devices)
-    _check_sums(tables)
+    _check_sums(tables, dispatcher._roles.prover.orders)
     dealt = [items for policy in planner.policies.values() for _, items in policy.dealt]
-    _check_responsibility(tables, owed, dealt, planner.caller.alarm_at)
+    _check_responsibility(tables, owed, dealt, away, planner.caller.alarm_at)
     _check_seats(tables.seats, devices, [policy.pool for policy in planner.policies.values()])
 
 
@@ -36,9 +36,11 @@ def _within(masks, others):
     return not (masks & ~others).any()
 
 
-def _check_jobs(rows, jobs):
-    assert sorted(job.head for job in jobs) == np.flatnonzero(rows.is_head).tolist()
+def _check_jobs(rows, jobs, orders):
+    assert sorted([*(job.head for job in jobs), *orders]) == np.flatnonzero(rows.is_head).tolist()
     has_job = np.zeros(rows.size, bool)
+    for head, order in orders.items():
+        has_job[head : head + order.rows] = True
     for job in jobs:
         span = slice(job.head, job.head + job.count)
         assert rows.job[job.head] is job and not has_job[span].any()
@@ -69,19 +71,22 @@ def _check_calls(tables, owed, devices):
             assert rows.data[row][rows.offset[row] :][:size] in call.work, "a call's row was reused"
 
 
-def _check_sums(tables):
+def _check_sums(tables, orders):
     calls, rows, sums = tables.calls, tables.rows, tables.sums
     assert rows.taken[sums.row[sums.taken]].all() and calls.taken[sums.call[sums.taken]].all()
     assert (np.bincount(sums.call[sums.taken], minlength=calls.size) == calls.unjudged_sums).all()
     in_use, judged = sums.taken & sums.used, np.zeros_like(rows.unchecked)
     np.bitwise_or.at(judged, sums.row[in_use], sums.picks[in_use])
-    assert _within(rows.unchecked & ~rows.unsummed, judged), "a sum is in use, and will never be judged"
+    summed = rows.unchecked & ~rows.unsummed * ~np.isin(rows.head, list(orders))
+    assert _within(summed, judged), "a sum is in use, and will never be judged"
     assert _within(judged * (rows.unchecked != 0), rows.unchecked), "a sum counts as checked too early"
 
 
-def _check_responsibility(tables, owed, dealt, alarm_at):
+def _check_responsibility(tables, owed, dealt, away, alarm_at):
     rows = tables.rows
     will_come = {SUMS: rows.unplaced.copy(), PROOFS: rows.queued.copy()}
+    away = [slot for slot in away if slot < rows.size]
+    will_come[PROOFS][away] |= rows.unproved[away]
     items = np.frombuffer(b"".join(dealt), ITEM)
     assert rows.taken[items["row"]].all(), "a batch outlived its row"
     np.bitwise_or.at(will_come[PROOFS], items["row"], items["picks"])

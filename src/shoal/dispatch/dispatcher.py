@@ -31,6 +31,7 @@ from shoal.dispatch.planning.layer import PoolKey
 from shoal.dispatch.planning.planner import MakePolicy, Parts, Planner
 from shoal.dispatch.planning.policy import Policy
 from shoal.dispatch.reports import Reports
+from shoal.dispatch.roles.roles import RoleNews, Roles
 from shoal.dispatch.rounds import Rounds
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
@@ -41,6 +42,7 @@ from shoal.wire.listing_messages import ListDevices
 from shoal.wire.market_messages import FromMarket, Grants, Lead
 from shoal.wire.row_messages import Attach, Drop, Health, Keep, Rows, Stuck, ToDispatcher
 
+FromPeer = ToDispatcher | FromMarket | ListDevices | RoleNews
 CHORES_A_REVIEW = 8  # Housekeeping comes in small parts, so that no reply waits for it all.
 
 
@@ -72,6 +74,7 @@ class Dispatcher:
         self._lessor, self._reports = lessor, Reports(lessor, planner, rules)
         self.register = lessor.register
         self._rounds = Rounds(tables.seats, lessor, planner, results, self._reports, patience, rules)
+        self._roles = Roles(tables, planner, lessor.devices, keyring.name, rules)
 
         self._chores = 0
         self._work: Parts | None = None  # What is under way, of all that no reply waits for.
@@ -98,7 +101,7 @@ class Dispatcher:
         self._rounds.on_session(session)
         return session
 
-    def on_message(self, link: Link, message: ToDispatcher | FromMarket | ListDevices, now: float) -> None:
+    def on_message(self, link: Link, message: FromPeer, now: float) -> None:
         if type(message) is Rows:
             client = self._jobs.clients[link]
             if policy := self._planner.policies.get((message.cell, message.version)):
@@ -122,17 +125,21 @@ class Dispatcher:
                 self._reports.take_grants(link, message, now)
             case ListDevices():
                 self.register.send_page(link, now)
+            case _ if isinstance(message, RoleNews):
+                self._roles.take(link, message, now)
 
     def on_link_closed(self, link: Link) -> None:
         if link is self._reports.market:
             self._reports.market = None
         self._jobs.detach(link)
         self.register.on_link_closed(link)
+        self._roles.on_link_closed(link)
 
     def follow(self, duties: Duties, now: float) -> None:
         """The cluster's map has changed, or keys that were missing may be back."""
         self._lessor.duties, policies = duties, self._planner.policies
         self.register.slice_names = duties.slice_names
+        self._roles.spare_for = duties.spare_for
         if retired := policies.keys() - duties.pool_keys():
             self._retire(retired)
         for key in sorted(duties.pool_keys() - policies.keys()):
@@ -192,6 +199,7 @@ class Dispatcher:
             "jobs": sum(len(client.jobs) for client in jobs.clients.values()),
             "crowding": jobs.crowding.network.level,
             "strain": self._strain,
+            "split_cells": sum(split.is_on for split in self._roles.splits.values()),
             "limp": self.limp.grade,
             "jammed_cells": len(self._jams.since),
             **{f"pieces_{fate}_total": float(pieces[fate]) for fate in fates},
@@ -214,6 +222,8 @@ class Dispatcher:
 
     def _set_timer(self, now: float) -> None:
         """Platoons that are due leave first. A tick or a step may have begun others."""
+        if self._roles.prover.primary and not self._work:
+            self._roles.prover.tell_bookings(now)
         release_at = self._jobs.platoons.release_due(now)
         alarm_at = self._planner.caller.alarm_at + self.lag.grace_s
         due_at = self.due_at = earlier(self._work_at(), earlier(alarm_at, release_at))
@@ -237,6 +247,7 @@ class Dispatcher:
         elif now >= self._step_at:
             yield from self._step(now)
         else:
+            self._roles.hand_over(now)
             yield from self._planner.serve_waiting(now)
 
     def _step(self, now: float) -> Parts:
@@ -247,7 +258,9 @@ class Dispatcher:
         judge_sums(self._tables, self._jobs, self._credit, now)
         now = yield
         self._jobs.close_checked(now)
+        self._roles.prover.tell_terms()
         now = yield
+        self._roles.hand_over(now)
         yield from self._planner.serve_waiting(now)
 
     def _sweep(self) -> Parts:
@@ -309,6 +322,7 @@ class Dispatcher:
         self._long_unit_s = self._unit_s * (1 + rules.strained_steps * self._strain)
         self._reports.send(now)
         health = self._strongest_pools()
+        self._roles.review(health, self._jobs.replies, self._busy, now)
         for client in self._jobs.clients.values():
             client.send_news(health)
         if self._jobs.has_stuck or any(pool.lineup.lacks_holders for pool in pools):

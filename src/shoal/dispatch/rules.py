@@ -122,6 +122,13 @@ class Rules:
     loading_quiet_s: float = 2.5  # A device reports its download more often than this.
     roll_call_share: float = 0.01  # With so many heartbeats a little late, a network may be down.
 
+    # A primary that uses this share of a core splits its cell with an idle standby that has enough of its
+    # devices. They merge when both together have long used less.
+    split_busy: float = 0.6
+    split_strength: float = 0.85
+    split_hold_s: float = 10.0
+    split_patience_s: float = 0.5  # With a standby that does not report.
+
     # What is waited for, and how long. After that, a device claims its credit.
     heartbeats_a_term: int = 6
     greeting_timeout_s: float = 15.0

@@ -26,6 +26,7 @@ from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.planning.planner import MakePolicy
 from shoal.dispatch.planning.policy import Policy
 from shoal.dispatch.register import Sighting
+from shoal.dispatch.roles.roles import Reached
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
 from shoal.dispatch.ticker import Ticker
@@ -35,10 +36,11 @@ from shoal.model.experts import expert
 from shoal.store import cadence
 from shoal.store.base import StoreAway
 from shoal.wire import peers, sockets
-from shoal.wire.cluster_map import ClusterMap
+from shoal.wire.cluster_map import ClusterMap, Process
 from shoal.wire.connection import Connection
 from shoal.wire.listing_messages import ListDevices
 from shoal.wire.market_messages import FromMarket
+from shoal.wire.proof_messages import FromProver, ToProver
 from shoal.wire.row_messages import ToDispatcher
 
 log = logging.getLogger(__name__)
@@ -74,6 +76,7 @@ class DispatcherService:
         self._max_connections = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - limits.SPARE_DESCRIPTORS
         self._has_map = False
         dispatcher.register.on_verdict = log_verdict
+        self._standbys: dict[tuple[int, Process], peers.Dialer] = {}
         self._bouncer = Bouncer(lambda: role.bans)
         role.on_bans = lambda: self._bouncer.on_bans(clock.now())
 
@@ -82,6 +85,20 @@ class DispatcherService:
         self._dispatcher.follow(duties, clock.now())
         self._has_map = True
         self._blocks.dispatchers = max(len(cluster.dispatchers), 1)
+        standbys = duties.standbys.items()
+        wanted = {
+            (cell, each) for cell, names in standbys for each in cluster.dispatchers if each.name in names
+        }
+        for key in self._standbys.keys() - wanted:
+            self._standbys.pop(key).close()
+        for key in wanted - self._standbys.keys():
+            self._standbys[key] = self._dial_standby(*key)
+
+    def _dial_standby(self, cell: int, standby: Process) -> peers.Dialer:
+        put, address = self.ticker.put, (standby.host, standby.port, self._role.security)
+        return peers.Dialer(
+            *address, FromProver, put, partial(put, item=Reached(cell)), partial(put, item=None)
+        )
 
     def on_device(self, connection: Connection, peer: str, forwarded: str) -> DeviceListener:
         now, address = clock.now(), self._domains.observe(peer, forwarded)
@@ -152,7 +169,7 @@ async def main(
     )
     service = DispatcherService(role, dispatcher, rules, make_ticker)
     role.follow_map(service.on_map)
-    ticker, accepts = service.ticker, ToDispatcher | FromMarket | ListDevices
+    ticker, accepts = service.ticker, ToDispatcher | FromMarket | ListDevices | ToProver
     role.report_metrics(ticker.metrics)
     await peers.serve(
         settings.listen,

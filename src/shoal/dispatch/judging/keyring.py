@@ -1,5 +1,6 @@
 """The secret check keys of the slices that this dispatcher judges."""
 
+import hmac
 from collections.abc import Callable, Sequence
 from functools import cache
 
@@ -13,6 +14,7 @@ class Keyring:
         self, secret: bytes, read: Callable[[str], bytes | None], earlier: Sequence["Keyring"] = ()
     ) -> None:
         """`earlier` are under replaced secrets whose tickets are honoured. They serve claims alone."""
+        self.name = hmac.digest(secret, b"name", "sha256")[:8]  # Equal where proofs give equal terms.
         self._read, self._earlier = read, earlier
         self._loaded: dict[str, tuple[Checker, SliceKeys]] = {}
         self.checker = cache(lambda hidden, intermediate: Checker(secret, hidden, intermediate))

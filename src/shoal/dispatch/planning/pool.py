@@ -64,6 +64,7 @@ class Pool:
         self.rows_sent, self.asked, self.booked = 0, np.zeros(slices, np.int64), np.zeros(2)
         self.rows_per_s, self.asked_per_s, self.booked_per_s = 0.0, np.zeros(slices), np.zeros(2)
         self.scarcity = np.zeros(slices)  # How often, lately, no holder of each slice was idle.
+        self.primarys_sums_per_s = 0.0  # Booked by a primary that this one proves for. It fades unless told.
         self.sum_pieces = 0.0  # What a row's sums have cost.
 
         self._seats, self._rules, self._holders = seats, rules, dict[Holder, None]()
@@ -111,7 +112,8 @@ class Pool:
         self._note_rates(now)
         if self.waiting_prompts:
             lineup.keep_nearest_for_replies(now)
-        lineup.rank_provers(inf if self.waiting_prompts else rules.kept_for_sums * self.booked_per_s[0], now)
+        sums_per_s = self.booked_per_s[0] + self.primarys_sums_per_s
+        lineup.rank_provers(inf if self.waiting_prompts else rules.kept_for_sums * sums_per_s, now)
         if self.compact_from < inf:
             fullness = self.booked_per_s.sum() / lineup.pieces_per_s
             self.proof_growth = float(
@@ -131,6 +133,7 @@ class Pool:
         self.asked_per_s += weight * (self.asked / elapsed_s - self.asked_per_s)
         self.booked_per_s += weight * (self.booked / elapsed_s - self.booked_per_s)
         self.rows_per_s += weight * (self.rows_sent / elapsed_s - self.rows_per_s)
+        self.primarys_sums_per_s *= 1 - weight
         if self.rows_sent:
             self.sum_pieces = self.booked_per_s.item(0) / self.rows_per_s
         self.demand += self.asked

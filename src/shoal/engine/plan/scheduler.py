@@ -84,7 +84,7 @@ class Scheduler:
             cadence.mean_burst,
             self.ready.trunk_share(gauge.row_s),
             batch_s / (gauge.row_s or math.inf),
-            max(gauge.dispatchers_load, busy),
+            max(gauge.dispatchers_load, gauge.busy, busy),
         )
         self.drafting.review(seen)
         admission.review(elapsed_s, now)

@@ -58,7 +58,7 @@ class Jobs:
         if layer and pass_.is_reply:
             self.inside_s += now - pass_.answered_at
         if route := self._routes.sole.get(layer):
-            self._send(job, route, True, now)
+            self._send(job, route if pass_.is_reply else self._routes.for_prompts(route), True, now)
         else:
             self._route(job)
 
@@ -167,6 +167,8 @@ class Jobs:
 
     def _route(self, job: SentJob) -> None:
         route = self._routes.best(job.layer)
+        if route and not job.pass_.is_reply:
+            route = self._routes.for_prompts(route)
         if route and route[0] not in job.peers:
             self._send(job, route, job.unchecked is None)
             if not route[0].is_quiet:

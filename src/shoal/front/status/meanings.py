@@ -94,6 +94,7 @@ _OF_DISPATCHERS = {
     "jobs": "Jobs that engines have sent to this dispatcher, and that are not yet checked.",
     "crowding": "From 0 to 1: how badly engines' frames queue in the network on their way here.",
     "strain": "From 0 to 1: how far this dispatcher saves work, at the cost of slower checks.",
+    "split_cells": "This dispatcher's cells whose standbys take their proofs and prompts.",
     "limp": "0 if this dispatcher is well, and 1 or 2 if its machine keeps it from running.",
     "jammed_cells": "Cells of this dispatcher whose replies are held up, though slices have holders.",
     "pieces_used_total": "Experts that devices computed rightly, and that fed a token.",
