@@ -2,7 +2,7 @@
 
     taskset -c 0-7 python -m benchmarks.model.deepseek_trunk [--rows N]... [--context N]...
 
-It uses every core that it may. The peaks need AVX-512 with VNNI, and `cc`.
+It uses every core that it may. The peaks need `cc`, and AVX2 or AVX-512 with VNNI.
 The runs are in journal/cpu-trunk.md.
 """
 
@@ -34,12 +34,13 @@ LAYER_BYTES = 232_980_480
 POSITION_PRODUCTS = 128 * (576 + 1.5 * 512)  # A weight of attention has 22 bits, so it counts as 1.5.
 CHATS, ROUNDS, BATCHES = 256, 7, 8
 TARGET_ROWS, TARGET_SHARE = 32, 0.7
+PEAK_FLAGS = {"avx512": "-mavx512vnni", "avx2": "-mavx2"}
 
 
 class Peaks:
-    def __init__(self, threads: int, folder: Path) -> None:
+    def __init__(self, build: str, threads: int, folder: Path) -> None:
         source, built = Path(__file__).with_name("peak.c"), folder / "peak.so"
-        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-mavx512vnni", source, "-o", built], check=True)
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", PEAK_FLAGS[build], source, "-o", built], check=True)
         self._library, self._pool = ctypes.CDLL(str(built)), ThreadPoolExecutor(threads)
         self._memory = noise("memory", threads, 4 * LAYER_BYTES // threads)
 
@@ -109,10 +110,11 @@ def measure(trunk: NativeTrunk, peaks: Peaks, chats: list[tuple], rows: int) -> 
 @click.option("--context", "contexts", multiple=True, default=[200, 1300])
 @click.option("--build", default=BEST_BUILD)
 def main(batch_sizes: list[int], contexts: list[int], build: str) -> None:
-    if BEST_BUILD != "avx512":
-        raise click.ClickException("this processor lacks AVX-512 with VNNI, which the peaks need")
+    if build not in PEAK_FLAGS:
+        raise click.ClickException("the peaks need AVX2, or AVX-512 with VNNI")
     with tempfile.TemporaryDirectory() as folder:
-        trunk, peaks = load_trunk(build, usable_cores(), Path(folder)), Peaks(usable_cores(), Path(folder))
+        trunk = load_trunk(build, usable_cores(), Path(folder))
+        peaks = Peaks(build, usable_cores(), Path(folder))
     is_missed = False
     for context in contexts:
         chats = make_chats(trunk, context)
