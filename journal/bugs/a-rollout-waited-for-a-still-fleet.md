@@ -23,4 +23,12 @@ and 5 s have passed with room at the origin and no new high. A freeze pauses tha
 **Measured.** Five shipped rollouts and the twenty drawn ones of seeds 3000 to 3099 were simulated before and after. Two end 1 s sooner, and the others' times, downloads and carried load are the same.
 `market/whole-rollout` was also staged, with its 667 devices and an origin of 20 Gbit/s. It was first called finished 93 s after the publish, where it had taken 125 s, with 197 holders against 198.
 
+**Two more causes of delay.** With that fix the suite's run with jobs still switched 17 s after the version entered the map, twice, and only 12 and 13 s before its load ended. A log of each tick showed why.
+
+- *The bar could not be reached.* Every device held both versions, and yet the new one had "81% of the capacity". Its weakest slice was held against the mean of all cells, and one cell was weak for both versions.
+  That slice now needs no more than nearly what the old version's weakest has. Of the 25 simulations, one switches 1.5 s sooner, and one after 780 s where it took 961, with its least carried share down from 0.80 to 0.78.
+- *A dead origin cost 11 s.* A worker drew one origin, and paused for 1 to 8 s if that failed. The check's workers know no fronts. Real ones do, but with one of three coordinators dead, one download in 27 draws it all three times.
+  Another origin is now tried before any pause. The browser's worker is unchanged.
+
 **Tests.** The two in `tests/market/test_rollouts.py` with `never_still` in their names. Before, none of their four cases ended, and two gave the very message of the failed run.
+The two delays have the one with `weak_cell` there, and `test_one_origin_that_fails_costs_no_pause`.

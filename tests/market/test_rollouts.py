@@ -76,9 +76,16 @@ def uneven_fleet():
     for device in bazaar.devices.values():
         if cells(device) == {0}:
             device.speed = Speed(0.02, 0.005, 0.005)
-    bazaar.demand = ask(20, 20, 20, 20)
+    bazaar.demand = [(*slot.key, 20) for slot in bazaar.market.holdings.catalogue.slots]
     bazaar.run(5)
     return bazaar
+
+
+def test_a_version_that_every_device_holds_does_not_wait_for_a_weak_cell():
+    bazaar = uneven_fleet()
+    bazaar.offer("a", a=OLD, b=NEW)
+    bazaar.run(3)
+    assert bazaar.holders("a") == bazaar.holders("b") and bazaar.market.carries("b")
 
 
 @pytest.mark.parametrize("churn", [lapse, come_and_go])

@@ -25,7 +25,7 @@ from shoal.wire.messages import Assignment, Offer
 from shoal.worker import disk_shelf
 from shoal.worker.budget import fit_budget
 from shoal.worker.disk_shelf import DiskShelf
-from shoal.worker.downloads import Downloader
+from shoal.worker.downloads import PROGRESS_EVERY_S, Downloader
 from shoal.worker.memory_shelf import MemoryShelf
 from shoal.worker.receipts import Awaiting, Receipt, Receipts
 from shoal.worker.stranded import rescue_stranded
@@ -195,6 +195,14 @@ async def test_a_damaged_slice_is_found_after_a_refusal_and_fetched_again(origin
     downloads.suspect_damage()
     await eventually(lambda: len(origin.starts) == 3 and len(shelf.slices) == 2)
     assert (origin.folder / f"{damaged.hash}.slice").read_bytes() == origin.files[damaged.hash]
+
+
+async def test_one_origin_that_fails_costs_no_pause(origin):
+    shelf = origin.shelf()
+    _, downloads = follow(origin, shelf)
+    downloads.follow(Assignment((), origin.offers, [], [f"{origin.url}/no/such/origin", origin.url]))
+    await eventually(lambda: len(shelf.slices) == len(origin.offers))
+    assert set(origin.pauses_s) == {PROGRESS_EVERY_S}
 
 
 async def test_it_goes_on_when_its_cache_is_cleaned(origin):

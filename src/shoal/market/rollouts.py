@@ -37,7 +37,9 @@ def lack(holdings: FleetHoldings, slots: list[Slot]) -> str:
         return ""
     mean = sum(slot.devoted_capacity for slot in filling) / sum(map(heat, filling))
     weakest = min(slot.devoted_capacity / heat(slot) for slot in filling)
-    reached = min(mean, weakest / WEAKEST_SHARE) / needed
+    # A weak cell is as weak for the serving version, and no wait would mend that.
+    scarcest = sum(min(slot.capacity / heat(slot) for slot in each) for each in (outgoing, filling))
+    reached = min(mean / needed, weakest / min(WEAKEST_SHARE * needed, TAKEOVER_SHARE * scarcest))
     return f"the new slices have {reached:.0%} of the capacity that the load needs" if reached < 1 else ""
 
 

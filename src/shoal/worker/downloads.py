@@ -196,6 +196,7 @@ class Downloader:
         """A front has every slice too, and may be all that this network lets through.
 
         Fronts get two tries, since the first goes on from what the origin left, which may be spoilt.
+        Another origin comes last, so one coordinator's death never makes it pause.
         """
         sources = [origin := self._rng.choice(self._origins)]
         if fronts := self._fronts():
@@ -203,6 +204,8 @@ class Downloader:
         if self._detours:
             self._detours -= 1
             sources.reverse()
+        if others := [each for each in self._origins if each != origin]:
+            sources.append(self._rng.choice(others))
         doublings = DOUBLINGS
         for source in sources:
             try:
