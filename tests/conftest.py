@@ -25,6 +25,7 @@ def pytest_configure():
     os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
     # NumPy and PyTorch keep all their threads, but idle ones sleep instead of spinning on other tests' cores.
     os.environ.update(OPENBLAS_THREAD_TIMEOUT="4", OMP_WAIT_POLICY="passive")
+    os.environ["SHOAL_PRIORITY"] = "normal"  # Other tests would starve a worker that let them go first.
 
 
 def pytest_collection_modifyitems(items):

@@ -14,7 +14,12 @@ from shoal.worker.machine import Machine, Uplink
 from shoal.worker.memory import Memory, load_memory, save_memory
 from shoal.worker.network import proxy_for
 from shoal.worker.rest import Rest
+from shoal.worker.traffic import Caps, Traffic
 from tests.clusters import eventually
+
+
+def uncapped():
+    return Traffic(Memory(), Caps())
 
 
 @pytest.mark.parametrize(
@@ -23,17 +28,17 @@ from tests.clusters import eventually
 )
 def test_it_rests_on_battery(monkeypatch, plugged, allowed, rests):
     monkeypatch.setattr(psutil, "sensors_battery", lambda: SimpleNamespace(power_plugged=plugged))
-    assert ("battery" in Rest(Memory(), None, on_battery=allowed).reason()) == rests
+    assert ("battery" in Rest(uncapped(), on_battery=allowed).reason()) == rests
 
 
 @pytest.mark.usefixtures("local_noon")
 async def test_the_days_traffic_counts_across_restarts_until_midnight(tmp_path):
     memory = Memory()
-    Rest(memory, 100, on_battery=True).count(60)
+    Rest(Traffic(memory, Caps(100)), on_battery=True).count(60)
     save_memory(memory, tmp_path)
     memory = load_memory(tmp_path, "device")
-    rest = Rest(memory, 100, on_battery=True)
-    begun = asyncio.create_task(rest.begun())
+    rest = Rest(Traffic(memory, Caps(100)), on_battery=True)
+    begun = asyncio.create_task(rest.other_reason(""))
     await asyncio.sleep(0)
     assert not begun.done()
     rest.count(40)
@@ -61,12 +66,12 @@ def test_a_mouses_battery_is_not_the_machines(monkeypatch, tmp_path, supplies, r
             (tmp_path / name / fact).write_text(f"{value}\n")
     monkeypatch.setattr("shoal.worker.rest.POWER_SUPPLIES", tmp_path, raising=False)
     monkeypatch.setattr(psutil, "sensors_battery", lambda: SimpleNamespace(power_plugged=False))
-    assert bool(Rest(Memory(), None, on_battery=False).reason()) == rests
+    assert bool(Rest(uncapped(), on_battery=False).reason()) == rests
 
 
 def test_it_serves_where_batteries_cannot_be_read(monkeypatch):
     monkeypatch.setattr(psutil, "sensors_battery", Mock(side_effect=FileNotFoundError))
-    assert Rest(Memory(), None, on_battery=False).reason() == ""
+    assert Rest(uncapped(), on_battery=False).reason() == ""
 
 
 @pytest.mark.parametrize(

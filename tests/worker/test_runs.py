@@ -4,13 +4,16 @@ import asyncio
 import contextlib
 import hashlib
 import json
+import math
 import re
 import shutil
 import signal
 import subprocess
+import weakref
 from types import SimpleNamespace
 
 import aiohttp
+import psutil
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
@@ -18,7 +21,8 @@ from msgspec.structs import replace
 
 from shoal.cluster.local import SHOAL
 from shoal.model.experts.expert import compute
-from shoal.worker import pages
+from shoal.worker import control, pages
+from shoal.worker.cpu import NICENESS
 from shoal.worker.identity import load_identity
 from shoal.worker.lending import Lending, Terms
 from shoal.worker.memory import load_memory
@@ -125,6 +129,70 @@ async def test_it_rests_when_the_days_traffic_is_used_up_also_after_a_restart(up
             await status_when(cluster.url, lambda status: status["devices"] == 0)
     assert "connecting" not in output()
     assert len(list(tmp_path.glob("slices/*.slice"))) < 16
+
+
+async def tell(folder, *words):
+    command = [*SHOAL, "worker", *words, "--dir", folder]
+    done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+    return done.stdout + done.stderr
+
+
+async def test_a_pause_settles_the_credit_and_outlasts_a_restart(up, tmp_path):
+    cluster = up("--workers", 0)
+    async with running(cluster, tmp_path, "--cpu-share", "50%", "--hours", "0-24") as output:
+        await serve_a_chat(cluster, output, 1)
+        assert "serving" in await tell(tmp_path, "status")
+        assert "paused until" in await tell(tmp_path, "pause", "2h")
+        await status_when(cluster.url, lambda status: status["devices"] == 0)
+        await eventually(lambda: not control.ask(tmp_path).unsettled_calls)
+        told = json.loads(await tell(tmp_path, "status", "--json"))
+        assert told["run_credit"] == (await read(cluster, f"/v1/credits/{told['device']}"))["total"] > 0
+    assert re.search("No worker is running.*paused", await tell(tmp_path, "status"))
+    stored = {path: path.stat().st_mtime_ns for path in tmp_path.glob("slices/*")}
+    async with running(cluster, tmp_path) as output:
+        await eventually(lambda: "resting: paused" in output())
+        assert "connecting" not in output()
+        await tell(tmp_path, "resume")
+        await serve_a_chat(cluster, output, 2)
+    assert stored == {path: path.stat().st_mtime_ns for path in tmp_path.glob("slices/*")}
+
+
+@pytest.mark.parametrize("memory_only", [False, True])
+async def test_at_rest_it_holds_no_slice_and_claims_what_is_left(up, tmp_path, monkeypatch, memory_only):
+    cluster, identity = up("--workers", 0), load_identity(tmp_path)
+    monkeypatch.setattr("shoal.worker.lending.DRAIN_S", 0.0)
+    monkeypatch.setattr("shoal.worker.lending.FIRST_CLAIM_PAUSE_S", 1.0)
+    async with aiohttp.ClientSession() as session:
+        lending = Lending(
+            Terms([cluster.url], tmp_path, 10**9, memory_only=memory_only), identity, compute, session
+        )
+        run, receipts = asyncio.create_task(lending.run()), lending.receipts
+        with monkeypatch.context() as deaf:
+            deaf.setattr(receipts, "settle", lambda *_: None)
+            await serve_a_chat(cluster, lambda: "serving", 1)
+            slices = weakref.WeakSet(lending._machine.shelf.slices.values())
+            assert slices and receipts.count
+            control.write_pause(tmp_path, math.inf)
+            await eventually(lambda: lending._status().resting)
+            assert not slices
+        await eventually(lambda: not receipts.count)
+        assert receipts.credited_pieces == (await read(cluster, f"/v1/credits/{identity.id}"))["total"] > 0
+        lending.stop()
+        await run
+
+
+async def test_every_thread_has_a_low_priority_but_not_under_shoal_up(up, tmp_path, monkeypatch):
+    monkeypatch.delenv("SHOAL_PRIORITY")
+    cluster, own = up("--workers", 1), psutil.Process()
+    assert psutil.Process(cluster.workers[0]["pgid"]).nice() == own.nice()
+    async with running(cluster, tmp_path) as output:
+        await eventually(lambda: "checking" in output())
+        (worker,) = [
+            child
+            for child in own.children()
+            if child.status() != psutil.STATUS_ZOMBIE and cluster.url in child.cmdline()
+        ]
+        assert {psutil.Process(each.id).nice() for each in worker.threads()} == {max(NICENESS, own.nice())}
 
 
 async def test_it_remembers_the_other_coordinators_for_when_its_own_is_gone(up, tmp_path):

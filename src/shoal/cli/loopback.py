@@ -269,6 +269,7 @@ class LoopbackCluster:
         worker_dir.mkdir(parents=True, exist_ok=True)
         budget = sum(worker_budget_bytes(model, len(self._worker_dirs)) for model in models)
         options = {"--budget": budget, "--dir": worker_dir, "--cores": self._threads()}
+        options["--priority"] = "normal"  # Their owner is the one who waits for them.
         urls = [coordinator.url for coordinator in self.coordinators]
         words = [str(word) for option in options.items() for word in option] + ["--on-battery"]
         return ProcessGroup(

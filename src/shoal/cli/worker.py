@@ -3,17 +3,20 @@
 import asyncio
 import contextlib
 import logging
+import math
 import signal
 import sys
 from pathlib import Path
+from typing import Any
 
 import aiohttp
 import click
-from filelock import FileLock, Timeout
+from filelock import Timeout
 
 from shoal.cli.identity import folder_option
 from shoal.cli.remote import ca_option, coordinator_url, open_session
 from shoal.cli.sizes import ByteSize
+from shoal.cli.worker_controls import CONTROLS
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.wire.messages import MAX_NAME_CHARS, Directory
@@ -22,14 +25,49 @@ from shoal.worker import login_service
 from shoal.worker.backend import Compute, choose_backend
 from shoal.worker.budget import fit_budget
 from shoal.worker.console import CurrentStderr, harmless_output
+from shoal.worker.control import folder_lock
+from shoal.worker.cpu import lower_priority
 from shoal.worker.deed import fetch_deed
+from shoal.worker.hours import Hours
 from shoal.worker.identity import Identity, load_identity
 from shoal.worker.lending import Lending, Terms, advice_to_move
 from shoal.worker.machine import get_json
+from shoal.worker.traffic import Caps
 
 BYTES_PER_MBIT = 125_000
 
 _megabits = click.FloatRange(min=0, min_open=True)
+
+
+class WithControls(click.Command):
+    """Its first word is a URL or an option, or else the name of a command for a running worker."""
+
+    def make_context(
+        self, info_name: str | None, args: list[str], parent: click.Context | None = None, **extra: Any
+    ) -> click.Context:
+        if args and args[0] in CONTROLS:
+            return CONTROLS[args[0]].make_context(f"{info_name} {args[0]}", args[1:], parent, **extra)
+        return super().make_context(info_name, args, parent, **extra)
+
+
+def _url(text: str) -> str:
+    if text in CONTROLS:
+        raise click.UsageError(f"put the options last: shoal worker {text} --dir FOLDER")
+    return coordinator_url(text)
+
+
+def _hours(text: str) -> Hours:
+    try:
+        return Hours.parse(text)
+    except BadInput as error:
+        raise click.BadParameter(str(error)) from None
+
+
+def _percent(text: str) -> float:
+    with contextlib.suppress(ValueError):
+        if 1 <= (percent := float(text.strip().removesuffix("%"))) <= 100:
+            return percent
+    raise click.BadParameter(f"{text!r} is not a share from 1% to 100%")
 
 
 def _check_name(ctx: click.Context, param: click.Parameter, name: str | None) -> str | None:
@@ -55,13 +93,25 @@ def _own_command(ctx: click.Context) -> list[str]:
     return words
 
 
-@click.command("worker")
-@click.argument("urls", metavar="URL...", nargs=-1, required=True, type=coordinator_url)
+@click.command("worker", cls=WithControls)
+@click.argument("urls", metavar="URL...", nargs=-1, required=True, type=_url)
 @click.option("--budget", type=ByteSize(), required=True, help="Most memory and disk for slices: 1GB.")
 @folder_option
 @click.option("--name", callback=_check_name, help="Shown beside this device's credit. It is kept.")
 @click.option("--owner", callback=_check_name, help="Devices of one owner add up. It is kept.")
 @click.option("--cores", type=click.IntRange(min=1), help="Cores to compute on.  [default: half]")
+@click.option("--cpu-share", type=_percent, metavar="PERCENT", help="Most of all cores' time: 25%.")
+@click.option(
+    "--priority",
+    type=click.Choice(["low", "normal"]),
+    default="low",
+    show_default=True,
+    envvar="SHOAL_PRIORITY",
+    help="Low lets this machine's other programs go first.",
+)
+@click.option(
+    "--hours", type=_hours, metavar="SPANS", help="Lend only then, by the local clock: 22-7,9:30-17."
+)
 # An H200 takes 141 µs for a full-size row, and a core 15 ms (journal/arithmetic.md). It needs an extra,
 # and takes the card's memory from its owner. Use it with any NVIDIA card that can be spared.
 @click.option("--device", type=click.Choice(["cpu", "cuda"]), default="cpu", show_default=True)
@@ -72,6 +122,14 @@ def _own_command(ctx: click.Context) -> list[str]:
 @click.option("--down-mbit", type=_megabits, help="Limit on downloads, in Mbit/s.")
 @click.option(
     "--daily-traffic", type=ByteSize(), help="Rest until midnight after this much, both ways: 20GB."
+)
+@click.option("--monthly-traffic", type=ByteSize(), help="The same until next month: 500GB.")
+@click.option(
+    "--month-starts",
+    type=click.IntRange(1, 31),
+    default=1,
+    metavar="DAY",
+    help="Its first day, as on your bill.",
 )
 @click.option("--on-battery", is_flag=True, help="Serve on battery too.")
 @ca_option
@@ -91,19 +149,32 @@ def command(
     name: str | None,
     owner: str | None,
     cores: int | None,
+    cpu_share: float | None,
+    priority: str,
+    hours: Hours | None,
     device: str,
     memory_only: bool,
     up_mbit: float | None,
     down_mbit: float | None,
     daily_traffic: int | None,
+    monthly_traffic: int | None,
+    month_starts: int,
     on_battery: bool,
     ca: Path | None,
     install_service: bool,
 ) -> None:
-    """Lend this device to the cluster at URL. Ctrl-C settles its credit, then stops it."""
+    """Lend this device to the cluster at URL. Ctrl-C settles its credit, then stops it.
+
+    \b
+    For a worker that is running:
+      shoal worker status
+      shoal worker pause [DURATION]
+      shoal worker resume
+    """
     logging.basicConfig(level=logging.WARNING, format="%(message)s", stream=CurrentStderr())
     identity, for_gpu = load_identity(folder), device == "cuda"
-    compute = choose_backend(device, cores or max(1, usable_cores() // 2), budget)
+    usual_cores = math.ceil(usable_cores() * cpu_share / 100) if cpu_share else max(1, usable_cores() // 2)
+    compute = choose_backend(device, cores or usual_cores, budget)
     terms = Terms(
         urls=list(urls),
         folder=folder,
@@ -114,7 +185,9 @@ def command(
         owner=owner,
         up_bytes_per_s=up_mbit and up_mbit * BYTES_PER_MBIT,
         down_bytes_per_s=down_mbit and down_mbit * BYTES_PER_MBIT,
-        daily_bytes=daily_traffic,
+        caps=Caps(daily_traffic, monthly_traffic, month_starts),
+        hours=hours,
+        cpu_percent=cpu_share,
         on_battery=on_battery,
         ca=ca,
     )
@@ -125,12 +198,10 @@ def command(
         if obstacle := _obstacle(terms, identity):
             raise click.ClickException(f"It lends nothing yet, and keeps trying: {obstacle}")
         return
-    if (lock := folder / "lock").is_file() and lock.stat().st_size:
-        raise BadInput(f"{lock} is not a worker's, and would be emptied: use another --dir")
     try:
-        with harmless_output(), FileLock(lock, blocking=False):
+        with harmless_output(), folder_lock(folder):
             print(f"Device {identity.id}", file=sys.stderr)
-            lending = asyncio.run(_lend(terms, identity, compute))
+            lending = asyncio.run(_lend(terms, identity, compute, priority))
     except Timeout:
         raise BadInput(f"another worker is using {folder}: give this one its own --dir") from None
     receipts = lending.receipts
@@ -158,8 +229,10 @@ def _obstacle(terms: Terms, identity: Identity) -> str:
     return obstacles[0] if all(obstacles) else ""
 
 
-async def _lend(terms: Terms, identity: Identity, compute: Compute) -> Lending:
+async def _lend(terms: Terms, identity: Identity, compute: Compute, priority: str) -> Lending:
     connector = aiohttp.TCPConnector(ssl=client_context(terms.ca), limit=0)
+    if priority == "low":
+        lower_priority()
     async with aiohttp.ClientSession(connector=connector) as session:
         lending, loop = Lending(terms, identity, compute, session), asyncio.get_running_loop()
         for number in _stop_signals():

@@ -8,6 +8,7 @@ import contextlib
 import errno
 import hashlib
 import logging
+import mmap
 import os
 import re
 import shutil
@@ -61,18 +62,24 @@ class DiskShelf:
         downlink: Downlink | None,
         *,
         for_gpu: bool = False,
+        is_unwanted: Callable[[], bool] = bool,
     ) -> None:
-        """`for_gpu` maps large slices, since a card may have more memory than its host."""
+        """Reads the stored slices, unless the shelf `is_unwanted` meanwhile.
+
+        `for_gpu` maps large slices, since a card may have more memory than its host.
+        """
         self.slices: dict[str, Slice] = {}
         self._folder, self._session, self._downlink, self._for_gpu = folder, session, downlink, for_gpu
         self._budget_bytes = budget_bytes
         self._sizes: dict[str, int] = {}
-        self._contents: dict[str, bytes] = {}  # What each slice is a view of, unless it is mapped.
+        self._contents: dict[str, mmap.mmap] = {}  # What each slice is a view of, unless its file is mapped.
         self._loader = ThreadPoolExecutor(1)  # A load that was cancelled ends before the next begins.
         self._undeleted: set[Path] = set()
         folder.mkdir(parents=True, exist_ok=True)
         # The newest files stay if the budget has shrunk.
         for path, stat in sorted(stored_files(folder).items(), key=lambda file: -file[1].st_mtime):
+            if is_unwanted():
+                break
             size_bytes = stat.st_size
             if size_bytes > budget_bytes or len(self.slices) == MAX_SLICES:
                 self._delete(path)
@@ -89,6 +96,11 @@ class DiskShelf:
         del self.slices[slice_hash], self._sizes[slice_hash]
         self._contents.pop(slice_hash, None)
         self._delete(self._path(slice_hash))
+
+    def release(self) -> None:
+        """Gives the memory back, whoever still refers to this shelf. The files stay."""
+        self.slices.clear()
+        self._contents.clear()
 
     async def recheck(self) -> None:
         """Slices are hashed where they lie, so calls go on and none is in memory twice."""
@@ -158,17 +170,17 @@ class DiskShelf:
             return False
         return True
 
-    def _put(self, path: Path, held: Slice, contents: bytes | None) -> None:
+    def _put(self, path: Path, held: Slice, contents: mmap.mmap | None) -> None:
         self.slices[path.stem] = held
         if contents:
             self._contents[path.stem] = contents
 
-    def _load(self, path: Path) -> tuple[Slice, bytes | None]:
+    def _load(self, path: Path) -> tuple[Slice, mmap.mmap | None]:
         try:
             if self._for_gpu and path.stat().st_size >= MIN_MAPPED_BYTES:
                 _expect_hash(path, hash_file(path))
                 return Slice.load(path), None
-            data = path.read_bytes()
+            data = _read(path)
             _expect_hash(path, hashlib.sha256(data).hexdigest())
             return Slice.from_bytes(data), data
         except (OSError, BadInput):
@@ -207,7 +219,15 @@ class DiskShelf:
         return self._folder / f"{slice_hash}.slice"
 
 
-def _verify(path: Path, contents: bytes | None) -> None:
+def _read(path: Path) -> mmap.mmap:
+    """Into pages of its own, which the system gets back. `malloc` keeps much of what is freed."""
+    with path.open("rb") as file:
+        data = mmap.mmap(-1, max(path.stat().st_size, 1), access=mmap.ACCESS_COPY)
+        file.readinto(data)
+    return data
+
+
+def _verify(path: Path, contents: mmap.mmap | None) -> None:
     _expect_hash(path, hash_file(path))
     if contents:
         _expect_hash(path, hashlib.sha256(contents).hexdigest())

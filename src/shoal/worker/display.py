@@ -20,16 +20,26 @@ class Display:
     def __init__(self, shelf: Shelf, receipts: Receipts) -> None:
         self.worker: Worker | None = None
         self.resting = ""  # Why, if it does.
+        self.shelf, self._receipts = shelf, receipts
         self._in_ledger: int | None = None  # Once the cluster has said.
-        # Of this run's, those that the ledger may have had by then. Restored ones always count so too.
-        self._counted_pieces = 0
-        self._shelf, self._receipts = shelf, receipts
+        self._earlier_pieces = 0  # The ledger has at least so many besides this run's new work.
 
     def note_total(self, total: int) -> None:
         """The ledger has credit before the device is told of it, and that must not be counted twice."""
-        self._in_ledger, receipts = total, self._receipts
+        receipts = self._receipts
         unsettled_pieces = sum(each.pieces for each in receipts.all)
-        self._counted_pieces = receipts.credited_pieces + unsettled_pieces - receipts.restored_pieces
+        earlier_pieces = total - (receipts.credited_pieces + unsettled_pieces - receipts.restored_pieces)
+        if self._in_ledger is not None and total >= self._in_ledger:  # Unless a backup was restored.
+            earlier_pieces = max(earlier_pieces, self._earlier_pieces)
+        self._in_ledger, self._earlier_pieces = total, earlier_pieces
+
+    def total(self) -> int | None:
+        if self._in_ledger is None:
+            return None
+        credited = self._receipts.credited_pieces
+        return max(
+            self._in_ledger, credited, self._earlier_pieces + credited - self._receipts.restored_pieces
+        )
 
     async def show(self) -> None:
         last_news: tuple[str, int | None] = "", None
@@ -37,7 +47,7 @@ class Display:
         told = {""}
         with tqdm(bar_format="{desc}", disable=None, dynamic_ncols=True) as terminal:
             while True:
-                state, now = self._state(), asyncio.get_running_loop().time()
+                state, now = self.state(), asyncio.get_running_loop().time()
                 line = printable(without_secrets(" | ".join([state, *self._credit(), *self._download()])))
                 terminal.set_description_str(line)
                 if self.worker and self.worker.upgrade_to not in told:
@@ -50,10 +60,15 @@ class Display:
                     last_news, logged_at = news, now
                 await asyncio.sleep(TERMINAL_EVERY_S)
 
+    def state(self) -> str:
+        return printable(without_secrets(self._state()))
+
     def _state(self) -> str:
-        worker, slices = self.worker, self._shelf.slices
-        if self.resting or worker is None:
-            return f"resting: {self.resting}"
+        worker, slices = self.worker, self.shelf.slices
+        if self.resting:
+            return f"{'settling its credit' if worker else 'resting'}: {self.resting}"
+        if worker is None:
+            return "checking stored slices"
         leased = {slice_hash for line in worker.lines.values() for slice_hash in line.leases.values()}
         layers = sorted({slices[slice_hash].layer for slice_hash in leased if slice_hash in slices})
         if not worker.lines:
@@ -67,9 +82,8 @@ class Display:
 
     def _credit(self) -> Iterator[str]:
         credited = self._receipts.credited_pieces
-        if self._in_ledger is not None:
-            counted = self._counted_pieces + self._receipts.restored_pieces
-            yield f"credit {self._in_ledger + max(0, credited - counted):,}"
+        if (total := self.total()) is not None:
+            yield f"credit {total:,}"
         if credited:
             yield f"{credited:,} in this run"
         if self._receipts.refused_pieces:

@@ -2,22 +2,27 @@
 
 import asyncio
 import contextlib
+import gc
+import threading
 import time
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import aiohttp
+from msgspec.structs import replace
 
+from shoal.cores import usable_cores
 from shoal.errors import BadInput
+from shoal.worker import control
 from shoal.worker.backend import Compute
 from shoal.worker.core import Worker
 from shoal.worker.deed import fetch_deed
 from shoal.worker.disk_shelf import DiskShelf
 from shoal.worker.display import Display
 from shoal.worker.downlink import Downlink
-from shoal.worker.host import Shelf
+from shoal.worker.hours import Hours
 from shoal.worker.identity import Identity
 from shoal.worker.machine import Machine, Uplink
 from shoal.worker.memory import load_memory, save_memory
@@ -26,9 +31,12 @@ from shoal.worker.receipts import Receipts
 from shoal.worker.rest import Rest
 from shoal.worker.stranded import rescue_stranded
 from shoal.worker.strongbox import Strongbox
+from shoal.worker.traffic import Caps, Traffic, on_the_wire
 from shoal.worker.upgrading import command_line
 
 DRAIN_S = 8.0
+# A rest may outlast the day in which a receipt can be claimed, so a resting device goes on trying.
+CLAIM_FOR_S, FIRST_CLAIM_PAUSE_S, LONGEST_CLAIM_PAUSE_S = 60.0, 5.0, 1800.0
 REMEMBER_EVERY_S, REVIEW_RECEIPTS_EVERY_S = 10.0, 0.25
 ASK_CREDIT_EVERY_S, ASK_CREDIT_AGAIN_S = 1800.0, 5.0
 ASK_FRONTS_EVERY_S = 600.0
@@ -47,7 +55,9 @@ class Terms:
     owner: str | None = None
     up_bytes_per_s: float | None = None
     down_bytes_per_s: float | None = None
-    daily_bytes: int | None = None
+    caps: Caps = field(default_factory=Caps)
+    hours: Hours | None = None
+    cpu_percent: float | None = None  # Of all cores together.
     on_battery: bool = False
     ca: Path | None = None
 
@@ -71,22 +81,23 @@ class Lending:
         memory = self._memory = load_memory(terms.folder, identity.id)
         memory.name = memory.name if terms.name is None else terms.name
         memory.owner = memory.owner if terms.owner is None else terms.owner
-        self._rest = Rest(memory, terms.daily_bytes, on_battery=terms.on_battery)
-        uplink = self._uplink = Uplink(terms.up_bytes_per_s, self._rest.count)
-        downlink = Downlink(terms.down_bytes_per_s, self._rest.count)
-        if terms.memory_only:
-            shelf: Shelf = MemoryShelf(session, downlink)
-        else:
-            slices = terms.folder / "slices"
-            shelf = DiskShelf(slices, terms.budget_bytes, session, downlink, for_gpu=terms.for_gpu)
-        self._machine = Machine(terms.urls, session, shelf, compute, uplink, downlink, self._on_answer)
+        self._traffic = Traffic(memory, terms.caps)
+        self._rest = Rest(self._traffic, terms.hours, on_battery=terms.on_battery)
+        self._rest.pause(control.read_pause(terms.folder))
+        uplink = self._uplink = Uplink(terms.up_bytes_per_s, self._count)
+        downlink = self._downlink = Downlink(terms.down_bytes_per_s, self._count)
+        self._shelf: MemoryShelf | DiskShelf = MemoryShelf(session, downlink)  # It is empty between spells.
+        most_cores = terms.cpu_percent and usable_cores() * terms.cpu_percent / 100
+        self._machine = Machine(
+            terms.urls, session, self._shelf, compute, uplink, downlink, self._on_answer, most_cores
+        )
         if not set(memory.urls) & set(terms.urls):  # It may be another cluster.
             memory.fronts = []
         memory.urls, self._machine.earlier_fronts = terms.urls, memory.fronts
         self.receipts, self.receipts_are_kept = Receipts(), False
         self._strongbox = Strongbox(terms.folder, identity.id, self.receipts)
         self._writer = ThreadPoolExecutor(1)
-        self._display = Display(shelf, self.receipts)
+        self._display = Display(self._shelf, self.receipts)
         self._stopping, self._hurried = asyncio.Event(), asyncio.Event()
 
     def stop(self) -> None:
@@ -98,6 +109,7 @@ class Lending:
             await _race(
                 self._lend(),
                 self._display.show(),
+                self._obey(),
                 self._remember(),
                 self._guard_receipts(),
                 self._follow_credit(),
@@ -109,17 +121,70 @@ class Lending:
             self.receipts_are_kept = self._strongbox.close(time.time())
             save_memory(self._memory, self._terms.folder)
 
+    def _count(self, payload_bytes: int) -> None:
+        self._rest.count(on_the_wire(payload_bytes))
+
     async def _lend(self) -> None:
         while not self._stopping.is_set():
             self._display.resting = self._rest.reason()
             if self._display.resting:
-                await _race(self._rest.ended(), self._stopping.wait())
+                await _race(self._rest_out(), self._stopping.wait(), self._claim_at_rest())
             else:
-                worker = self._display.worker = self._new_worker()
-                rescue = rescue_stranded(
-                    self.receipts, worker.downloads, self._machine.find_slice, self._machine.sleep
-                )
-                await _race(worker.run(), rescue, self._drain_when_due(worker))
+                with self._emptying_the_shelf():
+                    await self._serve()
+
+    async def _rest_out(self) -> None:
+        while self._display.resting:
+            self._display.resting = await self._rest.other_reason(self._display.resting)
+
+    async def _end_is_due(self) -> None:
+        async def rest_begins() -> None:
+            self._display.resting = await self._rest.other_reason("")
+
+        await _race(rest_begins(), self._stopping.wait())
+
+    async def _claim_at_rest(self) -> None:
+        pause_s = FIRST_CLAIM_PAUSE_S
+        while True:
+            await asyncio.sleep(pause_s)
+            pause_s = min(2 * pause_s, LONGEST_CLAIM_PAUSE_S)
+            if self.receipts.count:
+                with self._emptying_the_shelf():
+                    if self.receipts.needed_slices():
+                        await self._fill_shelf()
+                    worker = self._new_worker()
+                    await _race(worker.run(), worker.drain(), asyncio.sleep(CLAIM_FOR_S))
+
+    async def _serve(self) -> None:
+        await _race(self._fill_shelf(), self._end_is_due())
+        if not (self._display.resting or self._stopping.is_set()):
+            worker = self._display.worker = self._new_worker()
+            rescue = rescue_stranded(
+                self.receipts, worker.downloads, self._machine.find_slice, self._machine.sleep
+            )
+            await _race(worker.run(), rescue, self._drain_when_due(worker))
+
+    async def _fill_shelf(self) -> None:
+        terms, unwanted = self._terms, threading.Event()
+        if terms.memory_only:
+            return
+        arguments = terms.folder / "slices", terms.budget_bytes, self._session, self._downlink
+        try:
+            self._shelf = self._machine.shelf = self._display.shelf = await asyncio.to_thread(
+                DiskShelf, *arguments, for_gpu=terms.for_gpu, is_unwanted=unwanted.is_set
+            )
+        finally:
+            unwanted.set()
+        self.receipts.retry_stranded()
+
+    @contextlib.contextmanager
+    def _emptying_the_shelf(self) -> Iterator[None]:
+        try:
+            yield
+        finally:
+            self._shelf.release()
+            self._display.worker, self.receipts.on_refusal = None, lambda: None
+            gc.collect()  # The frames of a cancelled download hold what it had loaded.
 
     def _new_worker(self) -> Worker:
         return Worker(
@@ -134,7 +199,7 @@ class Lending:
         )
 
     async def _drain_when_due(self, worker: Worker) -> None:
-        await _race(self._rest.begun(), self._stopping.wait())
+        await self._end_is_due()
         await _race(worker.drain(), asyncio.sleep(DRAIN_S), self._hurried.wait())
 
     async def _on_answer(self, url: str) -> None:
@@ -154,10 +219,41 @@ class Lending:
         if credentials.deed is None:
             raise BadInput(advice_to_move(self._terms))
 
+    async def _obey(self) -> None:
+        folder = self._terms.folder
+        while True:
+            is_asked = control.is_asked(folder)
+            self._rest.pause(control.read_pause(folder))
+            if is_asked:
+                await asyncio.sleep(control.POLL_S)  # The answer should tell of that pause.
+                await asyncio.to_thread(control.answer, folder, self._status())
+            await asyncio.sleep(control.LOOK_EVERY_S)
+
+    def _status(self) -> control.Status:
+        terms, traffic, shelf, display = self._terms, self._traffic, self._shelf, self._display
+        return control.Status(
+            device=self._identity.id,
+            state=display.state(),
+            resting=bool(display.resting) and not display.worker,
+            credit=display.total(),
+            run_credit=self.receipts.credited_pieces,
+            unsettled_calls=self.receipts.count,
+            slices_bytes=sum(map(shelf.size_bytes, shelf.slices)),
+            budget_bytes=terms.budget_bytes,
+            today_bytes=traffic.today_bytes,
+            daily_cap_bytes=terms.caps.daily_bytes,
+            month_bytes=traffic.month_bytes,
+            monthly_cap_bytes=terms.caps.monthly_bytes,
+            hours=str(terms.hours) if terms.hours else None,
+            cpu_percent=terms.cpu_percent,
+        )
+
     async def _remember(self) -> None:
         while True:
-            await asyncio.wrap_future(self._writer.submit(save_memory, self._memory, self._terms.folder))
-            await asyncio.sleep(REMEMBER_EVERY_S)
+            self._traffic.needs_saving.clear()
+            copy = replace(self._memory)
+            await asyncio.wrap_future(self._writer.submit(save_memory, copy, self._terms.folder))
+            await _race(asyncio.sleep(REMEMBER_EVERY_S), self._traffic.needs_saving.wait())
 
     async def _guard_receipts(self) -> None:
         while True:

@@ -108,6 +108,7 @@ class Line:
         self.closed.set()
         self.caught_up.set()
         self._unsent_claims.clear()
+        self.forget_slices()
         self._receipts.orphan(self.awaiting)
 
     def forget_slices(self) -> None:

@@ -86,6 +86,8 @@ def systemd(command: list[str], folder: Path, environment: dict[str, str]) -> Se
         "[Service]",
         "ExecStart=:" + " ".join(map(quote, command)),  # The colon leaves a `$` alone.
         *(f"Environment={quote(f'{name}={value}')}" for name, value in environment.items()),
+        # Between services and apps, this counts and niceness doesn't. The usual weight is 100.
+        *(["CPUWeight=10"] if "--priority=low" in command else []),
         "Restart=on-failure",
         f"RestartSec={RESTART_S}",
         "[Install]",

@@ -20,6 +20,7 @@ from shoal.wire.connection import Connection, Listener
 from shoal.wire.frames import CLAIM, MAX_FRAME_BYTES, PART
 from shoal.wire.messages import Directory, Offer
 from shoal.worker.backend import Compute
+from shoal.worker.cpu import Paced
 from shoal.worker.downlink import Downlink
 from shoal.worker.host import NO_RESULT, Shelf
 from shoal.worker.network import proxy_for
@@ -143,8 +144,12 @@ class Machine:
         uplink: Uplink,
         downlink: Downlink | None = None,
         enrol: Callable[[str], Awaitable[None]] | None = None,
+        most_cores: float | None = None,
     ) -> None:
         """`downlink` is the one that paces the shelf. `enrol` is given each coordinator that answers."""
+        self._inline_weights = INLINE_WEIGHTS
+        if most_cores:  # A paced call may sleep, which the event loop must not.
+            compute, self._inline_weights = Paced(compute, most_cores), 0
         self._downlink, self._enrol = downlink or Downlink(), enrol
         self.shelf = shelf
         self.fronts: list[str] = []  # As the cluster names them.
@@ -208,7 +213,7 @@ class Machine:
         self._downlink.note_call()
         pieces = HEADER.unpack_from(work)[1]
         weights = pieces * 3 * slices[0].hidden * slices[0].intermediate
-        if weights < INLINE_WEIGHTS and not self._calls_in_thread:
+        if weights < self._inline_weights and not self._calls_in_thread:
             done(*self._compute(slices, work))
             return
 

@@ -30,6 +30,12 @@ class MemoryShelf:
     def remove(self, slice_hash: str) -> None:
         del self.slices[slice_hash], self._contents[slice_hash]
 
+    def release(self) -> None:
+        """Gives the memory back, whoever still refers to this shelf."""
+        self.slices.clear()
+        self._contents.clear()
+        self._unfinished.clear()
+
     async def recheck(self) -> None:
         for slice_hash in list(self.slices):
             if await _hash(self._contents[slice_hash]) != slice_hash:

@@ -1,13 +1,17 @@
-"""When the owner wants the device to rest: on battery, and past the day's traffic."""
+"""When the owner wants the device to rest: in a pause, past a cap, outside its hours, and on battery."""
 
 import asyncio
 import contextlib
 import datetime
+import math
+import sys
+import time
 from pathlib import Path
 
 import psutil
 
-from shoal.worker.memory import Memory
+from shoal.worker.hours import Hours
+from shoal.worker.traffic import Traffic
 
 LOOK_EVERY_S = 5.0
 POWER_SUPPLIES = Path("/sys/class/power_supply")
@@ -34,41 +38,54 @@ def _read(path: Path) -> str:
         return ""
 
 
+def describe_pause(until: float) -> str:
+    """Empty if it is over."""
+    if until == math.inf:
+        return "paused until `shoal worker resume`"
+    if until <= time.time():
+        return ""
+    end = datetime.datetime.fromtimestamp(until)
+    return f"paused until {end:%H:%M}" + ("" if end.date() == datetime.date.today() else f" on {end.date()}")
+
+
 class Rest:
-    def __init__(self, memory: Memory, daily_bytes: int | None, *, on_battery: bool) -> None:
-        self._memory, self._daily_bytes, self._on_battery = memory, daily_bytes, on_battery
-        self._spent = asyncio.Event()
-        self._turn_the_day()
+    def __init__(self, traffic: Traffic, hours: Hours | None = None, *, on_battery: bool) -> None:
+        self.paused_until = 0.0  # In Unix time.
+        self._traffic, self._hours, self._on_battery = traffic, hours, on_battery
+        self._stirred = asyncio.Event()
 
     def count(self, size_bytes: int) -> None:
         """Traffic, in either direction."""
-        self._memory.traffic_bytes += size_bytes
-        if self._is_spent():
-            self._spent.set()
+        self._traffic.count(size_bytes)
+        if self._traffic.is_day_spent or self._traffic.is_month_spent:
+            self._stirred.set()
+
+    def pause(self, until: float) -> None:
+        if until != self.paused_until:
+            self.paused_until = until
+            self._stirred.set()
 
     def reason(self) -> str:
         """Empty while the device may serve."""
-        self._turn_the_day()
-        if self._is_spent():
+        now, traffic = datetime.datetime.fromtimestamp(time.time()), self._traffic
+        traffic.turn_to(now.date())
+        if pause := describe_pause(self.paused_until):
+            return pause
+        if traffic.is_month_spent:
+            return f"this month's traffic is used up; it starts again on {traffic.next_month}"
+        if traffic.is_day_spent:
             return "today's traffic is used up; it goes on at midnight"
+        if self._hours and now not in self._hours:
+            return f"outside its hours; it goes on at {self._hours.next_start(now)}"
         return "on battery; it goes on when plugged in" if not self._on_battery and is_on_battery() else ""
 
-    async def begun(self) -> None:
-        while not self.reason():
-            self._spent.clear()
+    async def other_reason(self, known: str) -> str:
+        """Waits for it. It never sleeps until a set time: the machine may sleep too, or change its clock."""
+        while (reason := self.reason()) == known:
+            self._stirred.clear()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(LOOK_EVERY_S):
-                    await self._spent.wait()
-
-    async def ended(self) -> None:
-        while True:
-            if not self.reason():
-                return
-            await asyncio.sleep(LOOK_EVERY_S)
-
-    def _is_spent(self) -> bool:
-        return self._daily_bytes is not None and self._memory.traffic_bytes >= self._daily_bytes
-
-    def _turn_the_day(self) -> None:
-        if self._memory.day != (today := datetime.date.today()):
-            self._memory.day, self._memory.traffic_bytes = today, 0
+                    await self._stirred.wait()
+            if sys.platform != "win32":
+                time.tzset()  # A laptop may have travelled.
+        return reason

@@ -124,7 +124,7 @@ class Slice(ExpertRange):
         self.native = self.hold(self.gate_up, self.down, keys=False)
 
     @classmethod
-    def from_bytes(cls, data: bytes) -> Self:
+    def from_bytes(cls, data: bytes | mmap.mmap) -> Self:
         return cls(view_tensors(data))
 
     @classmethod
