@@ -36,6 +36,7 @@ class Peer:
         self._inbox, self.calls = asyncio.Queue(), itertools.count(100)
         self._parts = b""
         self.renewal_delay_s, self.heartbeats = 0.0, 0
+        self.renewal = messages.Renewal()
 
     def say(self, message):
         self.connection.send(messages.encode(message))
@@ -70,7 +71,7 @@ class Peer:
         message = readers.get(frame[0], messages.decode_from_device)(frame)
         if isinstance(message, messages.Heartbeat):
             self.heartbeats += 1
-            asyncio.get_running_loop().call_later(self.renewal_delay_s, self.say, messages.Renewal())
+            asyncio.get_running_loop().call_later(self.renewal_delay_s, self.say, self.renewal)
         else:
             self._inbox.put_nowait(message)
 

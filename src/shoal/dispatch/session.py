@@ -139,7 +139,9 @@ class Session:
                 if lapsed:
                     lessor.reconcile(device, now)
                 device.leases.renew(now)
-                device.say(messages.Renewal(device.take_fates()))
+                holders = lessor.holders[device].values()
+                replaceable = bool(holders) and all(holder.is_replaceable for holder in holders)
+                device.say(messages.Renewal(device.take_fates(), replaceable))
                 if lapsed:
                     lessor.reconcile(device, now)
             case messages.Pong(nonce):

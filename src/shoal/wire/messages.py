@@ -136,6 +136,7 @@ class Renewal(Control):
     """The leases last listed now run for another term."""
 
     fates: Fates | None = None
+    replaceable: bool = False  # Enough others serve each slice that the device serves here.
 
 
 class Refusal(Control):

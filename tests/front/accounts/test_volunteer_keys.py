@@ -179,7 +179,10 @@ async def test_the_join_page_gives_one(rig, tmp_path):
         await page.tap("#get-key")
         await shows(page, "#key-notice", "needs 1,000 credit")
         await earn(rig, await page.inner_text("#device"), 2000)
-        await page.tap("#get-key")
+        asked = []
+        page.on("request", lambda request: "volunteer-keys" in request.url and asked.append(request.method))
+        await page.locator("#get-key:enabled").evaluate("(button) => [button.click(), button.click()]")
         await shows(page, "#key-notice", "4,000 tokens a minute")
+        assert asked == ["GET", "POST"]
         assert await page.evaluate("() => document.documentElement.scrollWidth <= innerWidth")
         assert await works(rig, await page.inner_text("#api-key"))

@@ -3,6 +3,7 @@
 Work is measured in pieces: a device's time, over the time that a proof keeps it busy.
 """
 
+from functools import cached_property
 from math import inf
 from typing import NamedTuple
 
@@ -11,6 +12,8 @@ import numpy as np
 from shoal.dispatch.planning.layer import ServedLayer
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Flags, Floats, Ints, Objects, Seats
+
+ENOUGH_HOLDERS = 3  # With so many, the market no longer finds a slice urgent.
 
 
 class Members(NamedTuple):
@@ -48,6 +51,12 @@ class Lineup:
         calm_s = min(rules.batch_gaps * layer.depth * self.reply_s, most_s)
         calm_s = max(calm_s, rules.proof_batch_units * self.unit_s)
         self.batch_s = calm_s + strain * max(min(most_s, rules.strained_batch_s) - calm_s, 0.0)
+
+    @cached_property
+    def well_held(self) -> frozenset[int]:
+        """The slices that would have enough holders if one left."""
+        holders = self.holds.compress(self._ready, 0).sum(0)
+        return frozenset(np.flatnonzero(holders > ENOUGH_HOLDERS).tolist())
 
     def slices_without(self, holders: Flags) -> Flags:
         return np.asarray(~self.holds.compress(holders, 0).any(0))

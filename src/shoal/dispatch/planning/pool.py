@@ -41,6 +41,10 @@ class Holder:
         self.checker, self.keys = layer.checker, tuple(layer.keys[at] for at in slices)
         self.tickets = Tickets(secret, device.id, bytes.fromhex("".join(hashes)))
 
+    @property
+    def is_replaceable(self) -> bool:
+        return self.slices <= self.pool.lineup.well_held
+
 
 class Pool:
     """A holder that leaves is out at once. One that comes waits for the next `arrange`."""

@@ -6,6 +6,7 @@ import { Kernels } from "./kernels.js";
 import { Shelf } from "./shelf.js";
 import { answer, tell } from "./threads.js";
 import { Throttle } from "./throttle.js";
+import { traffic } from "./traffic.js";
 
 const REPORT_EVERY_MS = 250;
 
@@ -23,6 +24,7 @@ function report() {
     }),
     loading: offer && { hash: offer.hash, sizeBytes: offer.size_bytes, loadedBytes },
     trouble: downloads.trouble || cache.trouble,
+    trafficBytes: traffic.bytes,
   });
 }
 
@@ -37,6 +39,7 @@ answer(self, {
     await downloads.run();
   },
   follow: (assignment) => downloads.follow(assignment),
+  allow: (bytes) => (traffic.mostBytes = bytes),
   suspect: () => downloads.suspectDamage(),
   delay: (delayMs) => throttle.noteDelay(delayMs),
   compute: ({ hashes, work, binding }) => tell(self, "result", shelf.compute(hashes, work, binding)),

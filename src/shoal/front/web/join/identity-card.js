@@ -6,6 +6,7 @@ import { exportIdentity, isPartOf, loadIdentity, readIdentity, saveIdentity, sto
 import { showKeyOffer } from "./key-card.js";
 import { whileNoTabLends } from "./session.js";
 import { canRemember, recall, remember } from "./settings.js";
+import { Total } from "./total.js";
 import { setText, showNotice } from "./view.js";
 
 const ASK_EVERY_MS = 10_000;
@@ -13,12 +14,11 @@ const SERVING_ASK_MS = 60_000;
 
 let onAnother;
 let shown; // The identity, and its id.
-let earlier = null; // Its credit before this spell, once the cluster has said.
-let inLedger = 0;
-let isFresh = false; // The ledger has answered since the last news of this spell.
+let total = new Total();
+let asks = 0; // Answers may pass each other, so only the last one's counts.
 let askedAt = 0;
 let connected = false;
-let credited = null; // In this spell, or null while this tab is not serving.
+let credited = null; // Since the tap on Start, or null while this tab is not lending.
 
 /** The one that this tab shows. If the browser has erased the site's data, this tab may have its last copy. */
 export function heldIdentity() {
@@ -41,13 +41,13 @@ async function showIdentity() {
   const identity = loadIdentity();
   const credentials = await openCredentials(identity);
   const { id } = credentials;
+  setText("device", id);
   if (![id, null].includes(shown?.id ?? recall("device"))) onAnother();
   shown = { identity, id };
-  [earlier, inLedger, isFresh] = [null, 0, false];
+  total = new Total();
   showNotice("labels", "");
   showKeyOffer(credentials);
   remember("device", id); // For the dashboard.
-  setText("device", id);
   showStorageWarning();
   showTotal();
   askTotal();
@@ -61,46 +61,51 @@ function showStorageWarning() {
 }
 
 function showTotal() {
-  const total = earlier === null ? null : count(Math.max(earlier + (credited ?? 0), inLedger));
-  setText("total", total ?? "–");
-  setText("lifetime", total ? `, which has ${total}` : "");
+  const text = total.pieces === null ? "" : count(total.pieces);
+  setText("total", text || "–");
+  setText("lifetime", text && `, which has ${text}`);
 }
 
 /** The form has what was typed here, which need not be what everybody sees. */
 function showLabels({ total, name, owner }) {
   const quoted = (label, kind) => (label ? `the ${kind} “${label}”` : `no ${kind}`);
-  const isMissing = Object.entries({ name, owner }).some(([field, label]) => !label && recall("choices")?.[field]);
-  const why = isMissing ? " A new one appears with the next credit, unless the operator has blanked it." : "";
+  const letters = (label) => (label ?? "").replace(/[\s\p{Cf}]/gu, ""); // The ledger tidies the rest.
+  const typed = recall("choices") ?? {};
+  const differs = ([field, label]) => (typed[field] || typed.emptied?.includes(field)) && letters(typed[field]) !== letters(label);
+  const isBehind = Object.entries({ name, owner }).some(differs);
+  const why = isBehind ? " A change appears with the next credit, unless the operator has blanked it." : "";
   showNotice("labels", total ? `In public it has ${quoted(name, "name")} and ${quoted(owner, "owner")}.${why}` : "");
 }
 
-/** While this tab serves, it counts on by itself and asks seldom: a whole fleet of tabs does the same. */
-async function askTotal() {
-  const counting = credited !== null && earlier !== null && connected;
-  if (document.hidden || (counting && Date.now() < askedAt + SERVING_ASK_MS)) return;
+export async function askTotal() {
+  if (document.hidden) return;
+  const ask = ++asks;
   askedAt = Date.now();
   const answer = await getJson(`/v1/credits/${shown.id}`).catch(() => null);
-  if (answer?.device !== shown.id) return;
-  inLedger = answer.total;
+  if (answer?.device !== shown.id || ask !== asks) return;
+  total.noteLedger(answer.total);
   showLabels(answer);
-  if (!counting) [earlier, isFresh] = [answer.total - (credited ?? 0), credited !== null];
   showTotal();
 }
 
-/**
- * `pieces` is this spell's credit: 0 as it begins, and null when it has ended. The ledger has credit before
- * this tab is told of it, so its answer may hold all that is unsettled, which must not be counted twice.
- */
+/** While this tab lends, it counts on by itself and asks seldom: a whole fleet of tabs does the same. */
+function askIfDue() {
+  if (credited === null || total.pieces === null || !connected || Date.now() >= askedAt + SERVING_ASK_MS) askTotal();
+}
+
+/** `pieces` is the credit since the tap on Start. */
+export function noteSpell(pieces) {
+  total.noteStart(pieces);
+  [credited, connected] = [pieces, false];
+}
+
+/** The same, or null when the lending has ended. */
 export function noteCredit(pieces, isConnected = false, unsettledPieces = 0) {
-  if (isFresh && pieces !== null) earlier = inLedger - pieces - unsettledPieces;
-  isFresh = false;
-  if (pieces === null && earlier !== null) earlier += credited ?? 0;
-  const begins = credited === null && pieces !== null;
+  if (pieces !== null) total.noteSpell(pieces, unsettledPieces);
   const returns = isConnected && !connected; // The identity may have served elsewhere meanwhile.
-  credited = pieces;
-  if (begins) earlier = null;
-  if (begins || returns) askTotal();
-  connected = isConnected;
+  const isFirst = pieces && !credited; // New labels are stored with it.
+  [credited, connected] = [pieces, isConnected];
+  if (returns || isFirst) askTotal();
   showTotal();
 }
 
@@ -135,5 +140,5 @@ export async function startIdentityCard(onChange) {
   addEventListener("storage", onStorage);
   addEventListener("pagehide", () => credited !== null && heldIdentity()); // A reload goes on lending.
   document.addEventListener("visibilitychange", askTotal);
-  setInterval(askTotal, ASK_EVERY_MS);
+  setInterval(askIfDue, ASK_EVERY_MS);
 }

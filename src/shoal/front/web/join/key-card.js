@@ -5,25 +5,38 @@ import { setText, showNotice } from "./view.js";
 
 const limit = (number, what) => `${number ? count(number) : "any number of"} ${what}`;
 
+const DOUBLE_TAP_MS = 1000;
+
+let offered; // The credentials that the card is about.
+
+/** A new key ends the last, so a second tap is not taken at once. */
 async function getKey(credentials, path) {
+  byId("get-key").disabled = true;
   try {
     await credentials.fetchDeed();
     const { url, nonce } = await getJson(path);
     const body = JSON.stringify(await credentials.askForKey(url, nonce));
     const given = await getJson(url + path, { method: "POST", body });
+    if (credentials !== offered) return;
     showNotice("api-key", given.key);
     const limits = `${limit(given.chats, "at once")}, ${limit(given.tokens_per_minute, "tokens a minute")}`;
     showNotice("key-notice", `Copy it now: it is shown once. Chats: ${limits}.`);
   } catch (error) {
-    showNotice("key-notice", error.message);
+    const earlier = byId("api-key").hidden ? "" : "No new key came, and this is the earlier one. ";
+    if (credentials === offered) showNotice("key-notice", earlier + error.message);
+  } finally {
+    setTimeout(() => (byId("get-key").disabled = false), DOUBLE_TAP_MS);
   }
 }
 
 export async function showKeyOffer(credentials) {
   const path = `/v1/volunteer-keys/${credentials.id}`;
-  const offer = await getJson(path).catch(() => null);
-  byId("key-card").hidden = !offer;
+  offered = credentials;
+  byId("key-card").hidden = true;
   for (const id of ["api-key", "key-notice"]) showNotice(id, "");
+  const offer = await getJson(path).catch(() => null);
+  if (credentials !== offered) return;
+  byId("key-card").hidden = !offer;
   if (offer) setText("key-price", count(offer.terms.credit));
   byId("get-key").onclick = () => getKey(credentials, path);
 }

@@ -2,6 +2,7 @@
 
 import { fromJson } from "./bytes.js";
 import { CALL, PART, PART_BYTES, inParts, packClaim, packResult, unpackCall } from "./frames.js";
+import { traffic } from "./traffic.js";
 
 const DIAL_TIMEOUT_MS = 10_000;
 // Between a relayed line's tries of the direct way.
@@ -35,6 +36,7 @@ export class Line {
   calls = 0;
   reached = false;
   welcomed = false;
+  replaceable = false;
   refusal = null;
   #socket;
   #volunteer;
@@ -155,11 +157,14 @@ export class Line {
   }
 
   #send(frame) {
-    if (this.open) this.#socket.send(frame);
+    if (!this.open) return;
+    traffic.count(frame.length);
+    this.#socket.send(frame);
     if (this.#socket.bufferedAmount > MAX_UNSENT_BYTES) this.close();
   }
 
   async #onFrame(frame) {
+    traffic.count(frame.length);
     this.#quietSince = performance.now();
     try {
       if (frame[0] === CALL) await this.#onCall(unpackCall(frame));
@@ -186,6 +191,7 @@ export class Line {
   async #onControl(message) {
     switch (message.type) {
       case "renewal":
+        this.replaceable = Boolean(message.replaceable);
         this.unansweredHeartbeats = this.#extraHeartbeats = 0;
         this.#unreadClaimBytes = this.#onMore ? PART_BYTES : 0;
         this.#catchingUp.shift()?.();

@@ -1,16 +1,18 @@
 // The join page's controls.
 
-import { byId, count } from "../page.js";
-import { askToPersist, heldIdentity, noteCredit, startIdentityCard } from "./identity-card.js";
+import { byId, count, sleep } from "../page.js";
+import { askToPersist, askTotal, heldIdentity, noteCredit, noteSpell, startIdentityCard } from "./identity-card.js";
 import { piecesIn } from "./receipts.js";
-import { lend, someTabLends } from "./session.js";
+import { monthBytes, seesMobileData } from "./rest.js";
+import { ANOTHER_TAB, lend, someTabLends } from "./session.js";
 import { recall, remember } from "./settings.js";
-import { showStorage } from "./storage-card.js";
+import { removeSlices, showStorage } from "./storage-card.js";
 import { loadUnsettled } from "./strongbox.js";
-import { sentence, showLending, showNotice, showState, showStatus, size } from "./view.js";
+import { sentence, setText, showLending, showNotice, showState, showStatus, size } from "./view.js";
 
 const form = byId("choices");
-const FIELDS = ["budget", "name", "owner"];
+const FIELDS = ["budget", "cap", "name", "owner"];
+const REFRESH_MS = 500;
 
 // Kept for this tab alone, so that it resumes after a reload. A tab that closes in order says so first, so
 // one that is found `SERVING` was killed.
@@ -18,6 +20,8 @@ const SERVING = "serving";
 const RESUMING = "resuming";
 const lending = () => recall("lending", "sessionStorage");
 const setLending = (state) => remember("lending", state, "sessionStorage");
+
+let lostNotice = ""; // Of credit that the last run could not store.
 
 /** An empty field leaves the ledger's label alone, unless it was emptied. That is said at every start, as a label is. */
 function takeChoices() {
@@ -30,10 +34,13 @@ function takeChoices() {
 }
 
 /** Labels belong to an identity. Another must not give its credit to the last one's owner. */
-function forgetLabels() {
+function forgetIdentity() {
+  forgetLastRun();
+  byId("activity").hidden = !form.hidden;
   const choices = recall("choices");
   if (choices) remember("choices", { ...choices, name: "", owner: "", emptied: [] });
   form.elements.name.value = form.elements.owner.value = "";
+  showStopped();
 }
 
 function describeUnsettled({ pieces, kept }) {
@@ -49,17 +56,37 @@ async function describeSaved() {
   return describeUnsettled({ pieces: piecesIn(unsettled.receipts), kept: true });
 }
 
-async function showUnsettled() {
-  const notice = await describeSaved();
-  if (!notice || lending()) return;
-  showNotice("unsettled-notice", notice);
-  showState("Stopped", "");
+function showTraffic() {
+  const capBytes = Number(form.elements.cap.value);
+  setText("traffic", `${size(monthBytes())}${capBytes < Infinity ? ` of ${size(capBytes)}` : ""}`);
+  setText("traffic-so-far", size(monthBytes()));
+}
+
+/** The notes of a tab that is stopped. Another tab may change what they tell of at any time. */
+async function showStopped() {
+  if (form.hidden) return;
+  const [hasSlices, saved, isLent] = await Promise.all([showStorage(), describeSaved(), someTabLends()]);
+  if (form.hidden) return;
+  showState("Stopped", "", hasSlices ? "Stored slices are kept for next time." : "");
+  showNotice("unsettled-notice", lostNotice || saved);
+  showTraffic();
   byId("stop").hidden = true;
-  byId("activity").hidden = false;
+  byId("activity").hidden &&= !saved;
+  for (const id of ["remove-notice", "identity-notice"]) {
+    if (!isLent && byId(id).textContent === ANOTHER_TAB) showNotice(id, "");
+  }
+}
+
+function forgetLastRun() {
+  for (const id of ["failure", "unsettled-notice", "refused-notice", "remove-notice"]) showNotice(id, "");
+  setText("credit", "0");
+  lostNotice = "";
 }
 
 async function start() {
   const choices = takeChoices();
+  const limits = { capBytes: Number(form.elements.cap.value), onMobileData: form.elements.mobile.checked };
+  let [earlier, credited] = [0, 0]; // Since this tap: before the present spell, and with it.
   const stop = new AbortController();
   byId("stop").onclick = () => {
     byId("stop").disabled = true;
@@ -67,36 +94,48 @@ async function start() {
     stop.abort();
   };
   setLending(RESUMING);
-  showNotice("failure", "");
-  showNotice("unsettled-notice", "");
+  forgetLastRun();
+  showTraffic();
   showLending(true);
   showState("Starting", "warn");
   askToPersist();
   try {
-    const end = await lend(stop.signal, {
-      onTurn() {
+    const end = await lend(stop.signal, limits, {
+      onTurn: () => ({ ...choices, identity: heldIdentity() }),
+      onSpell() {
         setLending(SERVING);
-        noteCredit(0);
-        return { ...choices, identity: heldIdentity() };
+        noteSpell((earlier = credited));
+        byId("shelf").hidden = false;
       },
       onStatus(status) {
+        credited = earlier + status.credited;
+        setText("credit", count(credited));
         showStatus(status, choices.budget_bytes);
-        noteCredit(status.credited, status.connected, status.unsettledPieces);
+        showTraffic();
+        noteCredit(credited, status.connected, status.unsettledPieces);
       },
+      onRest(why) {
+        setLending(RESUMING); // If the browser ends it now, its slices were not the cause.
+        showState("Resting", "", why);
+        showNotice("wake-notice", "");
+        byId("shelf").hidden = true;
+      },
+      hasUnsettled: async () => (await loadUnsettled(byId("device").textContent))?.receipts.length,
       onWaiting: () => showState("Waiting", "warn", "Another tab is lending this device. This one is next."),
       onAway: (why) => showState("Connecting", "warn", `${sentence(why)} Trying again…`),
       onAwake: (held) => showNotice("wake-notice", held ? "" : "Keep the screen on: this browser won't."),
     });
     showNotice("failure", end.failure ?? "");
-    showNotice("unsettled-notice", end.pieces === undefined ? await describeSaved() : describeUnsettled(end));
+    lostNotice = end.kept ? "" : describeUnsettled(end);
   } catch (error) {
     showNotice("failure", error.message);
   }
   setLending(null);
   noteCredit(null);
   showLending(false);
-  showState("Stopped", "", "Stored slices are kept for next time.");
-  showStorage();
+  showNotice("wake-notice", "");
+  askTotal();
+  await showStopped();
 }
 
 /** A browser kills a tab that takes too much memory, and would do so again. */
@@ -110,6 +149,16 @@ function resumeWithLess() {
   start();
 }
 
+/** What another tab leaves is there once it has stopped or closed. A closed one can say nothing. */
+async function watchOtherTabs() {
+  addEventListener("storage", ({ key }) => key === "shoal.removed" && showStopped());
+  for (let wasLent = true; ; await sleep(REFRESH_MS)) {
+    const isLent = await someTabLends();
+    if (isLent !== wasLent) await showStopped();
+    wasLent = isLent;
+  }
+}
+
 async function obstacle() {
   if (!isSecureContext) return "This page needs https://. Without it, a browser can't store slices.";
   const signs = await crypto.subtle.generateKey("Ed25519", false, ["sign"]).catch(() => null);
@@ -119,19 +168,24 @@ async function obstacle() {
 async function open() {
   const choices = recall("choices");
   if (choices) for (const field of FIELDS) form.elements[field].value = choices[field];
-  await startIdentityCard(forgetLabels);
+  form.elements.mobile.checked = Boolean(choices?.mobile);
+  byId("mobile").hidden = !seesMobileData();
+  byId("blind").hidden = seesMobileData();
+  await startIdentityCard(forgetIdentity);
   form.onsubmit = (event) => {
     event.preventDefault();
     showNotice("memory-notice", "");
     start();
   };
+  byId("remove").onclick = () => removeSlices().then(showStopped);
   byId("start").disabled = false;
   addEventListener("pagehide", () => lending() && setLending(RESUMING));
-  showStorage();
+  document.addEventListener("visibilitychange", showStopped);
   // A duplicated tab inherits the state of one that is still alive.
   if (lending() === SERVING && !(await someTabLends())) resumeWithLess();
   else if (lending()) start();
-  else await showUnsettled();
+  await showStopped();
+  watchOtherTabs();
 }
 
 const trouble = await obstacle();

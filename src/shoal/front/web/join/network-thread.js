@@ -2,9 +2,11 @@
 
 import { sleep } from "../page.js";
 import { openCredentials } from "./credentials.js";
+import { Need } from "./need.js";
 import { choice } from "./random.js";
 import { loadUnsettled, saveUnsettled } from "./strongbox.js";
 import { answer, startThread, tell } from "./threads.js";
+import { traffic } from "./traffic.js";
 import { Volunteer } from "./volunteer.js";
 
 const TICK_MS = 250;
@@ -16,6 +18,7 @@ const OVERDUE_MS = 10_000;
 const SAVE_AGAIN_MS = 2000; // After a save that failed.
 const KEEPING_SHARE = 0.2; // Of the time, since each save writes them all.
 const DRAIN_MS = 8000;
+const CLAIM_FOR_MS = 60_000;
 const ASLEEP_MS = 10_000; // After a pause this long, a connection that looks open may well be dead.
 
 const queued = []; // Results come in the order of the calls.
@@ -25,10 +28,11 @@ let kept = new Set(); // The receipts in the strongbox.
 let keptForeign = new Set(); // And those of other clusters.
 let keeping = false;
 let unreported = false;
-let stock = { slices: [], loading: null, trouble: "" };
+let stock = { slices: [], loading: null, trouble: "", trafficBytes: 0 };
 let ready = false;
 let tickedAt = Date.now();
 let reportedAt = 0;
+const need = new Need();
 
 const computer = startThread("compute-thread.js", {
   stock: onStock,
@@ -103,6 +107,14 @@ async function end(failure) {
   tell(self, "ended", { failure, kept: isKept, pieces: volunteer?.receipts.unsettledPieces });
 }
 
+async function drain(mostMs) {
+  if (volunteer) {
+    await Promise.race([volunteer.drain(), sleep(mostMs)]);
+    tick();
+  }
+  await end();
+}
+
 function fail(error) {
   end(error.message);
 }
@@ -113,6 +125,8 @@ function tick() {
   if (!keeping) keepUnsettled();
   reportHoldings();
   const { welcomedLines, receipts, assignment, trouble, refusal, leaving } = volunteer;
+  const leasing = welcomedLines.filter((line) => line.leases.size);
+  need.note(leasing.length > 0 && leasing.every((line) => line.replaceable), receipts.creditedPieces);
   tell(self, "status", {
     ready,
     leaving,
@@ -121,6 +135,8 @@ function tick() {
     turnedAway: trouble === refusal,
     connected: welcomedLines.length > 0,
     leased: new Set(welcomedLines.flatMap((line) => [...line.leases.values()])),
+    isNeeded: need.isNeeded,
+    trafficBytes: traffic.bytes + stock.trafficBytes,
     idleReason: assignment.idle_reason,
     credited: receipts.creditedPieces,
     refused: receipts.refusedPieces,
@@ -130,7 +146,7 @@ function tick() {
 }
 
 answer(self, {
-  async start({ identity, ...introduction }) {
+  async start({ identity, onlyClaims, ...introduction }) {
     const credentials = await openCredentials(identity);
     const unsettled = await loadUnsettled((device = credentials.id));
     volunteer = new Volunteer(credentials, introduction, {
@@ -138,22 +154,19 @@ answer(self, {
       compute,
       fail,
       busy: () => queued.length > 0,
-      follow: (assignment, fronts) => tell(computer, "follow", { ...assignment, fronts }),
+      follow: (assignment, fronts) => ready && tell(computer, "follow", { ...assignment, fronts }),
       onOutdated: () => tell(self, "outdated"),
-      onRefusal: () => tell(computer, "suspect"),
+      onRefusal: () => ready && tell(computer, "suspect"),
     });
     if (unsettled) volunteer.receipts.restore(unsettled);
     kept = new Set(unsettled?.receipts);
-    tell(computer, "start", introduction.budget_bytes);
     setInterval(tick, TICK_MS);
+    tick();
+    if (onlyClaims) return Promise.race([volunteer.run(), drain(CLAIM_FOR_MS)]);
+    tell(computer, "start", introduction.budget_bytes);
     timeRoundTrips();
   },
+  allow: (spellBytes) => tell(computer, "allow", spellBytes - traffic.bytes),
   redial: () => volunteer?.redial(),
-  async drain() {
-    if (volunteer) {
-      await Promise.race([volunteer.drain(), sleep(DRAIN_MS)]);
-      tick();
-    }
-    await end();
-  },
+  drain: () => drain(DRAIN_MS),
 }, fail);

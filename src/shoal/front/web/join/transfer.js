@@ -1,5 +1,7 @@
 // A slice's bytes from an origin, with little memory beyond the slice's own.
 
+import { traffic } from "./traffic.js";
+
 const RANGE_BYTES = 16 << 20; // Bounds what a browser buffers when the network outruns the disk.
 const LEAST_RANGE_BYTES = 64 << 10;
 const RANGE_S = 0.25;
@@ -11,6 +13,7 @@ const PARTIAL_CONTENT = 206;
 export async function receive(url, sink, throttle, signal) {
   while (sink.loadedBytes < sink.size_bytes) {
     signal.throwIfAborted();
+    if (traffic.bytes >= traffic.mostBytes) throw new Error("this month's data is used up");
     const start = sink.loadedBytes;
     await receiveRange(url, sink, throttle, signal);
     if (sink.loadedBytes <= start) throw new Error("the slice is shorter than granted");
@@ -25,7 +28,7 @@ async function receiveRange(url, sink, throttle, signal) {
   try {
     // A browser reads far ahead of a page that pauses, so the ranges shrink with the rate.
     const rangeBytes = Math.min(RANGE_BYTES, Math.max(LEAST_RANGE_BYTES, Math.floor(throttle.bytesPerS * RANGE_S)));
-    const end = Math.min(sink.loadedBytes + rangeBytes, sink.size_bytes);
+    const end = Math.min(sink.loadedBytes + Math.min(rangeBytes, traffic.mostBytes - traffic.bytes), sink.size_bytes);
     const headers = { Range: `bytes=${sink.loadedBytes}-${end - 1}` };
     // The HTTP cache would keep a second copy on disk.
     const response = await fetch(url, { headers, cache: "no-store", signal: transfer.signal }).catch(() => {
@@ -40,6 +43,7 @@ async function receiveRange(url, sink, throttle, signal) {
       if (done) return;
       clearTimeout(stall);
       stall = watch();
+      traffic.count(value.length);
       sink.append((chunk = value));
       await throttle.admit(chunk.length);
     }

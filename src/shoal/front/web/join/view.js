@@ -3,6 +3,7 @@
 import { byId, count, element } from "../page.js";
 
 const MAX_LISTED_SLICES = 6;
+const NOT_NEEDED = "Chats hardly use this device, and others hold its slices. Leave it on as a spare, or stop it.";
 
 export function size(bytes) {
   const [unit, scale] = bytes >= 1e9 ? ["GB", 1e9] : bytes >= 1e6 ? ["MB", 1e6] : ["kB", 1e3];
@@ -37,10 +38,11 @@ export function showLending(lending) {
   byId("loading").hidden = true;
 }
 
-function describe({ ready, leaving, connected, leased, stock, idleReason, trouble, turnedAway, unsettled }) {
-  if (leaving) return ["Stopping", "warn", `Settling the credit for ${plural(unsettled, "call")}.`];
+function describe({ ready, leaving, connected, leased, isNeeded, stock, idleReason, trouble, turnedAway, unsettled }) {
+  if (leaving) return [byId("stop").disabled ? "Stopping" : "Going to rest", "warn", `Settling the credit for ${plural(unsettled, "call")}.`];
   if (!ready) return ["Starting", "warn", stock.loading ? "Checking stored slices." : "Testing itself."];
   if (!connected) return [turnedAway ? "Turned away" : "Connecting", "warn", sentence(trouble)];
+  if (!isNeeded) return ["Not needed now", "", NOT_NEEDED];
   if (leased.size) return [`Serving ${plural(leased.size, "slice")}`, "good", "Keep this tab in front."];
   if (stock.loading) return ["Downloading", "warn", "It serves as soon as a slice is here."];
   return ["Idle", "", sentence(idleReason || "waiting for a lease")];
@@ -77,6 +79,5 @@ function showStock({ slices, loading, trouble }, leased, budgetBytes) {
 export function showStatus(status, budgetBytes) {
   showState(...describe(status));
   showStock(status.stock, status.leased, budgetBytes);
-  setText("credit", count(status.credited));
   showNotice("refused-notice", status.refused ? `${plural(status.refused, "piece")} failed the check.` : "");
 }

@@ -18,6 +18,7 @@ const CLAIM_PAUSE_MS = 50;
 const LONGEST_CLAIM_PAUSE_MS = 3_600_000;
 const REFUSED_S = 300;
 const DRAIN_PAUSE_MS = 100;
+const NO_SLICES = { slices: [], origins: [] };
 
 const backoffMs = (failures) => uniform(0, Math.min(LONGEST_REDIAL_MS, FIRST_REDIAL_MS * 2 ** failures));
 
@@ -74,6 +75,7 @@ export class Volunteer {
   /** Takes no more calls, and returns when every answered one has its fate. */
   async drain() {
     this.leaving = true;
+    this.#host.follow(NO_SLICES, []);
     this.#sayToAll("goodbye");
     do {
       this.#claim();
@@ -111,7 +113,7 @@ export class Volunteer {
     const leased = this.#assignedLines().some((line) => line.leases.size);
     if (leased && precedes(assignment.order, this.assignment.order)) return;
     this.assignment = assignment;
-    this.#host.follow(assignment, this.#fronts);
+    this.#host.follow(this.leaving ? NO_SLICES : assignment, this.#fronts);
     for (const url of assignment.dispatchers) this.#dial(url);
   }
 
