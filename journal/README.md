@@ -15,6 +15,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [A status that names the cause](bottleneck.md)
 - [Finding the bad device and the slow chat](seeing-the-fleet.md)
 - [API keys for 40,000 volunteers](volunteer-keys.md)
+- [A worker that people leave on](resting.md)
 - [Chains of drafts](chains.md)
 - [Checking every result](checking-results.md)
 - [Compact proofs](compact-proofs.md)
