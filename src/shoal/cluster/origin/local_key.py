@@ -30,12 +30,21 @@ async def offering(key: str, publish_url: str) -> AsyncIterator[None]:
 
 async def ask_for(publish_url: str) -> str | None:
     """None if that origin is not a private one on this machine, or is down."""
-    with contextlib.suppress(ConnectionError, FileNotFoundError), socket.socket(socket.AF_UNIX) as sock:
-        sock.setblocking(False)
+    with contextlib.suppress(ConnectionError, FileNotFoundError):
         async with asyncio.timeout(PATIENCE_S):
-            # Given only the name, uvloop would refuse an abstract one.
-            await asyncio.get_running_loop().sock_connect(sock, _socket_name(publish_url))
-            reader, writer = await asyncio.open_unix_connection(sock=sock)
+            reader, writer = await _connect(_socket_name(publish_url))
             with contextlib.closing(writer):
                 return (await reader.readline()).decode()
     return None
+
+
+async def _connect(name: str) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    """Given only the name, uvloop would refuse an abstract one."""
+    sock = socket.socket(socket.AF_UNIX)
+    try:
+        sock.setblocking(False)
+        await asyncio.get_running_loop().sock_connect(sock, name)
+    except BaseException:
+        sock.close()
+        raise
+    return await asyncio.open_unix_connection(sock=sock)
