@@ -121,7 +121,7 @@ async def serve(folder: Path, layers: int, cleanup: contextlib.ExitStack) -> lis
     options = "--budget", f"{WORKER_GB_A_LAYER * layers}GB", "--cores", 2
     with step("workers cover every slice twice"):
         workers = [
-            start(f"worker{n}", "worker", url, "--dir", folder / f"worker{n}", *options)
+            start(f"worker{n}", "worker", url, "--priority=normal", "--dir", folder / f"worker{n}", *options)
             for n in range(WORKERS)
         ]
         await wait_for_status([url], is_covered_twice, [coordinator, *workers], ca, ready=True)
