@@ -77,7 +77,7 @@ async def run_shoal(folder: Path, core: int, others: list[int], seconds: float) 
     async with coordinator_of(model, folder, core) as coordinator, contextlib.AsyncExitStack() as stack:
         for other in others:
             options = "--budget", budget, "--dir", folder / f"w{other}", "--ca", coordinator.settings.ca_file
-            command = pinned(other, [*SHOAL, "worker", coordinator.url, *options])
+            command = pinned(other, [*SHOAL, "worker", coordinator.url, "--priority=normal", *options])
             worker = ProcessGroup(command, folder / "workers.log")
             worker.start()
             stack.push_async_callback(worker.stop)

@@ -25,4 +25,4 @@ async def dial_from_afar(machine, url, listener, dial=Machine.dial):
 
 if __name__ == "__main__":
     Machine.dial = dial_from_afar
-    worker.command(sys.argv[2:])
+    worker.command([*sys.argv[2:], "--priority=normal"])
