@@ -67,8 +67,7 @@ async def run(folder: Path, is_compact: bool, seed: int, seconds: float) -> None
     toy = make_toy(folder / "toy", seed=seed, **WIDE | {"experts": 16})
     model = with_gaussian_weights(toy, folder / "model", {"rounded": True} if is_compact else {})
     core, (own_core, *others) = split_cores()
-    settings = {"compact_proofs": True} if is_compact else {}
-    async with coordinator_of(model, folder, core, **settings) as coordinator:
+    async with coordinator_of(model, folder, core) as coordinator:
         move(processes_of(coordinator)["dispatch"], own_core)
         place = folder / "model", coordinator.url, coordinator.settings.ca_file
         spawn = multiprocessing.get_context("spawn")

@@ -14,7 +14,6 @@ from tests.promises.station import RULES
 from tests.promises.toys import HIDDEN, SLICES, TOP_K, shaped_toy, toy, weights
 from tests.promises.wires import NEXT_DOOR_S, Wire
 
-COMPACT = replace(RULES, compact_proofs=True)
 PROMPT = range(5, 105)
 WIDTH = 32
 
@@ -23,7 +22,7 @@ def rounded_toy():
     return shaped_toy(2 * SLICES, 2, TOP_K, HIDDEN, arithmetic=2)
 
 
-def make_rig(model=None, rules=COMPACT):
+def make_rig(model=None, rules=RULES):
     model = model or rounded_toy()
     rig = Rig(models=[model], rules=rules)
     rig.gpu, rig.provers = rig.device(model=model), rig.phones(copies=2, model=model)
@@ -87,7 +86,7 @@ def test_an_earlier_version_and_a_cluster_that_says_no_get_exact_proofs(calls, m
 
 
 def test_a_device_next_door_sends_exact_proofs(calls):
-    rig = Rig(models=[rounded_toy()], rules=COMPACT)
+    rig = Rig(models=[rounded_toy()])
     rig.device(delay_s=NEXT_DOOR_S, model=rounded_toy())
     rig.warm_up()
     rig.finish(chat(rig))
@@ -109,7 +108,7 @@ def test_a_lone_chat_is_no_slower():
 
 @pytest.mark.parametrize("bit", [0, 50, -5000, -100], ids=["mark", "value", "message", "blend"])
 def test_a_wrong_proof_vouches_for_nothing_earns_nothing_and_bars_its_device(bit):
-    rig = make_rig(rules=replace(COMPACT, least_compact_pieces=1))
+    rig = make_rig(rules=replace(RULES, least_compact_pieces=1))
 
     def flip(frame):
         call, sums, proofs = frames.unpack_result(frame)
@@ -158,7 +157,7 @@ def test_a_proof_of_other_accumulators_is_refused_even_if_they_round_alike():
 
 def test_devices_that_agree_on_other_weights_change_no_reply():
     """Their sums fit their proofs, and their sumchecks are flawless. Only the keys can tell."""
-    rig = make_rig(rules=replace(COMPACT, least_compact_pieces=1))
+    rig = make_rig(rules=replace(RULES, least_compact_pieces=1))
     others = {
         name: type(held)({**held.common_tensors(), "gate_up": ~held.gate_up, "down": held.down})
         for name, held in weights(rounded_toy()).items()
@@ -175,7 +174,7 @@ def test_devices_that_agree_on_other_weights_change_no_reply():
 def test_a_worker_of_the_first_revision_is_never_leased_a_rounded_slice(monkeypatch):
     """Even if a market grants it one. A browser would compute it unrounded, and be barred."""
     monkeypatch.setattr("shoal.wire.credentials.ARITHMETIC_REVISION", 1)
-    rig = Rig(models=[toy(), rounded_toy()], rules=COMPACT)
+    rig = Rig(models=[toy(), rounded_toy()])
     with_old, with_new = rig.device(), rig.device(model=rounded_toy())
     rig.warm_up()
     rig.finish(rig.chat())

@@ -90,9 +90,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     # More cells share a layer among dispatchers; the gain is not measured. Each has fewer near devices,
     # so raise it only when one layer fills a dispatcher's core (journal/dispatchers.md).
     cells_per_layer: Count = 1
-    # Compact proofs nearly halve what devices upload. Their checks take longer, so they are off until a whole
-    # cluster is shown to be no slower. Turn them on where uplinks are full (journal/compact-proofs.md).
-    compact_proofs: bool = False
+    # Without them a full fleet does a third less, and no check rests on a hash (journal/compact-proofs.md).
+    compact_proofs: bool = True
     origin_gbit: Positive = 10.0
     # A CDN takes downloads off the origin, whose rate bounds a cold start; no real one has been timed.
     # It is the operator's to buy. Name one when the origin is full for long (journal/pricing.md).

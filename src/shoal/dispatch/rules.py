@@ -98,7 +98,7 @@ class Rules:
     standing_share: float = 1 / 3  # While no rows wait, so much of a queue's age counts as a wait.
 
     # Calls for so many proofs may be answered compactly. The setting `compact_proofs` decides.
-    compact_proofs: bool = False
+    compact_proofs: bool = True
     least_compact_pieces: int = 16
     most_compact_pieces: int = 64  # A power of two, since a proof is padded to one.
     # Larger ones weigh less for each proof, and delay checks. So they grow only as the pool fills.

@@ -110,6 +110,7 @@ async def test_a_busy_dispatcher(tmp_path):
         "hidden": 16,
         "intermediate": 16,
         "hot_share": 0.05,
+        "arithmetic": 1,  # Compact proofs are charged a fixed time, however quick a device is.
     }
     with emulated(tmp_path, quick, {"sessions": 100}, many_picks) as url:
         await until_it_says(url, r"^Dispatcher c0/dispatcher-\d is the limit")
