@@ -80,6 +80,12 @@ def test_prompts_fill_one_batch_before_the_next_and_spare_those_who_serve_replie
     assert [rows_by_seat(rows) for rows in (10, 20, 100)] == [{1: 10}, {1: 10, 2: 10}, {0: 2, 1: 10, 2: 10}]
 
 
+@pytest.mark.parametrize(("queue_s", "short_s", "calls"), [(0.03, 0, 1), (0.03, 1, 4), (0.1, 0, 4)])
+def test_a_prompt_queues_at_a_near_holder_rather_than_be_shared_by_far_ones(queue_s, short_s, calls):
+    near = holder(WHOLE, 0.01, uplink_at=NOW + queue_s, short_until=NOW + short_s)
+    assert len(Layer(near, *[holder({at}, 0.06) for at in WHOLE]).fill()) == calls
+
+
 @pytest.mark.parametrize(("call_cost_rows", "calls"), [(0.0, 2), (0.2, 1)])
 def test_rows_share_a_call_if_that_costs_them_less_than_a_call_costs(call_cost_rows, calls):
     rules = {"call_cost_rows": call_cost_rows, "queue_weight": 0.0}

@@ -30,7 +30,7 @@ static inline Picks picks_in(const Plan *p, const bool *slices) {
 static void give(Plan *p, Size holder, Item item) {
     const int pieces = count_of(item.picks);
     p->shares[p->count] = (Share){holder, p->count, item, SEAT(cpu_at, holder), SEAT(uplink_at, holder)};
-    p->count++;
+    p->count++, p->farthest = Py_MAX(p->farthest, holder);
     SEAT(uplink_at, holder) = sent_from(p, holder, pieces) + SEAT(sum_s, holder);
     SEAT(cpu_at, holder) = later(SEAT(cpu_at, holder), p->now) + pieces * SEAT(expert_s, holder);
     SEAT(planned, holder) += pieces;
@@ -102,7 +102,7 @@ static bool fill_row(Plan *p, Item item) {
         const Picks held = picks_in(p, held_by(p, holder)) & item.picks;
         if (held) p->candidates[found++] = (Candidate){holder, held};
         reachable |= held;
-        if (held == item.picks && begun && !is_short(p, holder)) break; /* None is better. */
+        if (held == item.picks && (begun || holder >= p->farthest) && !is_short(p, holder)) break; /* None is better. */
     }
     if (reachable != item.picks) return false;
     for (Picks left = item.picks; left;) {

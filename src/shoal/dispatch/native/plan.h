@@ -18,12 +18,15 @@ typedef struct {
     const Pool *l;
     double now, long_units;
     Size avoided_seat, count;
+    Size farthest; /* No later holder has a share. */
     Share *shares;
     Candidate *candidates;
     const uint16_t *slices; /* Of the row that is being placed. */
 } Plan;
 
 #define SEAT(column, holder) (p->t->seats.column[p->l->seats[holder]])
+
+static inline double sooner(double a, double b) { return a < b ? a : b; }
 
 static inline double queue_s(const Plan *p, Size holder) {
     return later(SEAT(cpu_at, holder), SEAT(uplink_at, holder)) - p->now;
@@ -36,10 +39,14 @@ static inline bool is_short(const Plan *p, Size holder) { return p->now < SEAT(s
 static inline double batch_s(const Plan *p, Size holder) {
     const double unit_s = SEAT(trip_s, holder) + SEAT(proof_s, holder) + SEAT(expert_s, holder);
     const double units = is_short(p, holder) ? p->l->short_batch_units : p->long_units;
-    return fmin(later(unit_s, p->l->least_unit_s) * units, p->l->batch_s);
+    return sooner(later(unit_s, p->l->least_unit_s) * units, p->l->batch_s);
 }
 
-static inline bool is_free(const Plan *p, Size holder) { return queue_s(p, holder) < batch_s(p, holder) / 2; }
+/* A near holder may have a queue, as long as it still answers before a usual one would. */
+static inline bool is_free(const Plan *p, Size holder) {
+    const double lead_s = is_short(p, holder) ? 0 : later(p->l->unit_s - p->l->idle_s[holder], 0);
+    return queue_s(p, holder) < sooner(batch_s(p, holder) / 2 + lead_s, p->l->batch_s / 2);
+}
 
 static inline bool are_rows_of(const Plan *p, Slots rows) {
     bool all = fits(p->t, p->l);
