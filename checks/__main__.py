@@ -210,6 +210,7 @@ def judge(folder: Path, models: tuple[Path, ...], skew_ms: int) -> None:
 @click.option("--herd", default=2000, help="Chats in a herd, if the faults have any.")
 @click.option("--set", "settings", multiple=True, metavar="KEY=VALUE", help="For every coordinator.")
 @click.option("--arithmetic", default=1, help="Of the models. Compact proofs need revision 2.")
+@click.option("--multi-token", is_flag=True, help="The models have a module that drafts.")
 @click.option("--no-judge", is_flag=True, help="Only record.")
 @click.option("--inside", is_flag=True, hidden=True)
 @click.pass_context
@@ -227,18 +228,20 @@ def local(
     herd: int,
     settings: tuple[str, ...],
     arithmetic: int,
+    multi_token: bool,
     no_judge: bool,
     inside: bool,
 ) -> None:
     """Run three coordinators here under random faults, record, and judge."""
+    toy = [f"--arithmetic={arithmetic}", *(["--multi-token"] if multi_token else [])]
     if inside:
-        Run(out, seed, lease_s, settings, arithmetic).play(seconds, calm_s, fleet, faults, crowd, herd, jobs)
+        Run(out, seed, lease_s, settings, toy).play(seconds, calm_s, fleet, faults, crowd, herd, jobs)
         return
     if out.exists():
         raise click.ClickException(f"{out} exists, and a record is never overwritten")
     options = [f"--seed={seed}", f"--seconds={seconds}", f"--out={out}", f"--lease-s={lease_s}"]
     options += [f"--fleet={fleet}", f"--faults={faults}", f"--crowd={crowd}", f"--calm-s={calm_s}"]
-    options += [f"--herd={herd}", f"--arithmetic={arithmetic}", *(f"--set={each}" for each in settings)]
+    options += [f"--herd={herd}", *toy, *(f"--set={each}" for each in settings)]
     if jobs:
         options.append("--jobs")
     if subprocess.run([*PRIVATE, *CHECKS, "local", "--inside", *options], cwd=ROOT).returncode:

@@ -47,9 +47,9 @@ def model_folders(out: Path) -> list[Path]:
 
 class Run:
     def __init__(
-        self, out: Path, seed: int, lease_s: float, settings: Sequence[str], arithmetic: int
+        self, out: Path, seed: int, lease_s: float, settings: Sequence[str], toy: Sequence[str]
     ) -> None:
-        self._toy = [*TOY, f"--arithmetic={arithmetic}"]
+        self._toy = [*TOY, *toy]
         self._out, self._seed, self._lease_s, self._settings = out, seed, lease_s, settings
         self._site, self._models = out / "site", model_folders(out)
         network.start_router()
