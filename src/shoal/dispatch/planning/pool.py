@@ -119,7 +119,7 @@ class Pool:
         sums_per_s = self.booked_per_s[0] + self.primarys_sums_per_s
         lineup.rank_provers(inf if self.waiting_prompts else rules.kept_for_sums * sums_per_s, now)
         if self.compact_from < inf:
-            fullness = self.booked_per_s.sum() / lineup.pieces_per_s
+            fullness = (sums_per_s + self.booked_per_s[1]) / lineup.pieces_per_s
             self.proof_growth = float(
                 np.interp(fullness, rules.growing_fullness, (1.0, rules.full_proof_growth))
             )
