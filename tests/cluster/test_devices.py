@@ -69,6 +69,9 @@ async def test_a_worker_that_flips_bits_is_named(tmp_path):
             assert (liar["owner"], liar["offence"]) == (OWNER, "a wrong result") and liar["barred_s"] > 0
             table = (await run("devices", "--sort", "offences")).splitlines()
             assert len(table) == 6 and table[1].startswith(liar["device"]) and table[1].isprintable()
+            assert all("127.0.0.0/16" in row for row in table[1:5])
+            filters = "--owner eve --name RIG --address 127.0.0.0/8 --network 127.0.0.0/16 --version"
+            assert liar["device"] in await run("devices", *filters.split(), __version__)
             headers = {"Idempotency-Key": "mine"}
             assert await chat(cluster.url, chat_body(1), headers) == cluster.expected(chat_body(1))
             await run("ban", "add", liar["device"])

@@ -16,7 +16,7 @@ from shoal.dispatch.devices.health import IN_DOUBT, State
 from shoal.dispatch.devices.pace import SHORTEST_S
 from shoal.dispatch.outbox import Link
 from shoal.dispatch.tables import Seats
-from shoal.wire.listing_messages import DevicePage, ListedDevice
+from shoal.wire.listing_messages import DevicePage, ListDevices, ListedDevice
 from shoal.wire.market_messages import Grant
 
 PAGE_DEVICES, PAGE_SLICES = 200, 4000
@@ -73,8 +73,10 @@ class Register:
             if len(self._resting) > REMEMBERED:
                 self._resting.popitem(last=False)
 
-    def send_page(self, link: Link, now: float) -> None:
-        if link not in self._unlisted:
+    def send_page(self, link: Link, wish: ListDevices, now: float) -> None:
+        if wish.only is not None:
+            self._unlisted.setdefault(link, wish.only)
+        elif link not in self._unlisted:
             remembered = self._offenders.keys() | self._resting.keys()
             self._unlisted[link] = [*self._devices, *(id for id in remembered if id not in self._devices)]
         unlisted, slices = self._unlisted[link], 0
@@ -82,10 +84,10 @@ class Register:
         while unlisted and len(connected) + len(gone) < PAGE_DEVICES and slices < PAGE_SLICES:
             if device := self._devices.get(id := unlisted.pop()):
                 connected.append(device)
-                slices += len(device.grant.slots) if device.grant else 0
+                slices += len(device.grant.slots) if device.grant and "slices" in wish.texts else 0
             elif listed := self._describe_gone(id, now):
                 gone.append(listed)
-        link.send(DevicePage([*self._describe(connected, now), *gone]))
+        link.send(DevicePage([*self._describe(connected, wish.texts, now), *gone]))
 
     def on_link_closed(self, link: Link) -> None:
         self._unlisted.pop(link, None)
@@ -98,22 +100,24 @@ class Register:
             self._banned.discard(self._offenders.popitem(last=False)[0])
         return offender
 
-    def _describe(self, devices: list[ConnectedDevice], now: float) -> Iterator[ListedDevice]:
+    def _describe(
+        self, devices: list[ConnectedDevice], texts: frozenset[str], now: float
+    ) -> Iterator[ListedDevice]:
         seats, seat, names = self._seats, [device.seat for device in devices], self.slice_names
         trips_ms = (1000 * seats.trip_s[seat]).round(1).tolist()
         rates = (1 / (seats.proof_s[seat] + seats.expert_s[seat]).clip(SHORTEST_S)).round(1).tolist()
         idles_s = (now - seats.called_at[seat]).astype(int).tolist()
         for device, trip_ms, pieces_per_s, idle_s in zip(devices, trips_ms, rates, idles_s, strict=True):
-            grant = device.grant or NO_GRANT
+            grant = device.grant if device.grant and "slices" in texts else NO_GRANT
             listed = ListedDevice(
                 device.id,
                 _state(device, now),
                 grant.idle_reason,
-                device.name,
-                device.owner,
-                device.address,
-                device.domain,
-                device.release,
+                device.name if "name" in texts else "",
+                device.owner if "owner" in texts else "",
+                device.address if "address" in texts else "",
+                device.domain if "network" in texts else "",
+                device.release if "version" in texts else "",
                 device.budget_bytes,
                 [names.get(slice_hash, slice_hash) for _, slice_hash in grant.slots],
                 trip_ms if trip_ms < math.inf else None,

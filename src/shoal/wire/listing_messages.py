@@ -7,6 +7,7 @@ from shoal.wire.peers import Message
 # Where a device's dispatchers differ, the earliest of these counts.
 STATES = "banned", "barred", "leaving", "silent", "slow", "serving", "loading", "idle", "resting", "gone"
 SORTS = "state", "offences", "slow", "fast", "far", "idle", "slices", "budget", "owner", "address", "version"
+TEXTS = frozenset({"name", "owner", "address", "network", "version", "slices"})
 
 
 class ListedDevice(msgspec.Struct, array_like=True, gc=False):
@@ -33,6 +34,10 @@ class ListedDevice(msgspec.Struct, array_like=True, gc=False):
 
 class ListDevices(Message):
     """Asks for the next page of this link's list."""
+
+    # A page's cost is mostly in these, so a front first asks for those that it filters or sorts by.
+    texts: frozenset[str] = TEXTS
+    only: list[str] | None = None  # The ids to list. It counts in a link's first message.
 
 
 class DevicePage(Message):

@@ -11,11 +11,12 @@ from socket import AF_INET, AF_INET6, inet_pton
 from typing import Annotated, Any
 
 import msgspec
+from msgspec.structs import asdict
 
 from shoal.addresses import read_address
 from shoal.cluster.bans import Bans
 from shoal.ledger.labels import likeness, tidy
-from shoal.wire.listing_messages import SORTS, STATES, ListedDevice
+from shoal.wire.listing_messages import SORTS, STATES, TEXTS, ListedDevice
 
 _RANKS = {state: rank for rank, state in enumerate(STATES)}
 _ORDERS: dict[str, Callable[[ListedDevice], Any]] = {
@@ -56,6 +57,13 @@ class DeviceList:
             for each in filter(self._is_banned, some):
                 each.state = "banned"
             yield [each for each in some if each.state != "gone" or each.offences]
+
+    def fill_in(self, devices: list[ListedDevice]) -> None:
+        """Gives them their texts. One that has just left keeps what it has."""
+        for each in devices:
+            if whole := self._devices.get(each.device):
+                for field in (*TEXTS, "reason"):
+                    setattr(each, field, getattr(whole, field))
 
     def _is_banned(self, each: ListedDevice) -> bool:
         if each.device in self._bans.devices:
@@ -103,6 +111,12 @@ class Query(msgspec.Struct, forbid_unknown_fields=True, dict=True):
         (first, last), family = self._range, AF_INET6 if ":" in each.address else AF_INET
         packed = inet_pton(family, each.address)
         return len(packed) == len(first) and first <= packed <= last
+
+    @property
+    def texts(self) -> frozenset[str]:
+        """Those that it reads."""
+        given = {field for field, value in asdict(self).items() if value}
+        return TEXTS & {*given, self.sort, self.slice and "slices"}
 
     def select(self, devices: list[ListedDevice]) -> list[ListedDevice]:
         """Those that match, in order. One sort of the whole fleet would hold the loop."""

@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 from collections import Counter
 from collections.abc import Iterator
+from functools import partial
 from itertools import islice
 
 import msgspec
@@ -19,11 +20,12 @@ from shoal.front import errors
 from shoal.front.accounts.admin import AdminRoutes
 from shoal.front.status.device_list import DeviceList, Query
 from shoal.wire.cluster_map import Process
-from shoal.wire.listing_messages import DevicePage, ListDevices, ListedDevice
+from shoal.wire.listing_messages import TEXTS, DevicePage, ListDevices, ListedDevice
 from shoal.wire.peers import Dialer, Link
 
 PATH = "/v1/devices"
 SILENT_S = 2.0  # A dispatcher that sends no page for so long is named, and not waited for.
+SHORT_LIST = 1000  # For no more devices, texts are fetched once it is known which are shown.
 DEVICES_A_TURN = 1000  # Of the loop.
 
 _encode = msgspec.json.Encoder().encode
@@ -44,17 +46,32 @@ class DeviceRoutes:
             raise BadInput(f"bad query: {str(error)[:300]}") from None
         if self._role.map is None:
             raise errors.unavailable("it has not joined its cluster yet")
-        fleet = DeviceList(self._role.bans)
-        await asyncio.gather(*(self._ask(each, fleet) for each in self._role.map.dispatchers))
+        dispatchers, is_short = (
+            self._role.map.dispatchers,
+            query.limit is not None and query.limit <= SHORT_LIST,
+        )
+        fleet = await self._ask_all(dispatchers, ListDevices(query.texts if is_short else TEXTS))
         parts, states = list[list[ListedDevice]](), Counter[str]()
         for some in fleet.in_parts(DEVICES_A_TURN):
             parts.append(query.select(some))
             states.update([each.state for each in parts[-1]])
             await asyncio.sleep(0)
-        head = {"total": states.total(), "states": states, "unanswered": sorted(fleet.unanswered)}
-        return await _send(request, head, query.merge(parts))
+        devices, unanswered = query.merge(parts), fleet.unanswered
+        if is_short and (first := list(devices)):
+            names = {each.dispatcher for each in first}
+            theirs = [each for each in dispatchers if each.name in names]
+            wholes = await self._ask_all(theirs, ListDevices(only=[each.device for each in first]))
+            wholes.fill_in(first)
+            devices, unanswered = iter(first), unanswered + wholes.unanswered
+        head = {"total": states.total(), "states": states, "unanswered": sorted(set(unanswered))}
+        return await _send(request, head, devices)
 
-    async def _ask(self, dispatcher: Process, fleet: DeviceList) -> None:
+    async def _ask_all(self, dispatchers: list[Process], wish: ListDevices) -> DeviceList:
+        fleet = DeviceList(self._role.bans)
+        await asyncio.gather(*(self._ask(each, wish, fleet) for each in dispatchers))
+        return fleet
+
+    async def _ask(self, dispatcher: Process, wish: ListDevices, fleet: DeviceList) -> None:
         news = asyncio.Queue[tuple[Link, DevicePage] | None]()  # None if the link has closed.
         dialer = Dialer(
             dispatcher.host,
@@ -62,7 +79,7 @@ class DeviceRoutes:
             self._role.security,
             DevicePage,
             on_message=lambda link, page: news.put_nowait((link, page)),
-            on_open=_ask_twice,
+            on_open=partial(_ask_twice, wish),
             on_close=lambda link: news.put_nowait(None),
             patience_s=SILENT_S,
         )
@@ -74,15 +91,15 @@ class DeviceRoutes:
                 link, page = heard
                 if not page.devices:
                     return
-                link.send(ListDevices())
+                link.send(wish)
                 fleet.add(dispatcher.name, page.devices)
         fleet.unanswered.append(dispatcher.name)
 
 
-def _ask_twice(link: Link) -> None:
+def _ask_twice(wish: ListDevices, link: Link) -> None:
     """So a dispatcher makes one page while this front reads another."""
-    link.send(ListDevices())
-    link.send(ListDevices())
+    link.send(wish)
+    link.send(wish)
 
 
 async def _send(request: web.Request, head: object, devices: Iterator[ListedDevice]) -> web.StreamResponse:
