@@ -16,6 +16,23 @@ still does no I/O. The question is one more case after the test for rows, so the
 
 The price is that offences live in dispatchers' memory. The log and the ledger's refused pieces last longer.
 
+### What a list costs
+
+`benchmarks.cluster.devices` has 40,000 devices at each of two dispatchers. They, the front, the leader and the command shared two cores, on a machine of 32 whose load was 30 to 70.
+Each row is one run, so the times are noisy, and the CPU figures say more. The target was a second, and the command misses it here.
+
+| Step | `GET`, first 50 | `shoal devices` | CPU at the front, and at each dispatcher |
+| --- | --- | --- | --- |
+| As first written | | 2.3 s, timed once beside other lists | |
+| No stranger's pace for the admin key, two pages in flight, and sorting in parts | 1.76 s | 1.55 s | |
+| A page's speeds read from the tables at once | 0.93 s | 1.35 s | 0.59 s, 0.48 s |
+| Texts only for the devices that are shown, under twice the machine's load | 1.23 s | 1.30 s | 0.39 s, 0.36 s |
+
+I had not expected the first finding: the front gave the operator a third of its core, as it does any address without an API key.
+Python's start is 0.3 s of the command. Where dispatchers have their own cores, the front's 0.4 s and that should be all; this was not measured.
+While whole lists were read back to back, the front's slowest answer took 81 ms against 9, and a dispatcher's 31 ms against 13. Under the doubled load they were 192 against 15, and 105 against 44.
+The next step would be to filter and rank at the dispatchers. That needs each device's dispatchers to agree on its state first.
+
 ## Where a reply's timings go
 
 A retry's body equals the first one's, and programs compare them. Timings in the body would end that, or else be stored with the answer and describe another attempt.
@@ -24,3 +41,25 @@ OpenAI's clients show neither comments nor trailers, which is the cost. The log 
 
 The front already knew what each request was waiting for, to word a deadline's error. A trace now notes the time whenever that changes. Sampling at the
 front's tick would have touched fewer places, but resolves only seconds.
+
+## Writing a line for each request
+
+| Way | CPU for a line, in a loop of 10,000 |
+| --- | --- |
+| `logging`, with our formatter | 41 to 46 µs |
+| Encoded by msgspec, and written in batches by a thread | 6 to 7 µs |
+| The same, with a whole trace and its `Server-Timing` | 22 to 27 µs |
+
+In a profile of a front that served only five-token streams, traces had 107 of the loop's 1,901 samples. A later token adds two tests.
+The thread also keeps a log that nobody reads from holding up every chat.
+
+## Alerts and libraries
+
+The old table's "CPU near 1" would always fire for an engine with several threads, so engines are judged by their own `busy_share`.
+conda-forge's Prometheus has no `promtool`, so the tests unpack Debian's.
+
+A test now installs the lowest declared version of each library, and runs a cluster. It would not have found that msgspec 0.19's errors are no `ValueError`:
+290 other tests under the old versions did. So click, msgspec and huggingface-hub now start at the tested release, and aiohttp and pymongo are held to it.
+NumPy and cryptography stay low, for volunteers' old systems.
+
+A `~` in a path is refused, and not expanded. A service and its operator have different homes, and data that 0.2.1 put in a folder named `~` would have seemed lost. Such a folder is still used if it exists.

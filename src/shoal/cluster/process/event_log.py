@@ -1,6 +1,6 @@
 """Log lines with fields, for what happens often: each request, bar and ban.
 
-`logging` would cost ten times as much, and would hold the loop whenever nobody reads standard error. So these
+`logging` costs seven times as much, and would hold the loop whenever nobody reads standard error. So these
 lines are gathered, and a thread writes them. journal/seeing-the-fleet.md has the figures.
 """
 
