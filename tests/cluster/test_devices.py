@@ -93,6 +93,10 @@ async def test_a_worker_that_flips_bits_is_named(tmp_path):
         assert (await eventually(lambda: logged(cluster, "ban added")))[0]["subject"] == liar["device"]
         assert not logged(cluster, "forged")
 
+        await run("worker", "pause", "2h", "--dir", cluster.folder / "workers" / "0")
+        (resting,) = await listed_when(len, "--state", "resting")
+        assert resting["device"] in [each["device"] for each in good]
+
         async with aiohttp.ClientSession(cluster.url) as session:
             for query, shown, status in (
                 ("", "", 401),

@@ -22,6 +22,7 @@ from shoal.wire.market_messages import Grant
 PAGE_DEVICES, PAGE_SLICES = 200, 4000
 REMEMBERED = 10_000  # Offenders, and as many that rest.
 LONGEST_REST_S = 86_400  # Nobody hears of a worker that is stopped while it rests.
+UNNEEDED_S = 60
 NO_GRANT = Grant("", [])
 
 
@@ -111,7 +112,7 @@ class Register:
             grant = device.grant if device.grant and "slices" in texts else NO_GRANT
             listed = ListedDevice(
                 device.id,
-                _state(device, now),
+                _state(device, idle_s, now),
                 grant.idle_reason,
                 device.name if "name" in texts else "",
                 device.owner if "owner" in texts else "",
@@ -143,7 +144,7 @@ def seen(device: ConnectedDevice) -> Sighting:
     return Sighting(device.id, device.name, device.owner, device.address, device.domain, device.release)
 
 
-def _state(device: ConnectedDevice, now: float) -> str:
+def _state(device: ConnectedDevice, idle_s: int, now: float) -> str:
     if device.leaving:
         return "leaving"
     if device.state is State.ABSENT or device.leases.expired(now):
@@ -151,5 +152,5 @@ def _state(device: ConnectedDevice, now: float) -> str:
     if device.state in IN_DOUBT:
         return "slow"
     if device.proven:
-        return "serving"
+        return "unneeded" if device.is_replaceable and idle_s >= UNNEEDED_S else "serving"
     return "loading" if device.grant and device.grant.slots else "idle"

@@ -140,8 +140,8 @@ class Session:
                     lessor.reconcile(device, now)
                 device.leases.renew(now)
                 holders = lessor.holders[device].values()
-                replaceable = bool(holders) and all(holder.is_replaceable for holder in holders)
-                device.say(messages.Renewal(device.take_fates(), replaceable))
+                device.is_replaceable = bool(holders) and all(holder.is_replaceable for holder in holders)
+                device.say(messages.Renewal(device.take_fates(), device.is_replaceable))
                 if lapsed:
                     lessor.reconcile(device, now)
             case messages.Pong(nonce):

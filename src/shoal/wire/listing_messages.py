@@ -5,7 +5,19 @@ import msgspec
 from shoal.wire.peers import Message
 
 # Where a device's dispatchers differ, the earliest of these counts.
-STATES = "banned", "barred", "leaving", "silent", "slow", "serving", "loading", "idle", "resting", "gone"
+STATES = (
+    "banned",
+    "barred",
+    "leaving",
+    "silent",
+    "slow",
+    "serving",
+    "unneeded",
+    "loading",
+    "idle",
+    "resting",
+    "gone",
+)
 SORTS = "state", "offences", "slow", "fast", "far", "idle", "slices", "budget", "owner", "address", "version"
 TEXTS = frozenset({"name", "owner", "address", "network", "version", "slices"})
 

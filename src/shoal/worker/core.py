@@ -50,6 +50,7 @@ class Worker:
         self.lines: dict[str, Line] = {}
         self.assignment = NO_ASSIGNMENT
         self.receipts = receipts or Receipts()
+        self._rests = False  # It leaves only to rest.
         self.trouble = ""
         self.upgrade_to = ""  # A release that some dispatcher has asked for.
         self._host, self._rng = host, rng or random.Random()
@@ -85,14 +86,14 @@ class Worker:
         except* BadInput as refusals:
             raise refusals.exceptions[0] from None
 
-    async def drain(self) -> None:
+    async def drain(self, rests: bool = False) -> None:
         """Takes no more calls, and returns when every answered one has its fate."""
-        self._leaving = True
+        self._leaving, self._rests = True, rests
         if self._claimer and self._cut_claims:  # Its pause may be long.
             self._claimer.cancel()
         self.downloads.follow(NO_ASSIGNMENT)
         for line in self.lines.values():
-            line.say(messages.Goodbye())
+            line.say(messages.Goodbye(self._rests))
             line.heartbeat()
         for line in list(self.lines.values()):
             await line.caught_up.wait()
@@ -177,7 +178,7 @@ class Worker:
             partial(self._credentials.sign, url, relay=relay),
         )
         if self._leaving:
-            line.say(messages.Goodbye())
+            line.say(messages.Goodbye(self._rests))
         self.lines[url] = line
         chores = [asyncio.create_task(self._beat(url, line))]
         if relay:

@@ -153,7 +153,7 @@ class Lending:
                     if self.receipts.needed_slices():
                         await self._fill_shelf()
                     worker = self._new_worker()
-                    await _race(worker.run(), worker.drain(), asyncio.sleep(CLAIM_FOR_S))
+                    await _race(worker.run(), worker.drain(rests=True), asyncio.sleep(CLAIM_FOR_S))
 
     async def _serve(self) -> None:
         await _race(self._fill_shelf(), self._end_is_due())
@@ -200,7 +200,9 @@ class Lending:
 
     async def _drain_when_due(self, worker: Worker) -> None:
         await self._end_is_due()
-        await _race(worker.drain(), asyncio.sleep(DRAIN_S), self._hurried.wait())
+        await _race(
+            worker.drain(rests=not self._stopping.is_set()), asyncio.sleep(DRAIN_S), self._hurried.wait()
+        )
 
     async def _on_answer(self, url: str) -> None:
         self._memory.fronts = self._machine.fronts or self._memory.fronts

@@ -38,6 +38,7 @@ class ConnectedDevice:
         self.address = ""  # As we observe it. It is only for the operator.
         self.connected = True
         self.leaving = self.rests = False
+        self.is_replaceable = False  # As its last renewal said.
 
         self.grant: Grant | None = None
         self.grant_order: tuple[int, int] | None = None  # None until a market has confirmed the grant.

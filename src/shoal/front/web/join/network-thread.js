@@ -107,9 +107,9 @@ async function end(failure) {
   tell(self, "ended", { failure, kept: isKept, pieces: volunteer?.receipts.unsettledPieces });
 }
 
-async function drain(mostMs) {
+async function drain(mostMs, rests) {
   if (volunteer) {
-    await Promise.race([volunteer.drain(), sleep(mostMs)]);
+    await Promise.race([volunteer.drain(rests), sleep(mostMs)]);
     tick();
   }
   await end();
@@ -162,11 +162,11 @@ answer(self, {
     kept = new Set(unsettled?.receipts);
     setInterval(tick, TICK_MS);
     tick();
-    if (onlyClaims) return Promise.race([volunteer.run(), drain(CLAIM_FOR_MS)]);
+    if (onlyClaims) return Promise.race([volunteer.run(), drain(CLAIM_FOR_MS, true)]);
     tell(computer, "start", introduction.budget_bytes);
     timeRoundTrips();
   },
   allow: (spellBytes) => tell(computer, "allow", spellBytes - traffic.bytes),
   redial: () => volunteer?.redial(),
-  drain: () => drain(DRAIN_MS),
+  drain: (rests) => drain(DRAIN_MS, rests),
 }, fail);

@@ -100,7 +100,7 @@ function serve(introduction, stop, limits, listener) {
     let countedBytes = 0;
     const drain = () => {
       isLeaving = true;
-      tell(thread, "drain");
+      tell(thread, "drain", !stop.aborted);
       setTimeout(resolve, HUNG_MS, { failure: "It did not stop in order, so its last credit may be lost." });
     };
     // Its own coordinator may be upgraded later than the one that has turned it away.

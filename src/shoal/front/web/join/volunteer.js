@@ -73,10 +73,11 @@ export class Volunteer {
   }
 
   /** Takes no more calls, and returns when every answered one has its fate. */
-  async drain() {
+  async drain(rests = false) {
     this.leaving = true;
+    this.rests = rests;
     this.#host.follow(NO_SLICES, []);
-    this.#sayToAll("goodbye");
+    this.#sayToAll("goodbye", { rests });
     do {
       this.#claim();
       await Promise.all(this.welcomedLines.map((line) => line.heartbeat()));
@@ -104,7 +105,7 @@ export class Volunteer {
     const holdings = { type: "holdings", ...this.#host.holdings() };
     const knows = { protocol: PROTOCOL, arithmetic: ARITHMETIC };
     line.say("hello", { ...knows, key: this.#credentials.key, deed: this.#deed, ...this.#introduction, holdings });
-    if (this.leaving) line.say("goodbye");
+    if (this.leaving) line.say("goodbye", { rests: this.rests });
     this.#beat(line);
   }
 
