@@ -26,7 +26,7 @@ async def test_on_a_low_battery_it_frees_its_memory_claims_its_credit_and_comes_
     page, peer = await serving(phone, script, files := make_files(rng, 1))
     await answer_a_call(peer, files, rng)
     await page.evaluate("battery.level = 0.2")
-    await peer.hear(messages.Goodbye)
+    assert (await peer.hear(messages.Goodbye)).rests
     peer = await script.welcome()
     await peer.hear(messages.Goodbye)
     peer.say(messages.Fates(claims_credited=[(await peer.hear(frames.Claim)).id]))

@@ -124,7 +124,7 @@ class Dispatcher:
             case Grants():
                 self._reports.take_grants(link, message, now)
             case ListDevices():
-                self.register.send_page(link, now)
+                self.register.send_page(link, message, now)
             case _ if isinstance(message, RoleNews):
                 self._roles.take(link, message, now)
 
