@@ -67,6 +67,22 @@ and a batch of 1.1 ms plus 0.13 a row. Each cell is a token's mean and p99 time,
 The order does the work, so there is no waiting and no timer. The engine counts the waits in batches. The price is CPU: groups grow only until the trunk keeps up,
 so 16 chats keep it busy, where waiting 9 ms left it 70% idle. Narrow trunks keep one batch for all layers, since a step costs them more than reading weights.
 
+### Stragglers
+
+That rule has a leak. A reply whose experts answer late is alone, so it waits longest, falls further behind, and has every layer read for itself.
+A second simulation gave each layer 3 or 10 GPUs, 10 to 25 ms away, which queue for 1.5 ms a row. So a group can also be too large. Of the answers, 2% came 25 ms late.
+Cells are as above, from one seed. *Coming* replies are still at the devices, and *ahead* are all that are bound for the next layer.
+
+| A layer's claim | 96 chats | With 10 GPUs | 250 chats | 96, at 2.5 ms plus 0.45 a row |
+| --- | --- | --- | --- | --- |
+| Its replies' waits in all | 35.8, 43 | 31.1, 40 | 50.6, 60 | 62.5, 78 |
+| That, over 1 + those coming | 32.1, 38 | 28.9, 35 | 52.7, 74 | 60.2, 85 |
+| That, over 1 + those coming or a layer behind | 30.3, 36 | 25.5, 29 | 47.6, 51 | 59.2, 82 |
+| **Their mean wait, times them and those ahead** | **30.4, 37** | **27.7, 36** | **46.4, 57** | **57.0, 58** |
+| That, times the share of them that has come | 30.1, 37 | 27.4, 34 | 46.4, 50 | 56.3, 60 |
+
+We took the plainest one that gains everywhere, by 8 to 15%. It still has no timer.
+
 ## One copy
 
 Engines could have shared their weights' memory. But each would still have had only its own share of the chats to batch. So a wide model goes to one engine, with most of the cores.

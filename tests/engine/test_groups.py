@@ -15,19 +15,20 @@ from tests.promises.toys import Reply, toy
 LAYERS = 58
 
 
-def rows_a_reading(is_wide, chats=96):
+def rows_a_reading(is_wide, replies=96):
     """And the rows of the slowest chat over the quickest's. Time is in virtual ms."""
     rng, ready, now, readings = random.Random(0), Ready(Rules()), 0.0, 0
     version = SimpleNamespace(is_wide=is_wide, layers=LAYERS, trunk=None)
     fields = {"live": True, "is_reply": True, "weight": 3, "version": version, "rows": 0}
     fields |= dict.fromkeys(["cache", "hidden", "start", "mixed"])
-    passes = [SimpleNamespace(**fields, layer=rng.randrange(LAYERS)) for _ in range(chats)]
+    passes = [SimpleNamespace(**fields, layer=rng.randrange(LAYERS)) for _ in range(replies)]
+    chats = [SimpleNamespace(passes=[pass_]) for pass_ in passes]
     away = sorted((rng.random(), pass_) for pass_ in passes)
     while now < 20_000:
         now = now if ready.replies else max(now, away[0][0])
         while away and away[0][0] <= now:
             ready.add(heapq.heappop(away)[1])
-        batch = ready.plan_replies().advancing
+        batch = ready.plan_replies(chats).advancing
         layers = len({pass_.layer for pass_ in batch})
         readings += layers
         now += 1.1 * layers + 0.13 * len(batch)
@@ -41,7 +42,7 @@ def rows_a_reading(is_wide, chats=96):
 def test_scattered_replies_gather_and_none_is_left_behind():
     assert rows_a_reading(is_wide=False)[0] < 2.5
     shared, fairness = rows_a_reading(is_wide=True)
-    assert shared > 5 and fairness > 0.75
+    assert shared > 11 and fairness > 0.75
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -4,8 +4,9 @@ import heapq
 import itertools
 import math
 from collections import Counter
+from collections.abc import Iterable
 
-from shoal.engine.chat import Pass, Turn
+from shoal.engine.chat import Chat, Pass, Turn
 from shoal.engine.drafts.multi_token import Chain
 from shoal.engine.rules import FADING, TIMER_S, Rules
 from shoal.engine.run.batch import Batch, Sampling
@@ -65,22 +66,25 @@ class Ready:
                     self.add(pass_)
         return self._look_at
 
-    def plan_replies(self) -> Batch | None:
+    def plan_replies(self, chats: Iterable[Chat]) -> Batch | None:
         """All that are ready, of one version, and of one layer if that is wide. One may be out at a time."""
         passes, self.replies = self.replies, []
         if not passes:
             return None
-        return self._batch(True, self._choose_layer(passes) if passes[0].version.is_wide else passes)
+        return self._batch(True, self._choose_layer(passes, chats) if passes[0].version.is_wide else passes)
 
-    def _choose_layer(self, passes: list[Pass]) -> list[Pass]:
-        """The layer whose replies have waited longest in all. The others stay ready.
+    def _choose_layer(self, passes: list[Pass], chats: Iterable[Chat]) -> list[Pass]:
+        """The layer whose replies have waited longest, times the group that they are about to form.
 
-        Rows of one layer share the reading of its weights. Large groups go first, so they catch up with
-        small ones and take them along. Groups thus grow until the trunk keeps up, and it never idles.
+        Rows of one layer share the reading of its weights. That group is they and those a layer ahead. So a
+        straggler hurries back to its group, and a large group catches up with a small one and takes it along.
+        Groups thus grow until the trunk keeps up, and it never idles. The others stay ready.
         """
-        layers = [pass_.layer for pass_ in passes]
-        self._waits.update(layers)
-        layer = max(layers, key=self._waits.__getitem__)
+        ready = Counter(pass_.layer for pass_ in passes)
+        newest = (chat.passes[-1] for chat in chats if chat.passes)
+        bound_for = Counter(pass_.layer for pass_ in newest if pass_.is_reply)
+        self._waits.update(ready)
+        layer = max(ready, key=lambda at: self._waits[at] / ready[at] * (ready[at] + bound_for[at + 1]))
         del self._waits[layer]
         self.replies = [pass_ for pass_ in passes if pass_.layer != layer]
         return [pass_ for pass_ in passes if pass_.layer == layer]

@@ -52,7 +52,7 @@ class Scheduler:
     def schedule(self, is_urgent: bool, now: float) -> Batch | None:
         """A batch of replies, which is urgent, or of prompts. One of each kind may be out at a time."""
         if is_urgent:
-            return self.ready.plan_replies()
+            return self.ready.plan_replies(self._chats)
         if self.admission.due_at <= now or self.passes.moved:
             self.admission.admit(now)
         return self.ready.plan_prompts() if self.ready.prompts else None
