@@ -1,5 +1,7 @@
 # Values that are written twice
 
+[Keeping every wanted value](every-wanted-value.md) has since replaced this page's comparison, and an enum's forced choice.
+
 **Problem.** After [the rule that values are the model's](values-are-the-models.md), a scripted model still showed four silent changes. `"650"` for a number could come back as 65.
 `"split(",")"` ended at its bare quote. A list of answers became its first. And a call's second try could reword `Ann` as `Bob`.
 They had one cause: a push was judged by one token, with a regular expression for each case, and nothing compared what came of it.

@@ -13,6 +13,7 @@ from shoal.model.text.body import parse_request
 from shoal.model.text.constraints import Constraint, Shape
 from shoal.model.text.dialect import BARE, FENCED, LISTED, TAGGED
 from shoal.model.text.facts import ValueRefused
+from shoal.model.text.limits import Fields
 from shoal.model.text.markup import Markup
 from shoal.model.text.options import Options
 from shoal.model.text.request import Resolved, resolve
@@ -340,3 +341,13 @@ def test_the_model_is_shown_the_schema_and_its_limits(is_tool):
     shown = text.show(resolve(parse_request(json.dumps(body).encode(), "chat"), text, toy()).prompt)
     assert json.dumps(schema) in shown and '"mg" must be an integer from 1 to 500.' in shown
     assert '"by" must be one of ["mouth"].' in shown and ('{"mg": ..., "by": ...}' in shown) != is_tool
+
+
+def test_no_sentence_gives_a_part_of_an_enum_or_takes_a_code_for_a_time():
+    fields = closed(
+        a={"enum": list(range(200))}, b={"pattern": r"^\d{2}:\d{4}$"}, c={"pattern": "^[0-9]{2}:[0-9]{2}$"}
+    )
+    assert list(Fields(fields).sentences()) == [
+        r'"b" must be a string that matches ^\d{2}:\d{4}$.',
+        '"c" must be a zero-padded 24-hour time.',
+    ]

@@ -233,6 +233,7 @@ def test_an_answer_may_change_its_shape_around_its_values(monkeypatch, schema, f
         (closed(a=INTEGER), '{"a": 5\n+ 6}', '{"a": 5\n}', "'a'"),
         (closed(a=INTEGERS), '{"a": 1,200}', '{"a": [1200]}', "'a'"),
         (closed(a=INTEGER, b=DOSE), '{"a": "5", "b": 650}', '{"a": 5, "b": 500}', "'b'"),
+        ({"type": "object"}, '{"a": "x", "a": y}', '{"a": "x", "a": "y"}', "'a'"),
         ({"enum": ["up", "down"]}, "up", '"down"', "the answer"),
     ],
 )

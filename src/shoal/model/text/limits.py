@@ -27,7 +27,7 @@ _FORMAT_HINTS = {
 # Patterns that a model heeds far better in words (journal/values-are-the-models.md).
 _LETTER_CODE = re.compile(r"\^\[(A-Z|a-z)\]\{([23])\}\$")
 _DIGIT_CODE = re.compile(r"\^(?:\\d|\[0-9\])\{([0-9]+)\}\$")
-_CLOCK = re.compile(r"\^(?:(?:\\d|\[0-9\])\{2\}|\(.{8,14}2\[0-3\]\)):[^:]{5,10}\$")
+_CLOCKS = r"^\d{2}:\d{2}$", r"^\d\d:\d\d$", r"^([01]\d|2[0-3]):[0-5]\d$"
 _COLOUR = re.compile(r"\^#\[(?:0-9|a-f|A-F){3}\]\{6\}\$")
 _KIND_NAMES = {"string": "a string", "array": "a list", "object": "an object"}
 _LONGEST_LIMIT = 300  # Characters. An enum or a pattern may have far more.
@@ -85,9 +85,9 @@ class Fields(Document):
                 parts = self._parts([schema])
                 numbers = number_limits([part for part in parts if _bounds(part) and not part.enum])
                 strings = _joined(_code(part) or _string(part) for part in parts if part.enum is None)
-                if limits := " or ".join(
-                    filter(None, [enum_limits(parts), numbers, strings, list_limits(parts)])
-                ):
+                listed = enum_limits(parts)
+                limits = " or ".join(filter(None, [listed, numbers, strings, list_limits(parts)]))
+                if limits and len(listed) <= _LONGEST_LIMIT:  # A part of an enum would mislead.
                     may_be_null = any("null" in _types(part) for part in parts)
                     hint = next(filter(None, map(_hint, parts)), "")
                     yield f"{name} must be {limits}{hint}{', or null' if may_be_null else ''}."
@@ -209,7 +209,7 @@ def _code(part: Keywords) -> str:
     if letters := _LETTER_CODE.fullmatch(part.pattern or ""):
         case = "capitals" if letters[1] == "A-Z" else "lowercase"
         return f"the standard {letters[2]}-letter abbreviation in {case}, and never a full name"
-    if _CLOCK.fullmatch(part.pattern or ""):
+    if (part.pattern or "").replace("[0-9]", r"\d") in _CLOCKS:
         return "a zero-padded 24-hour time"
     if _COLOUR.fullmatch(part.pattern or ""):
         return "a hex colour code"
