@@ -7,6 +7,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [A constraint that leaves valid calls alone](valid-calls.md)
 - [A constraint never changes a value](values-are-the-models.md)
 - [Values that are written twice](values-written-twice.md)
+- [Keeping every wanted value](every-wanted-value.md)
 - [The default length, and a budget for thinking](lengths-and-thinking.md)
 - [A device's identity, and the ids that were hashes of secrets](device-identity.md)
 - [A CPU trunk near the processor's limit](cpu-trunk.md)
