@@ -1,5 +1,6 @@
 """What all routes share: JSON, errors as OpenAI's objects, CORS and bounded bodies."""
 
+import contextlib
 import logging
 from typing import TypeVar
 
@@ -54,8 +55,9 @@ async def read_body(request: web.Request, max_bytes: int = MAX_BODY_BYTES) -> by
     if request.headers.get("Content-Encoding", "identity") != "identity":
         raise BadInput("a compressed body is not supported")
     body = bytearray()
+    is_whole = request.content.is_eof
     try:
-        async with patience(BODY_TIMEOUT_S, request.content.is_eof):
+        async with contextlib.nullcontext() if is_whole() else patience(BODY_TIMEOUT_S, is_whole):
             async for chunk in request.content.iter_any():
                 if len(body) + len(chunk) > max_bytes:
                     raise too_large

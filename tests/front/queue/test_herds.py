@@ -14,6 +14,7 @@ from shoal.front.accounts.keys import Accounts
 from shoal.front.ids import records
 from shoal.front.queue import deadlines, line
 from shoal.front.requests import completions
+from shoal.front.requests.exchange import Exchange
 from shoal.store.base import Record, StoreAway
 from tests.front.queue.test_silent_line import move_line, stop_line
 from tests.front.requests.test_deadlines import connect, receive
@@ -204,3 +205,23 @@ async def test_a_deadline_that_mostly_passed_unread_is_not_blamed_on_the_keys_lo
         connection.sendall(HEAD.replace(b"Host:", b"X-Deadline-Seconds: 1\r\nHost:") + BODY)
         time.sleep(0.5)
         assert (await receive(connection)).startswith(b"HTTP/1.1 504")
+
+
+async def test_a_herds_deadlines_pass_over_many_turns_and_anothers_at_once(rig: Rig, monkeypatch):
+    SlowBinds(rig)
+    failed_in, fail = {}, Exchange.fail
+
+    def noted_fail(exchange, error):
+        failed_in[exchange.given_id] = turns.number
+        return fail(exchange, error)
+
+    monkeypatch.setattr(Exchange, "fail", noted_fail)
+    asking = [rig.ask(chat(), f"id-{number}") for number in range(120)]
+    replies = asyncio.create_task(codes([*asking, rig.ask(chat(), "other", Authorization="Bearer other")]))
+    await until(lambda: rig.roles[0].read_metrics()["open_requests"] == 121)
+    with counting_turns() as turns:
+        for exchange in sorted(rig.fronts[0]._completions.open, key=lambda each: each.given_id):
+            exchange.end(exchange._overdue())
+        assert await replies == {"deadline": 121}
+    assert failed_in["other"] == 1
+    assert max(Counter(failed_in.values()).values()) <= line.ENDINGS_A_TURN

@@ -21,7 +21,7 @@ from shoal.front.errors import ApiError
 
 SLOTS = 64
 SLOT_S = 1.0  # One that is held for longer is freed, so that slow prompts or a silent store stop nobody else.
-ARRIVALS_A_TURN, STARTS_A_TURN = 64, 2  # Of the loop.
+ARRIVALS_A_TURN, STARTS_A_TURN, ENDINGS_A_TURN = 64, 2, 64  # Of the loop.
 STARTS_A_TICK = 16  # Of a herd, while the port is behind.
 HERD = 128  # A request with fewer ahead of it is never refused.
 MAX_WAIT_S, WAIT_SHARE = 30.0, 0.75  # The share is of the time that a request has left.
@@ -48,6 +48,7 @@ class Line:
     def __init__(self, is_port_behind: Callable[[], bool] = bool) -> None:
         self._is_port_behind = is_port_behind
         self.arrivals = Pacer(ARRIVALS_A_TURN)  # Thousands may have waited for one key's look-up.
+        self.endings = Pacer(ENDINGS_A_TURN)  # Or a herd's deadlines would make those of others late.
         self._starts = Pacer(STARTS_A_TURN)
         self._queue = FairQueue[str, Place](SLOTS)
         self._waiting: dict[Place, None] = {}  # Those of the queue, in the order in which they came.

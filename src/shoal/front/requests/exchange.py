@@ -16,7 +16,7 @@ from shoal.client import DEFAULT_DEADLINE_S, EARLY_HEADER, MAX_DEADLINE_S
 from shoal.cluster.public.strangers import Visit
 from shoal.front import errors
 from shoal.front.errors import ApiError
-from shoal.front.http import json_response
+from shoal.front.http import bearer_key, json_response
 from shoal.front.queue.deadlines import Deadlines
 from shoal.front.queue.line import Line, Place
 from shoal.front.requests.attempt import Attempt
@@ -141,28 +141,40 @@ class Exchange:
 
     @contextlib.asynccontextmanager
     async def in_time(self) -> AsyncIterator[None]:
-        """An open response gets its error from a timer, since its tasks take several turns to stop."""
+        """An open response gets its error from a timer. Any other has to wait for its task to stop."""
         if self.left_s <= 0:
             raise self._passed("before this coordinator could read it")
+        task = asyncio.current_task()  # None once the block has ended.
         error: ApiError | None = None
+        own_cancels = 0
+
+        def stop() -> None:
+            nonlocal own_cancels
+            if task:
+                own_cancels += task.cancel()  # `asyncio.timeout` would take one more turn of the loop.
 
         def end(cause: ApiError) -> None:
             nonlocal error
-            if error or timeout.expired():
-                return
-            error = cause
-            timeout.reschedule(0)
-            if self.outlet:
-                self.fail(error)
+            if not error:
+                error = cause
+                self._line.endings.let(stop, bearer_key(self.request))  # Its account may not be known yet.
+                if self.outlet:
+                    self.fail(error)
 
+        self.end = end
         timer = asyncio.get_running_loop().call_later(self.left_s, lambda: end(self._overdue()))
         try:
-            async with asyncio.timeout(None) as timeout:
-                self.end = end
-                yield
+            yield
+        except asyncio.CancelledError:
+            if error and task and task.cancelling() == own_cancels:  # Or its client has hung up as well.
+                raise error from None
+            raise
         except TimeoutError:
             raise error or self._overdue() from None
         finally:
+            if task and own_cancels:
+                task.uncancel()
+            task = None
             timer.cancel()
             self._stop_opening()
             self._booking.close()
