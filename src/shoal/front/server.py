@@ -25,6 +25,7 @@ from shoal.front.accounts.keys import Accounts
 from shoal.front.accounts.quotas import Quotas
 from shoal.front.accounts.usage import Usage
 from shoal.front.accounts.volunteer_keys import VolunteerKeys
+from shoal.front.collector import collect_forever
 from shoal.front.engines.bulletins import Bulletins
 from shoal.front.engines.chat import ChatSurroundings
 from shoal.front.engines.isolation import Isolation
@@ -119,6 +120,11 @@ class Front:
             keepalive_timeout=IDLE_CONNECTION_S,
             shutdown_timeout=LAST_WRITES_S,
         )
+
+    @property
+    def open_requests(self) -> int:
+        """Jobs have no connection, and those in line no reply."""
+        return max(len(self._completions.open), len(self._replies.open))
 
     async def run(self) -> None:
         role = self._role
@@ -246,4 +252,9 @@ class Front:
 
 async def main(role: Role) -> None:
     sys.setswitchinterval(SWITCH_S)
-    await Front(role).run()
+    front = Front(role)
+    collecting = asyncio.create_task(collect_forever(lambda: front.open_requests))
+    try:
+        await front.run()
+    finally:
+        collecting.cancel()

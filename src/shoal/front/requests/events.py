@@ -118,7 +118,7 @@ class OpenResponse:
         """Call once a second."""
         self._quiet_ticks += 1
         unread_bytes, self._unread_bytes = self._unread_bytes, self._transport.get_write_buffer_size()
-        if self.is_full:
+        if self._unread_bytes > MAX_UNREAD_BYTES:
             seen_bytes, self._seen_taken_bytes = self._seen_taken_bytes, self._taken_bytes()
             if self._unread_bytes < unread_bytes or 0 < seen_bytes < self._seen_taken_bytes:
                 self._quiet_ticks = 0
