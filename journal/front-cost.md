@@ -16,23 +16,36 @@ They were not timed one by one.
 
 ## Figures
 
-One pair of runs, on four cores that other work shared. Requests cost 0.2.1 about four times its earlier figure there, so only the ratios say anything, and those roughly.
+Three alternating runs on a quiet 32-core VM, with the request log on. Its speed drifted by a third during them, and requests cost 0.2.1 twice its earlier figure there.
 
-| CPU, µs | 0.2.1 | now | ratio |
-| --- | --- | --- | --- |
-| A request with an id | 10,261 | 6,178 | 0.60 |
-| A request without | 13,680 | 3,979 | 0.29 |
-| A token | 147 | 115 | 0.78 |
+| CPU, µs | 0.2.1 | now | ratio of medians | now, with shared statements |
+| --- | --- | --- | --- | --- |
+| A request with an id | 6,680; 6,537; 5,968 | 4,918; 3,649; 3,164 | 0.56 | 3,730; 3,662; 3,121 |
+| A request without | 6,983; 6,076; 6,694 | 4,269; 2,792; 2,509 | 0.42 | 3,474; 3,180; 2,757 |
+| A token | 105; 90; 76 | 94; 84; 71 | 0.94 | 82; 89; 83 |
 
-The aim was 0.5 for each, so the benchmark fails. It has not been run on a quiet machine. The soak has not been run to its end: on crowded cores its first
-10,000 chats took two minutes, left 215 MiB and had a pause of 0.48 s.
+The aim was 0.5 for each, so the benchmark fails. One earlier pair on crowded cores had given 0.60, 0.29 and 0.78.
 
-At `31b33da` each ran on three cores of a VM, beside [the check with herds](surges.md#on-26-cores), until a timeout of 480 s. The cost benchmark had printed nothing by then; we don't know whether it was slow or hung.
-The soak passed 80,000 of its 100,000 chats. **Its longest pause was 0.47 s, over the limit of 0.2**, and came in the first 20,000. After each 10,000 the front had 221, 232, 243, 255, 263, 270, 274 and 278 MiB.
-That is 0.79 KiB a chat after the first 20,000, and falling.
+The last column is [a try](shared-statements.patch) that was not kept. A request with an id makes ten SQLite statements, and each hands the interpreter over several times.
+Letting a batch's gets and inserts share theirs was expected to save a quarter, and saved nothing that these runs can show.
+
+The benchmark once seemed to hang. It was only silent and slow: each of its six rounds opened 5,000 connections with P-384. It now offers X25519, and prints each round.
+
+## The soak's pauses
+
+At `31b33da` the soak paused for 0.47 s. Timing every collection and every turn of the loop showed why: the *youngest* generation took up to 0.28 s of CPU.
+Python begins a collection when allocations exceed frees by a threshold. Where requests end as fast as they come that is rare, so by then every open request is young, however small the threshold.
+A front now collects five times a second. A full collection waits for growth that its open requests don't explain.
+
+| One run each, on crowded cores | Chats | Longest collection: CPU; by the clock | Longest turn | Share of a core in collections | Slowest `/healthz` |
+| --- | --- | --- | --- | --- | --- |
+| By Python's thresholds | Stopped before 20,000 | 285; 346 ms | 0.39 s | 0.05 | 0.31 s by 10,000 |
+| By the clock | 100,000 | 45; 79 ms | 0.16 s | 0.05 | 0.59 s |
+
+Memory grew from 209 MiB at 20,000 chats to 277, which is 0.87 KiB a chat and within the limit. **The soak still failed**, as `/healthz` needs several turns and may take 0.2 s.
+In the second run the front was never idle, waited for a core in 0.3 of the time, and refused 10,936 tries. It has not run on a quiet machine.
 
 ## Where a token's time goes
 
-By a sampling profile at 5,000 streams: 31% in the event loop itself, with its calls to the kernel; 25% in the TLS write; 21% in our own calls from the engine's link to that
-write; and 15% in the tick that visits every stream once a second. So without any Python of ours, a token would still cost over half. The next step is a cheaper TLS
-transport at the public port, such as the one that links between processes use. Holding tokens for 10 ms would save wake-ups, but adds to the gap, and was not tried.
+By `perf` at 5,000 streams: 51% in the interpreter, 25% in the kernel, 12% in OpenSSL and 6% in uvloop. No function of ours stands out but the tick that visits every stream once a second, with 14%.
+aiofastnet's TLS [writes no faster](handshakes.md). Holding tokens for 10 ms would save wake-ups, but was not tried: it would lengthen the gap, which matters more than a part of the 0.35 cores that 4,000 tokens a second take.
