@@ -13,7 +13,7 @@
 
 ## A herd, and a rolling restart
 
-`--faults surges --lease-s 8`, on six cores that other tests used too. **No run has passed.** No long prompt failed in a restart that was over before the devices left.
+`--faults surges --lease-s 8`, on six cores that other tests used too. **None of these runs passed;** [later ones did](#with-each-front-traced). No long prompt failed in a restart that was over before the devices left.
 
 | Seed | Seconds; herd; its deadline | Result |
 | --- | --- | --- |
@@ -97,6 +97,39 @@ Two front benchmarks used the VM's other six cores, and its host withheld 600 CP
 All 8,000 requests of four herds passed `ends: herd`. But 2 of 3,484 requests broke `ends: in time`, and 1 of 104 broke `ends: kept alive`.
 The judge's last example had a deadline of 1 s, and got a 504 that said "It was waiting for the store, to look its id up".
 Only a part of the verdict was kept, and no record. So we don't know how late they were, or why, or whether every other check held.
+
+### With each front traced
+
+**Three seeds passed, and four on the same mend failed, each with a front that was short of CPU.** The check is unchanged. It had sixteen cores that other work used too.
+A tracer in each front noted its CPU time, its wait for a core by `schedstat`, and the stacks of its long turns.
+
+| Seed | The front's share of a core in each herd | Late, of each herd | Others late | Verdict |
+| --- | --- | --- | --- | --- |
+| 11501, before the mend | 0.39, 0.64, 0.60 | 1,242, 0, 0 | 1 of 2,934 | Failed |
+| 11503 | 0.62, 0.61, 0.69, 0.75 | 0, 0, 0, 0 | 0 of 3,184 | **Passed** |
+| 11504, beside the soak | 0.45, 0.36 | 858, 715 | 0 of 2,231 | Failed |
+| 11505, likewise | 0.39 | 395 | 0 of 2,285 | Failed |
+| 11506, likewise | 0.41, 0.51, 0.50 | 356, 108, 199 | 0 of 2,710 | Failed |
+| 11507 | 0.56, 0.55, 0.61, 0.67 | 0, 0, 0, 0 | 0 of 2,998 | **Passed** |
+| 11508, partly beside the whole test suite | 0.61, 0.57, 0.58 | 0, 0, 0 | 0 of 2,912 | **Passed** |
+| 11509, beside the whole test suite | 0.34, 0.23, 0.26 | 228, 280, 372 | 1 | It would fail. Only the times were judged |
+
+In nearly all the rest of each herd's time, its front waited for a core. All 13 herds whose front had 0.55 or more were in time, and all 10 with 0.51 or less were late.
+Runs from 11504 on also [collect by the clock](front-cost.md#the-soaks-pauses).
+
+**Why others were late.** Seed 11501 broke `kept alive` again, with a deadline of 1 s. It fell into the seconds in which the herd's own deadlines passed.
+Those timers were the one part of a herd that nothing paced. Turns grew to 0.14 s of CPU and 0.47 s by the clock, and each long turn made more timers due in the next.
+A request without an open response also lost a whole turn to `asyncio.timeout`, between its timer and its task.
+
+| Option | Verdict |
+| --- | --- |
+| Pace the timers | A herd's open streams would get their errors only as fast as their tasks stop, which is the dear part |
+| **Write open streams' errors at once, stop 32 tasks of a key in a turn, and cancel them directly** | Chosen. The two halves were not measured apart |
+
+The longest turns of herds in seeds 11503 to 11506 then had at most 0.08 s of CPU. The late request of 11509 met a turn of 0.72 s, of which 0.58 s were a wait for a core.
+
+**Left.** A herd of 2,000 and the usual load need about 6.5 s of a front's CPU, spread thinly: a fifth is handshakes. Starved fronts still started 60 to 145 of its chats.
+Starting fewer while the port is behind has not been tried.
 
 ## True errors
 
