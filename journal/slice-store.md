@@ -77,6 +77,5 @@ its being the one tool call, whose markup is in no recorded field. All were foun
 
 ## Not done
 
-- Nothing has run at 58 layers, or against a store other than SeaweedFS, or over TLS. Uploads were tested with slices of 13 MB.
+- [The whole model has since been served](whole-model.md), from generated slices. No real store but SeaweedFS has been tried, and none over TLS. Uploads were tested with slices of 13 MB.
 - Coordinators reach the store directly, and not through a proxy.
-- A store that trickles bytes for ever is waited for, and the origin repairs no other file meanwhile.

@@ -51,9 +51,10 @@ Prompts had 4 to 16 words. Downloads of spare copies went on during the first tw
 - **The leader's machine was destroyed** at 60%, with 35 chats open. Another led after 11 s. The 11 clients of its front went elsewhere under their ids. The median chat's longest gap then was 3.8 s, and the worst chat's 16.5 s.
 - **Credit was exact.** Each of the 120 workers that were left had counted just what the ledger has for it, with no call refused or unsettled. The five that were lost have no less than their last printed counts.
   The ledger has 2,716,980 pieces. The replies needed about 1,346,000, each once as a sum and once as a proof, so hedges and repeated work added 1%.
-- VERDICT
+- **All 69 replies equal the reference,** in text and digest, by its C kernels. That took 66 core-minutes. The lone chat's is also equal in NumPy, which took 40.
+  [Here they are](whole-model-replies.jsonl), for `shoal reference --check` on a model of that seed.
 
-**It cost 60 core-hours:** 4 machines for 37 minutes, and 25 for 11. The plan had said 203.
+**It cost 60 core-hours:** 4 machines for 37 minutes, and 25 for 11. The check took two more on our own. The plan had said 203.
 
 ## Where a token's time went
 
@@ -67,7 +68,7 @@ With 32 chats the cluster made 9.0 tokens a second, or 520 rows. Over 55 s of th
 | Workers | 32 of 200 | 62 ms, with probes and five downloads |
 
 Nothing was full, and a row cost far more than in our rigs under load, where a dispatcher's is under 1 ms. **At this load every row travels alone.** Eleven chats are spread over an engine's 58 layers, so each row reads its layer's
-233 MB for itself. A layer took 57 ms, of which the status gave 28 to the devices: two CPU workers read 176 MB each for one row. The rest was the trunk and the wait for it. A lone chat's layer took 26 ms.
+233 MB for itself. A layer took 57 ms, of which the status gave 28 to the devices, whose CPUs read 352 MB for one row. We put the rest down to the trunk and the wait for it. A lone chat's layer took 26 ms.
 
 So this run shows that the whole model works, and what it needs to start. It does not show what a server can carry, which takes hundreds of chats on each and a fleet that can feed them. `scenarios/real-width.toml` measures that.
 
@@ -78,4 +79,5 @@ So this run shows that the whole model works, and what it needs to start. It doe
 - The keys came at 1.0 to 1.7 slices a second, and we saw one origin idle while two worked. Each walked the slices in a random order, and waited for whichever peer came first for them. Each now makes its own share first. We have not timed that at this size.
 - An idle cluster's three `mongod`s use 1.1 to 1.4 cores, in 0.2.1 as well.
 
-We had expected the 20 GB engine to trip a watchdog while it loaded, and the leader's loss to cost more than a workers' machine. Neither happened: mirrors had the caches, while nobody had the lost slices.
+The 20 GB engine tripped no watchdog while it loaded, which had been in doubt. The leader's loss cost less than the workers' machine: mirrors had the caches, while nobody had the lost slices.
+None of these mends has run at the whole size.
