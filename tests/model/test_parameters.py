@@ -167,7 +167,7 @@ def test_a_value_that_breaks_its_schema_ends_the_reply(arguments, monkeypatch, s
         (TEXTS, call(a="['x', 'y']"), call(a='["x", "y"]'), ["x", "y"]),
         (INTEGER, call(a=5).replace("</parameter>\n", ""), call(a=5), 5),
         (TEXT, call(), call(a="5"), "5"),
-        (TEXT, call(a="x").replace("</function>\n", ""), call(a="x"), "x"),
+        (INTEGER, call(a=5).replace("</function>\n", ""), call(a=5), 5),
     ],
 )
 def test_tags_keys_and_spellings_are_the_constraints(
@@ -175,6 +175,13 @@ def test_tags_keys_and_spellings_are_the_constraints(
 ):
     script(monkeypatch, {wish: 60, second_wish: 40})
     assert arguments(taking(a=schema)) == {"a": value}
+
+
+@pytest.mark.parametrize("tags", ["</table>", "</tool>", "</function>\n<function a>"])
+def test_a_string_is_not_cut_at_a_tag_that_only_begins_like_a_calls(arguments, monkeypatch, tags):
+    script(monkeypatch, {call(a=f"a\n</parameter>\n{tags}"): 60, call(a="a"): 40})
+    with pytest.raises(ValueRefused, match="a string without </parameter>"):
+        print(arguments(taking(a=TEXT)))
 
 
 def test_a_value_that_is_spelled_again_cannot_change(arguments, monkeypatch):

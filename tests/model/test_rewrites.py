@@ -6,7 +6,7 @@ import re
 import numpy as np
 import pytest
 
-from shoal.model.text.dialect import BARE, FENCED, LISTED, TAGGED
+from shoal.model.text.dialect import BARE, FENCED, LISTED, NUMBERED, TAGGED
 from shoal.model.text.facts import ValueRefused
 from shoal.model.text.request import Resolved
 from shoal.model.text.sampler import Sampler
@@ -268,6 +268,41 @@ def test_a_sentence_in_quotes_is_prose_but_a_name_is_a_value(monkeypatch):
     assert generate(held_to(closed(a=TEXT))).text == '{"a": "Bob"}'
     wishing(monkeypatch, '"Ann Lee"', '{"a": "Bob"}')
     assert "the answer" in refusal(held_to(closed(a=TEXT)))
+
+
+@pytest.mark.parametrize(
+    ("schema", "first", "second"),
+    [
+        *((DOSE, first, "5") for first in ("\u20135", "\u22125", "- 5", "< 5", "€650", "~650", "**650**")),
+        *((TEXT, first, '"b"') for first in ("Émile", "東京", "https://a.example", "/etc/hosts", "#ff0000")),
+        ({"enum": ["up", "down"]}, "**flat**", '"up"'),
+        (closed(a=DOSE), "£650", '{"a": 500}'),
+    ],
+)
+def test_a_lone_value_is_no_prose_whatever_it_begins_with(monkeypatch, schema, first, second):
+    wishing(monkeypatch, first, second)
+    assert "the answer" in refusal(held_to(schema))
+
+
+@pytest.mark.parametrize("prose", ["```json", "## The answer", "**Here is the answer:**"])
+@pytest.mark.parametrize(("schema", "answer"), [(DOSE, "5"), (TEXT, '"b"'), (closed(a=DOSE), '{"a": 5}')])
+def test_markdown_before_an_answer_is_prose(monkeypatch, prose, schema, answer):
+    wishing(monkeypatch, prose, answer)
+    assert generate(held_to(schema)).text == answer
+
+
+@pytest.mark.parametrize(("listed", "first"), [(["1", "2", "3"], '"yes"'), (["NO", "SE"], "false")])
+def test_a_boolean_becomes_a_listed_word_only_beside_its_opposite(monkeypatch, listed, first):
+    wishing(monkeypatch, f'{{"a": {first}}}', f'{{"a": "{listed[0]}"}}')
+    assert "for 'a'" in refusal(held_to(closed(a={"enum": listed})))
+
+
+@pytest.mark.parametrize("dialect", [TAGGED, LISTED, FENCED, BARE, NUMBERED])
+@pytest.mark.parametrize("rest", [', "b": 6}', '{"a": 6}', ', {"a": 6}'])
+def test_arguments_after_an_early_brace_are_not_dropped(monkeypatch, dialect, rest):
+    wishing(monkeypatch, *(dialect.write([("run", '{"a": 5}' + each)], str) for each in (rest, "")))
+    options = calling(dialect, run=closed(a=INTEGER, b=INTEGER) | {"required": []})
+    assert "a single object" in refusal(options)
 
 
 def test_a_list_that_runs_on_is_refused_before_its_reply_is_cut(monkeypatch):

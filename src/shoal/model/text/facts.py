@@ -44,9 +44,13 @@ from shoal.model.text.steps import Steps
 
 SHORT_STRING = 100  # Bytes. A longer one is not held, so that it streams.
 
-_VALUE = regex.compile(r"""[-\u2212+$<>.]*\d(?!\d*[.)] )|["'{]|\[[^A-Z]|(?:true|false|null)\b""")
+_DIGIT = r"\d(?!\d*[.)] )"  # Not of a numbered list.
+_SIGN = r"[-\u2212+$€£<>.\udc80-\udcff]"  # Or a part of a character.
+_VALUE = regex.compile(rf"""{_SIGN}*{_DIGIT}|["'{{]|\[[^A-Z]|(?:true|false|null)\b""")
+_SCALAR = regex.compile(rf"{_VALUE.pattern}|(?!```)\W{{0,4}}{_DIGIT}")
 _SENTENCE = re.compile(r"""["'](?:[^\s"\[{]+\s+){3}""")
-_BARE_STRING = re.compile(r"\w[^\s:]*(?: +[^\s:]+){0,2} *(?:\n|\Z)")  # More words are prose.
+_BARE_STRING = re.compile(r"(?!```|<|#+ |.*:\s)\S+(?: +\S+){0,2} *(?:\n|\Z)")  # More words are prose.
+_LATE_ARGUMENT = regex.compile(r'[\s,]*\{?\s*"(?!(?:name|arguments|parameters|type|id)")([^"\n]*)"')
 _NEXT_ITEM = re.compile(rb",\s*[^\s\]}]")
 _NOTHING = re.compile(r"[\s,\]}]*[/#\[]?")
 _ANOTHER_VALUE = re.compile(r"""[\s\]}]*(?:[,{"'0-9]|\[[^A-Z])""")
@@ -123,7 +127,7 @@ class Place:
         return any(part.maxItems == count for part in parts)
 
     def _is_prose(self, text: str, is_over: bool) -> bool:
-        found = _VALUE.match(text, partial=not is_over)
+        found = (_SCALAR if is_scalar(self.parts) else _VALUE).match(text, partial=not is_over)
         if found and found.partial:
             raise Undecided
         if not is_scalar(self.parts):
@@ -136,6 +140,11 @@ class Place:
         string, is_inside = self._start.last_string, self._start.container
         if string and continues_string(("}" if is_inside else string.after) + rest, is_over):
             raise Lost(path_in(string.container), ESCAPED)
+        if self._is_call and (late := _LATE_ARGUMENT.match(rest, partial=not is_over)):
+            if late.partial:
+                raise Undecided
+            if late[1] in self._fields.keys([]).listed:
+                raise Lost([], "a single object")
         if self._is_call or (is_over and _NOTHING.fullmatch(rest)):
             return
         if _NOTHING.fullmatch(rest):

@@ -129,7 +129,9 @@ class Meant:
             if not (listed := enum_words(parts)):
                 return [] if _is_null(wanted) else [text]
             alike = [word for word in listed if _letters(word) == _letters(text)]
-            alike = alike or [word for word in listed if sense and _BOOLEANS.get(word.lower()) == sense]
+            senses = {word: _BOOLEANS.get(word.lower()) for word in listed}
+            if sense and not alike and {"true", "false"} <= set(senses.values()):  # A lone "NO" is Norway.
+                alike = [word for word in listed if senses[word] == sense]
             return alike if len(alike) == 1 else [text]
         if _is_null(wanted):
             return ["null"]

@@ -52,7 +52,10 @@ class ParameterFacts(Facts):
         """The choices in place of a token between values. None of them begins one."""
         reader, text = self._refused(allowed, reply, refused)
         is_blank = self._vocabulary.spell(refused).isspace()  # A value may go on after it.
-        is_slip = not is_blank and _may_be(text, *_SLIPS.get(reader.state, ()))
+        slips = _SLIPS.get(reader.state, ())  # After a string, a part of one may be the string's own XML.
+        is_slip = (
+            _dense(text).startswith(slips) if reader.is_string else not is_blank and _may_be(text, *slips)
+        )
         if is_slip or (reader.state == "over" and not reader.is_string):
             return allowed & ~self._vocabulary.beyond_tag
         if reader.state not in ("tag", "over"):
@@ -75,5 +78,9 @@ class ParameterFacts(Facts):
 
 
 def _may_be(text: str, *tags: str) -> bool:
-    dense = re.sub(r"(?<=>)\s+", "", text.lstrip())
+    dense = _dense(text)
     return any(dense.startswith(tag) or tag.startswith(dense) for tag in tags)
+
+
+def _dense(text: str) -> str:
+    return re.sub(r"(?<=>)\s+", "", text.lstrip())
