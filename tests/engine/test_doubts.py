@@ -52,7 +52,7 @@ class Held(Reply):
         super().send(message)
         if isinstance(message, Token):
             self.digests.append(self.digest)
-            self.taken_back += message.taken_back
+        self.taken_back += getattr(message, "taken_back", 0)
 
     def assert_exact(self):
         assert (self.tokens, self.digest) == (self.right.tokens, self.right.digest)
@@ -170,6 +170,24 @@ def test_a_front_hears_once_how_many_tokens_were_taken_back(monkeypatch, taken_b
     wasted = sum(taken.wasted + 1 for taken in taken_back)
     finish(Fleet(), reply)
     assert reply.taken_back == wasted > len("<get_tide>")
+
+
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_a_front_hears_of_the_tokens_that_a_refused_reply_had_wasted(monkeypatch, taken_back, is_slow):
+    """And of a slow one's before it ends, since its caller may leave."""
+    script(monkeypatch, {'["1","2","650"]': 160, '[1,"2","650"]': 150, '[1,2,"650"]': 140, "[1,2,650]": 130})
+    options, reply, heard = held_to({"type": "array", "items": DOSE}), Reply(max_tokens=70), []
+    with pytest.raises(ValueRefused):
+        Held(options)
+    reply.options, wasted = options.pack(), sum(taken.wasted + 1 for taken in taken_back)
+    settle, fleet = Passes._settle, Fleet()
+    monkeypatch.setattr(Passes, "_settle", lambda *step: (is_slow and step[1].say_progress(), settle(*step)))
+    monkeypatch.setattr(reply, "send", lambda message: (heard.append(message), Reply.send(reply, message)))
+    fleet.start(reply)
+    fleet.run_until(lambda: reply.failure)
+    *early, last = (getattr(message, "taken_back", 0) for message in heard)
+    assert reply.tokens == spelled("[") and sum(early) + last == wasted + len(spelled("1,2,650"))
+    assert sum(early) == wasted or not is_slow
 
 
 def test_a_front_hears_of_progress_while_tokens_are_held_or_taken_back(monkeypatch, taken_back):

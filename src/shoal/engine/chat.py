@@ -169,9 +169,14 @@ class Chat:
         for link, stream in self.listeners:
             link.send(message(stream))
 
+    def take_untold(self) -> int:
+        """The tokens that were computed in vain. The one listener that hears of them pays."""
+        untold, self.untold_taken_back = self.untold_taken_back, 0
+        return untold
+
     def say_started(self, read_tokens: int = 0) -> None:
         for place, (link, stream) in enumerate(self.listeners):
-            link.send(Started(stream, self.cached_tokens, place > 0, read_tokens))
+            link.send(Started(stream, self.cached_tokens, place > 0, read_tokens, self.take_untold()))
 
     def say_progress(self) -> None:
         """So that a front can tell a slow prompt, or a reply in doubt, from one that stops its engines."""
@@ -193,8 +198,8 @@ class Chat:
         for listener, has in self.listeners.items():
             for at in range(has, released):
                 is_repeat = at < sequence.told
-                listener.link.send(Token(listener.stream, *picks[at], is_repeat, self.untold_taken_back))
-                sequence.told, self.untold_taken_back = max(sequence.told, at + 1), 0
+                listener.link.send(Token(listener.stream, *picks[at], is_repeat, self.take_untold()))
+                sequence.told = max(sequence.told, at + 1)
             self.listeners[listener] = max(has, released)
             if self.waiting_for:
                 listener.link.send(Waiting(listener.stream, self.waiting_for))

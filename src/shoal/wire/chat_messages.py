@@ -124,6 +124,7 @@ class Started(Message):
     cached_tokens: int
     is_shared: bool = False  # Another attempt pays for the prompt.
     read_tokens: int = 0  # From the prompt's start. Those taken back since the last kept one count too.
+    taken_back: int = 0  # As in `Token`. Its caller may leave before the next one.
 
 
 class Token(Message):
@@ -156,6 +157,7 @@ class Failed(Message):
     retry_after_s: float = 0.0  # If "busy", when it should be let in.
     is_engines_fault: bool = False  # If "grammar": it lost its parsers, or its sampler failed.
     refusal: str = ""  # If "grammar", because the model wrote a value that the schema refuses: the message.
+    taken_back: int = 0  # If "grammar": as in `Token`, with those that were still held.
 
 
 class Bulletin(Message):

@@ -15,7 +15,7 @@ from shoal.front.accounts.quotas import Bill, Quotas
 from shoal.front.errors import ApiError
 from shoal.front.ids import records
 from shoal.front.requests.prompts import Prompts
-from shoal.wire.chat_messages import Started, Token
+from shoal.wire.chat_messages import Failed, Started, Token
 from tests.front.scripted import PATIENCE_S, Rig, chat, until
 
 
@@ -232,6 +232,18 @@ async def test_a_key_pays_for_tokens_that_were_taken_back_though_its_reply_shows
     assert json.loads((await keys(rig, "list", "--json")).output)["accounts"][0]["tokens"] == 4063
     rig.script(automatic=True)
     assert (await rig.ask(chat(), **ada))[0] == 429
+
+
+async def test_a_key_pays_for_the_tokens_that_a_refused_reply_had_wasted(rig: Rig):
+    ada = await bearer(rig, "create", "ada")
+    rig.script(automatic=False)
+    asking = asyncio.create_task(rig.ask({"prompt": [5], "max_tokens": 2}, **ada))
+    stream = await rig.next_stream()
+    stream.link.send(Started(stream.start.stream, 0, read_tokens=9, taken_back=4000))
+    stream.link.send(Failed(stream.start.stream, "grammar", refusal="too large", taken_back=60))
+    assert (await asking)[0] == 422
+    await rig.until_metric("open_requests", 0)
+    assert json.loads((await keys(rig, "list", "--json")).output)["accounts"][0]["tokens"] == 4061
 
 
 async def test_a_request_that_joins_a_keys_look_up_gets_all_of_its_own_wait(rig: Rig, monkeypatch):

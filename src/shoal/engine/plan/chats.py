@@ -197,7 +197,9 @@ class Chats:
     def on_grammar_failed(self, chat: Chat, now: float) -> None:
         last = chat.passes[0]
         self.outlet.release_all(chat, now)  # They may hold a stop string, which would end the reply first.
-        chat.say(lambda stream: Failed(stream, "grammar", 0.0, last.is_engines_fault, last.refusal))
+        chat.untold_taken_back += max(last.end + 1 - chat.tape.checked, 0)
+        cause = last.is_engines_fault, last.refusal
+        chat.say(lambda stream: Failed(stream, "grammar", 0.0, *cause, chat.take_untold()))
         self._end(chat, now)
 
     def on_cut_in_doubt(self, chat: Chat, now: float) -> None:

@@ -221,6 +221,7 @@ class RemoteChat:
         self._on_taken(Status.QUEUED, now_s)
 
     def on_started(self, started: Started, now_s: float) -> None:
+        self._cost.taken_back += started.taken_back
         if started.read_tokens:
             self._on_progress(now_s)
             self._losses.on_progress(started.read_tokens)
@@ -260,6 +261,7 @@ class RemoteChat:
         elif failure.cause == "grammar" and self._stream.unread:  # A stop string among them ends it first.
             self._stream.unread.append(failure)
         elif failure.cause == "grammar":
+            self._cost.taken_back += failure.taken_back
             refusal = failure.refusal
             self.fail(errors.value_refused(refusal) if refusal else RequestError(str(GrammarFailed())))
         elif failure.cause == "outgrown" and self._stream.most_tokens >= self.start.max_tokens:
