@@ -22,13 +22,13 @@ from tests.promises.toys import TEMPERATURE, TOP_P, Reply, reference, toy
 ROWS = held_to({"type": "array", "items": closed(a=NUMBER)})
 
 
-def write_rows(monkeypatch):
+def write_rows(monkeypatch, most=6):
     """The toy picks each row's space, and whether it wants a comma too many, which is then taken back."""
 
     def steer(sampler, logits, tokens, reply):
         wanted, text = np.full_like(logits, -100), reference(toy()).text.show(reply)
         rows, row = text.count("{"), text.rpartition("{")[2].replace(",}", "}")
-        steps = [*'"a":', " \t", str(rows % 10), ",}" if rows > 1 else ",", "," if rows < 3 else "]", "{"]
+        steps = [*'"a":', " \t", str(rows % 10), ",}" if rows > 1 else ",", "," if rows < most else "]", "{"]
         liked = "}" if re.search(r"\d,\Z", row) else steps[len(row) % 9] if rows else "{" if text else "["
         wanted[spelled(liked)] = logits[spelled(liked)] % 1 + np.isin(spelled(liked), spelled(",")) / 2
         wanted[sampler._end_tokens] = 100 if "]" in text else -100
@@ -90,7 +90,7 @@ def test_drafts_and_lies_change_nothing_that_is_taken_back(monkeypatch, taken_ba
 
 @pytest.mark.parametrize("seed", range(12))
 def test_a_reply_of_rows_is_valid_and_the_same_wherever_it_moves(monkeypatch, taken_back, seed):
-    write_rows(monkeypatch)
+    write_rows(monkeypatch, 4)
     first, oracle = Held(ROWS, seed=seed, max_tokens=48), Oracle(0.8)
     oracle.open = lambda request: KnowingGuesser(oracle, first.prompt + first.right.tokens)
     fleet = Fleet(seed, lies=0.1, lie=2**54, drafter=oracle)

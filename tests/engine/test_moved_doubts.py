@@ -8,7 +8,7 @@ import pytest
 
 from shoal.model.text.sampler import Sampler
 from tests.engine.fleet import Fleet
-from tests.engine.test_doubts import ROWS, Held, finish, write_rows
+from tests.engine.test_doubts import ROWS, Held, finish, taken_back, write_rows  # noqa: F401
 from tests.model.grammars import script, spelled
 from tests.model.test_doubts import CALL, NO_CALLS, ONE_KEY
 
@@ -51,6 +51,15 @@ def test_a_reply_that_is_cut_anywhere_is_the_same_after_whichever_token_it_moves
         write_rows(monkeypatch)
     for max_tokens in random.Random(f"{kind} {seed}").sample(range(2, 16), 4):
         move_after_each_token(fleet, options, seed=seed, max_tokens=max_tokens)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_so_is_one_that_is_cut_where_its_look_ahead_ends(monkeypatch, taken_back, seed):  # noqa: F811
+    write_rows(monkeypatch, 2)
+    fleet = Fleet(seed)
+    for max_tokens in range(19, 23):
+        move_after_each_token(fleet, ROWS, seed=seed, max_tokens=max_tokens)
+    assert taken_back
 
 
 def test_a_reply_that_is_cut_at_a_comma_in_doubt_can_move(monkeypatch):

@@ -15,7 +15,7 @@ def check_tables(dispatcher):
     owed = tables.calls.owed[tables.calls.taken & (tables.calls.fate == Fate.OWED)].tolist()
     jobs = [job for client in dispatcher._jobs.clients.values() for job in client.jobs.values()]
     _check_jobs(tables.rows, jobs, dispatcher._roles.prover.orders)
-    away = [slot for split in dispatcher._roles.splits.values() for slot, _, _ in split.away.values()]
+    away = [row for split in dispatcher._roles.splits.values() for row in split.away.values()]
     _check_calls(tables, owed, devices)
     _check_sums(tables, dispatcher._roles.prover.orders)
     dealt = [items for policy in planner.policies.values() for _, items in policy.dealt]
@@ -85,7 +85,11 @@ def _check_sums(tables, orders):
 def _check_responsibility(tables, owed, dealt, away, alarm_at):
     rows = tables.rows
     will_come = {SUMS: rows.unplaced.copy(), PROOFS: rows.queued.copy()}
-    away = [slot for slot in away if slot < rows.size]
+    away = [  # A slot's next row is not the standby's.
+        slot
+        for slot, data, at in away
+        if slot < rows.size and rows.data[slot] is data and rows.offset[slot] == at
+    ]
     will_come[PROOFS][away] |= rows.unproved[away]
     items = np.frombuffer(b"".join(dealt), ITEM)
     assert rows.taken[items["row"]].all(), "a batch outlived its row"
