@@ -246,3 +246,27 @@ It wrote the mends in bold rows itself, and nobody else has read those. No exist
 | The dashboard's chat box, now `test_chat` | Each case has a successor | Yes |
 | `test_policy`, `test_platoons`, `test_import_runs`, `test_guards`, `test_mark`, a tab's paced download, and stand-ins | A mended rate, more cases, new routes and new names | Yes |
 | Earlier: the one scheduler, the wide trunk and rounded slices | New names. Unrounded slices keep their 2%, and the known answer of 0.2.1 is pinned | Yes |
+
+## 0.3.0: kept values, compact proofs and split cells
+
+An independent review (model-run) read the tests and checks that lost or changed lines from `a0445900` on, which include the last review's own mends.
+It wrote the mends in bold rows itself, and nobody else has read those. Other verdicts are from reading alone.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| The engine's `test_doubts`: rows under lies, drafts, moves and short memory | A look ahead now runs to the answer's end, so the rows must end | **It was not.** Replies shrank from 48 or 70 tokens to 29. They now have four or six rows, which is all that fits their limits |
+| `test_moved_doubts`: a reply that is cut anywhere | Its text is the same, but it has those rows | **It was not.** None of its 16 cuts of rows came after a token was taken back. A new test cuts there, and demands one |
+| `test_moved_doubts`: a cut at a comma; `test_doubts`: a refusal | The look ahead is longer; a second number stands for noise | Yes. The first pins a [known issue](../docs/known-issues.md) |
+| The simulations' invariants | A standby has rows without jobs or sums, and answers for proofs that are away | **Laxer than it need be.** A freed row's entry excused the next row in its slot. It no longer does, and the plays of split cells pass |
+| `test_signed_ids`: a coordinator that is away | It pinned the replaced rule for signing | Yes, for the new rule. The forced start is in `test_upgraded` |
+| `test_local`, and the check's judges | New checks of jobs, sibling fronts and compact proofs | Yes. Seeds, lengths and limits are the same. But CI's runs have exact proofs, so only simulations there put the default under faults |
+| The check's excuse for a lost front | It covers any request that was open at that coordinator | Laxer only in the new runs with siblings, where a client can't tell which front it had |
+| The check's retries, a flood's share, `test_cadence`, the plays' revocation | The last review's mends | Stricter |
+| `test_bottlenecks`: a busy dispatcher | It failed once with compact proofs, and now names the arithmetic that it had before | Yes. Nothing tests that verdict with compact proofs |
+| `test_guards`: `/chat` and its script are public | Both are fixed files, and their chats go through guarded routes | Yes. The patterns match nothing else |
+| `test_publishing`: a restart of the origin; `test_manners`; `test_compact_proofs`; stand-ins | They follow new names and defaults | Yes |
+| `test_facts`, `test_rewrites`, `open/test_uncompared_values` | More values are refused or kept | Stricter on values. Three messages may say less |
+| `test_tools`: a second try; three reshapes in `test_rewrites` | Those answers are now refused | They ask for less, as the product does by decision |
+| `test_importing` | YaRN and FP8 now import, so other settings are refused in their place | Yes |
+| `test_groups`, `test_volunteer_keys` | 11 rows a reading in place of 5; a double click makes one key | Stricter |
+| `test_parameters`: a skipped `</function>` | The reviewer's own. It follows a number in place of a string, since the toy has no token for a whole tag | It asks for less. A test of three cut strings stands beside it |

@@ -71,4 +71,28 @@ No larger model was measured. To get under 1% with this one, it would have to be
 Each refused token has its own look ahead, since an engine that takes over must come to the same verdict without the earlier ones. A scripted list of 50 numbers, each in quotes, took 5,252 passes for 102 tokens.
 Granite's 306 replies took 9,828 passes for 9,427 tokens, the refused replies included. A reply that `max_tokens` cuts amid a look ahead shows tokens that its schema forbids.
 
+## An independent review
+
+A review (model-run) tried about 150 new scripted answers, as content and in Qwen3-Coder's and Kimi's calls. These were mended, each with a test that failed before.
+
+| found | cause |
+| --- | --- |
+| `–5` became `5`, and `€650`, `**650**` or `/etc/hosts` became any value | A lone answer was prose unless it began with a letter, a digit or one of six signs. So was one whose first token was half a character |
+| `{"a": 5}, "b": 6}` lost `b`, in five formats | Nothing after a call's arguments was read |
+| A string with `</parameter>` and then `</tool>` was cut | The beginning of a call's tag passed for the tag. After a string, it must now be whole |
+| `false` became the country `"NO"`, and `"yes"` the rating `"1"` | A boolean's other spellings were tried in any `enum` |
+| A reply that ended with 422, or whose caller left, paid nothing for its look aheads | Only the next token told the front of them. Progress and the refusal now do too |
+
+It also ran model-written classifiers on Granite 3.1 1B, at temperature 0, each as a schema and as a forced call.
+
+| classifiers | replies | right | wrong | 422 |
+| --- | --- | --- | --- | --- |
+| Sentiment, routing, spam, topic and four more | 60 | 41 | 17 | 2 |
+| Texts chosen to name something unlisted, with `other` in the `enum` | 42 | 9 | 9 | 24 |
+| Those, with "If none fits, choose other" and the labels in the prompt | 42 | 9 | 10 | 23 |
+| Those, with the choice forced | 42 | 18 | 24 | 0 |
+
+So the manual's advice to list `other` did not help, and is gone. The reviewer had guessed that an `enum` with such a word could safely force its choice.
+But 15 of the 24 forced choices were wrong: `Spanish` became `English`, and `snake` became `cat`. So the error stays, though it costs `kitten` its `cat`.
+
 **Tests.** `tests/model/test_kept_values.py` and `test_rewrites.py`, and `tests/engine/test_doubts.py` for takeovers.
