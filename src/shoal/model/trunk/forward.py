@@ -43,7 +43,7 @@ class Trunk:
 
     def __init__(self, model: Model, threads: int = 1) -> None:
         self_test()
-        weights = Weights.load(model)
+        weights = Weights.load(model, threads)
         self._shape = weights.architecture
         self._embedding = weights.ends.embedding
         self._kernels = self._open(weights, threads)

@@ -1,5 +1,6 @@
 """The trunk's weights, and the files that hold them."""
 
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol, Self
 
@@ -105,12 +106,14 @@ class Weights(NamedTuple):
     ends: Ends
 
     @classmethod
-    def load(cls, model: Model) -> Self:
+    def load(cls, model: Model, threads: int = 1) -> Self:
         """Into this process's own memory, since a mapped file could change under it. Raises Damaged."""
         shape = model.manifest.architecture
         paths = [model.path(info.hash) for info in model.manifest.layers]
-        layers = [load_layer(path, shape, index) for index, path in enumerate(paths)]
-        return cls(shape, layers, load_ends(model.path(model.manifest.ends.hash), shape))
+        with ThreadPoolExecutor(threads) as pool:
+            ends = pool.submit(load_ends, model.path(model.manifest.ends.hash), shape)  # The largest file.
+            layers = list(pool.map(load_layer, paths, [shape] * len(paths), range(len(paths))))
+        return cls(shape, layers, ends.result())
 
 
 class Source(Protocol):
