@@ -4,8 +4,8 @@ At DeepSeek-V3's width the trunk costs more than all the rest of a coordinator. 
 Each engine held its own 20 GB, and replies were scattered over the layers, so nearly every row read a layer's 233 MB for itself.
 No change below alters a bit of any logit, or the layout of a file or a page.
 
-**The kernels' figures are from 4 cores of a crowded Zen 5 VM.** The target is 70% of the peak for 32 rows on 8 quiet cores, and that has not been measured:
-the one quiet machine that we had lacked AVX-512.
+**The kernels' figures are from 4 cores of a crowded Zen 5 VM.** The target is 70% of the peak for 32 rows on 8 quiet cores. That is [met with AVX2](#eight-quiet-cores).
+No quiet machine that we had has AVX-512.
 
 ## What each change gains
 
@@ -28,6 +28,17 @@ When the whole VM was busy it gave 52% at 200. `benchmarks.model.onednn` took 19
 
 The toy's rows take the same time as before, within 4%. Granite's layer is 1 to 11% quicker on one thread, and 9 to 29% on four.
 With AVX2 both are at worst 5% slower, which is a lone row of Granite at position 3,900.
+
+## Eight quiet cores
+
+`benchmarks.model.deepseek_trunk` now measures AVX2's peak too. On an AMD EPYC without AVX-512, that was 660 billion products a second, and memory gave 76 to 93 GB/s. One run:
+
+| A batch's ms, and its share of the roofline | Context 200 | 1,300 |
+| --- | --- | --- |
+| 1 row | 3.4, 90% | 3.9, 79% |
+| 32 rows | 16.9, **77%** | 31.2, **71%** |
+
+With AVX-512, 85% of the time at 1,300 is in the two loops that multiply, so we left the kernels alone.
 
 ## What was tried
 
@@ -100,7 +111,6 @@ Its crash stops its machine's chats until they move, or until it has loaded the 
 
 This is one pair, and all were still reading their first prompts, so it does not establish a threefold gain. With three engines of four threads, 0.2.1 did not finish its audit in the time allowed.
 In the long twin those three held 14.6 GB, against 6.1 now. That twin gave no token within 27 s in either version. Its ramps are longer now, but have not been tried.
-**Neither file with all 58 layers has been run.**
 
 Later `real-width-fifth.toml` ran whole, with default settings, on 32 quiet cores that again had only AVX2. 0.2.1 alternated with 8773f49, both on the first arithmetic,
 and each cell gives them in that order. No answer was wrong.
@@ -113,6 +123,10 @@ and each cell gives them in that order. No answer was wrong.
 
 The sixfold gain in reply tokens flatters the new code, since 0.2.1 was still reading its first prompts. All work rose 3.0 to 3.9 times. A row cost only 5 to 23% less CPU,
 so on this processor most of the gain comes from putting more cores to work.
+
+**Neither file with all 58 layers has a result.** `real-width.toml` was started once in each version on 32 such cores, and we had allowed only 400 s a run.
+Publishing and loading its 20 GB and settling the fleet took 237 s, and 278 s in 0.2.1. So both were stopped before their reports. Allow ten minutes, and three more to make the model.
+By default 0.2.1 would load six copies of the trunk, so it had two engines of ten threads.
 
 ## Left to do
 

@@ -115,7 +115,23 @@ Their wave brings a new system prompt. One chat reads it, and the others wait un
 | Await the prefix's last part page too, and rank its reader before other prompts | With the new budget, 0.84 to 0.99 of before on six seeds; on four earlier ones, 0.88 to 1.36 | Yes: it reads fewer tokens |
 | Send the awaited prefix as a reply | 0.2 to 0.5 less on four seeds, but the gap doubled on one | No. Any two equal prompts could jump the line |
 
-What is left is to let the others follow the reader through the layers, on unchecked pages. That would save about one median, and so only just reach the aim. A lie would then have to undo several chats. We did not build it.
+What is left is to let the others follow the reader through the layers, on unchecked pages. That would save about one median, and so only just reach the aim. A lie would then have to undo several chats.
+So we first measured what sharing unchecked pages could give at best, by taking the prefix's sums as checked. Cells are a first token's p99 in seconds, and that over the median:
+
+| Seed | System prompt, tokens | As it is | Others begin once the prefix is computed, unchecked | The wave has no system prompt |
+| --- | --- | --- | --- | --- |
+| 11105 | 400 | 3.5; 3.4 | 2.5; 2.4 | 1.4; 1.4 |
+| 11108 | 100 | 4.6; 3.2 | 4.3; 2.9 | 3.5; 2.4 |
+| 11115 | 400 | 2.8; 2.9 | 2.0; 2.0 | 1.6; 1.6 |
+| 11116 | 400 | 3.3; 3.1 | 2.6; 2.4 | 1.6; 1.5 |
+| 11117 | 100 | 3.1; 2.7 | 2.6; 2.2 | 1.7; 1.5 |
+| 11119 | 400 | 5.0; 2.8 | 4.0; 2.3 | 3.0; 1.7 |
+
+**We had blamed the check, but it is under half of the prefix's cost on five seeds of six.** The rest is the reading, which each of the four engines does for itself.
+Sharing would save 0.3 to 1 s, once for each new system prompt, and reach the aim on one of these seeds. That does not pay for one chat's lie undoing another's tokens, so we did not build it.
+The next thing to try is to read a prefix at one engine, and copy its pages to the others.
+
+Seeds 11101 to 11110 also ran on real sockets, two at a time on eight cores of an overloaded machine. All missed, at 2.4 to 5.4 times the median. A layer took 31 to 244 ms there, so they say little.
 
 ## The engine's row
 
@@ -124,5 +140,6 @@ We changed nothing in it. [The profile](engine-cost.md) leaves at most 12 µs to
 ## Not done
 
 - No run on real sockets alternated these changes alone with the code before them.
-- Platoons, crowding and strain are still the dispatcher's own rules, and a wide trunk batches as it did.
+- Platoons, crowding and strain are still the dispatcher's own rules. [A wide trunk's groups](cpu-trunk.md#groups) can't take over from them, nor they from it:
+  groups come from the order in which one queue is served, and were no better for a hold, while platoons relieve a queue in the network, whose order is not ours.
 - The budget has not run across machines, nor at real width.

@@ -46,6 +46,18 @@ Over five records, 98% cost up to a tenth of the p99 gap against **99.5%**, and 
 With emulated drafts at 0.7, in `benchmarks/engine/chains.py` on three seeds, holding the first token for 1.5 strides in place of the whole buffer took it from
 4.3 to 3.4 s, and the p99 gap from 0.63-0.66 to 0.64-0.67 s.
 
+## It is not why first tokens came later
+
+On `fifth.toml`, first tokens came [0.4 s later than in 0.2.1](a-layers-time.md#all-together), and we suspected the hold. In `benchmarks/engine/scheduler.py`, for 30 s on seed 11001 with `--cpu 0.75`:
+
+| The first token is held for | 99.5% of checks | 97% | 90% | 75% |
+| --- | --- | --- | --- | --- |
+| Its median, s | 0.91 | 0.88 | 0.88 | 0.85 |
+| Its p99, s | 1.30 | 1.33 | 1.30 | 1.33 |
+| p99 gap, ms | 190 | 190 | 190 | 194 |
+
+A first token waits for the slowest of its whole prompt's proofs anyway. So the hold stays, and we put the delay down to [a busy dispatcher's longer batches](strained-batches.md).
+
 ## When checks slow down
 
 With the window holding strides to 1.2 times their calm length, a burst of long prompts still took the p99 gap from 0.16 to 0.39 s. Checks had gone from 0.2 to 0.6 s,
