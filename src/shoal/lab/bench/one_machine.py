@@ -25,7 +25,9 @@ from shoal.lab.bench.usage import Meter
 from shoal.lab.clock import Clock
 from shoal.lab.fleet.launch import Fleet, count_shards
 from shoal.lab.fleet.plan import FleetPlan
+from shoal.lab.load.audit import trunk_bytes
 from shoal.lab.scenario import IsolateCoordinator, Scenario
+from shoal.model.format import Model
 
 log = logging.getLogger(__name__)
 
@@ -35,6 +37,7 @@ PINNING_CORES = 16  # A run that gives its coordinators so many has the machine 
 SESSIONS_PER_CORE, DEVICES_PER_CORE = 10, 500  # A small scenario gets no more cores than this.
 START_PATIENCE_S = 240.0
 JOINS_PER_S = 50  # The slowest pace at which a warm-up still counts as under way.
+TRUNK_BYTES_PER_S = 50e6  # Likewise.
 SETTLED_FOR_S = 1.0
 LEAD_S = 2.0  # For the processes to learn when the ramp begins.
 
@@ -109,8 +112,9 @@ async def _warm_up(run: Run, stage: Stage, fleet: Fleet) -> None:
         serves = status["serving"] or status["uncovered_slices"]
         return bool(status["devices"] >= scenario.device_count and status["settled"] and serves)
 
+    loading_s = trunk_bytes(Model.open(run.versions[0])) / TRUNK_BYTES_PER_S
     try:
-        async with asyncio.timeout(START_PATIENCE_S + scenario.device_count / JOINS_PER_S):
+        async with asyncio.timeout(START_PATIENCE_S + loading_s + scenario.device_count / JOINS_PER_S):
             await wait_until_ready(coordinators)
             step = "take the model"
             await parts.publish_version(run, 0)
