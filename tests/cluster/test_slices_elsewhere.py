@@ -62,6 +62,18 @@ async def test_a_model_is_served_from_a_real_s3_store(up, tmp_path, monkeypatch)
 
 
 @pytest.mark.cluster
+async def test_a_front_blames_the_store_and_not_itself_while_that_is_away(up, tmp_path):
+    model = make_toy(tmp_path / "toy")
+    async with FaultyStore(model) as store, aiohttp.ClientSession() as session:
+        options = "--model", tmp_path / "toy", "--workers", 1
+        cluster = await asyncio.to_thread(up, *options, slice_store=store.url)
+        assert await chat(cluster.url, chat_body(1)) == cluster.expected(chat_body(1))
+        store.fault = away
+        async with session.get(f"{cluster.url}/slices/{min(model.manifest.slices_by_hash())}") as reply:
+            assert (reply.status, (await reply.json())["error"]["code"]) == (502, "bad_gateway")
+
+
+@pytest.mark.cluster
 async def test_each_key_is_made_once_and_an_empty_coordinator_needs_no_store(up, tmp_path):
     old, new = make_toy(tmp_path / "old"), make_toy(tmp_path / "new", seed=1)
     slices = old.manifest.slices_by_hash()

@@ -88,7 +88,7 @@ def as_api_error(failure: Exception) -> ApiError:
             return ApiError(400, "bad_input", str(failure))
         case StoreAway():
             return ApiError(503, "store_away", f"The store is away: {failure}.")
-        case web.HTTPClientError():
+        case web.HTTPError():
             return ApiError(failure.status, failure.reason.lower().replace(" ", "_"), f"{failure.reason}.")
         case ConnectionError():
             return errors.unavailable("the connection was lost")
