@@ -23,6 +23,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [Conversations that stay on an old version](old-versions.md)
 - [Convoys for busy layers](convoys.md)
 - [A review of compact proofs](review-of-compact-proofs.md)
+- [Rounded sums](rounded-sums.md)
 - [Credit](credit.md)
 - [A row's bookkeeping in small kernels](row-kernels.md)
 - [Where a layer's time goes, and what shortened it](a-layers-time.md)

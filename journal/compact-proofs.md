@@ -15,7 +15,7 @@ A prototype compared these at 7168 x 2048 with Gaussian weights, and on Granite 
 | A quarter of the neurons dropped | 12% of a proof less | 0.075 | A key covers all neurons, so it can't check a subset |
 | Truncated products | 73.6 | 0.0078 | The fallback, since it needs no new cryptography |
 | **Rounded accumulators, with a proof of the rounding** | 52.8, in calls of 50 | 0.0066 | Built |
-| Rounded sums too | 33.5, in calls of 128 | 0.0081 | Not built. A sum's step is unknown until its proofs arrive |
+| Rounded sums too | 33.5, in calls of 128 | 0.0081 | [Tried later](rounded-sums.md), and left out |
 
 High bits with an approximate check would let one wrong value hide in the others' rounding. Witnesses that return only a fingerprint would let two devices collude.
 
@@ -92,9 +92,11 @@ Below half load the gain is unsteady. Two runs of `fifth` had rows of 65 and 93 
   with a load of 86, three short chats took over 8 s, and no chat with tools or choices completed. At the toy's width a compact proof is larger than an exact one,
   and the check's thin links charge real bytes.
 - A second run of that seed, at a load of 70, failed on time too: one error came 0.6 s late, and one 504 had no fault to excuse it. Again no lie passed.
-  The colluders add three processes every 15 s. The check has yet to run with them on a quiet machine.
+  The colluders add three processes every 15 s.
+- Three later runs of `row_bytes` gave 56.5, 62.5 and 72.6 kB, at 832, 586 and 368 rows a second, as other work took more and more of its cores. 0.2.1 kept 864 to 915 between them.
+  So **devices that are short of processors, and not of uplink, do less with compact proofs.** A dispatcher does not yet tell those apart.
 
-## A whole cluster showed no clear gain
+## At first a whole cluster showed no gain
 
 `real-chat` on four layers, with one coordinator on 24 of 32 cores, ran for 45 s, which is half the usual time. 0.2.1 alternated with 5bbc3bc, which had compact proofs on
 and not yet the row's kernels. No answer was wrong, and no credit was lost or doubled. Cells are 0.2.1, then 5bbc3bc.
@@ -108,10 +110,51 @@ and not yet the row's kernels. No answer was wrong, and no credit was lost or do
 The last pair can't be compared, since only its second run had a quiet host. A token took 38 to 46% less of the uplinks, but those were never full.
 In the quiet run the busiest dispatcher was, at 0.96 of a core. So this fleet gains from compact proofs only once a dispatcher's row is cheaper.
 
+The row's kernels were not enough either. These runs are of `real-chat-small.toml` for 50 s, on 32 cores that ran nothing else, with seeds 11481 to 11483. Only the setting differs.
+
+| At ca072f8 | Work, tokens/s | Median gap, s | Share of uplinks | Busiest dispatcher | CPU withheld, s |
+| --- | --- | --- | --- | --- | --- |
+| Exact | 10,844; 10,615; 11,633 | 0.080; 0.082; 0.071 | 0.65 to 0.70 | 0.97 | 99; 34; 5 |
+| Compact | 10,276; 11,753; 10,525 | 0.101; 0.082; 0.094 | 0.38 to 0.43 | 0.94 | 38; 2; 7 |
+
+## Why they are the default
+
+[A split cell](several-cores-a-layer.md) gives proofs a core of their own, and then they paid. In single pairs on that machine, work went from 12,222 to 13,643 tokens a second with real chats,
+and from 6,383 to 6,778 on `speed/phones-overloaded.toml`. The median gaps were no longer. [The manual](../docs/compact-proofs.md#what-they-gain-and-cost) has three pairs against 0.2.1.
+
+The black-box check could pass without any colluder having reached a compact proof, so it now requires that. Seed 11484 passed, with 14,788 right compact proofs and six of colluders.
+
+I suspected the cost of checking. But that was 14% of the standby's time. Sockets took 31%, and most of the rest is also paid for each call. So I looked for calls to save.
+These are in virtual time, by `dispatch.one_layer` and `engine.scheduler`, with one or two seeds:
+
+| Change | By itself | Verdict |
+| --- | --- | --- |
+| A prompt's row may queue at a near holder, while that still answers before a usual one | Laptops got 43% fewer calls for sums. Work rose by 2%, or by 6% with a busy dispatcher. On `fifth` a row went from 95 to 81 kB | Kept. Bursts had spilled to laptops, at four sums a row, just before GPUs came free |
+| Full batches of a long prompt's rows under strain | 17,103 tokens a second, against 17,110 | Dropped |
+| Batches of 128 for holders that can fill them, and 64 for the others | 2% fewer bytes and 4% fewer calls, and the same work | Dropped |
+
+**The aims were 1.7 times 0.2.1's work, and 0.4 of its long prompts' wait. The medians are 1.55 and 0.49.** Short prompts' first tokens took 9% longer at the median, at that higher load.
+Nothing was quite full: uplinks were at 0.5, the busiest dispatcher at 0.9 and engine at 0.7. Engines saw a load of 0.72 to 0.87, which is about where their budget first holds long prompts back.
+With a dispatcher at a third of its cost and a free engine, `engine.scheduler` gave 20,000 tokens a second. The next things to try are a higher first ceiling for long prompts, and cheaper calls.
+
+## A row travels once
+
+A call always could name several experts for one row. But a batch took one slice's queue after another, so a laptop got the same row once for each of its slices.
+Now a row takes along all its queued proofs that the holder can make. No message changed. These are the kB that coordinators send for a row, in `one_layer`, on one seed:
+
+| | Real chats, exact proofs | Real chats, compact | `fifth`, compact |
+| --- | --- | --- | --- |
+| Before | 53.7 | 55.1 | 56.1 |
+| With the row's proofs in slices that have waited for this holder | 48.2 | 54.8 | 50.8 |
+| That, and rows with several such proofs go first | | 53.7 | |
+| **With those in all of the holder's slices** | **45.8** | **51.8** | **49.7** |
+
+On three new seeds it saved 6 to 7% with real chats, for 0.2 to 1.1% less work, and 1 to 12% on `fifth`, `small-gpus-fifth` and `adjacent-hot`. A model had promised 30%.
+It started from nine copies a row, or 65 kB, where one slice's proofs already shared a copy. And phones, which hold one slice, make most of the proofs.
+
 ## Not measured
 
-No whole cluster has filled its uplinks with compact proofs. So it is unknown what checks of twice the length do to
-gaps and first tokens under load: `one_layer` has no release buffer. In a cluster of 267 emulated devices, all 17 corrupt results were refused and no credit was lost.
+No whole cluster has filled its uplinks with compact proofs.
 In virtual time a lone chat's median gap moved by -2 to +3%, and `fifth`'s short prompts took -1 to +6% longer to be read, with checks 3 to 9% quicker (three seeds).
 
 ## What the emulator charges

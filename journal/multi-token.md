@@ -62,3 +62,6 @@ The test allows twice that row, and asks each mistake to exceed three times.
 
 A toy's module can't have learned anything. It passes the token's embedding on, which is much of a toy's state. With 24 layers and two workers,
 20 replies of 48 tokens all equalled the reference, and 38 of 465 drafts were kept. That shows the path, and says nothing of the gain.
+
+Nor does a module that is mostly wrong slow a lone chat. In `python -m benchmarks.engine.multi_token --every 20`, two replies of 32 tokens on 12 layers took 13.3, 13.7 and 13.4 s with a module,
+and 13.7, 14.1 and 14.3 s without (seeds 11501 to 11503, on a crowded machine). Its cost to a full fleet has not been timed.

@@ -22,7 +22,14 @@ With a [multi-token module](multi-token.md), one token fewer is shared: the modu
 
 ## What it gains, and what it tells
 
-The gain is a count: each further account's first chat reads the named tokens fewer. With 1,500 of them and a question of 50, that is 50 tokens for 1,550. No load was timed.
+Each further account's first chat reads the named tokens fewer. `python -m benchmarks.engine.shared_prompts` ran Granite on four cores of a very crowded machine, so trust only the ratio:
+
+| Three further accounts | Tokens read | First token, s |
+| --- | --- | --- |
+| Private | 1,184 | 40, 39, 52 |
+| Shared | 16 | 0.85, 0.92, 0.90 |
+
+The digests were equal. No fleet under load was timed, since the bench's chats all have one account.
 
 An account that knows a named prompt can tell whether somebody used it at that engine within the hour. In the tests, a right guess at another
 account's message and a wrong one get the same `cached_tokens` and the same waits, and cost the fleet the same rows.
