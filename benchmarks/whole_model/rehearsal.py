@@ -61,7 +61,7 @@ async def serve(folder: Path, bodies: list[dict], cleanup: contextlib.ExitStack)
 
     layers = model.manifest.slices
     budget_mb = math.ceil(max(sum(info.size_bytes for info in layer) for layer in layers) / 1e6)
-    options = "--memory-only", "--budget", f"{budget_mb}MB", "--cores", 1
+    options = "--memory-only", "--budget", f"{budget_mb}MB", "--cores", 1, "--priority=normal"
     with step("workers fill") as notes:
         workers = [
             start(f"w{n}", "worker", *urls, "--dir", folder / f"w{n}", *options)

@@ -2,6 +2,8 @@
 
 import asyncio
 import json
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -120,3 +122,27 @@ async def test_files_may_have_a_byte_order_mark_and_windows_line_ends(tmp_path, 
     output = (await shoal("reference", toy, input=as_notepad_saves(f"{line}\n\n{line}\n"))).output
     first, second = (json.loads(answer)["choices"] for answer in output.splitlines())
     assert first == second
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "worker http://127.0.0.1:1 --dir=~/x",
+        "worker status --dir=~/x",
+        "identity show --dir=$HOME/x",
+        "init ~/x localhost",
+        "model toy ~/x",
+        "bench smoke.toml --out=~/x",
+        "status --ca=~/ca.pem",
+    ],
+)
+async def test_a_path_that_no_shell_has_expanded_makes_no_folder(tmp_path, monkeypatch, line):
+    monkeypatch.chdir(tmp_path)
+    assert "write the full path" in (await shoal(*line.split())).output
+    assert not list(tmp_path.iterdir())
+
+
+def test_a_workers_controls_load_none_of_its_slow_libraries(tmp_path):
+    command = [sys.executable, "-X", "importtime", "-m", "shoal", "worker", "status", "--dir", tmp_path]
+    said = subprocess.run(command, capture_output=True, text=True).stderr
+    assert "no worker has run" in said and not {"numpy", "aiohttp"} & set(said.split())

@@ -14,6 +14,7 @@ from typing import Any
 import click
 import uvloop
 
+from shoal.cli.paths import GivenPath
 from shoal.cluster.settings import parse_assignments
 from shoal.errors import BadInput
 from shoal.lab.bench import plot, verdict
@@ -26,13 +27,13 @@ from shoal.lab.scenario import Scenario, load_scenario
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
-_FILE = click.Path(dir_okay=False, resolve_path=True, path_type=Path)
-_FOLDER = click.Path(file_okay=False, resolve_path=True, path_type=Path)
+_FILE = GivenPath(dir_okay=False, resolve_path=True)
+_FOLDER = GivenPath(file_okay=False, resolve_path=True)
 _COUNT = click.IntRange(1, 1024)
 
 
 @click.command()
-@click.argument("scenario_file", metavar="SCENARIO", type=click.Path(path_type=Path))
+@click.argument("scenario_file", metavar="SCENARIO", type=GivenPath())
 @click.argument("folders", metavar="[DIR]...", nargs=-1, type=_FOLDER)
 @click.option("--report", type=_FILE, help="Write the JSON report here, and the plot beside it.")
 @click.option("--coordinators", type=int, help="In place of the scenario's.")

@@ -4,15 +4,14 @@ from pathlib import Path
 
 import click
 
+from shoal.cli.paths import GivenPath
 from shoal.cluster.settings import load_settings
 from shoal.cluster.supervisor import supervise
 from shoal.dispatch.devices.domains import Domains
 
 
 @click.command()
-@click.option(
-    "--config", required=True, type=click.Path(path_type=Path), help="Its settings, from `shoal init`."
-)
+@click.option("--config", required=True, type=GivenPath(), help="Its settings, from `shoal init`.")
 @click.option("--bootstrap", is_flag=True, help="Found the store. Only for a new cluster's very first start.")
 def command(config: Path, bootstrap: bool) -> None:
     """Run one coordinator of a deployment.

@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 import tomli_w
 
+from shoal.cli.paths import GivenPath
 from shoal.lab.dilation import dilate
 from shoal.lab.scenario import load_scenario
 
@@ -12,7 +13,7 @@ _POSITIVE = click.FloatRange(0, min_open=True)
 
 
 @click.command()
-@click.argument("scenario_file", metavar="SCENARIO", type=click.Path(path_type=Path))
+@click.argument("scenario_file", metavar="SCENARIO", type=GivenPath())
 @click.argument("factor", type=_POSITIVE)
 @click.option("--duration", type=_POSITIVE, help="Seconds to time, of the slower world's. Later events go.")
 def command(scenario_file: Path, factor: float, duration: float | None) -> None:

@@ -6,6 +6,7 @@ from pathlib import Path
 import click
 import msgspec
 
+from shoal.cli.paths import GivenPath, folder_option
 from shoal.cli.remote import ca_option, call, coordinator_url, open_session
 from shoal.errors import BadInput
 from shoal.terminal import printable, without_secrets
@@ -19,15 +20,6 @@ from shoal.worker.identity import (
     save_identity,
 )
 from shoal.worker.memory import forget_labels
-
-folder_option = click.option(
-    "--dir",
-    "folder",
-    type=click.Path(file_okay=False, path_type=Path),
-    default=Path(click.get_app_dir("shoal")) / "worker",
-    show_default=True,
-    help="Where the device keeps its identity and slices.",
-)
 
 
 @click.group("identity")
@@ -43,7 +35,7 @@ def show(folder: Path) -> None:
 
 
 @command.command()
-@click.argument("file", required=False, type=click.Path(dir_okay=False, path_type=Path))
+@click.argument("file", required=False, type=GivenPath(dir_okay=False))
 @folder_option
 def export(file: Path | None, folder: Path) -> None:
     """Write the identity to FILE, or print it. Whoever has it can act as this device."""
@@ -58,7 +50,7 @@ def export(file: Path | None, folder: Path) -> None:
 
 
 @command.command("import")
-@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.argument("file", type=GivenPath(exists=True, dir_okay=False))
 @folder_option
 def import_(file: Path, folder: Path) -> None:
     """Take the identity in FILE, from `export` or from the join page."""

@@ -4,12 +4,13 @@ from pathlib import Path
 
 import click
 
+from shoal.cli.paths import GivenPath
 from shoal.cluster.settings import STORE_MEMBERS, parse_assignments
 from shoal.cluster.site.deployment import add_coordinators, homes_in
 
 
 @click.command()
-@click.argument("folder", metavar="DIR", type=click.Path(file_okay=False, path_type=Path))
+@click.argument("folder", metavar="DIR", type=GivenPath(file_okay=False))
 @click.argument("hosts", metavar="HOST...", nargs=-1, required=True)
 @click.option(
     "--set", "assignments", multiple=True, metavar="KEY=VALUE", help="A setting for these hosts, in TOML."

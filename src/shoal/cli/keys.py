@@ -9,6 +9,7 @@ from urllib.parse import quote
 
 import click
 
+from shoal.cli.paths import GivenPath
 from shoal.cli.remote import admin_key_option, ca_option, call, echo_table, json_option, url_option
 
 
@@ -24,7 +25,7 @@ def as_admin(action: Callable[..., None]) -> Callable[..., None]:
     @admin_key_option
     @click.option(
         "--config",
-        type=click.Path(exists=True, dir_okay=False, path_type=Path),
+        type=GivenPath(exists=True, dir_okay=False),
         help="A coordinator's settings, in place of --url, --ca and --admin-key.",
     )
     @functools.wraps(action)

@@ -53,6 +53,16 @@ class Commands(click.Group):
         command: click.Command = importlib.import_module(f"shoal.cli.{name}").command
         return command
 
+    def resolve_command(
+        self, ctx: click.Context, args: list[str]
+    ) -> tuple[str | None, click.Command | None, list[str]]:
+        """`worker status` and its like do without the worker's libraries, which are slow to load."""
+        if args[0] == "worker" and args[1:]:
+            controls = importlib.import_module("shoal.cli.worker_controls").CONTROLS
+            if args[1] in controls:
+                return f"worker {args[1]}", controls[args[1]], args[2:]
+        return super().resolve_command(ctx, args)
+
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
         with formatter.section("Commands"):
             formatter.write_dl(list(COMMANDS.items()))

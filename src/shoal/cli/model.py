@@ -10,6 +10,7 @@ from aiohttp import web
 from tqdm import tqdm
 
 from shoal.cli import publish
+from shoal.cli.paths import GivenPath
 from shoal.cluster.ports import check_free
 from shoal.errors import BadInput
 from shoal.lab.seeded_store import seeded_store
@@ -24,7 +25,7 @@ from shoal.model.toy_trunk import DEEPSEEK_V3
 from shoal.model.uploading import Uploader
 from shoal.texts import NOT_TEXT, decoded
 
-_FOLDER = click.Path(file_okay=False, path_type=Path)
+_FOLDER = GivenPath(file_okay=False)
 
 
 @click.group(context_settings={"show_default": True})

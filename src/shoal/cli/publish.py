@@ -8,6 +8,7 @@ from pathlib import Path
 import click
 from tqdm import tqdm
 
+from shoal.cli.paths import GivenPath
 from shoal.cli.remote import admin_key_option, ca_option, check_one_login, url_option
 from shoal.cluster.publishing import Status, publish
 from shoal.market.forecast import forecast
@@ -18,7 +19,7 @@ LINE_EVERY_S = 10.0  # Where there is no terminal for a bar.
 
 
 @click.command("publish")
-@click.argument("folder", metavar="DIR", type=click.Path(path_type=Path))
+@click.argument("folder", metavar="DIR", type=GivenPath())
 @url_option
 @ca_option
 @admin_key_option

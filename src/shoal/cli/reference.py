@@ -16,6 +16,7 @@ from threadpoolctl import threadpool_limits
 from tqdm import tqdm
 
 from shoal.cli.json_input import read_objects
+from shoal.cli.paths import GivenPath
 from shoal.cli.recorded import Record, Response
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
@@ -41,7 +42,7 @@ MAX_RECORD_BYTES = 1 << 28
 
 
 @click.command()
-@click.argument("model_dir", type=click.Path(file_okay=False, path_type=Path))
+@click.argument("model_dir", type=GivenPath(file_okay=False))
 @click.option("--plain", is_flag=True, help="The bodies are those of /v1/completions, with a prompt.")
 @click.option("--responses", is_flag=True, help="The bodies are those of /v1/responses, with an input.")
 @click.option("--check", is_flag=True, help="Check recorded replies together, with one layer in memory.")

@@ -11,6 +11,7 @@ import aiohttp
 import click
 import msgspec
 
+from shoal.cli.paths import GivenPath
 from shoal.client import DEFAULT_URL, refusal
 from shoal.terminal import printable
 from shoal.wire.bearer import bearer
@@ -59,7 +60,7 @@ url_option = click.option(
 )
 ca_option = click.option(
     "--ca",
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    type=GivenPath(exists=True, dir_okay=False),
     envvar="SHOAL_CA",
     show_envvar=True,
     help="The cluster's own certificate authority, if it has one.",

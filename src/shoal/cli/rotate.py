@@ -5,13 +5,12 @@ from pathlib import Path
 
 import click
 
+from shoal.cli.paths import GivenPath
 from shoal.cluster.secrets import Secrets
 from shoal.cluster.site.rotation import renew_certificates, rotate
 from shoal.cluster.supervisor import own_folder
 
-folder_argument = click.argument(
-    "folder", metavar="DIR", type=click.Path(exists=True, file_okay=False, path_type=Path)
-)
+folder_argument = click.argument("folder", metavar="DIR", type=GivenPath(exists=True, file_okay=False))
 
 
 @click.group("rotate")

@@ -6,6 +6,7 @@ from typing import TextIO
 
 import click
 
+from shoal.cli.paths import GivenPath
 from shoal.lab.baselines.naive_placement import NaiveMarket
 from shoal.lab.bench.verdict import missed_limits
 from shoal.lab.scenario import load_scenario
@@ -16,7 +17,7 @@ MARKETS = {"market": Market, "naive": NaiveMarket}
 
 
 @click.command()
-@click.argument("scenario_path", metavar="SCENARIO", type=click.Path(path_type=Path))
+@click.argument("scenario_path", metavar="SCENARIO", type=GivenPath())
 @click.option("--report", type=click.File("w", lazy=False), help="Write the figures to this file, as JSON.")
 @click.option("--placement", type=click.Choice(list(MARKETS)), default="market", show_default=True)
 @click.option("--compare", is_flag=True, help="Show naive placement's figures beside them.")

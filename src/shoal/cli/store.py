@@ -13,6 +13,7 @@ from typing import TypeVar
 
 import click
 
+from shoal.cli.paths import GivenPath
 from shoal.cluster import rebinding, replacing
 from shoal.cluster.library import Library
 from shoal.cluster.secrets import in_use
@@ -55,11 +56,11 @@ If you go on, every coordinator that has it is refused, and the request ids used
 config_option = click.option(
     "--config",
     required=True,
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=GivenPath(dir_okay=False),
     callback=lambda context, option, path: load_settings(path),
     help="This coordinator's settings.",
 )
-backup_argument = click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+backup_argument = click.argument("file", type=GivenPath(exists=True, dir_okay=False))
 yes_option = click.option("--yes", is_flag=True, help="Go on without asking.")
 
 
@@ -170,7 +171,7 @@ def _force_members(config: Settings, yes: bool) -> None:
 
 
 @command.command("backup")
-@click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
+@click.argument("file", type=GivenPath(dir_okay=False))
 @config_option
 def back_up(file: Path, config: Settings) -> None:
     """Copy the store to FILE, while the cluster runs."""

@@ -8,14 +8,14 @@ from pathlib import Path
 import click
 
 from shoal.cli.loopback import LoopbackCluster, Wishes
-from shoal.cluster.paths import given_path
+from shoal.cli.paths import GivenPath
 from shoal.cluster.settings import parse_assignments
 from shoal.cluster.supervisor import own_folder
 from shoal.model.format import Model
 
 
 @click.command()
-@click.option("--dir", "folder", type=given_path, metavar="PATH", default=".shoal", show_default=True)
+@click.option("--dir", "folder", type=GivenPath(), default=".shoal", show_default=True)
 @click.option(
     "--port", type=click.IntRange(0, 65535), help="The first front's; 0 finds one.  [default: 8600]"
 )

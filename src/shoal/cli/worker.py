@@ -7,13 +7,12 @@ import math
 import signal
 import sys
 from pathlib import Path
-from typing import Any
 
 import aiohttp
 import click
 from filelock import Timeout
 
-from shoal.cli.identity import folder_option
+from shoal.cli.paths import folder_option
 from shoal.cli.remote import ca_option, coordinator_url, open_session
 from shoal.cli.sizes import ByteSize
 from shoal.cli.worker_controls import CONTROLS
@@ -37,17 +36,6 @@ from shoal.worker.traffic import Caps
 BYTES_PER_MBIT = 125_000
 
 _megabits = click.FloatRange(min=0, min_open=True)
-
-
-class WithControls(click.Command):
-    """Its first word is a URL or an option, or else the name of a command for a running worker."""
-
-    def make_context(
-        self, info_name: str | None, args: list[str], parent: click.Context | None = None, **extra: Any
-    ) -> click.Context:
-        if args and args[0] in CONTROLS:
-            return CONTROLS[args[0]].make_context(f"{info_name} {args[0]}", args[1:], parent, **extra)
-        return super().make_context(info_name, args, parent, **extra)
 
 
 def _url(text: str) -> str:
@@ -93,7 +81,7 @@ def _own_command(ctx: click.Context) -> list[str]:
     return words
 
 
-@click.command("worker", cls=WithControls)
+@click.command("worker")
 @click.argument("urls", metavar="URL...", nargs=-1, required=True, type=_url)
 @click.option("--budget", type=ByteSize(), required=True, help="Most memory and disk for slices: 1GB.")
 @folder_option

@@ -9,11 +9,10 @@ import click
 import msgspec
 from tqdm import tqdm
 
-from shoal.cli.identity import folder_option
+from shoal.cli.paths import folder_option
 from shoal.errors import BadInput
 from shoal.worker import control
 from shoal.worker.identity import FILE_NAME
-from shoal.worker.lending import DRAIN_S
 from shoal.worker.rest import describe_pause
 
 UNITS_S = {"d": 86400, "h": 3600, "m": 60, "s": 1}
@@ -69,7 +68,7 @@ def pause(duration: tuple[str, ...], folder: Path) -> None:
     until = time.time() + duration_s(" ".join(duration).strip()) if duration else math.inf
     _expect_worker(folder)
     control.write_pause(folder, until)
-    _tell(folder, control.ask_until(folder, lambda told: told.resting, 2 * DRAIN_S))
+    _tell(folder, control.ask_until(folder, lambda told: told.resting, 2 * control.DRAIN_S))
 
 
 @click.command()

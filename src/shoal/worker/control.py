@@ -17,6 +17,7 @@ from shoal.errors import BadInput
 
 PAUSE_FILE, STATUS_FILE = "worker-pause.msgpack", "worker-status.msgpack"
 LOOK_EVERY_S = 0.25
+DRAIN_S = 8.0  # For how long a worker settles its credit, before it rests or stops.
 ANSWER_S, POLL_S = 10.0, 0.02
 LOCK_WAIT_S = 1.0  # A command may be looking at the lock just as a worker starts.
 

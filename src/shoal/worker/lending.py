@@ -17,6 +17,7 @@ from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.worker import control
 from shoal.worker.backend import Compute
+from shoal.worker.control import DRAIN_S
 from shoal.worker.core import Worker
 from shoal.worker.deed import fetch_deed
 from shoal.worker.disk_shelf import DiskShelf
@@ -34,7 +35,6 @@ from shoal.worker.strongbox import Strongbox
 from shoal.worker.traffic import Caps, Traffic, on_the_wire
 from shoal.worker.upgrading import command_line
 
-DRAIN_S = 8.0
 # A rest may outlast the day in which a receipt can be claimed, so a resting device goes on trying.
 CLAIM_FOR_S, FIRST_CLAIM_PAUSE_S, LONGEST_CLAIM_PAUSE_S = 60.0, 5.0, 1800.0
 REMEMBER_EVERY_S, REVIEW_RECEIPTS_EVERY_S = 10.0, 0.25
