@@ -3,8 +3,9 @@
     python -m benchmarks.cluster.devices [DEVICES ...]
 
 One real coordinator has two dispatchers, and every device is at both (`crowded_dispatcher`). More would
-answer side by side. Each time is the median of five. While the whole list is read, another process keeps
-asking the front for /healthz, and a dispatcher for a WebSocket.
+answer side by side. Each time is the median of five, or of three for a whole list. While that is read,
+another process keeps asking the front for /healthz, and a dispatcher for a WebSocket. Last, a real worker
+joins the fleet, and its `status`, `pause` and `resume` are timed.
 """
 
 import asyncio
@@ -19,8 +20,10 @@ import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from pathlib import Path
 
 import aiohttp
+import numpy as np
 
 from benchmarks.front.three_fronts import child, three_fronts
 from shoal.cluster.local import SHOAL, LocalCoordinator
@@ -32,13 +35,48 @@ OPTIONS = "", "--sort slow", "--owner 1234", "--address 10.1.0.0/16"
 WHOLE_LISTS = "--json", "--limit 40000"
 
 
-def median_s(action: Callable[[], object]) -> float:
-    def once() -> float:
-        began_s = time.monotonic()
-        action()
-        return time.monotonic() - began_s
+def time_s(action: Callable[[], object]) -> float:
+    began_s = time.monotonic()
+    action()
+    return time.monotonic() - began_s
 
-    return statistics.median(once() for _ in range(5))
+
+def median_s(action: Callable[[], object], runs: int = 5) -> float:
+    return statistics.median(time_s(action) for _ in range(runs))
+
+
+def controls_s(url: str, folder: Path) -> dict[str, float]:
+    def control(words: str) -> str:
+        command = [*SHOAL, "worker", *words.split(), "--dir", folder]
+        return subprocess.run(command, capture_output=True, text=True).stdout
+
+    def expect(words: str, state: str) -> None:
+        assert state in (said := control(words)), said
+
+    def until_serving() -> None:
+        until_s = time.monotonic() + 120
+        while " serving " not in (said := control("status")):
+            assert time.monotonic() < until_s, said
+
+    steps = {
+        "shoal worker status": partial(expect, "status", "serving"),
+        "shoal worker pause 2h": partial(expect, "pause 2h", "paused until"),
+        "shoal worker resume": partial(expect, "resume", "The worker is"),
+        "and until `status` says that it serves again": until_serving,
+    }
+    command = [*SHOAL, "worker", url, "--budget=100MB", "--on-battery", "--priority=normal", "--dir", folder]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as worker:
+        try:
+            until_serving()
+            rounds = [{what: time_s(step) for what, step in steps.items()} for _ in range(5)]
+        finally:
+            worker.kill()
+    return {what: statistics.median(each[what] for each in rounds) for what in steps}
+
+
+def show(times_s: dict[str, float]) -> None:
+    for what, took_s in times_s.items():
+        print(f"  {took_s:.3f} s  {what}", flush=True)
 
 
 def longest_waits_s(front_url: str, dispatcher_url: str) -> list[float]:
@@ -62,8 +100,10 @@ def measure(coordinator: LocalCoordinator, devices: int) -> None:
     own, url, key = coordinator.settings, coordinator.url, admin_key(coordinator.settings)
     dispatcher_url = own.public_url("ws", own.public_port("dispatcher"))
 
-    def cpus_s() -> list[float]:
-        return [sum(child(coordinator, word).cpu_times()[:2]) for word in ("shoal.front", "dispatcher")]
+    def cpus_s() -> np.ndarray:
+        return np.array(
+            [sum(child(coordinator, word).cpu_times()[:2]) for word in ("shoal.front", "dispatcher")]
+        )
 
     def get(query: str) -> bytes:
         with urllib.request.urlopen(
@@ -77,19 +117,20 @@ def measure(coordinator: LocalCoordinator, devices: int) -> None:
     until_s = time.monotonic() + 600
     while (states := json.loads(get("limit=0"))["states"]).get("serving", 0) < 0.99 * devices:
         assert time.monotonic() < until_s, states
-        time.sleep(5)
-    time.sleep(min(devices / 1000, 20))  # Their last probes.
+        time.sleep(2)
+    time.sleep(min(devices / 1000, 10))  # Their last probes.
     whole = get("")
     assert len(json.loads(whole)["devices"]) == devices
     times_s = {f"GET /v1/devices?{query}": median_s(partial(get, query)) for query in ("limit=50", "")}
     times_s |= {f"shoal devices {options}": median_s(partial(run, options)) for options in OPTIONS}
-    wholes_s = {f"shoal devices {options}": median_s(partial(run, options)) for options in WHOLE_LISTS}
+    wholes_s = {f"shoal devices {options}": median_s(partial(run, options), 3) for options in WHOLE_LISTS}
     print(f"{devices:,} devices, whose list has {len(whole):,} bytes")
-    for what, time_s in (times_s | wholes_s).items():
-        print(f"  {time_s:.3f} s  {what}")
+    show(times_s | wholes_s)
     before_s = cpus_s()
-    median_s(partial(get, "limit=50"))
-    front_s, dispatcher_s = ((now - before) / 5 for now, before in zip(cpus_s(), before_s, strict=True))
+    took_s = time_s(partial(median_s, partial(get, "limit=50")))
+    after_s = cpus_s()
+    time.sleep(took_s)  # What they use without a list is taken off.
+    front_s, dispatcher_s = ((after_s - before_s) - (cpus_s() - after_s)) / 5
     print(f"  CPU for one list: {front_s:.2f} s at the front, and {dispatcher_s:.2f} s at each dispatcher")
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
         usual_s = pool.submit(longest_waits_s, url, dispatcher_url).result()
@@ -98,6 +139,7 @@ def measure(coordinator: LocalCoordinator, devices: int) -> None:
             get("")
     for who, before_s, during_s in zip(("front", "dispatcher"), usual_s, watching.result(), strict=True):
         print(f"  The {who}'s slowest answer: {before_s * 1000:.0f} ms before, and {during_s * 1000:.0f} now")
+    show(controls_s(url, own.dir.parent / "worker"))
     assert max(times_s.values()) < MOST_S and max(watching.result()) < max(usual_s) + MOST_HELD_S
 
 

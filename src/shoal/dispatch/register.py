@@ -5,9 +5,11 @@ It works only when it is asked, a page at a time, so no row waits for a whole li
 
 import math
 from collections import OrderedDict
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
+from operator import attrgetter
 
 import msgspec
+import numpy as np
 from msgspec.structs import asdict
 
 from shoal.dispatch.devices.bars import Bars
@@ -17,13 +19,22 @@ from shoal.dispatch.devices.pace import SHORTEST_S
 from shoal.dispatch.outbox import Link
 from shoal.dispatch.tables import Seats
 from shoal.wire.listing_messages import DevicePage, ListDevices, ListedDevice
-from shoal.wire.market_messages import Grant
 
-PAGE_DEVICES, PAGE_SLICES = 200, 4000
+PAGE_DEVICES, PAGE_SLICES = 1000, 1000
 REMEMBERED = 10_000  # Offenders, and as many that rest.
 LONGEST_REST_S = 86_400  # Nobody hears of a worker that is stopped while it rests.
 UNNEEDED_S = 60
-NO_GRANT = Grant("", [])
+
+# By the field of a listed device that shows it.
+_ATTRIBUTES = {
+    "name": "name",
+    "owner": "owner",
+    "address": "address",
+    "network": "domain",
+    "version": "release",
+    "budget_bytes": "budget_bytes",
+}
+_ABSENT = State.ABSENT  # On Python 3.11 a member is slow to look up in its class.
 
 
 class Sighting(msgspec.Struct, gc=False):
@@ -80,15 +91,12 @@ class Register:
         elif link not in self._unlisted:
             remembered = self._offenders.keys() | self._resting.keys()
             self._unlisted[link] = [*self._devices, *(id for id in remembered if id not in self._devices)]
-        unlisted, slices = self._unlisted[link], 0
-        connected, gone = list[ConnectedDevice](), list[ListedDevice]()
-        while unlisted and len(connected) + len(gone) < PAGE_DEVICES and slices < PAGE_SLICES:
-            if device := self._devices.get(id := unlisted.pop()):
-                connected.append(device)
-                slices += len(device.grant.slots) if device.grant and "slices" in wish.texts else 0
-            elif listed := self._describe_gone(id, now):
-                gone.append(listed)
-        link.send(DevicePage([*self._describe(connected, wish.texts, now), *gone]))
+        unlisted, page = self._unlisted[link], list[ListedDevice]()
+        while unlisted and not page:
+            ids = unlisted[-self._page_length(unlisted, wish) :]
+            del unlisted[-len(ids) :]
+            page = self._describe(ids, wish.details, now)
+        link.send(DevicePage(page))
 
     def on_link_closed(self, link: Link) -> None:
         self._unlisted.pop(link, None)
@@ -101,35 +109,50 @@ class Register:
             self._banned.discard(self._offenders.popitem(last=False)[0])
         return offender
 
-    def _describe(
-        self, devices: list[ConnectedDevice], texts: frozenset[str], now: float
-    ) -> Iterator[ListedDevice]:
-        seats, seat, names = self._seats, [device.seat for device in devices], self.slice_names
-        trips_ms = (1000 * seats.trip_s[seat]).round(1).tolist()
-        rates = (1 / (seats.proof_s[seat] + seats.expert_s[seat]).clip(SHORTEST_S)).round(1).tolist()
+    def _page_length(self, unlisted: list[str], wish: ListDevices) -> int:
+        if "slices" not in wish.details:
+            return PAGE_DEVICES
+        slices = 0
+        for length, id in enumerate(reversed(unlisted[-PAGE_DEVICES:]), 1):
+            if (device := self._devices.get(id)) and device.grant:
+                slices += len(device.grant.slots)
+            if slices >= PAGE_SLICES:
+                return length
+        return PAGE_DEVICES
+
+    def _describe(self, ids: list[str], details: frozenset[str], now: float) -> list[ListedDevice]:
+        """A field at a time, and only those that are wanted: most of the cost is in cache misses."""
+        found = list(map(self._devices.get, ids))
+        devices = list(filter(None, found))
+        seats, seat, names = self._seats, np.array([each.seat for each in devices], int), self.slice_names
         idles_s = (now - seats.called_at[seat]).astype(int).tolist()
-        for device, trip_ms, pieces_per_s, idle_s in zip(devices, trips_ms, rates, idles_s, strict=True):
-            grant = device.grant if device.grant and "slices" in texts else NO_GRANT
-            listed = ListedDevice(
-                device.id,
-                _state(device, idle_s, now),
-                grant.idle_reason,
-                device.name if "name" in texts else "",
-                device.owner if "owner" in texts else "",
-                device.address if "address" in texts else "",
-                device.domain if "network" in texts else "",
-                device.release if "version" in texts else "",
-                device.budget_bytes,
-                [names.get(slice_hash, slice_hash) for _, slice_hash in grant.slots],
-                trip_ms if trip_ms < math.inf else None,
-                pieces_per_s if device.pace.measured else None,
-                idle_s,
-            )
-            if offender := self._offenders.get(device.id):
+        page = [
+            ListedDevice(device.id, _state(device, idle_s, now), idle_s=idle_s)
+            for device, idle_s in zip(devices, idles_s, strict=True)
+        ]
+        for field in details & _ATTRIBUTES.keys():
+            for listed, value in zip(page, map(attrgetter(_ATTRIBUTES[field]), devices), strict=True):
+                setattr(listed, field, value)
+        if "slices" in details:
+            for listed, device in zip(page, devices, strict=True):
+                if grant := device.grant:
+                    listed.reason = grant.idle_reason
+                    listed.slices = tuple([names.get(hash, hash) for _, hash in grant.slots])
+        if "round_trip_ms" in details:
+            for listed, trip_ms in zip(page, (1000 * seats.trip_s[seat]).round(1).tolist(), strict=True):
+                listed.round_trip_ms = trip_ms if trip_ms < math.inf else None
+        if "pieces_per_s" in details:
+            rates = (1 / (seats.proof_s[seat] + seats.expert_s[seat]).clip(SHORTEST_S)).round(1).tolist()
+            for listed, device, pieces_per_s in zip(page, devices, rates, strict=True):
+                listed.pieces_per_s = pieces_per_s if device.pace.measured else None
+        suspects = (self._offenders.keys() & ids) | (self._bars.devices & ids)
+        for listed in [each for each in page if each.device in suspects]:
+            if offender := self._offenders.get(listed.device):
                 listed.offences, listed.offence = offender.offences, offender.offence
-            if barred_s := self._bars.left_s(device.id, now):
+            if barred_s := self._bars.left_s(listed.device, now):
                 listed.state, listed.barred_s = "barred", math.ceil(barred_s)
-            yield listed
+        gone = [self._describe_gone(id, now) for id, device in zip(ids, found, strict=True) if device is None]
+        return [*page, *filter(None, gone)]
 
     def _describe_gone(self, id: str, now: float) -> ListedDevice | None:
         rester, left_at = self._resting.get(id, (None, -math.inf))
@@ -147,7 +170,7 @@ def seen(device: ConnectedDevice) -> Sighting:
 def _state(device: ConnectedDevice, idle_s: int, now: float) -> str:
     if device.leaving:
         return "leaving"
-    if device.state is State.ABSENT or device.leases.expired(now):
+    if device.state is _ABSENT or device.leases.expired(now):
         return "silent"
     if device.state in IN_DOUBT:
         return "slow"

@@ -19,7 +19,19 @@ STATES = (
     "gone",
 )
 SORTS = "state", "offences", "slow", "fast", "far", "idle", "slices", "budget", "owner", "address", "version"
-TEXTS = frozenset({"name", "owner", "address", "network", "version", "slices"})
+DETAILS = frozenset(
+    {
+        "name",
+        "owner",
+        "address",
+        "network",
+        "version",
+        "budget_bytes",
+        "slices",
+        "round_trip_ms",
+        "pieces_per_s",
+    }
+)
 
 
 class ListedDevice(msgspec.Struct, array_like=True, gc=False):
@@ -34,7 +46,7 @@ class ListedDevice(msgspec.Struct, array_like=True, gc=False):
     network: str = ""
     version: str = ""
     budget_bytes: int = 0
-    slices: list[str] = []
+    slices: tuple[str, ...] = ()
     round_trip_ms: float | None = None
     pieces_per_s: float | None = None
     idle_s: int | None = None  # None once it is not connected.
@@ -48,7 +60,7 @@ class ListDevices(Message):
     """Asks for the next page of this link's list."""
 
     # A page's cost is mostly in these, so a front first asks for those that it filters or sorts by.
-    texts: frozenset[str] = TEXTS
+    details: frozenset[str] = DETAILS
     only: list[str] | None = None  # The ids to list. It counts in a link's first message.
 
 

@@ -1,6 +1,7 @@
 """Devices that failed a check. Each offence bars a device for longer."""
 
 from collections import OrderedDict
+from collections.abc import KeysView
 
 from shoal.dispatch import limits
 
@@ -12,6 +13,11 @@ LONGEST_BAR_S = 86_400.0
 class Bars:
     def __init__(self) -> None:
         self._bars: OrderedDict[str, tuple[float, float]] = OrderedDict()  # The longest yet, and the end.
+
+    @property
+    def devices(self) -> KeysView[str]:
+        """Also those whose bars have ended."""
+        return self._bars.keys()
 
     def left_s(self, device: str, now: float) -> float:
         return max(0.0, self._bars[device][1] - now) if device in self._bars else 0.0

@@ -16,7 +16,7 @@ from msgspec.structs import asdict
 from shoal.addresses import read_address
 from shoal.cluster.bans import Bans
 from shoal.ledger.labels import likeness, tidy
-from shoal.wire.listing_messages import SORTS, STATES, TEXTS, ListedDevice
+from shoal.wire.listing_messages import DETAILS, SORTS, STATES, ListedDevice
 
 _RANKS = {state: rank for rank, state in enumerate(STATES)}
 _ORDERS: dict[str, Callable[[ListedDevice], Any]] = {
@@ -32,6 +32,12 @@ _ORDERS: dict[str, Callable[[ListedDevice], Any]] = {
     "address": attrgetter("address"),
     "version": attrgetter("version"),
 }
+_SORTED_BY = {
+    "slow": "pieces_per_s",
+    "fast": "pieces_per_s",
+    "far": "round_trip_ms",
+    "budget": "budget_bytes",
+}
 
 
 class DeviceList:
@@ -41,39 +47,39 @@ class DeviceList:
         self._devices: dict[str, ListedDevice] = {}
 
     def add(self, dispatcher: str, devices: list[ListedDevice]) -> None:
+        """The worst news counts, and then the dispatcher that last called it, which knows its speed."""
         for new in devices:
             new.dispatcher = dispatcher
-            if (known := self._devices.setdefault(new.device, new)) is not new:
-                kept = self._devices[new.device] = new if _rank(new) < _rank(known) else known
-                if new.offences or known.offences:
-                    kept.offences, kept.offence = new.offences + known.offences, new.offence or known.offence
+            if (known := self._devices.setdefault(new.device, new)) is new:
+                continue
+            if new.state != known.state:
+                is_replaced = _RANKS[new.state] < _RANKS[known.state]
+            else:
+                is_replaced = new.idle_s is not None and (known.idle_s is None or new.idle_s < known.idle_s)
+            if is_replaced:
+                self._devices[new.device] = new
+            if new.offences or known.offences:
+                kept = self._devices[new.device]
+                kept.offences, kept.offence = new.offences + known.offences, new.offence or known.offence
 
     def in_parts(self, size: int) -> Iterator[list[ListedDevice]]:
         """With every banned id, even if no dispatcher remembers it. A deed's name has a slash."""
-        unseen = [id for id in self._bans.devices if id not in self._devices and "/" not in id]
-        devices = [*self._devices.values(), *(ListedDevice(id, "gone") for id in unseen)]
-        for start in range(0, len(devices), size):
-            some = devices[start : start + size]
-            for each in filter(self._is_banned, some):
-                each.state = "banned"
+        for id in self._bans.devices:
+            if "/" not in id:
+                self._devices.setdefault(id, ListedDevice(id, "")).state = "banned"
+        devices = iter(self._devices.values())
+        while some := list(islice(devices, size)):
+            for each in some:
+                if each.idle_s is None and self._bans.has_address(read_address(each.address)):
+                    each.state = "banned"
             yield [each for each in some if each.state != "gone" or each.offences]
 
-    def fill_in(self, devices: list[ListedDevice]) -> None:
-        """Gives them their texts. One that has just left keeps what it has."""
+    def fill_in(self, devices: list[ListedDevice], details: frozenset[str]) -> None:
+        """One that has just left keeps what it has."""
         for each in devices:
             if whole := self._devices.get(each.device):
-                for field in (*TEXTS, "reason"):
+                for field in (*details, "reason"):
                     setattr(each, field, getattr(whole, field))
-
-    def _is_banned(self, each: ListedDevice) -> bool:
-        if each.device in self._bans.devices:
-            return True
-        return each.idle_s is None and self._bans.has_address(read_address(each.address))
-
-
-def _rank(each: ListedDevice) -> tuple[int, float]:
-    """The worst news counts, and then the dispatcher that last called the device, which knows its speed."""
-    return _RANKS[each.state], math.inf if each.idle_s is None else each.idle_s
 
 
 class Query(msgspec.Struct, forbid_unknown_fields=True, dict=True):
@@ -113,10 +119,10 @@ class Query(msgspec.Struct, forbid_unknown_fields=True, dict=True):
         return len(packed) == len(first) and first <= packed <= last
 
     @property
-    def texts(self) -> frozenset[str]:
+    def details(self) -> frozenset[str]:
         """Those that it reads."""
         given = {field for field, value in asdict(self).items() if value}
-        return TEXTS & {*given, self.sort, self.slice and "slices"}
+        return DETAILS & {*given, _SORTED_BY.get(self.sort, self.sort), self.slice and "slices"}
 
     def select(self, devices: list[ListedDevice]) -> list[ListedDevice]:
         """Those that match, in order. One sort of the whole fleet would hold the loop."""
@@ -135,7 +141,8 @@ class Query(msgspec.Struct, forbid_unknown_fields=True, dict=True):
         for wanted, passes in tests:
             if wanted:
                 devices = list(filter(passes, devices))
-        return sorted(devices, key=self._place)
+        # Two sorts by plain keys take a third as long as one by pairs.
+        return sorted(sorted(devices, key=attrgetter("device")), key=_ORDERS[self.sort])
 
     def merge(self, parts: list[list[ListedDevice]]) -> Iterator[ListedDevice]:
         return islice(heapq.merge(*parts, key=self._place), self.limit)

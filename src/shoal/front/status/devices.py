@@ -20,12 +20,12 @@ from shoal.front import errors
 from shoal.front.accounts.admin import AdminRoutes
 from shoal.front.status.device_list import DeviceList, Query
 from shoal.wire.cluster_map import Process
-from shoal.wire.listing_messages import TEXTS, DevicePage, ListDevices, ListedDevice
+from shoal.wire.listing_messages import DETAILS, DevicePage, ListDevices, ListedDevice
 from shoal.wire.peers import Dialer, Link
 
 PATH = "/v1/devices"
 SILENT_S = 2.0  # A dispatcher that sends no page for so long is named, and not waited for.
-SHORT_LIST = 1000  # For no more devices, texts are fetched once it is known which are shown.
+SHORT_LIST = 1000  # For no more devices, details are fetched once it is known which are shown.
 DEVICES_A_TURN = 1000  # Of the loop.
 
 _encode = msgspec.json.Encoder().encode
@@ -50,7 +50,7 @@ class DeviceRoutes:
             self._role.map.dispatchers,
             query.limit is not None and query.limit <= SHORT_LIST,
         )
-        fleet = await self._ask_all(dispatchers, ListDevices(query.texts if is_short else TEXTS))
+        fleet = await self._ask_all(dispatchers, ListDevices(query.details if is_short else DETAILS))
         parts, states = list[list[ListedDevice]](), Counter[str]()
         for some in fleet.in_parts(DEVICES_A_TURN):
             parts.append(query.select(some))
@@ -61,7 +61,7 @@ class DeviceRoutes:
             names = {each.dispatcher for each in first}
             theirs = [each for each in dispatchers if each.name in names]
             wholes = await self._ask_all(theirs, ListDevices(only=[each.device for each in first]))
-            wholes.fill_in(first)
+            wholes.fill_in(first, DETAILS - query.details)
             devices, unanswered = iter(first), unanswered + wholes.unanswered
         head = {"total": states.total(), "states": states, "unanswered": sorted(set(unanswered))}
         return await _send(request, head, devices)
