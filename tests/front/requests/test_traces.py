@@ -4,6 +4,7 @@ import asyncio
 import json
 import logging
 import re
+from operator import attrgetter
 
 import pytest
 
@@ -105,6 +106,24 @@ async def test_a_slow_whole_reply_has_a_trailer_and_keeps_its_connection(rig: Ri
         assert re.fullmatch(rb"Server-Timing: .*total;dur=\d+\r\n", await reader.readline())
         assert await reader.readline() == b"\r\n"
     writer.close()
+
+
+@pytest.mark.parametrize("streams", [False, True])
+@pytest.mark.parametrize("route", BODIES)
+async def test_openais_client_gets_the_timings_in_the_body_if_it_asks(rig: Rig, monkeypatch, route, streams):
+    monkeypatch.setattr(senders, "LARGE_BYTES", -1)  # So a whole reply's headers leave first.
+
+    async def receipt(wish):
+        headers = {"Idempotency-Key": "id", "X-Timings": wish}
+        async with sdk(rig.urls[0]) as client:
+            create = attrgetter(f"{route.replace('/', '.')}.create")(client)
+            reply = await create(**{"model": "shoal"} | BODIES[route], stream=streams, extra_headers=headers)
+            ends = [getattr(each, "response", each) async for each in reply] if streams else [reply]
+        return [each.shoal for each in ends if hasattr(each, "shoal")][-1]
+
+    timed = await receipt("1")
+    assert sum(timed.pop("waits_ms").values()) > 0
+    assert timed == await receipt("0")
 
 
 async def test_a_job_keeps_its_timings_for_every_front(rig: Rig, logged):

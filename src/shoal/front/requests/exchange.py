@@ -22,6 +22,7 @@ from shoal.front.queue.line import Line, Place
 from shoal.front.requests.attempt import Attempt
 from shoal.front.requests.events import EventStream, OpenResponse
 from shoal.front.requests.trace import TIMING_HEADER, Trace
+from shoal.model.text.completion import Json
 from shoal.model.text.response import Format, Response
 
 # The error has to reach the client before the deadline, and a busy front's timers are late by a turn.
@@ -30,6 +31,9 @@ EARLY_SHARE, MIN_EARLY_S, MAX_EARLY_S = 0.1, 0.25, 1.0
 LONG_EARLY_SHARE, MAX_LONG_EARLY_S = 0.01, 5.0
 LINE_SILENT_S = 1.0  # A client that asks for it has its stream opened after so long in line.
 EVENT_TICKS = 30  # Some readers of responses give up after minutes of comments alone.
+# OpenAI's clients show no comment or trailer. It is not the default, since a retry's body then differs from
+# the first one's (journal/seeing-the-fleet.md).
+TIMINGS_IN_BODY = "X-Timings"
 
 
 Outlet = TypeVar("Outlet", bound=OpenResponse)
@@ -117,6 +121,13 @@ class Exchange:
 
     def timing(self) -> dict[str, str]:
         return {TIMING_HEADER: self.trace.server_timing()}
+
+    def add_timings(self, *ends: Json | str) -> None:
+        """To each receipt in these bodies or events, if the client has asked for that."""
+        if self.request.headers.get(TIMINGS_IN_BODY, "0").lower() not in ("0", "false"):
+            for end in ends:
+                if isinstance(end, dict) and (receipt := end.get("response", end).get("shoal")):
+                    receipt["waits_ms"] = self.trace.waits_ms()
 
     def begin(self, request_id: str) -> None:
         self.stage, self.trace.request_id = Stage.REPLY, request_id

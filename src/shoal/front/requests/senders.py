@@ -41,6 +41,7 @@ class WholeSender(Listener):
         heading, is_large = self._attempt.heading, self._attempt.weight.extra_bytes > LARGE_BYTES
         assert heading
         whole = format_of(dataclasses.replace(heading, listing=iter) if is_large else heading).whole(answers)
+        self._exchange.add_timings(whole)
         if is_large or self._exchange.outlet:
             padded = await self._exchange.open(PaddedJson, _headers(heading))
             await padded.send(whole)
@@ -119,9 +120,13 @@ class StreamSender(Listener):
 
     def end(self, index: int, answer: ChoiceAnswer) -> None:
         self._events.hold()  # So that the timings cost no write of their own.
-        self._events.send(self._format.end(index, answer))
+        last = self._format.end(index, answer)
+        self._exchange.add_timings(*last)
+        self._events.send(last)
 
     async def close(self, answers: list[ChoiceAnswer]) -> None:
         self._events.send_headers(self._exchange.timing())
         self._events.flush()
-        self._events.send(self._format.closing(answers))
+        closing = self._format.closing(answers)
+        self._exchange.add_timings(*closing)
+        self._events.send(closing)
