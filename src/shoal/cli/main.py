@@ -22,6 +22,7 @@ COMMANDS = {
     "coordinator": "Run one coordinator of a deployment.",
     "keys": "Manage the accounts' API keys.",
     "devices": "List devices, with their addresses, speeds and offences.",
+    "offenders": "List devices whose wrong results are in the ledger.",
     "ban": "Ban devices or addresses, or blank a public name.",
     "rotate": "Replace the admin key, the secret or the certificates.",
     "store": "Repair, back up or restore the store.",

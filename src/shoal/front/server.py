@@ -43,6 +43,7 @@ from shoal.front.requests.prompts import Prompts
 from shoal.front.requests.replies import Replies
 from shoal.front.sites import Sites
 from shoal.front.status import devices
+from shoal.front.status.devices import DeviceRoutes
 from shoal.front.status.reports import ReadRoutes
 from shoal.front.traffic import Traffic
 from shoal.store import cadence
@@ -105,6 +106,7 @@ class Front:
         admin = self._admin = AdminRoutes(store, accounts, self._usage, lambda: admin_key(role.settings))
         self._reports = ReadRoutes(role, around, accounts, admin, prompts, self._completions, self._obstacle)
         app.add_routes(self._reports.routes())
+        app.add_routes(DeviceRoutes(role, admin, credits).routes())
         app.add_routes(credits.routes())
         app.add_routes(self._deeds.routes())
         app.add_routes(admin.routes())

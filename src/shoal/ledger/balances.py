@@ -5,7 +5,7 @@ import contextlib
 import heapq
 import time
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable, Iterable
 from dataclasses import dataclass, field, replace
 from functools import cached_property
@@ -50,6 +50,14 @@ class DayCredit(msgspec.Struct):
 
 class DeviceCredit(Volunteer):
     days: list[DayCredit]
+
+
+class Offender(msgspec.Struct):
+    device: str
+    name: str
+    owner: str
+    refused: int  # Pieces.
+    last_day: str
 
 
 class Owner(msgspec.Struct):
@@ -104,6 +112,20 @@ class BalanceView:
             await asyncio.sleep(0)  # Replies stream through this process too.
         return counts
 
+    async def recent_days(self, devices: set[str]) -> AsyncIterator[tuple[str, dict[str, Count]]]:
+        """What each day's open batches add."""
+        earlier = defaultdict[str, Count](Count)
+        for day, batch in self.until.items():
+            counts = await self.recent_counts(devices, batch)
+            added = {
+                device: Count(
+                    count.credited - earlier[device].credited, count.refused - earlier[device].refused
+                )
+                for device, count in counts.items()
+            }
+            yield day, added
+            earlier |= counts
+
     async def totals(self, devices: set[str]) -> dict[str, int]:
         totals = {device: self.folded.totals.get(device, 0) for device in devices}
         for device, count in (await self.recent_counts(devices, self.recent)).items():
@@ -148,6 +170,26 @@ class Balances:
         await self._rankings.ask(None, share=0)
         return self._owners[:n]
 
+    async def offenders(self, days: int) -> list[Offender]:
+        """All who had pieces refused today, or on so many days before. The latest come first."""
+        refused, last_days = Counter[str](), dict[str, str]()
+        since = records.day_of(time.time() - days * 86_400)
+
+        def add(day: str, counts: dict[str, Count]) -> None:
+            for device, count in counts.items():
+                if count.refused and day >= since:
+                    refused[device] += count.refused
+                    last_days[device] = max(day, last_days.get(device, day))
+
+        async with self._turn() as view:
+            shards = [int(key.removeprefix(records.SHARDS)) for key in view.folded.shards]
+            await self._read_days(view.folded, shards, since, lambda _, day, counts: add(day, counts))
+            liars = [pieces for run, pieces in view.recent.runs.items() if run[16:] == records.REFUSALS]
+            async for day, counts in view.recent_days(set().union(*liars)):
+                add(day, counts)
+        latest = sorted(refused, key=lambda id: (last_days[id], refused[id], id), reverse=True)
+        return [Offender(id, view.name(id), view.owner(id), refused[id], last_days[id]) for id in latest]
+
     async def _answer_pages(self, asked: list[tuple[str, int]]) -> list[dict[str, int]]:
         async with self._turn() as view:
             pages = {each: view.page(*each) for each in set(asked)}
@@ -161,17 +203,14 @@ class Balances:
     async def _answer_devices(self, devices: list[str]) -> list[DeviceCredit]:
         async with self._turn() as view:
             days = await self._folded_days(view.folded, set(devices))
-            recent: dict[str, Count] = {}
-            for day, batch in view.until.items():
-                earlier, recent = recent, await view.recent_counts(set(devices), batch)
-                for device, count in recent.items():
-                    known = earlier.get(device, Count())
-                    days[device][day].add(
-                        Count(count.credited - known.credited, count.refused - known.refused)
-                    )
+            recent = Counter[str]()
+            async for day, its in view.recent_days(set(devices)):
+                for device, count in its.items():
+                    days[device][day].add(count)
+                    recent[device] += count.credited
 
         def credit(device: str) -> DeviceCredit:
-            total = view.folded.totals.get(device, 0) + recent.get(device, Count()).credited
+            total = view.folded.totals.get(device, 0) + recent[device]
             counts = sorted(days[device].items())
             history = [DayCredit(day, n.credited, n.refused) for day, n in counts if n != Count()]
             return DeviceCredit(device, total, view.name(device), view.owner(device), history)
@@ -200,6 +239,18 @@ class Balances:
             for device in by_shard[index]:
                 days[device][day].add(counts.get(device, Count()))
 
+        await self._read_days(folded, by_shard, since, add)
+        return days
+
+    async def _read_days(
+        self,
+        folded: Folded,
+        shards: Iterable[int],
+        since: str,
+        add: Callable[[int, str, dict[str, Count]], None],
+    ) -> None:
+        """Each shard's last day, and its others from `since` on. A day may come in several parts."""
+
         async def read_shard(index: int) -> None:
             shard, prefix = folded.shards[records.shard_key(index)], records.days_prefix(index)
             add(index, shard.day, shard.counts)
@@ -209,8 +260,7 @@ class Balances:
                     add(index, day, decode(record, dict[str, Count]))
                     await asyncio.sleep(0)
 
-        await for_each(by_shard, read_shard)
-        return days
+        await for_each(shards, read_shard)
 
     @contextlib.asynccontextmanager
     async def _turn(self) -> AsyncIterator[BalanceView]:

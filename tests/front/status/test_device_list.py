@@ -1,11 +1,12 @@
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from shoal.cluster.bans import Bans
 from shoal.cluster.secrets import admin_key
 from shoal.front.status.device_list import DeviceList, Query
 from shoal.wire.bearer import bearer
-from shoal.wire.listing_messages import SORTS, ListedDevice
+from shoal.wire.listing_messages import DETAILS, SORTS, ListedDevice
 
 
 def joined(*accounts, bans=Bans()):  # noqa: B008
@@ -64,6 +65,28 @@ def test_filters_and_orders(query, ids):
     assert [
         each.device for each in query.merge([query.select(FLEET[:2]), query.select(FLEET[2:])])
     ] == ids.split()
+
+
+@pytest.mark.parametrize(
+    "wishes",
+    [
+        *({"sort": sort} for sort in SORTS),
+        *({field: "2"} for field in ("owner", "name", "network", "version", "slice")),
+        {"address": "::2"},
+    ],
+    ids=str,
+)
+def test_a_query_asks_for_each_detail_that_it_reads(wishes):
+    def chosen(numbers, details):
+        devices = [
+            ListedDevice(id, "serving", "", *[f"{n}"] * 2, f"::{n}", *[f"{n}"] * 2, n, (f"{n}",) * n, n, n, n)
+            for id, n in zip("abc", numbers, strict=True)
+        ]
+        blanks = {field: getattr(ListedDevice("", ""), field) for field in DETAILS - details}
+        return [each.device for each in query.select([replace(each, **blanks) for each in devices])]
+
+    query = Query(**wishes)
+    assert chosen([2, 3, 1], query.details) == chosen([2, 3, 1], DETAILS)
 
 
 @pytest.mark.parametrize("sort", SORTS)

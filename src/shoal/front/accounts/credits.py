@@ -16,7 +16,7 @@ from shoal.cluster.public.strangers import Visit
 from shoal.errors import BadInput
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response
-from shoal.ledger.balances import Balances, DeviceCredit
+from shoal.ledger.balances import Balances, DeviceCredit, Offender
 from shoal.store.base import Store, StoreAway
 
 CPU_SHARE = 0.1
@@ -43,6 +43,10 @@ class Credits:
     async def of(self, device: str, request: web.Request | None = None) -> DeviceCredit:
         async with self._reading("devices", request):
             return await self._balances.of(device)
+
+    async def offenders(self, days: int) -> list[Offender]:
+        async with self._reading("offenders", None):
+            return await self._balances.offenders(days)
 
     @contextlib.asynccontextmanager
     async def _reading(self, route: str, request: web.Request | None) -> AsyncIterator[None]:

@@ -1,6 +1,6 @@
 """The route behind `shoal devices`. It asks every dispatcher, so the list costs nothing until it is wanted.
 
-journal/seeing-the-fleet.md says why the leader is not asked.
+journal/seeing-the-fleet.md says why the leader is not asked. `shoal offenders` reads the ledger instead.
 """
 
 import asyncio
@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Iterator
 from functools import partial
 from itertools import islice
+from typing import Annotated, TypeVar
 
 import msgspec
 from aiohttp import web
@@ -18,7 +19,10 @@ from shoal.cluster.role import Role
 from shoal.errors import BadInput
 from shoal.front import errors
 from shoal.front.accounts.admin import AdminRoutes
+from shoal.front.accounts.credits import Credits
+from shoal.front.http import json_response
 from shoal.front.status.device_list import DeviceList, Query
+from shoal.ledger.balances import HISTORY_DAYS
 from shoal.wire.cluster_map import Process
 from shoal.wire.listing_messages import DETAILS, DevicePage, ListDevices, ListedDevice
 from shoal.wire.peers import Dialer, Link
@@ -28,22 +32,36 @@ SILENT_S = 2.0  # A dispatcher that sends no page for so long is named, and not 
 SHORT_LIST = 1000  # For no more devices, details are fetched once it is known which are shown.
 DEVICES_A_TURN = 1000  # Of the loop.
 
+T = TypeVar("T")
+
 _encode = msgspec.json.Encoder().encode
 
 
+class Span(msgspec.Struct, forbid_unknown_fields=True):
+    days: Annotated[int, msgspec.Meta(ge=0, le=HISTORY_DAYS)] = 7
+
+
+def _read_query(request: web.Request, kind: type[T]) -> T:
+    try:
+        return msgspec.convert(dict(request.query), kind, strict=False)
+    except msgspec.ValidationError as error:
+        raise BadInput(f"bad query: {str(error)[:300]}") from None
+
+
 class DeviceRoutes:
-    def __init__(self, role: Role, admin: AdminRoutes) -> None:
-        self._role, self._admin = role, admin
+    def __init__(self, role: Role, admin: AdminRoutes, credits: Credits) -> None:
+        self._role, self._admin, self._credits = role, admin, credits
 
     def routes(self) -> list[web.RouteDef]:
-        return [web.get(PATH, self._list, allow_head=False)]
+        return [web.get(PATH, self._list, allow_head=False), web.get("/v1/offenders", self._offenders)]
+
+    async def _offenders(self, request: web.Request) -> web.Response:
+        await self._admin.check(request)
+        return json_response({"offenders": await self._credits.offenders(_read_query(request, Span).days)})
 
     async def _list(self, request: web.Request) -> web.StreamResponse:
         await self._admin.check(request)
-        try:
-            query = msgspec.convert(dict(request.query), Query, strict=False)
-        except msgspec.ValidationError as error:
-            raise BadInput(f"bad query: {str(error)[:300]}") from None
+        query = _read_query(request, Query)
         if self._role.map is None:
             raise errors.unavailable("it has not joined its cluster yet")
         dispatchers, is_short = (

@@ -18,7 +18,6 @@ from shoal.front.engines.chat import ChatSurroundings
 from shoal.front.http import bearer_key, json_response
 from shoal.front.requests.completions import Completions
 from shoal.front.requests.prompts import Prompts
-from shoal.front.status.devices import DeviceRoutes
 from shoal.front.status.figures import Figures
 from shoal.front.status.metrics import Sample
 from shoal.front.status.overview import survey
@@ -78,7 +77,6 @@ class ReadRoutes:
             web.get("/v1/status", self._status),
             web.get("/v1/traffic", self._recent_traffic),
             web.get("/v1/directory", self._directory),
-            *DeviceRoutes(self._role, self._admin).routes(),
             web.get("/metrics", self._metrics),
             web.get("/healthz", self._alive),
             web.get("/readyz", self._ready),
