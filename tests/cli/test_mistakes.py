@@ -146,3 +146,11 @@ def test_a_workers_controls_load_none_of_its_slow_libraries(tmp_path):
     command = [sys.executable, "-X", "importtime", "-m", "shoal", "worker", "status", "--dir", tmp_path]
     said = subprocess.run(command, capture_output=True, text=True).stderr
     assert "no worker has run" in said and not {"numpy", "aiohttp"} & set(said.split())
+
+
+@pytest.mark.parametrize(
+    ("line", "advice"),
+    [("stauts", "none of status, pause"), ("http://127.0.0.1:1 --monthly-traffic 500", "mean 500GB?")],
+)
+async def test_a_volunteers_slip_gets_advice(line, advice):
+    assert advice in (await shoal("worker", *line.split())).output

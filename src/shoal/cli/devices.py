@@ -23,7 +23,7 @@ FIELDS = "device", "state", "owner", "name", "address", "network", "version"
 @click.option("--address", help="An address, or a range such as 192.0.2.0/24.")
 @click.option("--network", help="As the list names it.")
 @click.option("--version", help="The worker's release.")
-@click.option("--slice", help="A slice's name, to list its holders.")
+@click.option("--slice", help="A slice's name, or 'layer 3', to list its holders.")
 @click.option("--sort", type=click.Choice(SORTS), help="What comes first. By default, the worst state.")
 @click.option("--limit", type=click.IntRange(min=0), help=f"By default {TABLE_ROWS}, or all with --json.")
 @json_option
@@ -65,6 +65,6 @@ def _row(device: dict[str, Any]) -> list[object]:
 
 
 def _show_one(device: dict[str, Any]) -> None:
-    for field, value in (device | {"slices": ", ".join(device["slices"])}).items():
+    for field, value in (device | {"slices": "; ".join(device["slices"])}).items():
         if value not in (None, ""):
             click.echo(printable(f"{field}: {value}"))

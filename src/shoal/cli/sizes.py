@@ -11,6 +11,9 @@ _SIZE = re.compile(r"\s*(\d+(?:\.\d+)?|\.\d+)\s*(?:([kmgt])(i?))?b?\s*", re.IGNO
 class ByteSize(click.ParamType[int]):
     name = "size"
 
+    def __init__(self, least_bytes: int = 1) -> None:
+        self._least_bytes = least_bytes  # Any less is taken for a number whose unit was forgotten.
+
     def convert(self, value: object, param: click.Parameter | None, ctx: click.Context | None) -> int:
         match = _SIZE.fullmatch(str(value))
         if match is None:
@@ -20,4 +23,6 @@ class ByteSize(click.ParamType[int]):
         size_bytes: float = float(number) * (1024 if binary else 1000) ** power
         if not 1 <= size_bytes <= MAX_BYTES:
             self.fail(f"{value!r} is not between one byte and 1024 TiB", param, ctx)
+        if size_bytes < self._least_bytes:
+            self.fail(f"{value!r} is only {size_bytes:.0f} bytes: did you mean {number}GB?", param, ctx)
         return round(size_bytes)

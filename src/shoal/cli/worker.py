@@ -35,12 +35,17 @@ from shoal.worker.traffic import Caps
 
 BYTES_PER_MBIT = 125_000
 
+_cap = ByteSize(least_bytes=10_000)
 _megabits = click.FloatRange(min=0, min_open=True)
 
 
 def _url(text: str) -> str:
     if text in CONTROLS:
         raise click.UsageError(f"put the options last: shoal worker {text} --dir FOLDER")
+    if text.isalpha():
+        raise click.UsageError(
+            f"{text!r} is no URL with https:// or http://, and none of {', '.join(CONTROLS)}"
+        )
     return coordinator_url(text)
 
 
@@ -108,10 +113,8 @@ def _own_command(ctx: click.Context) -> list[str]:
 @click.option("--memory-only", is_flag=True, help="Keep no slice on disk. Each start downloads them again.")
 @click.option("--up-mbit", type=_megabits, help="Limit on results sent, in Mbit/s.")
 @click.option("--down-mbit", type=_megabits, help="Limit on downloads, in Mbit/s.")
-@click.option(
-    "--daily-traffic", type=ByteSize(), help="Rest until midnight after this much, both ways: 20GB."
-)
-@click.option("--monthly-traffic", type=ByteSize(), help="The same until next month: 500GB.")
+@click.option("--daily-traffic", type=_cap, help="Rest until midnight after this much, both ways: 20GB.")
+@click.option("--monthly-traffic", type=_cap, help="The same until next month: 500GB.")
 @click.option(
     "--month-starts",
     type=click.IntRange(1, 31),

@@ -37,7 +37,9 @@ def test_bans_show_while_they_hold_whoever_remembers_the_device():
 
 
 FLEET = [
-    ListedDevice("a1", "serving", owner="Zoë", address="192.0.2.7", slices=["s"], pieces_per_s=9),
+    ListedDevice(
+        "a1", "serving", owner="Zoë", address="192.0.2.7", slices=("layer 13, experts 0-7",), pieces_per_s=9
+    ),
     ListedDevice("b1", "slow", name="Rig", address="2001:db8::1", network="AS1", pieces_per_s=2),
     ListedDevice("c1", "banned", version="0.2.1", offences=1),
 ]
@@ -54,7 +56,9 @@ FLEET = [
         ({"address": "192.0.2.0/24"}, "a1"),
         ({"address": "2001:DB8::/32"}, "b1"),
         ({"version": "0.2.1"}, "c1"),
-        ({"slice": "s"}, "a1"),
+        ({"slice": "layer 13, experts 0-7"}, "a1"),
+        ({"slice": "Layer 13 "}, "a1"),
+        ({"slice": "layer 1"}, ""),
         ({"sort": "slow"}, "b1 a1 c1"),
         ({"sort": "fast", "limit": 1}, "a1"),
     ],
@@ -95,7 +99,8 @@ def test_an_order_does_not_depend_on_who_answered_first(sort):
 
 
 @pytest.mark.parametrize(
-    "query", [{"state": "bad"}, {"address": "here"}, {"address": "f" * 24}, {"limit": -1}]
+    "query",
+    [{"state": "bad"}, {"address": "here"}, {"address": "f" * 24}, {"limit": -1}, {"device": "attic"}],
 )
 def test_a_filter_that_can_match_nothing_is_refused(query):
     with pytest.raises(msgspec.ValidationError):

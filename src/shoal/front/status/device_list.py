@@ -8,6 +8,7 @@ from ipaddress import ip_network
 from itertools import islice
 from operator import attrgetter
 from socket import AF_INET, AF_INET6, inet_pton
+from string import hexdigits
 from typing import Annotated, Any
 
 import msgspec
@@ -95,6 +96,10 @@ class Query(msgspec.Struct, forbid_unknown_fields=True, dict=True):
     limit: Annotated[int, msgspec.Meta(ge=0, le=10**9)] | None = None
 
     def __post_init__(self) -> None:
+        if not set(self.device.strip()) <= set(hexdigits):
+            raise ValueError(
+                "`device` takes an id or its start. Search by `name`, `owner` or `address` instead"
+            )
         if self.state and not set(self.state.split(",")) <= set(STATES):
             raise ValueError(f"`state` takes some of {','.join(STATES)}")
         if self.sort not in SORTS:
@@ -128,12 +133,13 @@ class Query(msgspec.Struct, forbid_unknown_fields=True, dict=True):
         """Those that match, in order. One sort of the whole fleet would hold the loop."""
         id, states = self.device.strip().lower(), self.state.split(",")
         owner, name = likeness(tidy(self.owner)), likeness(tidy(self.name))
+        slice = f"{likeness(tidy(self.slice))},"  # A layer's name ends at the first comma.
         tests: list[tuple[str, Callable[[ListedDevice], object]]] = [
             (id, lambda each: each.device.startswith(id)),
             (self.state, lambda each: each.state in states),
             (self.network, lambda each: each.network == self.network),
             (self.version, lambda each: each.version == self.version),
-            (self.slice, lambda each: self.slice in each.slices),
+            (self.slice, lambda each: any(f"{held},".startswith(slice) for held in each.slices)),
             (owner, lambda each: owner in likeness(tidy(each.owner))),
             (name, lambda each: name in likeness(tidy(each.name))),
             (self.address, self._is_in_range),
