@@ -9,12 +9,14 @@ left no line with its id. Of 89 metrics, 85 had their own name as their help.
 | --- | --- | --- | --- |
 | The leader, from dispatchers' reports | An address and offences in each report, which a new leader must take in for every device | A walk over the fleet in the loop that must keep the lead, and two more hops | No. It is also away just when an operator looks |
 | The store | A write for each change of state or speed | A scan | No. The store's load must not grow with the fleet |
-| The front asks each dispatcher | None | A connection to each, and a page of 200 devices for each turn of its loop | Yes |
+| The front asks each dispatcher | None | A connection to each, and a page of up to 1,000 devices for each turn of its loop | Yes |
 
 Only the last was built; the others were judged by reading. The front asks for each page, so a dispatcher needs no task and no flow control, and its core
 still does no I/O. The question is one more case after the test for rows, so the row's path is as it was.
 
-The price is that offences live in dispatchers' memory. The log and the ledger's refused pieces last longer.
+The price is that offences live in dispatchers' memory. The ledger's refused pieces last longer, but could be read only by one who knew the id.
+`shoal offenders` now scans its days for them, and nothing new is stored. It is a command of its own, since the list of devices must answer while the store is away.
+In a trial, four workers began to flip bits under load. After a restart of the cluster `shoal devices` had none of them, and `shoal offenders` all four.
 
 ### What a list costs
 
@@ -27,7 +29,14 @@ Each row is one run, so the times are noisy, and the CPU figures say more. The t
 | No stranger's pace for the admin key, two pages in flight, and sorting in parts | 1.76 s | 1.55 s | |
 | A page's speeds read from the tables at once | 0.93 s | 1.35 s | 0.59 s, 0.48 s |
 | Texts only for the devices that are shown, under twice the machine's load | 1.23 s | 1.30 s | 0.39 s, 0.36 s |
+| The same at a load of 200, beside a small cluster and a profiler | 1.04 s | 3.24 s | 0.42 s, 0.40 s |
+| Only the fields that the front ranks by, 1,000 to a page, and two plain sorts. All cores were still full | 0.67 s | 1.47 s | 0.20 s, 0.09 s |
 
+The last row's CPU leaves out what the processes use without a list, which the others include, so it overstates the gain. Old and new code in one process, without sockets,
+took 136 and 64 ms at a dispatcher, and 94 and 68 ms at the front (medians of five).
+
+Every row's command also compiled its libraries at each start, since that installation had no bytecode. With bytecode its CPU falls from 0.73 to 0.52 s, most of it to load aiohttp.
+`shoal worker status` loaded that and NumPy for nothing: without them it takes 0.44 s of CPU, against 1.3 s.
 I had not expected the first finding: the front gave the operator a third of its core, as it does any address without an API key.
 Python's start is 0.3 s of the command. Where dispatchers have their own cores, the front's 0.4 s and that should be all; this was not measured.
 While whole lists were read back to back, the front's slowest answer took 81 ms against 9, and a dispatcher's 31 ms against 13. Under the doubled load they were 192 against 15, and 105 against 44.
@@ -37,7 +46,8 @@ The next step would be to filter and rank at the dispatchers. That needs each de
 
 A retry's body equals the first one's, and programs compare them. Timings in the body would end that, or else be stored with the answer and describe another attempt.
 So they are in `Server-Timing`, which browsers show by themselves: a header, a stream's comment, or a trailer where the headers left long ago.
-OpenAI's clients show neither comments nor trailers, which is the cost. The log has the same figures under the request's id.
+OpenAI's clients show neither comments nor trailers, and nearly every reply of a large model has one of those. So a client may ask for them in the body, with `X-Timings: 1`,
+and gives up equal retries in that one field. A route to fetch them by id was the other way. It would need each front to remember them, and to be found again behind a balancer.
 
 The front already knew what each request was waiting for, to word a deadline's error. A trace now notes the time whenever that changes. Sampling at the
 front's tick would have touched fewer places, but resolves only seconds.

@@ -6,6 +6,7 @@ One real coordinator has two dispatchers, and every device is at both (`crowded_
 answer side by side. Each time is the median of five, or of three for a whole list. While that is read,
 another process keeps asking the front for /healthz, and a dispatcher for a WebSocket. Last, a real worker
 joins the fleet, and its `status`, `pause` and `resume` are timed.
+Let Python cache its bytecode, or each command compiles anew.
 """
 
 import asyncio

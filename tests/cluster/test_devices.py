@@ -6,7 +6,10 @@ import json
 import aiohttp
 import pytest
 
+from shoal.cluster.stores import EMBEDDED_NAME
+from shoal.ledger.writer import CreditWriter
 from shoal.model.experts.expert import compute
+from shoal.store.sqlite import SqliteStore
 from shoal.version import __version__
 from shoal.wire.bearer import bearer
 from shoal.wire.credentials import Credentials
@@ -93,16 +96,24 @@ async def test_a_worker_that_flips_bits_is_named(tmp_path):
         assert (await eventually(lambda: logged(cluster, "ban added")))[0]["subject"] == liar["device"]
         assert not logged(cluster, "forged")
 
+        store = SqliteStore(next(cluster.folder.rglob(EMBEDDED_NAME)), create=False)
+        (earlier := CreditWriter(store)).refuse("a" * 24, 4)  # As a dispatcher did before its restart.
+        await earlier.commit()
+        await store.close()
+        assert (await run("offenders")).splitlines()[1].split()[:2] == ["a" * 24, "4"]
+
         await run("worker", "pause", "2h", "--dir", cluster.folder / "workers" / "0")
         (resting,) = await listed_when(len, "--state", "resting")
         assert resting["device"] in [each["device"] for each in good]
 
         async with aiohttp.ClientSession(cluster.url) as session:
             for query, shown, status in (
-                ("", "", 401),
-                ("", "x" + key, 401),
-                ("?sort=up", key, 400),
-                ("?onwer=a", key, 400),
+                ("devices", "", 401),
+                ("devices", "x" + key, 401),
+                ("devices?sort=up", key, 400),
+                ("devices?onwer=a", key, 400),
+                ("offenders", "", 401),
+                ("offenders?days=93", key, 400),
             ):
-                async with session.get(f"/v1/devices{query}", headers=bearer(shown)) as response:
+                async with session.get(f"/v1/{query}", headers=bearer(shown)) as response:
                     assert response.status == status

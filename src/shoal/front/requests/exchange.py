@@ -22,7 +22,7 @@ from shoal.front.queue.line import Line, Place
 from shoal.front.requests.attempt import Attempt
 from shoal.front.requests.events import EventStream, OpenResponse
 from shoal.front.requests.trace import TIMING_HEADER, Trace
-from shoal.model.text.completion import Json
+from shoal.model.text.fields import Json
 from shoal.model.text.response import Format, Response
 
 # The error has to reach the client before the deadline, and a busy front's timers are late by a turn.
