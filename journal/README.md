@@ -87,6 +87,7 @@ Past runs, failed tries and wrong guesses. The [manual](../README.md#documentati
 - [The first token and the release buffer](release-buffer.md)
 - [The check on crowded cores: slow starts, and one 429](slow-starts.md)
 - [The independent check](independent-check.md), and [the last checks of 0.2.1](last-checks-of-0.2.1.md)
+- [How near the black-box runs come to failing](margins-of-the-checks.md)
 - [Checks of 0.3.0: a rolling upgrade under faults, and the check on starved cores](checks-of-0.3.0.md)
 - [The store and its start gate](store.md)
 - [The wire](wire.md)
