@@ -151,3 +151,19 @@ def test_large_devices_that_came_for_first_copies_end_up_with_the_hot_slices():
     bazaar.run(20)
     assert all({"a/0/0", "a/0/1"} <= set(gpu.proven) for gpu in gpus)
     assert bazaar.market.settled and bazaar.downloads == 30 + 250 + 4
+
+
+@pytest.mark.parametrize(("counts", "is_believed"), [([1] * 16, True), ([1] * 15 + [12], False)])
+def test_a_calibration_moves_no_holder_beforehand_if_the_last_one_misled(counts, is_believed):
+    model = layers(1, 16)
+    bazaar = calibrated(model, a=counts, b=[12] + [1] * 15)
+    join(bazaar, "phone", 160, slices=1)
+    bazaar.run(5)
+    bazaar.demand = ask(*[3] * 16)
+    bazaar.run(30)
+    bazaar.downloads = 0
+    bazaar.offer("a", a=model, b=model)
+    bazaar.run(10)
+    assert bool(bazaar.downloads) == is_believed
+    bazaar.offer("b", a=model, b=model)
+    assert (heats(bazaar, "b")[0] > 1.2) == is_believed

@@ -242,6 +242,8 @@ class Book:
             networks += 1
         if slot.live and self.demand.longest_wait_s < self._rules.patience_s:
             capacity += slot.away_capacity
+        if slot.filling:  # The switch awaits the hottest, so they go before the spare holders of cold ones.
+            independence /= max(slot.heat, 1.0)
         missing = not (holders or slot.filling or slot.only_drafts)
         self.risk[index] = FIRST_COPY if missing else self._risk_price(slot, holders, independence)
         self.load[index] = self._load_price(slot.demand, capacity)

@@ -2,7 +2,8 @@
 
 A calibration counts picks on a short text, and real chats differ from it. The serving version shows how, and
 its correction holds for a new version as far as their calibrations agree. Without a calibration, a version
-is expected to be like the serving one.
+is expected to be like the serving one. If the serving one's proved worse than none, these chats are unlike
+that text. The next is then believed only as far as it agrees with that one, and moves no holder beforehand.
 """
 
 from itertools import accumulate
@@ -18,6 +19,7 @@ LEAST_HEAT = 0.1  # A short text misses rare experts.
 FAR_HOTTER = 1.5  # Than it is now, and than the mean.
 READY_UTILISATION = 0.7  # Leaves room for the expectation's error.
 SPARING_UTILISATION = 0.4  # A busier fleet can't afford the moves of an expectation that proves wrong.
+HARMLESS_ERROR = 0.2  # In a slice's heat, on average. Calibrations that serve well have about as much.
 
 Heats = NDArray[np.float64]
 
@@ -29,19 +31,21 @@ def revise(catalogue: Catalogue, before: Offering, usual_demand: float) -> None:
     serving = offering.serving or wanted
     capacity = sum(slot.live_capacity for slot in catalogue.slots if slot.takes_requests)
     has_spares = usual_demand * catalogue.version_slots < SPARING_UTILISATION * capacity
+    has_misled = _has_misled(catalogue, before)
     for slot in catalogue.slots:
         slot.coming_heat = 0.0
     for cell in offering.cells:
         if serving != before.serving or cell not in before.cells:
             predecessor = before.serving if cell in before.cells else None
-            for digest, heat in _expect(catalogue, serving, predecessor, cell).items():
+            for digest, heat in _expect(catalogue, serving, predecessor, cell, has_misled).items():
                 catalogue.by_key[cell, digest].heat = heat
         if wanted != serving:
-            for digest, heat in _expect(catalogue, wanted, serving, cell).items():
+            for digest, heat in _expect(catalogue, wanted, serving, cell, has_misled).items():
                 if (slot := catalogue.by_key[cell, digest]).filling:
                     slot.heat = heat
                 elif (
                     has_spares
+                    and not has_misled
                     and heat > FAR_HOTTER * max(slot.heat, 1.0)
                     and not could_carry(slot, heat * usual_demand)
                 ):
@@ -54,7 +58,21 @@ def could_carry(slot: Slot, demand: float) -> bool:
     return any(demand <= READY_UTILISATION * capacity for capacity in capacities)
 
 
-def _expect(catalogue: Catalogue, version: str, predecessor: str | None, cell: int) -> dict[str, float]:
+def _has_misled(catalogue: Catalogue, before: Offering) -> bool:
+    """Whether the calibration of the version that has served was further from its demand than even heats."""
+    version, errors, even_errors = before.serving or "", [], []
+    for cell in set(before.cells).intersection(catalogue.offering.cells):
+        slices = _slices(catalogue, version, layer_of(cell))
+        if slices and (calibrated := _calibrated(catalogue, version, layer_of(cell))) is not None:
+            measured = _measured(catalogue, slices, cell)
+            errors.append(np.abs(measured - calibrated).mean())
+            even_errors.append(np.abs(measured - 1).mean())
+    return bool(sum(errors) > max(sum(even_errors), HARMLESS_ERROR * len(errors)))
+
+
+def _expect(
+    catalogue: Catalogue, version: str, predecessor: str | None, cell: int, has_misled: bool
+) -> dict[str, float]:
     """By hash."""
     layer = layer_of(cell)
     if not (slices := _slices(catalogue, version, layer)):
@@ -62,14 +80,13 @@ def _expect(catalogue: Catalogue, version: str, predecessor: str | None, cell: i
     heats = _calibrated(catalogue, version, layer)
     before = _slices(catalogue, predecessor or "", layer)
     if predecessor and _experts(before) == _experts(slices):
-        measured = _recut(
-            np.array([catalogue.by_key[cell, info.hash].heat for info in before]), before, slices
-        )
+        measured = _recut(_measured(catalogue, before, cell), before, slices)
         if heats is None:
             heats = measured
         elif (calibrated := _calibrated(catalogue, predecessor, layer)) is not None:
             calibrated = _recut(calibrated, before, slices)
-            heats = heats * (measured / calibrated) ** _agreement(heats, calibrated)
+            agreement = _agreement(heats, calibrated)
+            heats = heats ** (agreement if has_misled else 1.0) * (measured / calibrated) ** agreement
     heats = np.ones(len(slices)) if heats is None else heats / heats.mean()
     return dict(zip((info.hash for info in slices), heats.tolist(), strict=True))
 
@@ -81,6 +98,10 @@ def _slices(catalogue: Catalogue, version: str, layer: int) -> list[SliceInfo]:
 
 def _experts(slices: list[SliceInfo]) -> int:
     return sum(info.experts for info in slices)
+
+
+def _measured(catalogue: Catalogue, slices: list[SliceInfo], cell: int) -> Heats:
+    return np.array([catalogue.by_key[cell, info.hash].heat for info in slices])
 
 
 def _calibrated(catalogue: Catalogue, version: str, layer: int) -> Heats | None:

@@ -12,6 +12,7 @@ from shoal.market.holdings import FleetHoldings
 
 TAKEOVER_UTILISATION = 0.25  # Any new slice may be a hot one, and chats lose their cached prefixes.
 TAKEOVER_SHARE = 0.48  # Of what the old and new slices have together: a full fleet has no more to give.
+EARLY_SHARE, EARLY_UTILISATION = 0.4, 0.6  # That share is enough, if the load would fill no more of it.
 WEAKEST_SHARE = 0.5  # Of what the new slices need on average.
 CHURN_SHARE = 0.25  # If more of the new holders are on the way, they are making up for a large loss.
 IDLE_S = 4.0  # Longer than the allocator rests between reviews.
@@ -54,7 +55,8 @@ def unready(holdings: FleetHoldings) -> list[Slot]:
 
 
 def needed_capacity(demand: float, available: float) -> float:
-    return min(demand / TAKEOVER_UTILISATION, available * TAKEOVER_SHARE)
+    enough = max(available * EARLY_SHARE, demand / EARLY_UTILISATION)
+    return min(demand / TAKEOVER_UTILISATION, enough, available * TAKEOVER_SHARE)
 
 
 def may_give_up(holdings: FleetHoldings, device: Device, dropped: list[Holding], staying: float) -> bool:
