@@ -45,7 +45,8 @@ serve 50 chats of six layers on 400 other devices. These runs had a quiet machin
 | 10703 | 3.6 | 16.1 | 7.0 | 1.02 |
 
 No download failed, and no phone stayed relayed. **Downloads do not fill the origins.** The market gives copies that are not urgent a quarter of the 30 Gbit/s,
-and two of the three runs miss nine tenths of even that. We did not find out why.
+and two of the three runs miss nine tenths of even that. We did not measure why. These slices take only 2 s, and a download holds its share from its grant until its report, which may explain it.
+The quarter stays, since `herd.toml` allows 400 downloads at once, and [the whole origin gives 600](pricing.md).
 
 The phones come with new identities, and dispatchers don't limit the dials of loopback addresses, so that limit is untested here.
 On 11 to 17 crowded cores, the last phone with a cache took 13 s, 14 s, 37 s and over 65 s, and the gap grew 3.6 to 5.5 times. All but the second of those had only two layers,

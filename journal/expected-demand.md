@@ -59,7 +59,19 @@ So spare holders now move before the switch, and neither `shift` nor `thin-shift
 A first form waited in fleets whose GPUs could carry any slice, and `small-rollout` never served. It now waits only if a slice's holders could not carry it with all of their time.
 
 **A wrong expectation costs downloads here.** With a shuffled calibration, `thin-shift` is overloaded as long and as deeply as before (121 s, and 89% carried). But it serves 114 s later, after 535 downloads and not 318.
-No measurement can tell before the switch.
+No measurement of that version can tell before the switch.
+
+But the likeliest cause is that a cluster's chats are unlike the calibration's text, and the serving version shows that. If its calibration was further from its demand than even heats,
+the next one is not believed. Simulated on `thin-shift`, seeds 11001 to 11003, with both calibrations shuffled:
+
+| | Downloads | Serves after | Least carried |
+| --- | --- | --- | --- |
+| 0.2.1, which has none | 322, 344, 340 | At once | 89 to 92% |
+| Always believed | 572, 546, 586 | 114 s | 88 to 90% |
+| Now | 325, 344, 337 | At once | 89 to 91% |
+
+A wrong calibration after a right one still costs those downloads. Only giving up the early moves would avoid that, and with them the gain of every right one.
+With shuffled calibrations `whole-rollout` makes 3% more downloads than 0.2.1, and carries 73 to 83% of its load, against 38 to 39%.
 
 ## A whole new version
 
@@ -78,6 +90,11 @@ Now each takes one first, and each version counts the whole of a device that hol
 "Carried" is the demand within each slice's capacity. The busiest slice sets the chats' pace, which fell to 47% for a while in the large run. That was not checked on real sockets.
 
 Once waves lasted longer, this rollout stopped at 81%. An old slice's price was the highest for every phone, and its download was then put off behind the rollout. So no move for load is made while new slices are on their way.
+
+**A thin fleet then took three waves of downloads,** where 0.2.1 took two: `thin-rollout` served after 348 s on three seeds of five. There were two causes.
+Its load did not need 48%, so 40% is now enough if the load would fill at most 0.6 of that. This alone mended one of two seeds.
+On the other, the switch awaited the hottest slices, while cold ones got their second holders. A new slice's risk now counts its holders over its heat.
+With both, seeds 11, 11002, 11005 and 11006 serve after 231 s and carry 99.8%. The last two were fresh. On seeds 11001 to 11004, 0.2.1 takes as long, and carries 95 to 97%.
 
 **Staging** can't simply stop before the switch, where the old version has lost half of its phones. It takes only what that would not miss. Publishing again is the switch, since a second command would repeat all of its waiting.
 
@@ -103,6 +120,7 @@ On the quiet VM, beside a running bench, it took 0.57 of a core in its busiest 1
 
 - `double-outage` limits the end of the last gap, which depends on whether a sole holder happens to leave late. The old market and the new each miss it on one seed of four.
   Three roundings of the holders' quotas were tried. The one that matches the moves' own keeps that limit on the file's seed, and the other two did not.
-- `cold-crawlers` missed its limit of 1.5 times the bound in the simulator before, at 68 s, and now takes 78 s. At 68 s, a downloader left at the last moment and its replacement drew a slow link. The longer time was not looked into.
+- `cold-crawlers` missed its limit of 1.5 times the bound in the simulator before, at 68 s, and now takes 78 s. At 68 s, a downloader left at the last moment and its replacement drew a slow link.
+  The longer time seems to be luck: on seeds 11001 to 11012, the two markets end at the same moment in eleven, and send their first copies equally fast in all. On the twelfth this one takes 102 s, against 66 s.
 - Of the drawn cases 3000 to 3099, 81 keep their limits, where 83 did: two fewer with outages, two fewer with slow holders, and two more under steady demand.
 - `churn` has half the downloads, but had up to 10 uncovered slice-seconds in two of three forms of this market, where it had none.
