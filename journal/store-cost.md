@@ -46,6 +46,28 @@ The last two delay a stream's headers and its last event by up to a tick. The pr
 That is 0.66 of 0.2.1's, where the aim was half. Without the long tick, two single pairs gave 0.90 and 0.96. On crowded cores processes wake late,
 and miss each other's rounds. It has not been timed on a quiet machine, or on `fifth` itself.
 
+## The stewards' rounds
+
+Three coordinators with no model and no device used 0.7 to 1.4 cores in their `mongod`s. A listener on the driver's commands showed why. Until a model serves, stewards visit
+ten times a second, to speed a first start. And each visit takes three rounds, one after another.
+
+[steward-rounds.patch](steward-rounds.patch) has the changes below, with tests. **It is not applied,** since it has not been through enough runs under faults.
+With it the idle `mongod`s used 0.33 cores, and `store_load` read 0.86 (single runs on the crowded machine). So it mends the idle cluster, and shows no sure gain under load.
+
+| Of three stewards, each second (counted by that listener) | commands that need a round |
+| --- | --- |
+| With no model | 130 |
+| They hurry only once a model is published. This is also what a serving cluster made (derived) | 35 |
+| A visit reads its five records together. The mark is read once more only after news, which another store may have sent | 6 fewer |
+| A follower peeks at the leader's seat. Only if that shows no renewal does it read as before, so takeovers count the same beats | 3 to 4 fewer |
+| The leader's scan goes beside its second read | None fewer, but it shares a round |
+
+On the crowded machine a lone write or linearizable read cost the primary 6 ms and each secondary 4 ms, and a peek cost 0.3 to 0.5 ms. A value of 50 kB added a tenth, and one of 400 kB doubled it.
+We guessed that some setting of `mongod` wasted time, but its profile is flat, with 43% in the kernel, mostly to switch threads. Replacing a document cost the same as updating it.
+
+An idle dispatcher takes 4.5% of a core, where 0.2.1's took 2.6%. The likely cause is its 200 naps a second, by which it tells that it [limps](limping-coordinators.md).
+They were left alone: an idle standby must know that too.
+
 ## Not tried
 
 - The tally is a second round after each write, and 25 of the 82 commands. It could travel in the same command.
