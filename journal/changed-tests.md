@@ -269,4 +269,6 @@ It wrote the mends in bold rows itself, and nobody else has read those. Other ve
 | `test_tools`: a second try; three reshapes in `test_rewrites` | Those answers are now refused | They ask for less, as the product does by decision |
 | `test_importing` | YaRN and FP8 now import, so other settings are refused in their place | Yes |
 | `test_groups`, `test_volunteer_keys` | 11 rows a reading in place of 5; a double click makes one key | Stricter |
+| `test_devices`, `test_device_list` | More routes and filters | Stricter |
+| `test_guards`: devices and offenders | The reviewer's own. It failed, since neither route was in its lists | Stricter: both must now ask for the admin key, and do |
 | `test_parameters`: a skipped `</function>` | The reviewer's own. It follows a number in place of a string, since the toy has no token for a whole tag | It asks for less. A test of three cut strings stands beside it |

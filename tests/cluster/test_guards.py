@@ -19,7 +19,7 @@ from tests.clusters import PATIENCE_S, eventually
 
 pytestmark = pytest.mark.cluster
 
-ADMIN = r"/v1/(accounts|bans|volunteer-terms).*|/publish/.*"
+ADMIN = r"/v1/(accounts|bans|devices|offenders|volunteer-terms).*|/publish/.*"
 USERS = r"/v1/(chat/completions|completions|(responses|files|batches|models).*)"
 PEERS = r"/keys.*"
 # A device's own signature guards its deed and its key, and the rest is public.
