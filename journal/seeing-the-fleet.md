@@ -35,6 +35,9 @@ Each row is one run, so the times are noisy, and the CPU figures say more. The t
 The last row's CPU leaves out what the processes use without a list, which the others include, so it overstates the gain. Old and new code in one process, without sockets,
 took 136 and 64 ms at a dispatcher, and 94 and 68 ms at the front (medians of five).
 
+On eight free cores of the half-busy machine, and with bytecode, the `GET` took 0.44 s and the command 0.97 to 1.09 s, by its options. So the target is still not safely met.
+The whole list of 17 MB took 1.5 s.
+
 Every row's command also compiled its libraries at each start, since that installation had no bytecode. With bytecode its CPU falls from 0.73 to 0.52 s, most of it to load aiohttp.
 `shoal worker status` loaded that and NumPy for nothing: without them it takes 0.44 s of CPU, against 1.3 s.
 I had not expected the first finding: the front gave the operator a third of its core, as it does any address without an API key.

@@ -3,7 +3,7 @@
     python -m benchmarks.cluster.devices [DEVICES ...]
 
 One real coordinator has two dispatchers, and every device is at both (`crowded_dispatcher`). More would
-answer side by side. Each time is the median of five, or of three for a whole list. While that is read,
+answer side by side. Each time is the median of five, but a whole list is timed once. While that is read,
 another process keeps asking the front for /healthz, and a dispatcher for a WebSocket. Last, a real worker
 joins the fleet, and its `status`, `pause` and `resume` are timed.
 Let Python cache its bytecode, or each command compiles anew.
@@ -42,8 +42,8 @@ def time_s(action: Callable[[], object]) -> float:
     return time.monotonic() - began_s
 
 
-def median_s(action: Callable[[], object], runs: int = 5) -> float:
-    return statistics.median(time_s(action) for _ in range(runs))
+def median_s(action: Callable[[], object]) -> float:
+    return statistics.median(time_s(action) for _ in range(5))
 
 
 def controls_s(url: str, folder: Path) -> dict[str, float]:
@@ -122,9 +122,10 @@ def measure(coordinator: LocalCoordinator, devices: int) -> None:
     time.sleep(min(devices / 1000, 10))  # Their last probes.
     whole = get("")
     assert len(json.loads(whole)["devices"]) == devices
-    times_s = {f"GET /v1/devices?{query}": median_s(partial(get, query)) for query in ("limit=50", "")}
+    times_s = {"GET /v1/devices?limit=50": median_s(partial(get, "limit=50"))}
     times_s |= {f"shoal devices {options}": median_s(partial(run, options)) for options in OPTIONS}
-    wholes_s = {f"shoal devices {options}": median_s(partial(run, options), 3) for options in WHOLE_LISTS}
+    wholes_s = {f"shoal devices {options}": time_s(partial(run, options)) for options in WHOLE_LISTS}
+    times_s["GET /v1/devices"] = time_s(partial(get, ""))
     print(f"{devices:,} devices, whose list has {len(whole):,} bytes")
     show(times_s | wholes_s)
     before_s = cpus_s()
