@@ -43,6 +43,9 @@ Slices of 25 MB are also below the size that glibc always maps, so their freed m
 A rest used to end at midnight or with a charger. Now it can last a month, and a receipt is good for a day. So whatever the 8 s of leaving don't settle is claimed during the rest, after pauses
 that double up to half an hour. That may pass a cap by the size of the receipts. We chose the credit.
 
+Past 128 MiB of unsettled results, a receipt has only its work, and needs its slices. A worker with `--memory-only` freed those when its rest began, so a long rest lost that credit. It now keeps just those slices until the claims are settled.
+Downloading them again at rest would cover a restart too, but could pass a cap by the whole budget. Computing all results first could take 4 GB. So a restart before a rest of over a day still loses such receipts.
+
 ## Priority and the share of the CPU
 
 One core ran a busy loop, and the only holder of Granite:

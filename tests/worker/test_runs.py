@@ -26,7 +26,7 @@ from shoal.worker.cpu import NICENESS
 from shoal.worker.identity import load_identity
 from shoal.worker.lending import Lending, Terms
 from shoal.worker.memory import load_memory
-from shoal.worker.receipts import split_hashes
+from shoal.worker.receipts import Receipts, split_hashes
 from tests.clusters import PATIENCE_S, chat, chat_body, eventually, status_when
 
 pytestmark = pytest.mark.cluster
@@ -176,6 +176,31 @@ async def test_at_rest_it_holds_no_slice_and_claims_what_is_left(up, tmp_path, m
             await eventually(lambda: lending._status().resting)
             assert not slices
         await eventually(lambda: not receipts.count)
+        assert receipts.credited_pieces == (await read(cluster, f"/v1/credits/{identity.id}"))["total"] > 0
+        lending.stop()
+        await run
+
+
+@pytest.mark.parametrize("memory_only", [False, True])
+async def test_at_rest_it_claims_receipts_that_have_no_result(up, tmp_path, monkeypatch, memory_only):
+    cluster, identity = up("--workers", 0), load_identity(tmp_path)
+    monkeypatch.setattr("shoal.worker.lending.DRAIN_S", 0.0)
+    monkeypatch.setattr("shoal.worker.lending.FIRST_CLAIM_PAUSE_S", 1.0)
+    monkeypatch.setattr("shoal.worker.lending.Receipts", lambda: Receipts(max_result_bytes=0))
+    async with aiohttp.ClientSession() as session:
+        terms = Terms([cluster.url], tmp_path, 10**9, memory_only=memory_only)
+        lending = Lending(terms, identity, compute, session)
+        run, receipts = asyncio.create_task(lending.run()), lending.receipts
+        with monkeypatch.context() as deaf:
+            deaf.setattr(receipts, "settle", lambda *_: None)
+            await serve_a_chat(cluster, lambda: "serving", 1)
+            slices = weakref.WeakSet(lending._machine.shelf.slices.values())
+            assert receipts.needed_slices()
+            control.write_pause(tmp_path, math.inf)
+            await eventually(lambda: lending._status().resting)
+        await eventually(lambda: receipts.stranded or not receipts.count)
+        assert not receipts.stranded
+        await eventually(lambda: not slices)
         assert receipts.credited_pieces == (await read(cluster, f"/v1/credits/{identity.id}"))["total"] > 0
         lending.stop()
         await run

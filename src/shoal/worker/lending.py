@@ -86,7 +86,7 @@ class Lending:
         self._rest.pause(control.read_pause(terms.folder))
         uplink = self._uplink = Uplink(terms.up_bytes_per_s, self._count)
         downlink = self._downlink = Downlink(terms.down_bytes_per_s, self._count)
-        self._shelf: MemoryShelf | DiskShelf = MemoryShelf(session, downlink)  # It is empty between spells.
+        self._shelf: MemoryShelf | DiskShelf = MemoryShelf(session, downlink)
         most_cores = terms.cpu_percent and usable_cores() * terms.cpu_percent / 100
         self._machine = Machine(
             terms.urls, session, self._shelf, compute, uplink, downlink, self._on_answer, most_cores
@@ -179,10 +179,14 @@ class Lending:
 
     @contextlib.contextmanager
     def _emptying_the_shelf(self) -> Iterator[None]:
+        """A slice that no disk has stays for as long as a receipt needs it."""
         try:
             yield
         finally:
-            self._shelf.release()
+            if isinstance(self._shelf, MemoryShelf):
+                self._shelf.release(sparing=self.receipts.usable_slices(self._shelf.slices))
+            else:
+                self._shelf.release()
             self._display.worker, self.receipts.on_refusal = None, lambda: None
             gc.collect()  # The frames of a cancelled download hold what it had loaded.
 

@@ -4,7 +4,7 @@ import asyncio
 import hashlib
 import logging
 import mmap
-from collections.abc import Callable
+from collections.abc import Callable, Set
 
 import aiohttp
 
@@ -30,10 +30,10 @@ class MemoryShelf:
     def remove(self, slice_hash: str) -> None:
         del self.slices[slice_hash], self._contents[slice_hash]
 
-    def release(self) -> None:
+    def release(self, sparing: Set[str]) -> None:
         """Gives the memory back, whoever still refers to this shelf."""
-        self.slices.clear()
-        self._contents.clear()
+        for slice_hash in self.slices.keys() - sparing:
+            self.remove(slice_hash)
         self._unfinished.clear()
 
     async def recheck(self) -> None:

@@ -149,6 +149,11 @@ class Receipts:
         lists = {each.hashes for each in self.all if not each.result}
         return {slice_hash for hashes in lists for slice_hash in split_hashes(hashes)}
 
+    def usable_slices(self, held: Mapping[str, Slice]) -> set[str]:
+        """The needed ones, without those of receipts that `held` can't compute anyway."""
+        lists = {each.hashes for each in self.all if not each.result and each.slices_in(held)}
+        return {slice_hash for hashes in lists for slice_hash in split_hashes(hashes)}
+
     def begin_claim(self, awaiting: Awaiting, receipt: Receipt) -> int:
         self._next_claim += 1
         awaiting.claims[self._next_claim] = receipt
