@@ -101,3 +101,30 @@ And a version that was "about to retire" went 15 s after the store's return, whe
 
 The suite's `nodes` run and its run with jobs then passed on 2cf4a72. In a whole run of the suite at 96f8adf, on a machine with a load of 75,
 `faults-short.toml` completed 22 replies of the 30 that it needs, and broke no promise. Its limits are unchanged.
+
+## Split cells, going back, rests and the slice store
+
+These runs were model-run, by a model that had written none of that code. The machine's load reached over 200 on 32 cores, so they say little about time.
+The first two are the black-box check with other faults, and the rest use the separate rig. No reply was wrong, no id had two answers, and no credit was lost.
+
+| Seed | Code | Run | Faults | Exact replies | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 9401 | `e77254e` | Split cells, compact proofs, colluders | 24 | 632 | Passed |
+| 9402 | `e1d9078` | The same with small devices, and faults of whole coordinators too | 31 | 2,262 | Passed |
+| 9411 | `e77254e` | Upgrade, back to 0.2.1, upgrade; after its end, 0.2.1 on one coordinator and then on all | 16 | 2,026 | One recovery took 17 s, where 15 are allowed. Not traced |
+| 9421 | `e77254e` | Workers pause together, rest by caps and hours, and are killed meanwhile, also with their dispatchers | 11 | 987 | Passed, once the judge was mended |
+| 9431 | `e77254e` | Four rollouts, two of them staged, from a slice store that fails in eleven ways; multi-token toys | 100 | 1,564 | 52 tracebacks, since mended |
+
+**The splits were forced** by a lower `split_busy` and `split_hold_s`. In seed 9401 a standby also offered while it limped, got replies or had only half the devices. Cells split 50 and 92 times.
+One half at a time was killed, paused, slowed, or cut from its peers or its devices. All 75 colluding compact proofs that were judged were called wrong.
+
+**The upgrade's day was cut to 130 beats.** After its end, 0.2.1 answered none of 484 requests, and failed as documented: its roles crashed, and its front gave 500.
+The rig flags those errors, and three jobs that met such a front. Signed ids kept their answers through it.
+
+**A front took its own 502 for a crash** while the slice store was away. It answered 500, and logged a traceback for each download. `tests/cluster/test_slices_elsewhere.py` guards the mend.
+
+**Seed 9421 first seemed to lose 52 pieces.** They were probes, answered before a kill and named as probes only after it. The judge had read each process's frames apart. With that mended, the same record has all eight workers' credit to the piece.
+
+**Jobs and files expire as documented,** in 50 looks at one coordinator whose clock was moved, with two kills. A clock that was 40 days ahead for 70 s deleted nothing. The sweep's own deletes were not watched.
+
+**Not covered.** A running 0.2.1 that is cut off until the upgrade has ended, and finished jobs through a return to 0.2.1: the rig itself crashed in both tries, seeds 9412 and 9413. No whole run followed the two mends.
