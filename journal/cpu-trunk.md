@@ -4,7 +4,7 @@ At DeepSeek-V3's width the trunk costs more than all the rest of a coordinator. 
 Each engine held its own 20 GB, and replies were scattered over the layers, so nearly every row read a layer's 233 MB for itself.
 No change below alters a bit of any logit, or the layout of a file or a page.
 
-**The kernels' figures are from 4 cores of a crowded Zen 5 VM.** The target is 70% of the peak for 32 rows on 8 quiet cores. That is [met with AVX2](#eight-quiet-cores).
+**The kernels' figures are from 4 cores of a crowded Zen 5 VM.** The target is 70% of the peak for 32 rows on 8 quiet cores. With AVX2 that [held in three measurements of four](#eight-quiet-cores).
 No quiet machine that we had has AVX-512.
 
 ## What each change gains
@@ -31,14 +31,31 @@ With AVX2 both are at worst 5% slower, which is a lone row of Granite at positio
 
 ## Eight quiet cores
 
-`benchmarks.model.deepseek_trunk` now measures AVX2's peak too. On an AMD EPYC without AVX-512, that was 660 billion products a second, and memory gave 76 to 93 GB/s. One run:
+`benchmarks.model.deepseek_trunk` now measures AVX2's peak too. It ran once on each of two AMD EPYC VMs without AVX-512. Cells are a batch's ms, and its share of the roofline.
 
-| A batch's ms, and its share of the roofline | Context 200 | 1,300 |
-| --- | --- | --- |
-| 1 row | 3.4, 90% | 3.9, 79% |
-| 32 rows | 16.9, **77%** | 31.2, **71%** |
+| The peak, in billions of products a second | 1 row, context 200 | 32 rows, 200 | 32 rows, 1,300 | oneDNN, 32 rows of the large matrices alone |
+| --- | --- | --- | --- | --- |
+| AVX2: 660 | 3.4, 90% | 16.9, 77% | 31.2, 71% | |
+| AVX2: 500 | | 23.6, 75% | 45.2, **63%** | 62.9 |
+| AVX-512 on a crowded VM, four runs: 1,200 to 1,300 | 3.4 to 4.6 | 11.0 to 12.8, **54 to 62%** | 18.6 to 22.3, **55 to 66%** | **8.7, 10.8,** 12.7, 57.6 |
 
-With AVX-512, 85% of the time at 1,300 is in the two loops that multiply, so we left the kernels alone.
+So with AVX-512 neither 70% nor a lead over oneDNN has been shown on 8 cores. Three more runs, with other work on the same cores, gave about 40%.
+On one thread, 85% of the time at 1,300 is in the two loops that multiply, so we left the kernels alone.
+
+The engine's threads now share the reading and hashing of its files. Six layers from the page cache took 0.40 to 0.42 s on 21 threads, and 1.89 to 1.94 s on one, in three turns.
+
+## Granite
+
+`benchmarks.engine.granite` ran under `shoal up` on 8 cores of the second of those VMs. The versions alternated three times, with one timed round each.
+The short prompts' replies were the reference's; the long prompt's were not checked in these runs. llama.cpp is conda-forge's build 9222 with Q8_0 weights, run once.
+
+| Tokens a second | 0.2.1 | Now | llama.cpp |
+| --- | --- | --- | --- |
+| 1 chat | 19.4, 21.3, 18.4 | 19.0, 21.0, 22.1 | **59** |
+| 32 chats | 98, 106, 136 | 144, 103, 141 | 93 |
+| A prompt of 4,000 tokens | 308, 328, 303 | 351, 310, 321 | 146 |
+
+None is slower by the medians, and the ranges overlap, so we claim no gain. llama.cpp is nearly three times as quick for one chat, whose rows here cross between processes four times at every layer.
 
 ## What was tried
 
