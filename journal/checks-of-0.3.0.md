@@ -128,3 +128,5 @@ The rig flags those errors, and three jobs that met such a front. Signed ids kep
 **Jobs and files expire as documented,** in 50 looks at one coordinator whose clock was moved, with two kills. A clock that was 40 days ahead for 70 s deleted nothing. The sweep's own deletes were not watched.
 
 **Not covered.** A running 0.2.1 that is cut off until the upgrade has ended, and finished jobs through a return to 0.2.1: the rig itself crashed in both tries, seeds 9412 and 9413. No whole run followed the two mends.
+
+The run with split cells, compact proofs and colluders was repeated after the last mends, at `aa608182`, on ten cores of its own. With seed 11901 it passed: 2,003 completed replies, and 63 splits.

@@ -64,7 +64,7 @@ With 32 chats the cluster made 9.0 tokens a second, or 520 rows. Over 55 s of th
 | --- | --- | --- |
 | Engines | 10.0 of their 21 | 19 ms |
 | Dispatchers | 3.5 | 6.7 ms |
-| The store and stewards | 1.4 | As when idle |
+| The store and stewards | 1.4 | |
 | Workers | 32 of 200 | 62 ms, with probes and five downloads |
 
 Nothing was full, and a row cost far more than in our rigs under load, where a dispatcher's is under 1 ms. **At this load every row travels alone.** Eleven chats are spread over an engine's 58 layers, so each row reads its layer's
@@ -77,7 +77,8 @@ So this run shows that the whole model works, and what it needs to start. It doe
 - Installing a version took 13 minutes, in which the origin would have repaired no file of the one that serves. Repairs now run beside it. A store that trickles is given up.
 - A wide version took a machine's other engines out of the map as soon as it was installed, which can be hours before it serves. It now does so at the switch.
 - The keys came at 1.0 to 1.7 slices a second, and we saw one origin idle while two worked. Each walked the slices in a random order, and waited for whichever peer came first for them. Each now makes its own share first. We have not timed that at this size.
-- An idle cluster's three `mongod`s use 1.1 to 1.4 cores, in 0.2.1 as well.
+- The trunk now loads on all of an engine's threads.
+- Until a model serves, three `mongod`s use 1.1 to 1.4 cores, in 0.2.1 as well. [A patch](steward-rounds.patch) cuts that, but has not passed the fault checks.
 
 The 20 GB engine tripped no watchdog while it loaded, which had been in doubt. The leader's loss cost less than the workers' machine: mirrors had the caches, while nobody had the lost slices.
 None of these mends has run at the whole size.
