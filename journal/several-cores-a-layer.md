@@ -84,7 +84,7 @@ It costs the dispatchers 27 to 54% more CPU, and hedges 2.6% of the pieces in pl
 
 Timed runs could not say why, so we gave `benchmarks.engine.scheduler` a second dispatcher, and counted each kind of device's bytes. With free CPU, the split made 5% *fewer* tokens than one dispatcher.
 Proofs took 57% of the GPUs' uplinks, where one dispatcher gives them 1%. A dispatcher keeps its largest holders for sums, as many as its sums have lately needed, and the standby knew only of the prompts' sums.
-Now the primary tells it of the replies' too. In virtual time, on seed 11002, with a dispatcher's costs at 0.8 of 0.2.1's:
+Now the primary tells it of the replies' too. [`virtual-split.patch`](virtual-split.patch) is a tidier form of that rig, without the counts. In virtual time, on seed 11002, with a dispatcher's costs at 0.8 of 0.2.1's:
 
 | Tokens a second; first token's median, s | One dispatcher | By role, before | By role, now |
 | --- | --- | --- | --- |
@@ -101,12 +101,41 @@ Three more things changed before it became the default.
 
 ## Faults
 
-`tests/promises/test_roles.py` plays the promises' random faults in virtual time. On real sockets we made every primary split at any load, on eight crowded cores:
+`tests/promises/test_roles.py` plays the promises' random faults in virtual time, and 72 runs on further seeds passed too. On real sockets we made every primary split at any load, on eight crowded cores:
 
 | Run | Splits begun | Outcome |
 | --- | --- | --- |
 | `python -m checks local --faults all --set dispatchers=2`, seed 11003, 300 s | 10 | Passed |
 | Three layers with liars. Each of six dispatchers in turn is killed, or stopped for 0.4, 2 or 10 s, 14 times in all | 16 | 1,085 replies, all exact. No credit was lost or doubled |
-| The same fleet under 0.2.1, whose coordinators are killed in turn and come back as 0.3.0 | Only between new ones | The same |
+| The same fleet under 0.2.1, whose coordinators are killed in turn and come back as 0.3.0 | 3 | 969 replies, all exact. No credit was lost or doubled |
 
 The run with drafts that once did not end has not come again, and we have no cause for it.
+
+## What it gained
+
+Single runs on a quiet machine of 32 cores, with every answer and credit audited. All but the first were cut to 15 to 22 timed seconds, with their outages.
+"Exact" proofs were the default until [compact ones](compact-proofs.md) were. Runs on seeds 11015 and up, and the last two on 11011, also had [`limping-engines.patch`](limping-engines.patch).
+
+| Scenario, seed | Variant | Tokens a second | p99 gap, ms | First token, median, s | A layer, ms | Of it, at the devices |
+| --- | --- | --- | --- | --- | --- | --- |
+| `tenth`, whole, 11033 | Split, compact, at most one draft | 4,918 | 106 | 0.75 | 14.4 | 12.4 |
+| Four layers of `real-chat-fifth`, 11012 | One dispatcher, exact | 3,160; 11,107 with prompts | 79 | 1.36 | 17.1 | 12.2 |
+| | Split, exact | 3,441; 11,579 | 71 | 1.29 | 15.1 | 12.8 |
+| `drafted-tenth`, 11031 | 0.2.1 | 4,185 | 142 | 0.73 | 17.4 | 13.4 |
+| | **Split, compact: the default** | 5,450 | 106 | 1.52 | 24.2 | 20.2 |
+| | The same, with one draft a pass | 5,323 | 100 | 1.14 | 20.4 | 17.1 |
+| | That, with `kept_for_sums` at 5 | 5,201 | 107 | 1.18 | 20.7 | 17.2 |
+| `drafted-tenth`, 11011 | Split, exact | 5,662 | 97 | 1.23 | 23.7 | 20.2 |
+| | The same, with a job for each draft half of the time | 5,154 | 150 | 1.30 | 22.8 | 17.0 |
+| | Split, exact, with rows that share calls; 22 s withheld | 5,482 | 114 | 1.19 | 24.4 | 20.0 |
+| | Split, compact; 36 s withheld | 5,251 | 125 | 1.20 | 26.7 | 21.7 |
+| `fifth`, 11015, which has no idle standby | Exact | 4,209 | 236 | 1.57 | 16.8 | 12.9 |
+| | Compact | 4,237 | 243 | 1.13 | 17.1 | 13.2 |
+
+`tenth.toml` met its limits, with 0.4% to spare on tokens. Our only run with drafts and one dispatcher lost 313 s of CPU to its host, so the gain over 0.2.1 is that of all of 0.3.0's changes.
+
+**With drafts the aim of 6,500 is missed.** Virtual time reaches 6,900 to 7,200, at 16 ms a layer with one draft and 19 with two. Real runs spend more than that at the devices alone, with a fifth fewer rows.
+We guess that a job waits for the latest of its two or three calls, from emulators that are nearly nine tenths busy. Coordinators now take only 2 ms of the 24.
+Sharing calls nearly halved them, and left the primary at 0.76 of a core in place of 0.83. One draft a pass trades 2% of the tokens for a first token that is 0.4 s earlier. One pair was too little to change the rule.
+
+**The main job on one machine gains nothing,** since its 12 layers have 12 dispatchers. A row there still costs 144 µs. The profile of a busy dispatcher is flat: the loop and reading 26%, writing 19%, and nothing else over 5%.
