@@ -122,6 +122,15 @@ The row's kernels were not enough either. These runs are of `real-chat-small.tom
 [A split cell](several-cores-a-layer.md) gives proofs a core of their own, and then they paid. In single pairs on that machine, work went from 12,222 to 13,643 tokens a second with real chats,
 and from 6,383 to 6,778 on `speed/phones-overloaded.toml`. The median gaps were no longer. [The manual](../docs/compact-proofs.md#what-they-gain-and-cost) has three pairs against 0.2.1.
 
+This is their share by itself, on the final code: `real-chat-small.toml` for 20 s without its outage, alternately, with seeds 11521 to 11523.
+
+| | Work, tokens/s | Long prompts' first token, p99 s | Short ones', median s | Share of uplinks |
+| --- | --- | --- | --- | --- |
+| Exact | 12,669; 12,570; 12,721 | 13.2; 13.3; 12.0 | 1.28; 1.29; 1.27 | 0.75 |
+| Compact | 14,591; 15,465; 14,931 | 10.5; 8.4; 10.0 | 1.32; 1.31; 1.29 | 0.50 to 0.53 |
+
+In one pair of 15 s on `speed/phones-overloaded.toml`, 0.3.0 did 6,547 tokens a second and 0.2.1 did 3,426. Dispatchers were full in both.
+
 The black-box check could pass without any colluder having reached a compact proof, so it now requires that. Seed 11484 passed, with 14,788 right compact proofs and six of colluders.
 
 I suspected the cost of checking. But that was 14% of the standby's time. Sockets took 31%, and most of the rest is also paid for each call. So I looked for calls to save.
