@@ -272,3 +272,9 @@ It wrote the mends in bold rows itself, and nobody else has read those. Other ve
 | `test_devices`, `test_device_list` | More routes and filters | Stricter |
 | `test_guards`: devices and offenders | The reviewer's own. It failed, since neither route was in its lists | Stricter: both must now ask for the admin key, and do |
 | `test_parameters`: a skipped `</function>` | The reviewer's own. It follows a number in place of a string, since the toy has no token for a whole tag | It asks for less. A test of three cut strings stands beside it |
+
+## A step that the dying founder could miss
+
+`test_a_serve_that_is_killed_after_each_of_its_steps…` failed twice at its last line: the store was founded and had lost nothing, but the rig had not killed it after `replSetInitiate`.
+The rig saw a step only when its call returned, so it missed a command that failed at the client and yet took effect. It now also kills when the initiated members are first read back, before the next change.
+The test's assertions and limits are unchanged.

@@ -69,5 +69,5 @@ and 13.7, 14.1 and 14.3 s without (seeds 11501 to 11503, on a crowded machine). 
 **The black-box check with a module failed on crowded cores, and passed on quiet ones.** `python -m checks local --seed 11507 --seconds 180 --calm-s 40 --lease-s 8 --faults nodes --fleet mixed --arithmetic 2 --multi-token`
 was judged four times, on four cores of a machine with a load that reached 40 to 200. All 1,393 completed replies were exact, no lie passed, and credit held.
 But each run had 14 to 34 errors that the judge does not excuse, and two had late requests. In at least two runs, engines refused chats as overloaded at the same point, just as a killed coordinator was cut off.
-The same seed passed without the last two options, on a calmer machine. The whole command then ran once on eight cores of its own, at `aa608182`, and passed with 1,256 completed replies.
+A fourth run on crowded cores failed too. The same seed passed without the last two options, on a calmer machine. The whole command then ran once on eight cores of its own, at `aa608182`, and passed with 1,256 completed replies.
 So crowding is the likely cause, though we did not trace those errors.

@@ -11,7 +11,7 @@ from pathlib import Path
 from pymongo.asynchronous.database import AsyncDatabase
 
 from shoal.cli.main import main
-from shoal.store import founding, seat
+from shoal.store import founding, replica_set, seat
 from shoal.store.mongo import MongoStore
 from shoal.store.mongod import Mongod
 
@@ -52,6 +52,8 @@ if __name__ == "__main__":
     die_after(founding, "note_opened", lambda settings, opened: f"opened {opened}")
     die_after(Mongod, "start")
     die_after(AsyncDatabase, "command", lambda database, command, *_: command in CHANGES and command)
+    # That command can time out and yet take effect. It then shows when its members are first read back.
+    die_after(replica_set, "_with_members", lambda config, *_: config["members"] and "replSetInitiate")
     die_after(MongoStore, "put_if_absent", lambda store, key, value: f"put {key}")
     die_after(MongoStore, "put_all_if", lambda store, key, revision, values: " ".join(["put", *values]))
     die_after(MongoStore, "delete_if", lambda *_: "delete")
