@@ -277,4 +277,4 @@ It wrote the mends in bold rows itself, and nobody else has read those. Other ve
 
 `test_a_serve_that_is_killed_after_each_of_its_steps…` failed twice at its last line: the store was founded and had lost nothing, but the rig had not killed it after `replSetInitiate`.
 The rig saw a step only when its call returned, so it missed a command that failed at the client and yet took effect. It now also kills when the initiated members are first read back, before the next change.
-The test's assertions and limits are unchanged.
+Both logs have a timeout there, though neither names the command. The test's assertions and limits are unchanged. A model-run review narrowed the new kill to a set of one member.

@@ -53,7 +53,9 @@ if __name__ == "__main__":
     die_after(Mongod, "start")
     die_after(AsyncDatabase, "command", lambda database, command, *_: command in CHANGES and command)
     # That command can time out and yet take effect. It then shows when its members are first read back.
-    die_after(replica_set, "_with_members", lambda config, *_: config["members"] and "replSetInitiate")
+    die_after(
+        replica_set, "_with_members", lambda config, *_: len(config["members"]) == 1 and "replSetInitiate"
+    )
     die_after(MongoStore, "put_if_absent", lambda store, key, value: f"put {key}")
     die_after(MongoStore, "put_all_if", lambda store, key, revision, values: " ".join(["put", *values]))
     die_after(MongoStore, "delete_if", lambda *_: "delete")
