@@ -130,7 +130,7 @@ class Clients:
             await asyncio.gather(*(self._ask(next(self._ids), each, "crowd") for each in seeded))
 
     async def _rush(self, until: int) -> None:
-        """Long prompts come together, and queue at the door behind longer ones whose users soon give up."""
+        """Long prompts come together, and queue for admission behind longer ones whose users soon give up."""
         await asyncio.sleep(FIRST_RUSH_S)
         while now_ms() + RUSH_DEADLINE_S * 1000 < until:
             async with asyncio.TaskGroup() as group:

@@ -154,6 +154,13 @@ class Colluder(Impostor):
         return sums, proofs
 
 
+class Lurker(Colluder):
+    """It waits for a compact proof to lie in, however long that takes."""
+
+    def is_tempted(self, claim: frames.Claim) -> bool:
+        return bool(self._nonce) and self.habits.results >= 10
+
+
 class Bluffer(Liar):
     """Lies only in sums that go without proofs, on which an engine runs ahead."""
 
@@ -321,4 +328,4 @@ ROLES = {
     for role in (Honest, Liar, Impostor, Bluffer, Smuggler, Framer, Replayer, Quitter, Sleeper, Lapser)
 }
 ROLES |= {"creditor": Creditor, "shirker": Shirker, "prover": Honest, "gpu": Honest}
-ROLES |= {"colluder": Colluder, "accomplice": Colluder}
+ROLES |= {"colluder": Colluder, "accomplice": Colluder, "lurker": Lurker}

@@ -22,13 +22,14 @@ from checks.records import now_ms
 
 SHOAL = [sys.executable, "-m", "shoal"]
 # By a word in each one's command. A module that stands in for the engine has "drafts" in its name.
+# The check also runs 0.2.1, whose steward, origin and store are in another package.
 ROLES = {
     "engine": r"-m shoal\.(engine|\S*drafts) ",
     "dispatcher": r"-m shoal\.dispatch ",
     "front": r"-m shoal\.front ",
-    "steward": r"-m shoal\.cluster\.steward ",
-    "origin": r"-m shoal\.cluster\.origin ",
-    "store": r"-m shoal\.cluster\.store_role ",
+    "steward": r"-m shoal\.(\w+\.)?steward ",
+    "origin": r"-m shoal\.(\w+\.)?origin ",
+    "store": r"-m shoal\.(\w+\.)?store_role ",
     "mongod": r"^\S*mongod ",
 }
 BOOT_MS = 15_000  # A restarted front may stay away this long.

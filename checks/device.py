@@ -24,10 +24,10 @@ from shoal.worker.line import Line
 from shoal.worker.machine import Machine, Uplink
 
 SETTLE_S = 60.0
-SMALL_ROLES = ("prover", "framer", "gpu", "accomplice")  # These hold part of a layer.
-FLEETS = ("mixed", "whole", "small")
+SMALL_ROLES = ("prover", "framer", "gpu", "accomplice", "lurker")  # These hold part of a layer.
+FLEETS = ("mixed", "whole", "small", "ring")
 LINKS = {"prover": links.FAR, "framer": links.FRAMERS, "bluffer": links.BLUFFERS, "gpu": links.PLAIN}
-LINKS |= {"colluder": links.BLUFFERS, "accomplice": links.FRAMERS}
+LINKS |= {"colluder": links.BLUFFERS, "accomplice": links.FRAMERS, "lurker": links.FRAMERS}
 
 
 class Plan(msgspec.Struct):

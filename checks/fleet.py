@@ -56,7 +56,10 @@ class Fleet:
         readers = [asyncio.create_task(self._keep_reading(session, url)) for url in self._plan.urls]
         roles = ["honest"] * honest + ["replayer", "replayer", "sleeper", "lapser", "lapser", "quitter"]
         liars = ["liar", "impostor"]
-        if self._plan.fleet != "whole":
+        if self._plan.fleet == "ring":
+            roles = ["honest"] * honest + ["prover", "lurker"] * 3
+            liars = ["colluder", "accomplice", "accomplice"]
+        elif self._plan.fleet != "whole":
             roles += ["prover"] * PROVERS + ["gpu"] * GPUS + ["smuggler", "smuggler"]
             liars += ["bluffer", "framer"]
             if any(map(is_rounded, self._plan.models)):

@@ -91,7 +91,7 @@ Revision 2 looked like a floor that only the undoing needed. Without it, a test 
 
 The aim was fewer lines than in 0.2.1, and it was missed. Its 23 files of the request path had 3,705 lines. `front/requests/`, `ids/`, `engines/` and `queue/`
 had 3,900 after this change, of which 64 are for background responses and old versions. Undoing took 131 lines out of the records, but signed ids, the named
-stages and a path that needs no connection added more. The second copy of an unsaved answer could go only with the promise that it keeps.
+stages and a path that needs no connection added more. They now have 4,138, and no further cut was tried. The second copy of an unsaved answer could go only with the promise that it keeps.
 
 Of the code that was counted as serving old releases, most reads what users stored: deeds, and the old readings of a body. That stays.
 

@@ -44,10 +44,52 @@ serve 50 chats of six layers on 400 other devices. These runs had a quiet machin
 | 10702 | 3.3 | 21.5 | 5.0 | 0.93 |
 | 10703 | 3.6 | 16.1 | 7.0 | 1.02 |
 
-No download failed, and no phone stayed relayed. **Downloads do not fill the origins.** The market gives copies that are not urgent a quarter of the 30 Gbit/s,
+No download failed, and no phone stayed relayed. But downloads did not fill the origins. The market gave copies that are not urgent a quarter of the 30 Gbit/s,
 and two of the three runs miss nine tenths of even that. We did not measure why. These slices take only 2 s, and a download holds its share from its grant until its report, which may explain it.
-The quarter stays, since `herd.toml` allows 400 downloads at once, and [the whole origin gives 600](pricing.md).
 
 The phones come with new identities, and dispatchers don't limit the dials of loopback addresses, so that limit is untested here.
 On 11 to 17 crowded cores, the last phone with a cache took 13 s, 14 s, 37 s and over 65 s, and the gap grew 3.6 to 5.5 times. All but the second of those had only two layers,
 which we did not run again on the quiet machine. TLS handshakes were about a quarter of a dispatcher's time.
+
+## Filling the origins
+
+Two aims pull apart. This herd should fill the origins. But `herd.toml` allows its one carrier 400 downloads at once, which is half of its origin, and [the whole origin gives 600](pricing.md).
+So spare copies now get 90%, and one network gets half of that. Downloads that are better made later keep the quarter: those behind a rollout, and those while a herd with caches is still returning.
+
+| Simulated, seed 12101 | A quarter | Now |
+| --- | --- | --- |
+| `wiped-herd`: Gbit/s of 30, from 10% of the bytes to 90% | 7.5 | 26.5 |
+| Its last download ends at, s | 925 | 360 |
+| `herd`: the most downloads at once | 200 | 360 |
+| Its last download ends at, s | 180 | 144 |
+
+Of 45 drawn cases from seed 12100 on, the same 36 keep their limits either way. **A carrier that counts as one network gets only 45%,** as it does with a prefix table, or with all of its addresses in one /16.
+A device whose network has its share holds up the spare copies that are queued behind it. Passing it over would mean pricing every waiting phone of a large carrier again every 2 s.
+We did not build a limit on the bytes under way. It would have filled the origin for the benchmark's small slices, and not for real ones.
+
+**The next limit is the origin's one core.** With 180 phones behind four addresses, on one crowded core:
+
+| How a chunk is sent | Gbit/s | The origin's core |
+| --- | --- | --- |
+| 512 KiB, read in a thread, as shipped | 4.0, 4.3, 4.3 | 1.00 |
+| Read in the loop, into one reused buffer of 512 KiB | 4.8 | 0.93 |
+| The same in pieces of 128 KiB; of 64 KiB | 4.5; 3.7 | 0.87; 0.79 |
+
+In the last two rows the client's core was full. The origin's time goes to the kernel (32%), OpenSSL (29%), Python (20%) and copies in memory (17%).
+Reading in the loop saves a sixth at best, and would let a slow disk hold the loop, so it was dropped. The kernel's TLS would spare most copies, but this kernel has none.
+Several origin processes were not built. 10 Gbit/s would take over two cores from dispatchers and engines, and [a slice store](slice-store.md) already does that job on other machines.
+
+So the default `origin_gbit` of 10 is too high under TLS, which the quarter had hidden. A market that counts on too much takes a full origin for slow links, starts ever more downloads, and pauses none for a first copy (reasoned).
+A busy origin now reports what its core could send, and the market goes by the lower figure. That is forgotten within 5 s of the load, so a stranger can lower it only while keeping the origin busy.
+A lower default would have been wrong for a slice store, and no help to an operator who enters the speed of the network card.
+
+The benchmark's slices now take a phone 8 s, since the market needs about 4 s to measure a link. One run on a quiet machine of 32 cores, with `--seed 12121 --processes 20`:
+
+| | Result | Aim |
+| --- | --- | --- |
+| The last phone with a cache serves | 4.2 s | 15 s |
+| Downloads | 13.4 Gbit/s, with each origin's loop at 0.87 of its core | The origins' cores are full, but **30 Gbit/s is missed** |
+| The p99 gap over the usual, in spans of 15 s that begin 5 s apart | **1.29, 1.29, 1.29,** 1.16, 1.14, 1.14 | 1.2 |
+
+No download failed, and the last wiped phone served after 39 s. **The gap misses its limit, where the three runs above kept it.** The old market was not run with these slices, so we don't know whether the faster downloads are the cause.
+The model now has four times the experts. And a wiped phone that serves shares its process with others that still download, which would delay its answers.

@@ -278,3 +278,44 @@ It wrote the mends in bold rows itself, and nobody else has read those. Other ve
 `test_a_serve_that_is_killed_after_each_of_its_steps…` failed twice at its last line: the store was founded and had lost nothing, but the rig had not killed it after `replSetInitiate`.
 The rig saw a step only when its call returned, so it missed a command that failed at the client and yet took effect. It now also kills when the initiated members are first read back, before the next change.
 Both logs have a timeout there, though neither names the command. The test's assertions and limits are unchanged. A model-run review narrowed the new kill to a set of one member.
+
+## 0.3.0: the model's own answer, and the last changes
+
+An independent review (model-run) read each test, check and benchmark that lost or changed lines from `5d41ffb5` to `1e5f7ad4`. No existing scenario changed.
+It wrote the mends in bold rows itself, and nobody else has read those. The mended tests pass.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| The engine's `test_doubts`: rows that move anywhere | A move after every sixth token, since each now costs more | **It was not.** It is every third again. The test now also wants the exact values |
+| `test_moved_doubts`: rows that are cut | Three fixed cuts replaced eight, since a cut amid the model's own answer is now an error | **It was not.** The old cuts are back. An error must be the reference's, after any move (broken) |
+| The rest of those two files: lies, drafts, short memory and refusals | Rows slip by quotes, and a move goes on from the last token with a digest | Yes. A front resumes so too. Seeds, lengths and rates of lies are the same |
+| `carrier_herd` | Busy cores counted as full origins, so 13.4 of 30 Gbit/s met that target | **It was not.** It again wants nine tenths of what the market offers, now 24.3 Gbit/s. It was not run again, and [its last run](carrier-herd.md#filling-the-origins) misses that. Its slices stay four times as large as before |
+| `test_rewrites`, now `test_mending` | The look ahead and the second try are gone | **Not quite.** 32 cases of refusals that still hold are back. The old file also ran on the new code: where it wanted an error, it got one, or the value that the model first wrote. Some errors no longer name the field |
+| The model's `test_doubts`: a mended reply's digest | It only had to differ from a plain reply's | **It was not.** It must equal that of the model's own answer |
+| `test_parameters`: a skipped `</function>` | The last review's own, which put a number in place of a string | **It was not.** The string is back beside the number |
+| `test_facts`, `test_tools`, the rest of `test_parameters`, `writes` | Cases of forced shapes and second tries went, or now want an error | Yes, for the new rule. The product refuses more, by decision |
+| `test_kept_values` | The oracle wants exactly the same keys | Stricter |
+| `test_cut_off_leader` | Five cases with coordinators of 0.2.0 went with their code | Rightly. 0.2.1 always says whom it hears |
+| The bench's audit of credit | A ledger that can't be read is unchecked, where it was lost credit | Yes. The run still fails, with status 2 in place of 3 |
+| The emulated devices | They settle many fates in parts | The audit still sees each. Timings compare only with runs that have the same emulator |
+| `test_need`, `test_register`, a tab that is not needed | The rule moved to the dispatcher | Stricter: the worker and the operator's list must agree each second |
+| The check's roles and process patterns | A new fleet, and modules' new names | Yes. The other fleets are the same |
+| The moves and renames | 259 changes of files, compared as syntax trees without names or strings | Yes. No number or assertion's form changed |
+| Five tests of revisions, `test_placing`, and the other benchmarks | Revision 6, new options and new prompts | Yes. Their limits are the same |
+| `test_runs` in `c9e1d322`; the last review's rows, cuts, invariants and routes; the dying founder | Nobody else had read them | As strict, or stricter |
+
+It also read the changes to the store's rounds, the election, the ledger's fold, shedding, gossip, the dispatcher and a resting worker's receipts, and found no way to break a promise. That was by reading alone.
+Eighty more replies of rows, with drawn cuts, lies and drafts, each gave the reference's answer or its error.
+
+## A job that ended before it was looked at
+
+`test_jobs_outlive_the_coordinator_that_accepted_them` failed once on a crowded machine: the first look after a coordinator's pause found the job ended. That run's logs were not kept.
+The look takes over 3 s, as the store's election would, and nothing holds the job back meanwhile. Three runs each, on two crowded cores:
+
+| Seconds after the pause | With `ea034d9f` | Without it |
+| --- | --- | --- |
+| The look returns | 3.1 to 3.3 | 3.3 to 3.4 |
+| The job ends | 8.1 to 8.6 | 9.2 to 10.0 |
+
+So sparing the store's rounds did not slow that look, and the margin is about 5 s. A look that is delayed by 15 s fails in the same way. It passes if the workers are paused for just that look.
+The test now does that, with the same assertions, lengths and seeds, and a second reader (model-run) agreed. The job could still end before the fault, which comes after 1 to 2 s of its 5 s.

@@ -121,7 +121,7 @@ One half at a time was killed, paused, slowed, or cut from its peers or its devi
 **The upgrade's day was cut to 130 beats.** After its end, 0.2.1 answered none of 484 requests, and failed as documented: its roles crashed, and its front gave 500.
 The rig flags those errors, and three jobs that met such a front. Signed ids kept their answers through it.
 
-**A front took its own 502 for a crash** while the slice store was away. It answered 500, and logged a traceback for each download. `tests/cluster/test_slices_elsewhere.py` guards the mend.
+**A front took its own 502 for a crash** while the slice store was away. It answered 500, and logged a traceback for each download. `tests/origin/test_slices_elsewhere.py` guards the mend.
 
 **Seed 9421 first seemed to lose 52 pieces.** They were probes, answered before a kill and named as probes only after it. The judge had read each process's frames apart. With that mended, the same record has all eight workers' credit to the piece.
 

@@ -171,3 +171,12 @@ In virtual time a lone chat's median gap moved by -2 to +3%, and `fifth`'s short
 It has always charged what the toy's uniform weights would take at full width, which is 101 kB a row. The 110 kB of the bound is only a yardstick, and Gaussian weights take 93.5.
 A compact result is charged by the same method: the exact values' bytes less the bits that are rounded off, plus counts, messages and blend at full width.
 A test holds both to real frames. Proving is charged at 0.25 ms for 4,096 leaves, padding included, and three times that on a phone.
+
+## On a whole cluster, before the last changes
+
+This is `scenarios/real-chat-small.toml` on 32 cores, cut to 45 s, with the two releases run alternately. The gain is that of all changes in 0.3.0, [split cells](../docs/dispatch.md) included.
+
+| version; seeds 11511 to 11513 | work, tokens/s | gap, s | first token, s | for long prompts, s | share of uplinks |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 14,981, 15,234, 13,285 | 0.07, 0.07, 0.07 | 2.2, 2.1, 1.9 | 13, 11, 15 | 0.47 to 0.52 |
+| 0.2.1 | 9,379, 9,844, 9,680 | 0.16, 0.10, 0.09 | 2.1, 1.7, 1.7 | 22, 27, 26 | 0.59 to 0.60 |

@@ -7,7 +7,7 @@ A review with the real commands (model-run) beat them in three ways:
 - Of two copies, the first had a changed digit. It won the tie.
 - An old `secret` brought a replaced admin key back, since `rotate admin-key` left no history.
 
-**The rule** is in `cluster/site/copies.py`. One copy must descend from all the others, and from all that the folder's coordinators have noted. Otherwise the command names the files, and writes nothing.
+**The rule** is in `deploy/copies.py`. One copy must descend from all the others, and from all that the folder's coordinators have noted. Otherwise the command names the files, and writes nothing.
 
 | option | verdict |
 | --- | --- |
@@ -42,4 +42,4 @@ that a coordinator has, and any other counts as replaced. After a rotation by 0.
 **The cost.** `shoal up` used to mend one damaged copy among three. The operator now removes it. Two copies that 0.2.1 left with different rotated admin keys are refused too, since nothing shows their order.
 0.2.1 can't read a file that 0.3.0 has rotated. A whole folder that is put back, with its `known-secrets` and its store, can't know of a later key.
 
-**Tests.** `tests/cluster/test_secret_copies.py`. Three tests in `tests/cli/test_up_folder.py` asked for the vote, and gave way to two that ask for a refusal which changes no file.
+**Tests.** `tests/deploy/test_secret_copies.py`. Three tests in `tests/cli/test_up_folder.py` asked for the vote, and gave way to two that ask for a refusal which changes no file.

@@ -1,7 +1,7 @@
 # What the fixes of 0.2.1 cost
 
 `scenarios/fifth.toml` ran alternately at `faaec0d` and at four stages of the fixes, on seeds 9504 to 9506. Each stage had a 32-core VM to itself.
-[Performance](../docs/performance.md#a-fifth-on-one-machine) has the last one's other figures.
+[The figures of 0.2](figures-of-0.2.md#a-fifth-on-one-machine) have the last one's other figures.
 
 | Stage | Tokens a second | At `faaec0d` | Seconds of CPU that the host withheld | From `faaec0d` |
 | --- | --- | --- | --- | --- |

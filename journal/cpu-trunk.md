@@ -141,9 +141,20 @@ and each cell gives them in that order. No answer was wrong.
 The sixfold gain in reply tokens flatters the new code, since 0.2.1 was still reading its first prompts. All work rose 3.0 to 3.9 times. A row cost only 5 to 23% less CPU,
 so on this processor most of the gain comes from putting more cores to work.
 
-**Neither file with all 58 layers has a result.** `real-width.toml` was started once in each version on 32 such cores, and we had allowed only 400 s a run.
+**The files with all 58 layers have no ratio.** `real-width.toml` was first started once in each version on 32 such cores, and we had allowed only 400 s a run.
 Publishing and loading its 20 GB and settling the fleet took 237 s, and 278 s in 0.2.1. So both were stopped before their reports. Allow ten minutes, and three more to make the model.
 By default 0.2.1 would load six copies of the trunk, so it had two engines of ten threads.
+
+The second try allowed 760 s, on 32 cores with only AVX2. This time 0.2.1 had not settled within the bench's own limit of 325 s, in either file, and so never began. We should have lifted that limit too.
+`5d41ffb` ran each file once, with default settings and the first arithmetic. An eighth of the conversations were compared with the reference, to save time, and none was wrong.
+
+| File, seed | Ready after, s | Reply tokens/s | With prompts | p99 gap, s | Median gap, s | Median first token, s | Engine's ms a row | Engine's cores | Withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `real-width.toml`, 12001 | 185 | 16.8 | 32 | 7.0 | 4.4 | 46 | 8.5 | 15.4 | 9 |
+| `real-width-long.toml`, 12002 | 170 | 6.9 | 22 | 9.7 | 4.9 | 118 | 14.4 | 17.6 | 157 |
+
+Both exit 1, since fewer than 20 replies ended. The first does 1,900 rows a second, as its fifth does, so depth costs nothing more. But 96 chats overload such a server:
+their first prompts alone are two minutes of its work. In the second, 23% of requests were refused or failed at the first try. Of a layer's 76 ms, 43 were in the coordinator.
 
 ## Left to do
 

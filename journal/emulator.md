@@ -134,6 +134,24 @@ Variants took turns within one run of `fifth.toml` on 32 cores. Each cell is a l
 
 Reading first saves no CPU. On a rig it cost 4 to 7% more, probably for its many looks at the sockets.
 
+## A pause in every second
+
+A dispatcher tells devices their calls' fates when it has stored its credit, once a second. Each busy GPU then settles some 500 receipts. Real ones do that side by side, in a few milliseconds.
+A shard did it for all in a row, which was 8% of its samples, and read no call meanwhile. So calls were hedged, and then left in a clump.
+The second attempt had looked for pauses, and found them small. We noticed this one since a row's mean time on [a rig](a-full-machine.md) was 2 to 3 ms above its median.
+
+Now the fates of used calls are settled 16 at a time, behind the calls. A refusal or the connection's end waits for them. Each part is charged as a frame, so no charge fell.
+**A release that is compared must get this too.**
+
+| Pairs on that rig: before; after | A row's mean, ms | Its median | Waits at the emulator, ms | Pieces hedged, % |
+| --- | --- | --- | --- | --- |
+| First | 14.9; 14.1 | 13.8; 13.8 | 0.6; 0.2 | 1.0; 0.8 |
+| Second | 15.4; 14.0 | 14.0; 13.7 | 0.7; 0.2 | 1.0; 0.9 |
+| Third, beside a test suite | 18.4; 20.6 | 15.9; 15.6 | 1.5; 2.9 | 1.2; 1.1 |
+
+In the third, the changed side had two slow seconds, and took 16 ms in the others. It also lost two earlier pairs, when the rig often stalled at its start, as it did on either side.
+The rig's load does not wait for answers, so it overstates what chats lose.
+
 ## Splitting a layer's time
 
 [The method](../docs/emulated-fleet.md#a-layers-time) finds the network to the devices as a small difference of two large means, so both must be over

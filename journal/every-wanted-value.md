@@ -1,5 +1,7 @@
 # Keeping every wanted value
 
+[Building a reply from the model's own answer](the-models-own-answer.md) has since replaced this page's comparison.
+
 **Problem.** [Two](values-are-the-models.md) [rounds](values-written-twice.md) had each mended the listed silent changes, and a review then found more. Nine were left, such as `{"MG": 650}` becoming `{"mg": 500}`.
 The design asked of each refused token whether it was one of the known harmful kinds, and allowed the rest.
 

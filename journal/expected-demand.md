@@ -49,6 +49,7 @@ The guess had been that cold slices need the near devices. Instead the hot slice
 Lower aims (1.0 times the mean, not 1.2), and moving for slices that seem full and don't wait, changed nothing beyond noise.
 
 **On real sockets,** one run each on a quiet 32-core AMD EPYC VM: `narrow-slices`, with seeds 61 and 63, did 0.69 of its bound with 1,653 downloads. The old market was not run beside it.
+With all later changes to the market, the same run did 0.68 with 1,600 downloads, and kept every promise and limit.
 `narrow-slices-large`, seed 10007, made 0.47 downloads a copy, but **did only 0.50**. Its busiest dispatcher used 0.94 of a core, and work was no higher before the publish.
 With free CPU, a layer of that size does 0.81 (virtual). Several cells a layer were not tried. In both runs, moves still trickled 100 s after the switch, as conversations left the old version.
 
@@ -114,7 +115,7 @@ With both, seeds 11, 11002, 11005 and 11006 serve after 231 s and carry 99.8%. T
 The market also rests for as long as it has worked.
 
 On the quiet VM, beside a running bench, it took 0.57 of a core in its busiest 10 s. The longest round was 42 ms, and a change of version 44 ms.
-**The longest report took 61 ms, so the benchmark failed.** On the crowded machine that was 17 ms. The cause was not found.
+**The longest report took 61 ms, so the benchmark failed.** On the crowded machine that was 17 ms. [It is a table that doubles](growth.md#the-leaders-loop).
 
 ## Luck, and what is still missed
 
@@ -123,4 +124,10 @@ On the quiet VM, beside a running bench, it took 0.57 of a core in its busiest 1
 - `cold-crawlers` missed its limit of 1.5 times the bound in the simulator before, at 68 s, and now takes 78 s. At 68 s, a downloader left at the last moment and its replacement drew a slow link.
   The longer time seems to be luck: on seeds 11001 to 11012, the two markets end at the same moment in eleven, and send their first copies equally fast in all. On the twelfth this one takes 102 s, against 66 s.
 - Of the drawn cases 3000 to 3099, 81 keep their limits, where 83 did: two fewer with outages, two fewer with slow holders, and two more under steady demand.
-- `churn` has half the downloads, but had up to 10 uncovered slice-seconds in two of three forms of this market, where it had none.
+- `thin-rollout` is no slower than in 0.2.1. On seeds 12101 to 12104 both serve after 231 s, which is two waves of downloads. This market carries at least 99.7% of the load, and 0.2.1 carries 95 to 96%.
+- `churn` has 7.5 uncovered slice-seconds on its file's seed, where 0.2.1 has none. That is luck too. A gap needs a sole holder to leave, which happens about once in such an hour, so the time with one holder says more:
+
+| `churn`, seeds 11 and 12101 to 12103 | Uncovered slice-seconds | Slice-seconds with one holder | Downloads |
+| --- | --- | --- | --- |
+| 0.2.1 | 0, 0, 6.5, 34 | 3,276, 2,745, 2,808, 2,637 | 245, 223, 233, 244 |
+| Now | 7.5, 31.5, 0, 0 | 3,006, 1,890, 3,024, 2,079 | 124, 103, 131, 111 |

@@ -49,3 +49,15 @@ In the second run the front was never idle, waited for a core in 0.3 of the time
 
 By `perf` at 5,000 streams: 51% in the interpreter, 25% in the kernel, 12% in OpenSSL and 6% in uvloop. No function of ours stands out but the tick that visits every stream once a second, with 14%.
 aiofastnet's TLS [writes no faster](handshakes.md). Holding tokens for 10 ms would save wake-ups, but was not tried: it would lengthen the gap, which matters more than a part of the 0.35 cores that 4,000 tokens a second take.
+
+## A last look
+
+Nothing was changed, so both ratios stand. One run under a sampling profiler, on a crowded machine, gave 4.3 ms for a request with an id, 4.8 without, and 97 µs for a token.
+
+| | Profile | Limit |
+| --- | --- | --- |
+| A request with an id | Threads, mostly SQLite's, had 27% of the samples, admission 9%, parsing 4% and collections 3.5%. No line had over 6% | The store's thread is the one large part, and sharing its statements had gained nothing |
+| A token | From the engine's link to the socket 23%, the tick 12%, checkpoints 3%. The loop itself, with its calls to the kernel, had 57% | The kernel, OpenSSL and uvloop took 43% above. Half would need nearly all Python gone, or tokens held back |
+
+The soak ran for 20,000 chats on three cores, and was ended when other work took those. The front was never idle. While it had a whole core, its longest turn took 71 ms of CPU and 82 by the clock, and by 10,000 chats
+the slowest `/healthz` had taken 0.078 s. With 0.8 of a core these were 85 ms, 154 ms and 0.188 s. So the pause of 0.59 s was probably a wait for a core, but no whole run shows that.

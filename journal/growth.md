@@ -40,6 +40,14 @@ That left 44 to 88 ms, from eight shards in one turn, so it takes two at a time.
 A new leader that finds a fold half done, or a front that reads credit just then, still decodes it in one turn.
 We guessed that a thread would be the answer, but the decoder holds the interpreter's lock. Smaller folds would each rewrite all 128 shards.
 
+Naming the code that ran in each long turn showed what was left. It was no collection of garbage, as we had guessed. Eight batches were united in a turn, and a whole fold's batches were freed in one.
+Now they go two at a time, and each is freed once it is used. On crowded cores the longest turns of three folds fell from 47, 48 and 48 ms to 35, 25 and 27.
+On a quiet machine they are **27, 24 and 15 ms**. The one turn of 90 ms did not come again, before or after.
+
+**The market's longest calls are still near the limit, or over it.** Its long report comes at the 174,763rd device, where Python doubles the table of devices. That took 14 ms with 1,908 page faults.
+A VM that has not touched that memory yet may explain the 61 ms of [the earlier run](expected-demand.md#the-leaders-loop). It happens once in a leader's term, so it was left.
+On cores that it shared with tests, the longest round took 66 ms, and so did the loss of a dispatcher. With 4,000 downloads running, a round of 35 to 50 ms came about once a second. A run on the quiet machine was cut off before it reported.
+
 ## The store misses its limit
 
 | `benchmarks.growth.store` | the primary's cores | of the stewards' visits, those that were made |
@@ -51,6 +59,16 @@ We guessed that a thread would be the answer, but the decoder holds the interpre
 | The same, crowded, without the 77 further stewards | 1.22 | |
 
 Each steward changed the mark's one record twice a second, and tried again when another had come first. Each shared read also wrote to one barrier document.
-The store now keeps up, but uses twice its limit. The first row was not run on a quiet machine, so the size of the gain is uncertain.
-Stewards seem to be the small part of what is left. Next, weigh the 120 requests a second against the commits, each of which rewrites its dispatcher's whole batch.
+The store then kept up, but used twice its limit. The first row was not run on a quiet machine, so the size of the gain is uncertain.
+
+We took the stewards for the small part of what was left, which was wrong. One pair of runs on a quiet machine, in which every visit was made:
+
+| Cores | The primary | Each secondary |
+| --- | --- | --- |
+| Before | 1.45 | 0.75 |
+| With [fewer rounds for the stewards](store-cost.md#the-stewards-rounds) | **0.90** | 0.46 |
+
+The primary still misses 0.7. Counted in the source, the stewards now send about 480 commands a second, the dispatchers 240, and the requests up to 600.
+Under a smaller load, 47% of the primary's time is in running commands, and no function stands out. So only fewer commands will help.
+The next steps are to send the tally in its write's command, and to let a heartbeat remember its revision. The first changes what guards confirmed data, and was not worth that risk just before a release.
 The benchmark leaves out folds, and the 157 further fronts' own calls.

@@ -44,7 +44,7 @@ A rolling upgrade from `8a0946a` under load kept the promises too. Each ran once
 ## What was left
 
 **The first five seconds probably belong to the engines.** [Their moves are metered](slow-engines.md), since an engine that is slow from its load would throw replies back and forth. A limp does not come from the load.
-So with [`limping-engines.patch`](limping-engines.patch), an engine that is at grade 2, and has limped for two passes, gives away all replies but one, if the sound engines would be less short of CPU than it is.
+So an engine that is at grade 2, and has limped for two passes, gives away all replies but one, if the sound engines would be less short of CPU than it is.
 Its first run was on cores so crowded that other coordinators limped too, and could show no gain. These later ones had 32 cores and 38 timed seconds, with the limp from 10 to 34 s. In 0.3.0 the cells were split. No answer or credit was wrong.
 
 | p99 gap, ms | Seed | The first 8 s | During | The limp's first four spans of 2 s | CPU withheld, s |
@@ -55,7 +55,7 @@ Its first run was on cores so crowded that other coordinators limped too, and co
 | With the patch and compact proofs | 11032 | 109 | 141 (1.29 x) | 279, 159, 141, 138 | 2 |
 
 The bad spell is one span in place of two. With the patch, `python -m checks local --faults limps` passed on seed 11022. An earlier try broke off before any fault, on a machine too crowded for its devices to start.
-**The patch should be taken** once the whole test suite has run with it. It is left out only because it acts when cores are crowded, as they are there.
+It was a patch at first, since it acts when cores are crowded, as they are in the tests. It is now in the product.
 
 In all four runs the busiest member of the store used over two cores, where it usually takes 0.7. We did not find out why.
 

@@ -8,6 +8,34 @@ the settings and the protocol stayed, and they keep the manual above the aim of 
 `tests/test_docs.py` follows every link and anchor, and looks up each file, benchmark, command and option that a page names.
 Holding each "never" against the code found one that was false: check keys do leave a coordinator, for its peers.
 
+## Rewriting it for 0.3.0
+
+The pages grew again, and were kept short by dropping grammar. A model-run review could not decode lines such as "a ban that no remaining coordinator was fit to save".
+This time we cut detail instead. Sentences say what happens, why, and what to do, and tuning figures stay in each `rules.py`. Settings, secrets and upgrading got pages of their own.
+
+Plain sentences take more words, so the users' pages shrank only from 17,100 words to 15,300. The changelog went from 7,900 to 3,000, since its bug fixes [have their own pages](bugs/README.md).
+
+Comparing the pages with the code found two mistakes. The upgrade steps did not say that replies with tools or schemas have changed.
+And the store's page said that every request leaves a record for good, which is now true only of those with an id from the client.
+
+## An outside reading
+
+This reading was model-run. A model that had seen neither the code nor the journal wrote three questions for each of 27 pages, from their titles alone. It then read each page once, and ran nothing.
+It left out the pages on performance and on tools.
+
+| | Wholly answered | In part | Not at all |
+| --- | --- | --- | --- |
+| Its 81 questions | 56 | 20 | 5 |
+| Eight set tasks, such as finding a liar | 5 | 3 | 0 |
+
+It listed 17 contradictions, some only apparent, and phrases that it could not decode on 25 of the 27 pages. Most of those were table cells with several figures, or words with two meanings, such as "line", "store" and "unit".
+The worst gap was the loss of two store members, whose steps it had to gather from four places. They now stand together.
+
+Another model then edited the pages against the code. The edited pages have had no second reading. Some questions can't be answered, since nothing was measured, such as a device's use of power.
+
+**A late error behind a herd's handshakes stays a limit, and not a bug.** No server can read a deadline before the handshake, and some herd outruns any server.
+How large that herd must be does depend on Shoal: its fronts open far fewer connections than [the cryptography would allow](handshakes.md). So the API's page now gives the measured rate.
+
 ## Names
 
 Fifty-odd class names each meant two to four things. The glossary's word stayed with the class that it describes, and the others

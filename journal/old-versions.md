@@ -43,4 +43,4 @@ We infer that the slow ones were the conversations that moved: 0.5 s of that fle
 
 So the allowance is now 0.15 s. [Long prompts](one-budget.md) also start under a higher ceiling since that run, 0.8 in place of 0.7.
 With both, half of the scenario (three layers, 100 s, seed 10601, eight cores) gave 1.4 s, and 1.8 s for longer prompts. No token was wrong.
-The whole one gave 2.8 s, and 5.3 s for longer prompts, on 18 cores of a machine so crowded that a layer took 37 ms (seed 11011). It has not run again on a quiet one.
+The whole one gave 2.8 s, and 5.3 s for longer prompts, on 18 cores of a machine so crowded that a layer took 37 ms (seed 11011). [On 32 cores](drafts-share-calls.md#a-new-version) it met the aim.

@@ -44,7 +44,16 @@ A rest used to end at midnight or with a charger. Now it can last a month, and a
 that double up to half an hour. That may pass a cap by the size of the receipts. We chose the credit.
 
 Past 128 MiB of unsettled results, a receipt has only its work, and needs its slices. A worker with `--memory-only` freed those when its rest began, so a long rest lost that credit. It now keeps just those slices until the claims are settled.
-Downloading them again at rest would cover a restart too, but could pass a cap by the whole budget. Computing all results first could take 4 GB. So a restart before a rest of over a day still loses such receipts.
+
+That still lost the credit after a restart, and also that of a worker whose slices had been deleted from its disk.
+
+| Option | Verdict |
+| --- | --- |
+| Compute all results at a stop | It could take 4 GB, and a kill gives no time for it |
+| Write the needed slices to disk | `--memory-only` promises not to, and again a kill gives no time |
+| **Download them at rest, through a front** | Chosen. It reuses the borrowing that a serving worker does |
+
+A download can pass a cap by the whole budget. So past a cap it waits until the receipts are half a day old, by when a daily cap has often ended. Receipts that a kill left unsaved have no date, and don't wait.
 
 ## Priority and the share of the CPU
 
@@ -72,8 +81,12 @@ One total for the month would be erased by a clock that starts in 1970, so each 
 ## Not needed
 
 The market grants every device a slice, so "no grant" would tell nobody. Little work alone is no test either: a slice's only holder is needed, though nobody chats.
-So the dispatcher says in each renewal whether three others serve all of the device's slices, and the device adds its own rate of work. As such devices leave, the last three are needed again.
+So a device is not needed if three others serve all of its slices, and it does under a piece a second. As such devices leave, the last three are needed again.
 On a running cluster with four holders, a tab and a worker said so after a minute, and the tab took it back when the others left.
+
+At first the dispatcher judged the first half, and the device the second. The operator's list needed a verdict too, and took a minute without any call. So a phone with a call now and then said "not needed" and was listed as serving.
+The device could have reported its verdict in each heartbeat. Instead the dispatcher now judges both halves, and says the result in each renewal. That deleted the rule's two copies, in Python and in JavaScript.
+Each of a device's two dispatchers counts only its own pieces, and the device is needed if either says so.
 
 We expected phones to do about 0.1% of the work under short chats. That holds only while GPUs and laptops have room. In one simulated layer, phones did 0.3% at 2,730 tokens a second,
 which is near what real coordinators have reached, and 14% at 4,830. So [the guide](../docs/volunteering.md#what-a-device-sends-and-earns) gives three loads: `collective.toml` with half of its sessions, with all, and `real-chat.toml`.

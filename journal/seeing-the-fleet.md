@@ -36,7 +36,7 @@ The last row's CPU leaves out what the processes use without a list, which the o
 took 136 and 64 ms at a dispatcher, and 94 and 68 ms at the front (medians of five).
 
 On eight free cores of the half-busy machine, and with bytecode, the `GET` took 0.44 s and the command 0.97 to 1.09 s, by its options. So the target is still not safely met.
-The whole list of 17 MB took 1.5 s.
+The whole list of 17 MB took 1.5 s. In the end the command took 0.3 to 0.5 s with 20 devices. With 40,000 it took 1.0 to 1.1 s, half of it for Python to start, and about 3 s to print them all.
 
 Every row's command also compiled its libraries at each start, since that installation had no bytecode. With bytecode its CPU falls from 0.73 to 0.52 s, most of it to load aiohttp.
 `shoal worker status` loaded that and NumPy for nothing: without them it takes 0.44 s of CPU, against 1.3 s.
@@ -44,6 +44,30 @@ I had not expected the first finding: the front gave the operator a third of its
 Python's start is 0.3 s of the command. Where dispatchers have their own cores, the front's 0.4 s and that should be all; this was not measured.
 While whole lists were read back to back, the front's slowest answer took 81 ms against 9, and a dispatcher's 31 ms against 13. Under the doubled load they were 192 against 15, and 105 against 44.
 The next step would be to filter and rank at the dispatchers. That needs each device's dispatchers to agree on its state first.
+
+### Each command
+
+Most of the command's second was Python's start: 0.6 s, against 0.35 s for the `GET`.
+
+| Try | Gain |
+| --- | --- |
+| **No collections while libraries load, and none of them at the end** | Loading fell from 0.50 to 0.36 s, for every command |
+| **The system's authorities are read once, and not twice** | 43 ms |
+| **`shoal offenders` no longer waits for the public's share of the ledger** | From 1.48 to 0.56 s, when asked again at once |
+| `urllib` in place of aiohttp | It loads 0.29 s sooner, but can't use a proxy over TLS. Not taken |
+
+These are medians of five, but whole lists ran once. All shared three cores of a machine that had other work. The ledger had eight days of every device.
+
+| Seconds | 20 devices | 40,000 |
+| --- | --- | --- |
+| `shoal devices` | 0.38 | 0.69, and 1.01 before |
+| With a filter or a sort | 0.26 to 0.33 | 0.70 to 0.72 |
+| `shoal offenders` | 0.30 | 0.56 |
+| `shoal worker status`; `pause`; `resume` | 0.27; 1.08; 0.29 | 0.28; 0.27; 0.28 |
+| The whole list: its `GET`; the command | 0.01; 0.24 | **1.07; 2.4** |
+
+On a busier machine the first two rows took 0.76 to 0.87 s. The whole list of 17 MB still misses the second, so the benchmark fails. Its profile is flat: decoding, merging and encoding at the front each take an eighth to a quarter.
+Pages of columns, in place of an object for each device, would be the next step.
 
 ## Where a reply's timings go
 
@@ -76,3 +100,8 @@ A test now installs the lowest declared version of each library, and runs a clus
 NumPy and cryptography stay low, for volunteers' old systems.
 
 A `~` in a path is refused, and not expanded. A service and its operator have different homes, and data that 0.2.1 put in a folder named `~` would have seemed lost. Such a folder is still used if it exists.
+
+## What the public may see
+
+The public status of 0.2.1 listed volunteers' networks by address range, which says roughly where they live. It now numbers them by size, which still shows how many devices could fail together.
+Only the admin key gets their names.

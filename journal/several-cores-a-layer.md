@@ -84,7 +84,7 @@ It costs the dispatchers 27 to 54% more CPU, and hedges 2.6% of the pieces in pl
 
 Timed runs could not say why, so we gave `benchmarks.engine.scheduler` a second dispatcher, and counted each kind of device's bytes. With free CPU, the split made 5% *fewer* tokens than one dispatcher.
 Proofs took 57% of the GPUs' uplinks, where one dispatcher gives them 1%. A dispatcher keeps its largest holders for sums, as many as its sums have lately needed, and the standby knew only of the prompts' sums.
-Now the primary tells it of the replies' too. [`virtual-split.patch`](virtual-split.patch) is a tidier form of that rig, without the counts. In virtual time, on seed 11002, with a dispatcher's costs at 0.8 of 0.2.1's:
+Now the primary tells it of the replies' too. Its option `--split` is a tidier form of that rig, without the counts. In virtual time, on seed 11002, with a dispatcher's costs at 0.8 of 0.2.1's:
 
 | Tokens a second; first token's median, s | One dispatcher | By role, before | By role, now |
 | --- | --- | --- | --- |
@@ -114,7 +114,7 @@ The run with drafts that once did not end has not come again, and we have no cau
 ## What it gained
 
 Single runs on a quiet machine of 32 cores, with every answer and credit audited. All but the first were cut to 15 to 22 timed seconds, with their outages.
-"Exact" proofs were the default until [compact ones](compact-proofs.md) were. Runs on seeds 11015 and up, and the last two on 11011, also had [`limping-engines.patch`](limping-engines.patch).
+"Exact" proofs were the default until [compact ones](compact-proofs.md) were. Runs on seeds 11015 and up, and the last two on 11011, also had [the rule for engines that limp](limping-coordinators.md#what-was-left).
 
 | Scenario, seed | Variant | Tokens a second | p99 gap, ms | First token, median, s | A layer, ms | Of it, at the devices |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -139,3 +139,4 @@ We guess that a job waits for the latest of its two or three calls, from emulato
 Sharing calls nearly halved them, and left the primary at 0.76 of a core in place of 0.83. One draft a pass trades 2% of the tokens for a first token that is 0.4 s earlier. One pair was too little to change the rule.
 
 **The main job on one machine gains nothing,** since its 12 layers have 12 dispatchers. A row there still costs 144 µs. The profile of a busy dispatcher is flat: the loop and reading 26%, writing 19%, and nothing else over 5%.
+[A later attempt](a-full-machine.md) found too few idle cores to split every layer there.

@@ -30,7 +30,7 @@ A key needs its slice's bytes, so each repeat costs 705 MB of download.
 | **Ask the coordinators in the slice's own order** | 1 | |
 
 The order is a rendezvous hash. Whoever is asked first looks for a peer that has the keys, and else makes them; any failure passes the turn on. No state is shared, so a crash or
-a split view costs a repeat and nothing else. `tests/cluster/test_slices_elsewhere.py` counts exactly one download of each slice with three coordinators. The other rows were reasoned, not built.
+a split view costs a repeat and nothing else. `tests/origin/test_slices_elsewhere.py` counts exactly one download of each slice with three coordinators. The other rows were reasoned, not built.
 The built-in origin copies keys by the same code. The price is that one machine's faulty key would now reach all.
 
 Two things followed that we had not expected:

@@ -44,15 +44,13 @@ The last two delay a stream's headers and its last event by up to a tick. The pr
 | With all changes | 0.59, 1.08, 1.03 |
 
 That is 0.66 of 0.2.1's, where the aim was half. Without the long tick, two single pairs gave 0.90 and 0.96. On crowded cores processes wake late,
-and miss each other's rounds. It has not been timed on a quiet machine, or on `fifth` itself.
+and miss each other's rounds. On `fifth` itself they first took 0.70 of 0.2.1's cores.
+Later runs, on a machine whose host withheld 3 to 5 cores, gave 0.9 cores against 1.6, or 16 µs a row against 33. Neither had the changes below.
 
 ## The stewards' rounds
 
-Three coordinators with no model and no device used 0.7 to 1.4 cores in their `mongod`s. A listener on the driver's commands showed why. Until a model serves, stewards visit
-ten times a second, to speed a first start. And each visit takes three rounds, one after another.
-
-[steward-rounds.patch](steward-rounds.patch) has the changes below, with tests. **It is not applied,** since it has not been through enough runs under faults.
-With it the idle `mongod`s used 0.33 cores, and `store_load` read 0.86 (single runs on the crowded machine). So it mends the idle cluster, and shows no sure gain under load.
+Three coordinators with no model and no device used 0.7 to 1.4 cores in their `mongod`s. A listener on the driver's commands showed why. Until a model serves, stewards visited
+ten times a second, to speed a first start. And each visit took three rounds, one after another.
 
 | Of three stewards, each second (counted by that listener) | commands that need a round |
 | --- | --- |
@@ -61,6 +59,22 @@ With it the idle `mongod`s used 0.33 cores, and `store_load` read 0.86 (single r
 | A visit reads its five records together. The mark is read once more only after news, which another store may have sent | 6 fewer |
 | A follower peeks at the leader's seat. Only if that shows no renewal does it read as before, so takeovers count the same beats | 3 to 4 fewer |
 | The leader's scan goes beside its second read | None fewer, but it shares a round |
+| The mark's beats take turns by the clock. Loops that shared a round had fallen into step, so about two beats in three were tried again | Not counted |
+| The leader renews its seat, and fronts write their checkpoints, at the stewards' tick | None fewer, but they share rounds |
+
+The guard's three peeks also share one command now. The changes were timed only together, and the first two rows below lack the checkpoints' tick:
+
+| Cores of the three `mongod`s | Before | Now |
+| --- | --- | --- |
+| Three coordinators with a model and no load, in two pairs on two crowded cores | 0.45, 0.47 | 0.32, 0.36 |
+| The same under `store_load`'s load, with six fronts | 0.71, 0.70 | 0.61, 0.67 |
+| [At 250,000 devices](growth.md#the-store-misses-its-limit), in one pair on a quiet machine | 2.96 | 1.82 |
+
+**Why they are safe.** A stale peek can only show a renewal that did happen, so it may delay a takeover, and never hastens one. Followers still sleep whole beats.
+Records that differ from the last ones are believed only once the mark has been read after them. A first form ran the mark's whole check beside the other reads, so a read that failed could leave that check writing in the background.
+Now all five records are read first, and then judged.
+
+The tests of the store, the stewards, the ledger and upgrades passed unchanged. So did one run of `python -m checks local --seed 12111 --seconds 190 --calm-s 40 --lease-s 8 --faults nodes`.
 
 On the crowded machine a lone write or linearizable read cost the primary 6 ms and each secondary 4 ms, and a peek cost 0.3 to 0.5 ms. A value of 50 kB added a tenth, and one of 400 kB doubled it.
 We guessed that some setting of `mongod` wasted time, but its profile is flat, with 43% in the kernel, mostly to switch threads. Replacing a document cost the same as updating it.
@@ -72,4 +86,11 @@ They were left alone: an idle standby must know that too.
 
 - The tally is a second round after each write, and 25 of the 82 commands. It could travel in the same command.
 - Leaving answers out of the tally would save little once they share a tick with bindings, and would hide a store that lost one.
-- The election counts beats as time, so its rounds can't be moved to a tick as they are. The mark's beats would collide on one record.
+- A tick of 125 ms for tokens that are 0.1 to 0.2 s apart. If `fifth` gets that fast, its fronts fall back to 50 ms, and the store's share will rise. But a longer tick delays first tokens.
+- `oplogBatchDelayMillis` would make secondaries share rounds, but delays every write of every cluster, and can't be changed while `mongod` runs.
+
+## Two cores beside a limping coordinator
+
+[That figure](limping-coordinators.md) still has no sure cause. On two cores, a primary that was stopped for 60% of the time used 0.47 cores in place of 0.33, which is 1.2 while it ran.
+Without any limp, 15% of its samples were in `sched_yield`, mostly where WiredTiger's threads spin for a lock. Our guess is that a limp wakes all waiting writers at once, and that on 32 cores they all spin.
+It was not profiled there, and nothing was changed.

@@ -129,7 +129,7 @@ A request without an open response also lost a whole turn to `asyncio.timeout`, 
 The longest turns of herds in seeds 11503 to 11506 then had at most 0.08 s of CPU. The late request of 11509 met a turn of 0.72 s, of which 0.58 s were a wait for a core.
 
 **Left.** A herd of 2,000 and the usual load need about 6.5 s of a front's CPU, spread thinly: a fifth is handshakes. Starved fronts still started 60 to 145 of its chats.
-Starting fewer while the port is behind has not been tried.
+Fronts now [shed what they cannot hear in time](starved-fronts.md).
 
 ## True errors
 

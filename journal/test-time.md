@@ -43,3 +43,16 @@ One had [a seed that did not fix its schedule](bugs/tests-that-failed-by-chance.
 it drew only two requests with tools, and neither ended. It counts an unexercised promise as a failure, so it can still fail on starved cores.
 The next run passed in 10 minutes 50 seconds, and there 25 attempts with tools ended in that check.
 The test of a tab's paced download failed in one of four whole runs, and once at a load of 140. [Its set-up was at fault](changed-tests.md#a-tabs-paced-download).
+
+## A run with compact proofs
+
+The three black-box runs all used the first arithmetic, while every new import gets the second.
+
+| Option | Verdict |
+| --- | --- |
+| Give one of them `--arithmetic 2` | It changes a fault test's workload. Colluders are also mostly caught on a sum first: in one long run, only six of their proofs were compact |
+| A fourth whole run | The `alone` lane is the longest, so it would add about two minutes. On three cores such a run could not even start, twice |
+| **The same recorders and judge, with one coordinator, one layer and about a dozen devices** | Chosen. It takes 85 to 105 s of one worker in the `cluster` lane |
+
+Three of its liars wait for a compact proof to lie in, so its cases don't depend on timing. Three copies ran at once on three cores, and each had 269 to 393 right compact proofs and 6 to 8 false ones.
+It fails without both kinds. It judges no deadline, since it shares its cores, and it has faults of devices but none of coordinators.

@@ -16,3 +16,8 @@ key's name. The folders in `tests/upgrade/` catch those.
 
 The upgrade from `e50028a` was played once more at `12bfc6f`, on two cores, since engines' and fronts' messages had changed. The longest waits for a reply were 0.74, 0.71 and 0.52 s at
 the three coordinators and 0.25 s at the workers, against 0.14 s before. All 2,534 replies were exact, and ids and credit were kept.
+
+## 0.3.0 rolls only from 0.2.1
+
+A model-run review of 0.2.1 estimated about 600 lines that served only older releases. Some let a front of 0.2.0 work beside a new one, and [the new way of binding ids](binding-late.md) would have had to allow for that too.
+So 0.3.0 runs beside 0.2.1 alone, and an operator of an earlier release stops the cluster once, or upgrades in two steps. What any earlier release stored still opens.

@@ -78,7 +78,7 @@ So this run shows that the whole model works, and what it needs to start. It doe
 - A wide version took a machine's other engines out of the map as soon as it was installed, which can be hours before it serves. It now does so at the switch.
 - The keys came at 1.0 to 1.7 slices a second, and we saw one origin idle while two worked. Each walked the slices in a random order, and waited for whichever peer came first for them. Each now makes its own share first. We have not timed that at this size.
 - The trunk now loads on all of an engine's threads.
-- Until a model serves, three `mongod`s use 1.1 to 1.4 cores, in 0.2.1 as well. [A patch](steward-rounds.patch) cuts that, but has not passed the fault checks.
+- Until a model serves, three `mongod`s used 1.1 to 1.4 cores, in 0.2.1 as well. The stewards now hurry [only once a model is published](store-cost.md#the-stewards-rounds).
 
 The 20 GB engine tripped no watchdog while it loaded, which had been in doubt. The leader's loss cost less than the workers' machine: mirrors had the caches, while nobody had the lost slices.
 None of these mends has run at the whole size.

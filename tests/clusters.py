@@ -15,12 +15,13 @@ import aiohttp
 import psutil
 import tomli_w
 
-from shoal.cluster.local import SHOAL, ProcessGroup, wait_for_status
-from shoal.cluster.ports import PAGE_PORTS
-from shoal.cluster.supervisor import MODULES
+from shoal.api.request import parse_request
+from shoal.config.ports import PAGE_PORTS
+from shoal.deploy.local import SHOAL, ProcessGroup, wait_for_status
 from shoal.model.format import Model
 from shoal.model.reference import Reference
-from shoal.model.text.request import parse_request, resolve
+from shoal.model.text.request import resolve
+from shoal.process.supervisor import MODULES
 from shoal.wire.tls import client_context
 
 PATIENCE_S = 120  # Only ends a test that would hang. Nothing is timed against it.

@@ -6,7 +6,7 @@ from pathlib import Path
 import hypothesis
 import pytest
 
-from shoal.cluster.ports import releasing_ports
+from shoal.config.ports import releasing_ports
 from tests.clusters import Cluster
 
 TOOLS_FROM_MAKE = Path(__file__).parent.parent / ".tools"

@@ -12,8 +12,8 @@ from pathlib import Path
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from shoal.cluster.local import ProcessGroup
-from shoal.cluster.ports import reserve_ports
+from shoal.config.ports import reserve_ports
+from shoal.deploy.local import ProcessGroup
 from tests.clusters import PATIENCE_S
 
 KEY_ID, KEY = "shoal", "a key for tests"

@@ -5,7 +5,7 @@
 Each change makes all of a cell's devices dial another process.
 """
 
-from shoal.cluster.placement import rebalance, repair, resize
+from shoal.steward.placement import rebalance, repair, resize
 from shoal.wire.cluster_map import Process
 
 

@@ -16,7 +16,7 @@ import aiohttp
 
 from shoal.cli.loopback import LoopbackCluster, Wishes
 from shoal.client import Client
-from shoal.cluster.local import SHOAL, wait_for_status
+from shoal.deploy.local import SHOAL, wait_for_status
 
 CHATS = 4
 WATCH_S = 15

@@ -8,9 +8,9 @@ import os
 from functools import partial
 from ipaddress import IPv4Address
 
-from shoal.cluster.role import Role, run_role
 from shoal.dispatch import service
 from shoal.model.experts.expert import Slice, compute
+from shoal.process.role import Role, run_role
 from shoal.version import __version__
 from shoal.wire import frames, messages
 from shoal.wire.credentials import Credentials

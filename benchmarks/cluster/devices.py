@@ -5,12 +5,14 @@
 One real coordinator has two dispatchers, and every device is at both (`crowded_dispatcher`). More would
 answer side by side. Each time is the median of five, but a whole list is timed once. While that is read,
 another process keeps asking the front for /healthz, and a dispatcher for a WebSocket. Last, a real worker
-joins the fleet, and its `status`, `pause` and `resume` are timed.
+joins the fleet, and its `status`, `pause` and `resume` are timed. For `shoal offenders`, the ledger has eight
+days on which every device worked, and one in a thousand lied.
 Let Python cache its bytecode, or each command compiles anew.
 """
 
 import asyncio
 import json
+import math
 import multiprocessing
 import os
 import statistics
@@ -22,17 +24,23 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
+from unittest import mock
 
 import aiohttp
 import numpy as np
 
 from benchmarks.front.three_fronts import child, three_fronts
-from shoal.cluster.local import SHOAL, LocalCoordinator
-from shoal.cluster.secrets import admin_key
+from shoal.cluster.stores import open_store
+from shoal.config.secrets import admin_key
+from shoal.deploy.local import SHOAL, LocalCoordinator
+from shoal.ledger.folding import Folder
+from shoal.ledger.records import day_of
+from shoal.ledger.writer import CreditWriter
 from shoal.wire.bearer import bearer
 
 MOST_S, MOST_HELD_S, WATCH_S = 1.0, 0.1, 4.0
 OPTIONS = "", "--sort slow", "--owner 1234", "--address 10.1.0.0/16"
+LEDGER_DAYS = 8
 WHOLE_LISTS = "--json", "--limit 40000"
 
 
@@ -75,6 +83,21 @@ def controls_s(url: str, folder: Path) -> dict[str, float]:
     return {what: statistics.median(each[what] for each in rounds) for what in steps}
 
 
+async def fill_ledger(coordinator: LocalCoordinator, devices: int) -> None:
+    store, ids = open_store(coordinator.settings), [os.urandom(12).hex() for _ in range(devices)]
+    for days_ago in reversed(range(LEDGER_DAYS)):
+        with mock.patch("time.time", return_value=time.time() - days_ago * 86_400):
+            writer = CreditWriter(store)
+            for device in ids:
+                writer.describe(device, f"laptop {device[:8]}", f"owner {device[:4]}")
+                writer.credit(device, *writer.issue(device, 10**6), 10**6)
+            for device in ids[days_ago::1000]:
+                writer.refuse(device, 4)
+            await writer.commit()
+            await Folder(store).fold(0.0, day_of(time.time()))
+    await store.close()
+
+
 def show(times_s: dict[str, float]) -> None:
     for what, took_s in times_s.items():
         print(f"  {took_s:.3f} s  {what}", flush=True)
@@ -112,8 +135,11 @@ def measure(coordinator: LocalCoordinator, devices: int) -> None:
         ) as got:
             return got.read()
 
-    def run(options: str) -> None:
-        subprocess.check_output([*SHOAL, "devices", "--url", url, "--admin-key", key, *options.split()])
+    def run(options: str, command: str = "devices") -> bytes:
+        return subprocess.check_output([*SHOAL, command, "--url", url, "--admin-key", key, *options.split()])
+
+    def list_offenders() -> None:
+        assert len(run("", "offenders").splitlines()) == 1 + LEDGER_DAYS * math.ceil(devices / 1000)
 
     until_s = time.monotonic() + 600
     while (states := json.loads(get("limit=0"))["states"]).get("serving", 0) < 0.99 * devices:
@@ -126,6 +152,8 @@ def measure(coordinator: LocalCoordinator, devices: int) -> None:
     times_s |= {f"shoal devices {options}": median_s(partial(run, options)) for options in OPTIONS}
     wholes_s = {f"shoal devices {options}": time_s(partial(run, options)) for options in WHOLE_LISTS}
     times_s["GET /v1/devices"] = time_s(partial(get, ""))
+    times_s["shoal offenders, the first after a fold"] = time_s(list_offenders)
+    times_s["shoal offenders"] = median_s(list_offenders)
     print(f"{devices:,} devices, whose list has {len(whole):,} bytes")
     show(times_s | wholes_s)
     before_s = cpus_s()
@@ -150,6 +178,7 @@ async def main(devices: int) -> None:
     settings = {"roles": ["front", "engine", "dispatcher"], "dispatchers": 2, "lease_s": 3600}
     modules = {"dispatcher": "benchmarks.cluster.crowded_dispatcher"}
     async with three_fronts(tls=False, count=1, modules=modules, **settings) as [coordinator]:
+        await fill_ledger(coordinator, devices)
         measure(coordinator, devices)
 
 

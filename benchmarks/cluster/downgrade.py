@@ -18,9 +18,9 @@ from pathlib import Path
 import aiohttp
 from msgspec.structs import replace
 
-from shoal.cluster.local import SHOAL, ProcessGroup
-from shoal.cluster.settings import load_settings
 from shoal.cluster.stores import open_store
+from shoal.config.settings import load_settings
+from shoal.deploy.local import SHOAL, ProcessGroup
 from shoal.front.ids.signed import SignedId
 from shoal.model.toy import make_toy
 from shoal.store import mark

@@ -22,8 +22,8 @@ import psutil
 from benchmarks.front.cost import Load
 from benchmarks.front.paced_engine import SHORT_TOKENS
 from benchmarks.front.three_fronts import three_fronts
-from shoal.cluster.settings import Settings
 from shoal.cluster.stores import open_guarded
+from shoal.config.settings import Settings
 from shoal.dispatch import service
 from shoal.dispatch.rules import Rules
 from shoal.ledger.writer import CreditWriter

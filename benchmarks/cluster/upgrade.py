@@ -1,4 +1,4 @@
-"""An upgrade of three coordinators and their running workers, by the steps in docs/deployment.md.
+"""An upgrade of three coordinators and their running workers, by the steps in docs/upgrading.md.
 
     python -m benchmarks.cluster.upgrade OLD_PYTHON
 
@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 from shoal.client import Client
-from shoal.cluster.local import SHOAL, ProcessGroup
+from shoal.deploy.local import SHOAL, ProcessGroup
 from shoal.version import __version__
 from tests.cluster.sites import HOSTS, Site, shoal
 from tests.clusters import Reply, chat_body, readiness_when, reference_reply

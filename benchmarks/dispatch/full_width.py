@@ -49,11 +49,12 @@ from benchmarks.dispatch.rig import (
     split_cores,
     wait_until_settled,
 )
-from shoal.cluster.local import LocalCoordinator
+from shoal.api.request import parse_request
+from shoal.deploy.local import LocalCoordinator
 from shoal.model.experts.work import read_rows
 from shoal.model.format import Model
 from shoal.model.reference import Reference
-from shoal.model.text.request import parse_request, resolve
+from shoal.model.text.request import resolve
 from shoal.model.toy import make_toy
 from shoal.model.trunk.forward import Trunk
 from shoal.wire.row_messages import Priority

@@ -37,7 +37,7 @@ from benchmarks.dispatch.rig import (
     split_cores,
     wait_until_settled,
 )
-from shoal.cluster.local import SHOAL, ProcessGroup
+from shoal.deploy.local import SHOAL, ProcessGroup
 from shoal.model.experts.work import Row
 from shoal.model.format import Model
 from shoal.model.toy import make_toy

@@ -36,7 +36,7 @@ from shoal.wire.row_messages import Attach, Health, Mixed, Priority, Rows, Verdi
 WARM_UP_S = 7.0
 ENGINE_S = 0.001  # For each layer.
 JOB_ROWS = 32
-DOOR_UNITS = 8  # As engines do, prompts keep so many units of the layer's capacity in flight.
+PREFILL_UNITS = 8  # As engines do, prompts keep so many units of the layer's capacity in flight.
 
 
 class Chats:
@@ -46,7 +46,7 @@ class Chats:
         self.world, self.layers, self.version = world, scenario.model.layers, model.version
         self.took, self.health = defaultdict(list), None
         self._waiting, self._sent, self._ids = {}, {}, itertools.count()
-        self._recent_s, self._door, self._in_flight = deque([0.03], 200), [], 0
+        self._recent_s, self._unsent, self._in_flight = deque([0.03], 200), [], 0
         trunk, shape = Trunk(model), model.manifest.architecture
         tokens = [world.rng.randrange(shape.vocab) for _ in range(2048)]
         (routed,) = trunk.advance([(trunk.new_cache(len(tokens)), trunk.embed(tokens), 0, 0, None)])
@@ -103,16 +103,16 @@ class Chats:
             if not left:
                 others_s = self.world.rng.choices(self.took["prompt job"][-200:], k=self.layers - 1)
                 self._sleep(sum(others_s))(then)
-            self._open_door()
+            self._admit()
 
         order = self.world.now + 240 * self.health.unit_s * min(tokens / 256, 1)
         for size in sizes:
-            heapq.heappush(self._door, (order, next(self._ids), size, tokens, on_answer))
-        self._open_door()
+            heapq.heappush(self._unsent, (order, next(self._ids), size, tokens, on_answer))
+        self._admit()
 
-    def _open_door(self):
-        while self._door and self._in_flight < DOOR_UNITS * self.health.unit_s * self.health.rows_per_s:
-            *_, size, tokens, on_answer = heapq.heappop(self._door)
+    def _admit(self):
+        while self._unsent and self._in_flight < PREFILL_UNITS * self.health.unit_s * self.health.rows_per_s:
+            *_, size, tokens, on_answer = heapq.heappop(self._unsent)
             self._in_flight += size
             now = self.world.now
             self._ask(Priority.PROMPT, size, tokens, lambda a=on_answer, s=size, t=now: a(s, t))

@@ -26,8 +26,8 @@ import aiohttp
 import uvloop
 
 from shoal.cli.loopback import LoopbackCluster, Wishes
-from shoal.cluster.local import wait_for_status
-from shoal.cluster.site.certificates import make_authority, make_certificate
+from shoal.deploy.certificates import make_authority, make_certificate
+from shoal.deploy.local import wait_for_status
 from shoal.durable import write_private
 from shoal.model.experts.expert import compute
 from shoal.wire import messages, sockets

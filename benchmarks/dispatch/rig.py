@@ -12,14 +12,14 @@ from typing import NamedTuple
 
 import psutil
 
-from shoal.cluster import secrets
-from shoal.cluster.local import LocalCoordinator, plan_cluster, wait_for_status, wait_until_ready
-from shoal.cluster.publishing import publish
-from shoal.cluster.site.deployment import add_coordinators
-from shoal.cluster.tls import peer_security
+from shoal.config import secrets
+from shoal.config.tls import peer_security
+from shoal.deploy.deployment import add_coordinators
+from shoal.deploy.local import LocalCoordinator, plan_cluster, wait_for_status, wait_until_ready
 from shoal.model.experts.expert import Slice, compute
 from shoal.model.experts.work import SUMS, Row, Work, encode_row, encode_work
 from shoal.model.format import Model
+from shoal.origin.publishing import publish
 from shoal.wire import peers
 from shoal.wire.row_messages import Attach, FromDispatcher, Health, Mixed, Priority, Rows, Verdict
 

@@ -30,7 +30,7 @@ PROMPT_TOKENS, REPLY_TOKENS, THINK_S = LogNormal(16, 60), LogNormal(50, 160), Lo
 ROW_S, ROW_SPREAD_S, HEDGED_SHARE, HEDGE_S, PROOF_S = 0.0095, 0.003, 0.01, 0.03, (0.1, 0.45)
 QUEUE_S, PROMPT_WAIT_S = 0.02, 0.02
 SUM_SHARE = 20 / 110  # Of a row's bytes. The rest are proofs.
-STRIDE_S = LAYERS * (ROW_S + ROW_SPREAD_S)
+DECODE_S = LAYERS * (ROW_S + ROW_SPREAD_S)
 RIGHT, WRONG = 0, 1
 HIDDEN = 32
 ZEROS = pack(np.zeros(HIDDEN, np.int64))
@@ -74,7 +74,7 @@ class World:
     def __init__(self, options):
         self.options, self.now, self.rng = options, 0.0, random.Random(options.seed)
         self.rows, self.jobs, self.replies = 0, 0, []
-        self.fullness = self._booked_s = self._free_at = self._stride_s = 0.0
+        self.fullness = self._booked_s = self._free_at = self._decode_s = 0.0
         self._events, self._order, self._streams = [], itertools.count(), itertools.count()
         rules = Rules(
             **{name: json.loads(value) for name, value in (rule.split("=") for rule in options.rule)}
@@ -106,10 +106,10 @@ class World:
     def guess(self, tokens, most, bar, offer):
         acceptance = self.options.acceptance
         guesses = [Guess(RIGHT if self.rng.random() < acceptance else WRONG, acceptance) for _ in range(most)]
-        if self.options.wait or not self.options.draft_strides:
+        if self.options.wait or not self.options.draft_decodes:
             offer(guesses)
         else:
-            self.after(self.options.draft_strides * STRIDE_S, offer, guesses)
+            self.after(self.options.draft_decodes * DECODE_S, offer, guesses)
 
     def _tick(self):
         options = self.options
@@ -119,7 +119,7 @@ class World:
         health = 1, ROW_S + ROW_SPREAD_S, 3 * ROW_S, options.rows_per_s, 0.0, *gauges
         self._tell(Health([CellHealth(layer, *health) for layer in range(LAYERS)]))
         self.engine.tick(self.now)
-        self._stride_s = self.engine.load().stride_s
+        self._decode_s = self.engine.load().decode_s
         self.after(TICK_S, self._tick)
 
     def _tell(self, message):
@@ -146,11 +146,11 @@ class World:
         took_s += self.options.network_ms / 1000 * rng.gammavariate(2, 1 / 2)
         took_s += 0 if is_reply else PROMPT_WAIT_S
         if self.options.wait and is_reply and layer_of(rows.cell) == 0:
-            took_s += self.options.draft_strides * STRIDE_S  # As if the pass had waited for its drafts.
+            took_s += self.options.draft_decodes * DECODE_S  # As if the pass had waited for its drafts.
         self.after(took_s, self._tell, Mixed(rows.job, False, ZEROS * len(rows.rows)))
         if is_reply and sample is not None and rows.rows[1:2] == bytes([RIGHT]):
             # Nobody knows that its draft is kept until the pass has crossed the other layers.
-            took_s += (LAYERS - 1 - layer_of(rows.cell)) * self._stride_s / LAYERS
+            took_s += (LAYERS - 1 - layer_of(rows.cell)) * self._decode_s / LAYERS
         self.after(took_s + rng.uniform(*PROOF_S), self._tell, Verdict(rows.job, True))
 
     def _chat(self):
@@ -185,7 +185,7 @@ def report(world):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--acceptance", type=float, default=0.7, help="0 for no drafter")
-    parser.add_argument("--draft-strides", type=float, default=0, help="how long a chain takes to draft")
+    parser.add_argument("--draft-decodes", type=float, default=0, help="how long a chain takes to draft")
     # Waiting halves the jobs, but made 6 to 10% fewer tokens than drafts that follow (journal/chains.md).
     # Try it where a job's cost is the limit.
     parser.add_argument("--wait", action="store_true", help="a pass waits for its drafts")

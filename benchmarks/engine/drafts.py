@@ -24,11 +24,12 @@ import aiohttp
 import click
 
 from benchmarks.engine.granite import load_reference
+from shoal.api.request import parse_request
 from shoal.client import Client
-from shoal.cluster.local import ProcessGroup
 from shoal.cores import usable_cores
+from shoal.deploy.local import ProcessGroup
 from shoal.model.format import Model
-from shoal.model.text.request import parse_request, resolve
+from shoal.model.text.request import resolve
 from tests.clusters import Cluster, status_when
 
 PROMPTS = tomllib.loads(Path(__file__).with_suffix(".toml").read_text())

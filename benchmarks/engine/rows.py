@@ -27,8 +27,8 @@ import numpy as np
 import psutil
 import uvloop
 
-from shoal.cluster.role import ROW_GC_THRESHOLDS
 from shoal.cores import core_numbers, pin_to
+from shoal.deploy.local import plan_cluster
 from shoal.engine import service
 from shoal.engine.rules import Rules
 from shoal.model.experts.expert import Slice, compute
@@ -37,6 +37,7 @@ from shoal.model.reference import Reference
 from shoal.model.toy import make_toy
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
 from shoal.model.trunk.sampling import FIRST_DIGEST
+from shoal.process.role import ROW_GC_THRESHOLDS
 from shoal.wire import peers
 from shoal.wire.chat_messages import FromEngine, Load, Start, Token, Watch
 from shoal.wire.cluster_map import Cell, ClusterMap, Process
@@ -91,7 +92,7 @@ async def dispatch(model, cluster, layers):
             await asyncio.sleep(0)
 
 
-async def engine(model, cluster, index, rules, counters):
+async def engine(model, cluster, index, settings, rules, counters):
     pin_to(core_numbers()[index])
     gc.freeze()
     gc.set_threshold(*ROW_GC_THRESHOLDS)
@@ -101,7 +102,7 @@ async def engine(model, cluster, index, rules, counters):
         index=0,
         peer_port=me.port,
         security=SECURITY,
-        settings=SimpleNamespace(kv_cache_bytes=1 << 30, engine_threads=1, listen=HOST, count=lambda kind: 1),
+        settings=settings,
         library=SimpleNamespace(model=lambda version: model),
         load_versions=lambda load: tasks.append(asyncio.create_task(load(model.version))),
         follow_map=lambda follow: follow(cluster),
@@ -216,8 +217,8 @@ def main(options, folder):
     changes = {name: json.loads(value) for name, value in (rule.split("=") for rule in options.rule)}
     rules = Rules(**OPEN_WINDOW | changes)
     context, others = multiprocessing.get_context("fork"), core_numbers()[ENGINES:]
-    counters = context.Queue()
-    works = [(engine, model, cluster, index, rules, counters) for index in range(ENGINES)]
+    counters, (settings,) = context.Queue(), plan_cluster(folder, [{"engines": 1}])
+    works = [(engine, model, cluster, index, settings, rules, counters) for index in range(ENGINES)]
     works += [(dispatch, model, cluster, range(at, options.layers, len(others))) for at in range(len(others))]
     processes = [context.Process(target=run, args=work, daemon=True) for work in works if work[-1]]
     for process in processes[:ENGINES]:

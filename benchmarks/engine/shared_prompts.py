@@ -15,7 +15,7 @@ import click
 import openai
 
 from benchmarks.engine.drafts import far_cluster, has_settled
-from shoal.cluster.local import SHOAL
+from shoal.deploy.local import SHOAL
 from tests.clusters import Cluster, status_when
 
 

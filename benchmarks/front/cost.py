@@ -22,8 +22,8 @@ import psutil
 
 from benchmarks.front.paced_engine import GAP_S, SHORT_TOKENS
 from benchmarks.front.three_fronts import child, three_fronts
-from shoal.cluster.local import LocalCoordinator
-from shoal.cluster.secrets import admin_key
+from shoal.config.secrets import admin_key
+from shoal.deploy.local import LocalCoordinator
 from shoal.wire.bearer import bearer
 from shoal.wire.tls import client_context
 
@@ -63,13 +63,15 @@ def open_session(coordinator: LocalCoordinator) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=tls))
 
 
-async def add_key(session: aiohttp.ClientSession, coordinator: LocalCoordinator) -> None:
-    account, admin = (
-        {"name": "ada", "chats": 0, "requests_per_minute": 0},
-        bearer(admin_key(coordinator.settings)),
-    )
+async def new_key(session: aiohttp.ClientSession, coordinator: LocalCoordinator, name: str) -> str:
+    account = {"name": name, "chats": 0, "requests_per_minute": 0}
+    admin = bearer(admin_key(coordinator.settings))
     async with session.post(f"{coordinator.url}/v1/accounts", json=account, headers=admin) as response:
-        session.headers.update(bearer((await response.json())["key"]))
+        return (await response.json())["key"]
+
+
+async def add_key(session: aiohttp.ClientSession, coordinator: LocalCoordinator) -> None:
+    session.headers.update(bearer(await new_key(session, coordinator, "ada")))
 
 
 async def cpu_us(front: psutil.Process, count: Callable[[], int], tasks: list[asyncio.Task[None]]) -> float:

@@ -22,7 +22,7 @@ from urllib.parse import urlsplit
 import aiohttp
 import psutil
 
-from shoal.cluster.settings import load_settings
+from shoal.config.settings import load_settings
 from shoal.model.toy import make_toy
 
 MOST_GROWTH_MB, SLOWEST_REPLY_S, SPELL_S = 300, 1.0, 5.0
@@ -119,12 +119,12 @@ async def play(url: str, supervisor: psutil.Process, origin_port: int, slice_has
         return lambda: crowd(count, to, (HEAD.format(line, more) + rest).encode(), again)
 
     retry = f"Idempotency-Key: large\r\nContent-Length: {len(body)}\r\n"
-    deed, megabyte = f"POST /v1/deeds/{'a' * 24}/{'b' * 64}", "Content-Length: 1000000\r\n"
+    attestation, megabyte = f"POST /v1/deeds/{'a' * 24}/{'b' * 64}", "Content-Length: 1000000\r\n"
     endless_head = ("GET / HTTP/1.1\r\n" + f"X: {'x' * 8000}\r\n" * 120).encode()
     loads = {
         "front: 400 unread slices": sent(400, f"GET /slices/{slice_hash}"),
         "origin: 400 unread slices": sent(400, f"GET /{slice_hash}", to=origin_port),
-        "front: 400 unfinished bodies": sent(400, deed, megabyte, "x" * 999_999),
+        "front: 400 unfinished bodies": sent(400, attestation, megabyte, "x" * 999_999),
         "front: 400 unfinished heads": lambda: crowd(400, port, endless_head),
         "front: 200 connections that ask for metrics": sent(200, "GET /metrics", again=True),
         "front: 128 choices with 20 logprobs": ask_large,

@@ -44,6 +44,7 @@ class Chat:
     at_s: float
     tokens: int
     deadline_s: float
+    key: str = "none"
     sent_s: float = 0.0
     ended_s: float = np.inf
     outcome: str = "unanswered"
@@ -58,6 +59,7 @@ class Chat:
         body = msgspec.json.encode({"messages": messages, "max_tokens": self.tokens, "stream": True})
         return (
             f"POST /v1/chat/completions HTTP/1.1\r\nHost: shoal\r\nIdempotency-Key: {uuid.uuid4().hex}\r\n"
+            f"Authorization: Bearer {self.key}\r\n"
             f"X-Deadline-Seconds: {self.deadline_s}\r\nContent-Length: {len(body)}\r\n\r\n"
         ).encode() + body
 
@@ -88,9 +90,11 @@ async def listen(chat: Chat, reader: asyncio.StreamReader) -> None:
         return
 
 
-def play(chats: list[Chat], ca: Path) -> list[Chat]:
+def play(chats: list[Chat], ca: Path, curve: str = "") -> list[Chat]:
     async def ask_all() -> None:
         tls = ssl.create_default_context(cafile=ca)
+        if curve:
+            tls.set_ecdh_curve(curve)
         await asyncio.gather(*(ask(chat, tls) for chat in chats))
 
     gc.disable()

@@ -8,15 +8,15 @@ import itertools
 import os
 import random
 
-from shoal.cluster.role import Role, run_role
 from shoal.model.text.body import REVISION
 from shoal.model.text.tokenizer import Text
-from shoal.wire.chat_messages import Bulletin, Load, Start, Started, Stop, ToEngine, Token, Watch
+from shoal.process.role import Role, run_role
+from shoal.wire.chat_messages import GossipMessage, Load, Start, Started, Stop, ToEngine, Token, Watch
 from shoal.wire.peers import Link, serve
 
 GAP_S = float(os.environ.get("FRONT_ENGINE_GAP_S", "1.25"))
 ROOM = int(os.environ.get("FRONT_ENGINE_ROOM", "1000000"))  # It is reported once to each front.
-RELAYS = "FRONT_ENGINE_RELAYS" in os.environ  # The fronts' bulletins.
+RELAYS = "FRONT_ENGINE_RELAYS" in os.environ  # The fronts' gossip.
 SHORT_TOKENS = 5
 TURNS = round(1000 * GAP_S)  # One a millisecond, so that few tokens share a frame.
 
@@ -41,7 +41,7 @@ async def main(role: Role) -> None:
             link.send(Started(message.stream, 0))
         elif isinstance(message, Stop) and (link, message.stream) in turn_of:
             del turns[turn_of.pop((link, message.stream))][link, message.stream]
-        elif isinstance(message, Bulletin) and RELAYS:
+        elif isinstance(message, GossipMessage) and RELAYS:
             for front in fronts - {link}:
                 front.send(message)
         elif isinstance(message, Watch):

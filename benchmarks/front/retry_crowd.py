@@ -19,9 +19,9 @@ import uvloop
 
 from benchmarks.front.three_fronts import child, three_fronts
 from shoal.client import Attempt, Client
-from shoal.cluster.local import LocalCoordinator
 from shoal.cluster.stores import member_settings
-from shoal.store.repairs import survey
+from shoal.deploy.local import LocalCoordinator
+from shoal.store.replicas.repairs import survey
 from shoal.wire.tls import client_context
 from tests.store.members import starved
 

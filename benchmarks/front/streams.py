@@ -22,10 +22,10 @@ import uvloop
 
 from benchmarks.front.paced_engine import GAP_S
 from shoal.client import Client
-from shoal.cluster.local import LocalCoordinator, plan_cluster, wait_until_ready
-from shoal.cluster.publishing import publish
-from shoal.cluster.secrets import admin_key, new_secret
+from shoal.config.secrets import admin_key, new_secret
+from shoal.deploy.local import LocalCoordinator, plan_cluster, wait_until_ready
 from shoal.model.toy import make_toy
+from shoal.origin.publishing import publish
 
 STREAMS = 5000
 RAMP_S = 12.0

@@ -8,12 +8,12 @@ from pathlib import Path
 
 import psutil
 
-from shoal.cluster.local import LocalCoordinator, plan_cluster, wait_until_ready
-from shoal.cluster.publishing import publish
-from shoal.cluster.secrets import admin_key, new_secret
-from shoal.cluster.site.certificates import make_authority, make_certificate
+from shoal.config.secrets import admin_key, new_secret
+from shoal.deploy.certificates import make_authority, make_certificate
+from shoal.deploy.local import LocalCoordinator, plan_cluster, wait_until_ready
 from shoal.durable import write_private
 from shoal.model.toy import make_toy
+from shoal.origin.publishing import publish
 
 
 def child(coordinator: LocalCoordinator, word: str) -> psutil.Process:

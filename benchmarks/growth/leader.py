@@ -16,14 +16,14 @@ import msgspec
 import uvloop
 
 from benchmarks.growth import size
-from shoal.cluster.settings import Address, Settings
 from shoal.cluster.state import CoordinatorRecord
-from shoal.cluster.steward.planner import FIRST_STATE, Planner
+from shoal.config.settings import Address, Settings
 from shoal.ledger import records
 from shoal.ledger.balances import Balances
 from shoal.ledger.folding import ROUND_S, Folder
 from shoal.ledger.writer import CreditWriter
 from shoal.market.service import YOUNG_ONLY_GC_THRESHOLDS
+from shoal.steward.planner import FIRST_STATE, Planner
 from shoal.store.sqlite import SqliteStore
 from shoal.wire.cluster_map import Coordinator
 

@@ -1,4 +1,4 @@
-"""What engines' load reports and fronts' bulletins cost among 160 engines, 160 fronts and 320 dispatchers.
+"""What engines' load reports and fronts' gossip cost among 160 engines, 160 fronts and 320 dispatchers.
 
     python -m benchmarks.growth.reports
 
@@ -22,7 +22,7 @@ import uvloop
 from benchmarks.growth import size
 from shoal.engine.engine import Engine, Incoming
 from shoal.engine.rules import TICK_S, Rules
-from shoal.front.engines.bulletins import Bulletins
+from shoal.front.engines.gossip import Gossip
 from shoal.front.engines.homes import Marks
 from shoal.front.engines.links import Engines
 from shoal.front.jobs.roster import Roster
@@ -86,7 +86,7 @@ async def main() -> None:
         dialers.append(dial(dispatcher, partial(engine.on_dispatcher, name)))
 
     front, engines, traffic = size.processes("front")[0].name, Engines("", SECURITY), Traffic()
-    telling, hearing = Bulletins(front, engines), Bulletins("another", engines)
+    telling, hearing = Gossip(front, engines), Gossip("another", engines)
     engines.follow(ClusterMap(1, 1, "", [], all_engines, [], cells, [VERSION], VERSION))
     for _ in range(5000):
         traffic.gaps.add(random.lognormvariate(0, 0.5))

@@ -29,13 +29,13 @@ from benchmarks.front.cost import Load
 from benchmarks.front.three_fronts import three_fronts
 from benchmarks.growth import size
 from shoal.cluster import bans
-from shoal.cluster.settings import Settings
 from shoal.cluster.state import overwrite, round_s
-from shoal.cluster.steward.testimony import Testimony
 from shoal.cluster.stores import open_guarded
+from shoal.config.settings import Settings
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.service import DispatcherService
 from shoal.ledger.writer import CreditWriter
+from shoal.steward.mark_sync import MarkSync
 from shoal.store import cadence
 from shoal.store.base import StoreAway
 from shoal.store.election import KEY, Election
@@ -75,15 +75,14 @@ async def steward(settings: Settings, name: str, tasks: asyncio.TaskGroup) -> No
     """Under keys of its own, so that the real map names only processes that exist."""
     await asyncio.sleep(random.uniform(0, WARM_S / 2))
     store = open_guarded(settings := as_of(settings, name), may_name=False)
-    testimony = Testimony(store, settings, 0)
-    testimony.coordinators = len(size.COORDINATORS)
+    mark_sync = MarkSync(store, settings, 0)
+    mark_sync.coordinators = size.COORDINATORS
     tasks.create_task(Election(store, name).run())
-    tasks.create_task(testimony.run())
+    tasks.create_task(mark_sync.run())
     while True:
         with contextlib.suppress(StoreAway):
             await overwrite(store, f"{KEY}/{name}", name.encode().ljust(BEAT_BYTES))
-            await asyncio.gather(store.get(f"{KEY}/state"), store.get(bans.KEY))
-            await testimony.vouches(b"")
+            await mark_sync.read([f"{KEY}/state", bans.KEY], b"")
             done.append(("heartbeats", time.monotonic()))
         await cadence.rest(STEWARDS_ROUND_S)
 

@@ -17,13 +17,13 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from shoal.cluster.steward.leader import MARKET_STATUS_KEPT_S
 from shoal.dispatch.reports import devices_a_report
 from shoal.dispatch.rules import Rules
 from shoal.lab.scenario import KillCoordinator, Outage, Publish, load_scenario
 from shoal.lab.simulator.simulation import DISPATCHER, STEP_S, Simulation
 from shoal.market.market import Market
 from shoal.market.service import collect_garbage, rest_s
+from shoal.steward.leader import MARKET_STATUS_KEPT_S
 from shoal.wire.market_messages import Report
 
 COLLECTIVE = Path(__file__).parents[2] / "scenarios" / "collective.toml"

@@ -17,6 +17,7 @@ from shoal.market.market import Market
 from shoal.market.rules import Rules
 
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
+SHARES = "urgent_share", "spare_share", "network_share", "deferred_share"
 PRICED = ["herd", "market/thin-outage", "market/thin-shift", "market/thin-rollout"]
 NEVER = 1e9
 SHOWN = [
@@ -37,9 +38,10 @@ EXPERIMENTS: list[tuple[str, dict[str, float], list[str]]] = [
     ("price: load only", {"risk_weight": 0}, PRICED),
     ("price: risk weight 1000, 30 s of demand", {"risk_weight": 1000, "demand_window_s": 30}, PRICED),
     ("no demand floor", {"demand_floor": 0}, ["market/thin-shift"]),
-    ("no admission", {"urgent_share": NEVER, "spare_share": NEVER}, ["herd", "market/cold"]),
+    ("no admission", dict.fromkeys(SHARES, NEVER), ["herd", "market/cold"]),
     ("no wait for the best links", {"gather_share": 0}, ["market/cold-churn"]),
-    ("no lane for spares", {"spare_share": Rules.urgent_share}, ["herd"]),
+    ("no limit for a network's spares", {"network_share": NEVER}, ["herd"]),
+    ("a quarter of the origin for spares", {"spare_share": 0.25}, ["herd", "market/wiped-herd"]),
     ("no duplicate of late first copies", {"late_factor": NEVER}, ["market/uneven-links"]),
     ("moves for load whatever the waits", {"wait_round_trips": -1, "wait_over_usual": -1}, ["fifth"]),
     ("no margin for moves", {"move_gain": 1}, ["market/thin-shift", "market/churn"]),

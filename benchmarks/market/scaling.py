@@ -18,10 +18,10 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from shoal.cluster.role import GC_THRESHOLDS
 from shoal.lab.scenario import load_scenario
 from shoal.lab.simulator.simulation import Simulation
 from shoal.market.market import Market
+from shoal.process.role import GC_THRESHOLDS
 from shoal.wire.market_messages import Grant, Report
 
 COLLECTIVE = Path(__file__).parents[2] / "scenarios" / "collective.toml"

@@ -16,7 +16,6 @@ from msgspec.structs import replace
 
 from benchmarks.dispatch.one_layer import Chats
 from benchmarks.dispatch.one_layer_fleet import Emulated, World, inflict
-from shoal.cluster.rollout import Rollout
 from shoal.dispatch.duties import Duties
 from shoal.dispatch.planning.policy import Policy
 from shoal.dispatch.rules import Rules
@@ -29,6 +28,7 @@ from shoal.market.market import Market
 from shoal.model.experts.slices import Slice
 from shoal.model.format import Model
 from shoal.model.picks import read_slice_picks
+from shoal.steward.rollout import Rollout
 from shoal.wire import frames, messages
 from shoal.wire.cluster_map import Cell, ClusterMap
 

@@ -30,8 +30,8 @@ import click
 import psutil
 
 from benchmarks.model.deepseek_checkpoint import write_checkpoint
-from shoal.cluster.local import SHOAL, ProcessGroup, wait_for_status
-from shoal.cluster.ports import reserve_ports
+from shoal.config.ports import reserve_ports
+from shoal.deploy.local import SHOAL, ProcessGroup, wait_for_status
 from tests.clusters import Reply, chat, chat_body
 
 WORKERS = 3

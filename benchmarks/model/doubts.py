@@ -17,7 +17,7 @@ from pathlib import Path
 
 from benchmarks.model.doubt_prompts import NUMBERS, TEXTS
 from benchmarks.model.facts import load, plain_mask, written_value
-from shoal.model.text.body import parse_request
+from shoal.api.request import parse_request
 from shoal.model.text.facts import ValueRefused
 from shoal.model.text.request import resolve
 

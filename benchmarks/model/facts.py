@@ -16,10 +16,10 @@ from pathlib import Path
 from unittest import mock
 
 from benchmarks.model.fact_prompts import PROMPTS
+from shoal.api.request import parse_request
 from shoal.model.experts import expert
 from shoal.model.format import Model
 from shoal.model.reference import Reference
-from shoal.model.text.body import parse_request
 from shoal.model.text.doubts import Doubts
 from shoal.model.text.facts import ValueRefused
 from shoal.model.text.grammar import Vocabulary

@@ -1,4 +1,4 @@
-"""Everyday requests whose facts fit their schemas, which no change was chosen on. A model wrote them."""
+"""Everyday requests whose facts fit their schemas. A model wrote them."""
 
 from benchmarks.model.ordinary_prompts import (
     ANY,

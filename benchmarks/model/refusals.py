@@ -1,6 +1,6 @@
 """Counts a real model's ordinary replies that end with 422, though their facts fit their schemas.
 
-    python -m benchmarks.model.refusals MODEL_DIR [--prompts final] [--processes 4] [--seed 0]
+    python -m benchmarks.model.refusals MODEL_DIR [--prompts office] [--processes 4] [--seed 0]
 
 It fails if 1% or more end so.
 """
@@ -14,15 +14,16 @@ from pathlib import Path
 
 from benchmarks.model.facts import load, written_value
 from benchmarks.model.final_prompts import FINAL
+from benchmarks.model.office_prompts import OFFICE
 from benchmarks.model.ordinary_prompts import SETS
 from benchmarks.model.unseen_prompts import PRONE, UNSEEN
-from shoal.model.text.body import parse_request
+from shoal.api.request import parse_request
 from shoal.model.text.facts import ValueRefused
 from shoal.model.text.request import resolve
 
 PROMPTS = {
     name: [prompt for group in groups for prompt in group]
-    for name, groups in (SETS | {"prone": PRONE, "unseen": UNSEEN, "final": FINAL}).items()
+    for name, groups in (SETS | {"prone": PRONE, "unseen": UNSEEN, "final": FINAL, "office": OFFICE}).items()
 }
 MAX_TOKENS = 250
 MOST_REFUSED = 0.01
@@ -49,7 +50,7 @@ def measure(model_dir, prompts, seed, number):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("model_dir", type=Path)
-    parser.add_argument("--prompts", choices=PROMPTS, default="final")
+    parser.add_argument("--prompts", choices=PROMPTS, default="office")
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()

@@ -15,10 +15,10 @@ from pathlib import Path
 import jsonschema
 from msgspec.structs import replace
 
+from shoal.api.request import parse_request
 from shoal.model.experts import expert
 from shoal.model.format import Model
 from shoal.model.reference import Reference
-from shoal.model.text.body import parse_request
 from shoal.model.text.request import resolve
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
 

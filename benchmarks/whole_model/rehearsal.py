@@ -19,8 +19,9 @@ import click
 from benchmarks.model.deepseek import gigabytes, peak_memory, shoal, step
 from benchmarks.whole_model.chats import Recorder, draw_requests
 from benchmarks.whole_model.credit import audit
-from shoal.cluster import secrets
-from shoal.cluster.local import (
+from shoal.config import secrets
+from shoal.config.ports import reserve_ports
+from shoal.deploy.local import (
     SHOAL,
     LocalCoordinator,
     ProcessGroup,
@@ -28,9 +29,8 @@ from shoal.cluster.local import (
     wait_for_status,
     wait_until_ready,
 )
-from shoal.cluster.ports import reserve_ports
-from shoal.cluster.publishing import publish
 from shoal.model.format import Model
+from shoal.origin.publishing import publish
 
 
 async def serve(folder: Path, bodies: list[dict], cleanup: contextlib.ExitStack) -> list[dict]:

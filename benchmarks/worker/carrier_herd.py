@@ -3,9 +3,9 @@
     python -m benchmarks.worker.carrier_herd [--seed N]
 
 Three real coordinators serve chats on devices that stay. The phones are real workers, which keep one copy of
-the slices for each process. Those with caches must answer a call within 15 s, downloads must fill the
-origins' `origin_gbit` as far as the market offers it, and the chats' p99 gap must stay within 1.2 times
-their usual one. It needs about 24 cores. journal/carrier-herd.md has the figures.
+the slices for each process. Those with caches must answer a call within 15 s, and the chats' p99 gap must
+stay within 1.2 times their usual one. Downloads must fill the origins' `origin_gbit` as far as the market
+offers it. It needs about 24 cores. journal/carrier-herd.md has the figures.
 """
 
 import argparse
@@ -13,6 +13,7 @@ import asyncio
 import gc
 import logging
 import math
+import mmap
 import multiprocessing
 import random
 import resource
@@ -28,15 +29,15 @@ import numpy as np
 import uvloop
 
 from benchmarks.dispatch.redial import chat_forever
-from benchmarks.front.three_fronts import tls_settings
-from shoal.cluster.local import LocalCoordinator, plan_cluster, wait_for_status, wait_until_ready
-from shoal.cluster.publishing import publish
-from shoal.cluster.secrets import admin_key, new_secret
+from benchmarks.front.three_fronts import child, tls_settings
+from shoal.config.secrets import admin_key, new_secret
+from shoal.deploy.local import LocalCoordinator, plan_cluster, wait_for_status, wait_until_ready
 from shoal.market.rules import Rules
 from shoal.model.experts.expert import compute
 from shoal.model.experts.slices import Slice, view_tensors
 from shoal.model.format import Model
 from shoal.model.toy import make_toy
+from shoal.origin.publishing import publish
 from shoal.wire.credentials import Credentials
 from shoal.wire.tls import client_context
 from shoal.worker.core import Worker
@@ -44,8 +45,8 @@ from shoal.worker.downlink import Downlink
 from shoal.worker.machine import Machine, Uplink
 from shoal.worker.transfer import transfer
 
-# Six layers give each about as many devices as the 60 of the collective have.
-MODEL = {"layers": 6, "experts": 64, "experts_per_slice": 32, "hidden": 256, "intermediate": 512}
+# Six layers give each about as many devices as the 60 of the collective have. A slice takes a phone 8 s.
+MODEL = {"layers": 6, "experts": 256, "experts_per_slice": 128, "hidden": 256, "intermediate": 512}
 ADDRESS_SHARES = {"127.1.0.1": 0.4, "127.2.0.1": 0.3, "127.3.0.1": 0.2, "127.4.0.1": 0.1}
 PHONE_BYTES_PER_S, ROUND_TRIPS_S, ORIGIN_GBIT = 50e6 / 8, (0.02, 0.08), 10.0
 SETTLE_S, CALM_S, HERD_S, AFTER_S = 20.0, 15.0, 1.0, 45.0
@@ -77,7 +78,7 @@ class SharedShelf:
 
     async def fetch(self, offer, origin, on_progress):
         def write(offset, chunk):
-            assert data.startswith(chunk, offset)
+            assert data[offset : offset + len(chunk)] == chunk
             self._phone.loads.append((time.monotonic(), len(chunk)))
             on_progress(offset + len(chunk))
 
@@ -117,7 +118,9 @@ def play(phones, urls, folder, until_s):
         model, tls, files = Model.open(folder / "model"), client_context(folder / "ca.pem"), {}
         tls.set_ecdh_curve("X25519")  # As phones' browsers do.
         for name in model.manifest.slices_by_hash():
-            files[name] = (data := (model.files / name).read_bytes()), Slice(view_tensors(data))
+            with (model.files / name).open("rb") as file:
+                data = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+            files[name] = data, Slice(view_tensors(data))
         lending = [asyncio.create_task(lend(phone, urls, tls, files)) for phone in phones]
         for failed in (await asyncio.wait(lending, timeout=until_s - time.monotonic()))[0]:
             failed.result()
@@ -128,7 +131,15 @@ def play(phones, urls, folder, until_s):
     return phones
 
 
-def report(herd, gaps, herd_s):
+async def watch(origins, readings):
+    """The CPU time of their event loops."""
+    while True:
+        loops = [origin.threads()[0] for origin in origins]
+        readings.append((time.monotonic(), np.mean([each.user_time + each.system_time for each in loops])))
+        await asyncio.sleep(0.5)
+
+
+def report(herd, gaps, herd_s, readings):
     returns_s = sorted(phone.served_s - herd_s for phone in herd if phone.cached)
     wiped_s = sorted(phone.served_s - herd_s for phone in herd if not phone.cached)
     for name, times_s in ("with caches", returns_s), ("wiped", wiped_s):
@@ -138,6 +149,8 @@ def report(herd, gaps, herd_s):
     first_s, last_s = times_s[np.searchsorted(sizes.cumsum(), np.array([0.1, 0.9]) * sizes.sum())]
     fill = 0.8 * sizes.sum() * 8e-9 / (last_s - first_s) / (3 * ORIGIN_GBIT)
     failed, relayed = sum(each.failed_downloads for each in herd), sum(each.is_relayed for each in herd)
+    (cores,) = np.diff(np.interp([first_s, last_s], *np.transpose(readings))) / (last_s - first_s)
+    print(f"each origin used {cores:.2f} of a core")
     print(f"downloads: {3 * ORIGIN_GBIT * fill:.1f} Gbit/s; {failed} failed; {relayed} relayed")
     calm_s = np.quantile([gap_s for at_s, gap_s in gaps if herd_s - CALM_S < at_s < herd_s], 0.99)
     windows_s = np.arange(herd_s, herd_s + AFTER_S - CALM_S, CALM_S / 3)
@@ -149,7 +162,7 @@ def report(herd, gaps, herd_s):
     return returns_s[-1] <= MOST_RETURN_S and is_filled and max(p99s_s) <= MOST_SLOWDOWN * calm_s
 
 
-async def measure(options, urls, folder, slices):
+async def measure(options, urls, folder, slices, origins):
     rng, began_s, ca = random.Random(options.seed), time.monotonic(), folder / "ca.pem"
     herd_s = began_s + SETTLE_S + CALM_S
     staying = [
@@ -178,14 +191,14 @@ async def measure(options, urls, folder, slices):
             await wait_for_status(urls, lambda status: status["devices"] >= len(staying), ca=ca, ready=True)
         connector = aiohttp.TCPConnector(ssl=client_context(ca), limit=0)
         async with aiohttp.ClientSession(connector=connector) as session, asyncio.TaskGroup() as tasks:
-            chats = []
+            running = [tasks.create_task(watch(origins, readings := []))]
             for index in range(options.chats):
-                chats.append(tasks.create_task(chat_forever(session, urls[index % 3], gaps)))
+                running.append(tasks.create_task(chat_forever(session, urls[index % 3], gaps)))
                 await asyncio.sleep(SETTLE_S / 3 / options.chats)
             await asyncio.sleep(herd_s + AFTER_S - time.monotonic())
-            for chat in chats:
-                chat.cancel()
-        return report([phone for part in playing[4:] for phone in part.result()], gaps, herd_s)
+            for task in running:
+                task.cancel()
+        return report([phone for part in playing[4:] for phone in part.result()], gaps, herd_s, readings)
 
 
 async def main(options, folder):
@@ -198,9 +211,8 @@ async def main(options, folder):
             coordinator.bootstrap()
         await wait_until_ready(coordinators)
         await publish(folder / "model", plan[0].url, admin_key(plan[0]), ca=plan[0].ca_file)
-        return await measure(
-            options, [each.url for each in plan], folder, list(model.manifest.slices_by_hash())
-        )
+        urls, origins = [each.url for each in plan], [child(each, "shoal.origin") for each in coordinators]
+        return await measure(options, urls, folder, list(model.manifest.slices_by_hash()), origins)
     finally:
         for coordinator in coordinators:
             coordinator.kill()
@@ -208,7 +220,7 @@ async def main(options, folder):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser()
-    for option, default in {"seed": 1, "phones": 3000, "staying": 400, "chats": 100, "processes": 16}.items():
+    for option, default in {"seed": 1, "phones": 3000, "staying": 400, "chats": 50, "processes": 16}.items():
         parser.add_argument(f"--{option}", type=int, default=default)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with tempfile.TemporaryDirectory() as scratch:

@@ -18,7 +18,7 @@ from statistics import median
 
 import psutil
 
-from shoal.cluster.local import SHOAL
+from shoal.deploy.local import SHOAL
 from shoal.worker import control
 from tests.clusters import PATIENCE_S, Cluster, chat, chat_body, eventually, status_when
 

@@ -9,6 +9,6 @@ dispatchers, and new devices got no slices.
 
 **Fix.** With SQLite, nobody else can beat in the store, so the leader ignores other heartbeats. Its market and its stand-in dial only its own dispatchers, on its own machine.
 
-**Tests.** The copy and the lone coordinator in `tests/cluster/test_planner.py`.
+**Tests.** The copy and the lone coordinator in `tests/steward/test_planner.py`.
 
 **Cost.** None. A copy of a member's folder that is forced to start beside the live members is not covered: `force-start` says to make sure that those are off.

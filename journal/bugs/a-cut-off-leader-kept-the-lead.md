@@ -14,7 +14,7 @@ is taken to hear everyone. A leader announces no uncovered slices while it does 
 
 On real programs the lead moved 19 s after the cut, also to a peer of the first build of 0.2.1. It stayed while peers died, started or were paused, and when the cut healed.
 
-**Tests.** `tests/cluster/test_cut_off_leader.py`, and those of heirs in `tests/store/test_election.py`.
+**Tests.** `tests/steward/test_cut_off_leader.py`, and those of heirs in `tests/store/test_election.py`.
 
 **Cost.** A link between each two stewards, and a new field in the heartbeat and in the seat, which earlier releases ignore. A handover leaves about 3 s without a leader.
 A leader of an earlier release still keeps the lead. So [did](cuts-that-move-no-lead.md) one that heard the others' stewards but not their dispatchers.

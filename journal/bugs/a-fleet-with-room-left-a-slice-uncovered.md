@@ -22,7 +22,7 @@ still waited for its slice 45 s later. With one cell a layer, the reply went on 
 
 A version that only finishes its chats is now the last of the aims: it gets room from second cells and spare holders, and never takes a last holder from another version.
 
-When both orders of packing fail, `market/brim.py` tries every way with a table over the counts of the rarer sizes. For 960 slices of two sizes on 381 devices without a spare byte,
+When both orders of packing fail, `market/exact_fit.py` tries every way with a table over the counts of the rarer sizes. For 960 slices of two sizes on 381 devices without a spare byte,
 that took 8 ms (one run). Packing is NP-hard, so the table is bounded: 1,420 slices of four sizes are past the bound, and there only the two orders are tried.
 
 **Tests.** The last four in `tests/market/test_cover.py`. **Cost.** That time, once for each state of a fleet that lacks a holder and is nearly full.

@@ -9,7 +9,7 @@
 primary healthy, with its durable place in the log standing still. The two secondaries went on committing its writes until it
 blocked, which came sooner with larger writes. Its own gate waits 60 s for a deaf `mongod`, and may hang on the same disk.
 
-**Fix.** A secondary's gate watches the primary's durable place (`store/stall.py`). It calls an ordinary election, with a dry run, if that place
+**Fix.** A secondary's gate watches the primary's durable place (`store/replicas/stall.py`). It calls an ordinary election, with a dry run, if that place
 
 - has not moved for 10 s during which its own disk held a later write, or
 - has not moved for 30 s during which its own disk had nothing left to write. That is for a primary that blocks before any write gets out. An idle one writes every 20 s at most.

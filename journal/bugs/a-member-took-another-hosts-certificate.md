@@ -9,6 +9,6 @@ Once that coordinator was lost, every chat got 503 for good.
 
 **Fix.** Both are examined under the member's host in `store_members`.
 
-**Tests.** `tests/cluster/test_renewal.py` tries each of its three slips on a gate and on a member.
+**Tests.** `tests/process/test_renewal.py` tries each of its three slips on a gate and on a member.
 
 **Cost.** None.

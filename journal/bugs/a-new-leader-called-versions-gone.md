@@ -8,6 +8,6 @@
 
 **Fix.** It has no status until then, so the retry gets 503.
 
-**Test.** `tests/cluster/test_leader.py`.
+**Test.** `tests/steward/test_leader.py`.
 
 **Cost.** None.

@@ -14,6 +14,6 @@ unannounced, so a file went to a closed one after each manifest, and a streamed 
 **Fix.** The key goes with each upload alone. 500, 502 and 504 are tried again too. Through a proxy, each request has its own connection.
 Bytes count as progress only beyond those of earlier tries from the same start. The two other sessions with a default key use no proxy.
 
-**Tests.** The last two in `tests/cli/test_commands_behind_proxy.py`, and the last two in `tests/cluster/test_publishing.py`.
+**Tests.** The last two in `tests/cli/test_commands_behind_proxy.py`, and the last two in `tests/origin/test_publishing.py`.
 
 **Cost.** Through a proxy, each file costs a connection. A server's lasting 500 is reported after 60 s.

@@ -8,6 +8,6 @@
 
 **Fix.** It is the folder in which its `shoal.toml` was found, for certificates, secrets and the advice of `shoal init`.
 
-**Tests.** `test_a_coordinator_whose_name_is_not_its_folders_is_rotated_there` in `tests/cluster/test_site.py`.
+**Tests.** `test_a_coordinator_whose_name_is_not_its_folders_is_rotated_there` in `tests/deploy/test_site.py`.
 
 **Cost.** None.

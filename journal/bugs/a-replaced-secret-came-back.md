@@ -10,7 +10,7 @@ From its next start the coordinator ran under the secret that had been replaced,
 **Fix.** A coordinator keeps a digest of each replaced secret in `<dir>/retired-secrets`, and does not start under one. While it runs it takes no admin key from such a file, so the slip shows at once.
 A rotation begins from the copy with the longest history.
 
-**Tests.** `test_a_secret_that_was_replaced_does_not_come_back_from_an_old_copy_of_the_site` in `tests/cluster/test_operations.py`, and the secret from a backup in `tests/cluster/test_site.py`.
+**Tests.** `test_a_secret_that_was_replaced_does_not_come_back_from_an_old_copy_of_the_site` in `tests/cluster/test_operations.py`, and the secret from a backup in `tests/deploy/test_site.py`.
 
 **Cost.** To undo a rotation on purpose, remove that file. A folder that never ran under the later secret can't tell.
 
@@ -30,4 +30,4 @@ An operator who overwrites the last copy of the latest secret still loses the id
 A review of that fix on real coordinators (model-run) started a new machine under a secret from an old copy of the site. It never reached the store, but refused the right secret from then on.
 A secret was noted at the start, before anything was sealed under it. It is now noted with a digest of `last-mark`, and counts only once that has changed.
 
-The test is `tests/cluster/test_known_secrets.py`. The cost is that a secret does not count if its coordinator never saved a mark under it.
+The test is `tests/config/test_known_secrets.py`. The cost is that a secret does not count if its coordinator never saved a mark under it.

@@ -13,7 +13,7 @@ trust, and followed `secret_file`.
 and another is refused. `init` and `rotate` refuse copies that differ in it, and `rotate` writes the copies in the site's
 folder.
 
-**Tests.** `tests/cluster/test_site.py`, and `test_another_secret_is_refused_also_after_a_restore`.
+**Tests.** `tests/deploy/test_site.py`, and `test_another_secret_is_refused_also_after_a_restore`.
 
 **Cost.** A store of an earlier release takes the secret of its first start. With a lost secret, the credit is reached only
 by `force-start`.

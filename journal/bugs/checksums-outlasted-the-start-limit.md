@@ -9,6 +9,6 @@ systemd would then kill the start, and the next would begin again. That was not 
 
 **Fix.** They are filled in order of key, 10,000 to a commit, and each commit asks systemd for more time. The same store took 36 s; in CPU time, 29 s against 67.
 
-**Tests.** `test_starts_that_are_all_cut_short_still_get_every_checksum_filled_in` in `tests/store/test_damage.py`, and the first start in `tests/cluster/test_supervisor.py`.
+**Tests.** `test_starts_that_are_all_cut_short_still_get_every_checksum_filled_in` in `tests/store/test_damage.py`, and the first start in `tests/process/test_supervisor.py`.
 
 **Cost.** None. The coordinator still serves only once all are filled in.

@@ -32,4 +32,4 @@ Now it served again after 16 s, and within 8 s of its dispatcher's crash. The le
 Nobody stands in if the stewards hear each other and only the dispatchers' ports are cut both ways. A cut of only some of a coordinator's dispatchers is missed unless it takes the last.
 Of three or more, one whose dispatchers nobody else can dial does not get the lead.
 
-**Tests.** The two in `tests/cluster/test_cut_off_leader.py` with `dial` in their names. They replace two expected failures, one of which gave the stewards' word by hand, so that no steward could have noticed the cut.
+**Tests.** The two in `tests/steward/test_cut_off_leader.py` with `dial` in their names. They replace two expected failures, one of which gave the stewards' word by hand, so that no steward could have noticed the cut.

@@ -10,6 +10,6 @@
 That also catches another coordinator's certificate. Dates are left to the alarm for expiry. A public certificate is held against the system's authorities. One that such a client
 did not trust before may be replaced by any. A store member asks the same before its `mongod` reloads.
 
-**Tests.** `tests/cluster/test_renewal.py`.
+**Tests.** `tests/process/test_renewal.py`.
 
 **Cost.** One handshake for each context at a start. That a role which started while the wrong file was there still took it was [mended later](a-crashed-role-took-a-wrong-certificate.md).

@@ -9,6 +9,6 @@
 
 **Fix.** `init` refuses a site whose copies differ, and names the rotation to run to its end. `rotate admin-key` does so if they differ in more than the admin key. A coordinator's `ca.pem` is written after its certificate, so it shows that the folder is done.
 
-**Tests.** `test_no_host_is_added_until_an_interrupted_rotation_has_been_run_to_its_end` in `tests/cluster/test_site.py`.
+**Tests.** `test_no_host_is_added_until_an_interrupted_rotation_has_been_run_to_its_end` in `tests/deploy/test_site.py`.
 
 **Cost.** None.

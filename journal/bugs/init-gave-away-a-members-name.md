@@ -8,6 +8,6 @@ Found by an independent test of the operator's tools (model-run).
 
 **Fix.** A member's name goes only to a host at that member's address, so an interrupted `init` can be run again. All settings are checked before any is written.
 
-**Tests.** The removed member and the interrupted `init` in `tests/cluster/test_site.py`.
+**Tests.** The removed member and the interrupted `init` in `tests/deploy/test_site.py`.
 
 **Cost.** None.

@@ -11,4 +11,4 @@ counted as idling.
 
 **Fix.** The grace is counted in turns, and only bytes that have had it can cost a connection. Idling counts from the handshake's end.
 
-**Tests.** The last two in `tests/cluster/test_strangers.py`.
+**Tests.** The last two in `tests/ingress/test_strangers.py`.

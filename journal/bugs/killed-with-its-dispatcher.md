@@ -6,7 +6,7 @@
 
 **Cause.** A receipt was written only once its dispatcher was lost, or after 10 s. No shorter wait would close the gap.
 
-**Fix.** The worker appends each receipt, with a checksum, to a file before its result leaves (`worker/logbook.py`). The file is not synced, and is deleted once
+**Fix.** The worker appends each receipt, with a checksum, to a file before its result leaves (`worker/receipt_log.py`). The file is not synced, and is deleted once
 its receipts are settled or saved. That takes seconds, and Linux waits 30 before it writes such data to a disk. The next start claims what it finds.
 
 **Tests.** `test_a_receipt_outlasts_a_worker_that_is_killed_together_with_its_dispatcher` and the three after it in `tests/worker/test_strongbox.py`. Two older tests

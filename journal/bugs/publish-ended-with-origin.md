@@ -11,5 +11,5 @@ and the publisher took the 401 for final.
 
 **Fix.** Any lost connection means that there is no key now. After a 401 the publisher asks again, and tries again if the key has changed.
 
-**Test.** `test_a_publish_without_the_admin_key_outlasts_a_restart_of_the_origin` in `tests/cluster/test_publishing.py`. All three
+**Test.** `test_a_publish_without_the_admin_key_outlasts_a_restart_of_the_origin` in `tests/origin/test_publishing.py`. All three
 cases failed without the fix.

@@ -12,7 +12,7 @@ and the publisher took the step back for a rival's publish.
 between. The second question is put over a second after the first answer, so that front has asked the leader anew.
 A count of publishes in the status would order the answers too, but coordinators of 0.2.0 do not send one.
 
-**Test.** `test_an_older_status_after_a_newer_one_is_not_taken_for_another_publish` in `tests/cluster/test_publishing.py` scripts
+**Test.** `test_an_older_status_after_a_newer_one_is_not_taken_for_another_publish` in `tests/origin/test_publishing.py` scripts
 the answers, and failed with that message before the fix. The test after it holds that a real rival is still named.
 
 **Cost.** A publisher that really was replaced hears so a second or two later. No format or protocol changes.

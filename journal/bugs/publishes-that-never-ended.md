@@ -11,4 +11,4 @@
 | `shoal up --set port=N` listened on 8600 | `--port`'s default was written over it | It counts as `--port` |
 | A download from the hub that broke off ended in a traceback | The hub's HTTP errors are no `OSError` | Any failure of a download is named |
 
-**Tests.** `tests/cluster/test_offers.py`, the last two in `tests/cluster/test_up.py`, `test_the_port_may_be_given_as_a_setting` and `test_a_download_that_breaks_off_is_named`.
+**Tests.** `tests/origin/test_offers.py`, the last two in `tests/cluster/test_up.py`, `test_the_port_may_be_given_as_a_setting` and `test_a_download_that_breaks_off_is_named`.

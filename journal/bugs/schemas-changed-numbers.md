@@ -37,7 +37,7 @@ On 22 further prompts, a first form of the rule also refused the `6.` of Avogadr
 in zeros. So it now needs an upper bound, and zeros are limited under any bounds. A count of 12 under `multipleOf: 5` still goes on, to 120 or
 further: no value is right there.
 
-Valid calls are still left alone, by `python -m benchmarks.model.tools`: [the figures](../../docs/performance.md#a-lone-chat-and-long-prompts). It had counted an empty list as a valid call.
+Valid calls are still left alone, by `python -m benchmarks.model.tools`: [the figures](../figures-of-0.2.md#a-lone-chat-and-long-prompts). It had counted an empty list as a valid call.
 
 **Tests.** In `tests/model/test_schemas.py`, those of a push, of multiples and of a bounded number.
 The test of a model that is pushed all the way had pinned the old rule. It now allows three blank tokens between the parts of a call,

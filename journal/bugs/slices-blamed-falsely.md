@@ -12,6 +12,6 @@ never when it ended or changed. A standby without holders was believed while the
 the slice that it named is held again. The engine works out at each review what a chat waits for, and names a slice only if every dispatcher
 that might serve the job lacks one. The front forgets the name when the chat moves.
 
-**Test.** `tests/cluster/test_hub.py`, `tests/engine/test_reports.py` and `test_a_slice_is_named_only_while_the_chat_waits_for_it`.
+**Test.** `tests/steward/test_hub.py`, `tests/engine/test_reports.py` and `test_a_slice_is_named_only_while_the_chat_waits_for_it`.
 
 **Cost.** The name comes up to 0.2 s later. An empty name in `Stuck` and `Waiting` ends the wait, and older programs can read it.

@@ -9,7 +9,7 @@ The review forced seven of the causes, and read the rest from the code. No mend 
 | Two suites on one machine resumed the same recorded cluster | They take turns. The lock is a UDP port, which has the same scope as the ports and ends with its process |
 | `psutil.process_iter` gave an old object for a pid that was used again | The harness makes new objects, and the teardown kills the group at once |
 | The front was taken to be the child with the highest pid | It runs a module of its own name |
-| Between two runs of `shoal up`, nobody held the reservation of its ports | The test shares it. A reservation can be shared on request, and never by a search (`tests/cluster/test_ports.py`) |
+| Between two runs of `shoal up`, nobody held the reservation of its ports | The test shares it. A reservation can be shared on request, and never by a search (`tests/config/test_ports.py`) |
 | A wait of a second or more is shown in seconds, which the pattern for slow devices missed | It takes both units |
 | Hypothesis timed each example, and drew new ones in each run | One profile without a deadline, and with fixed examples |
 | A shortened patience also hit what came after the fault: a new parser process, or a publisher's first steps | It is short only while the fault lasts |
@@ -21,7 +21,7 @@ The review forced seven of the causes, and read the rest from the code. No mend 
 | A stand-in for `Credit.refuse` lacked a new argument. Each wrong proof raised, the run stalled, and only 0 to 11 wrong answers were left to notice | It takes the argument, and four runs had 127 to 174. The test fails on any `TypeError` in the log |
 | A scripted device dialled a dispatcher that had not begun to listen. Starting that role 5 s late showed it | It waits until the status calls every role fit |
 | On starved cores, 500 dials through the relay took more than its 5 s, and got 503 | The phones dial again, as workers do. Any other status, a 503 in the first 2.5 s, and any refusal still fail. A thirtieth of a core fails it even so: greetings then take over 15 s |
-| A front was given port 10080, which browsers refuse. `shoal up --port 0` could take it too | The range begins at 10096 (`tests/cluster/test_ports.py`) |
+| A front was given port 10080, which browsers refuse. `shoal up --port 0` could take it too | The range begins at 10096 (`tests/config/test_ports.py`) |
 | A publish ended when its origin was killed at one moment | A bug of the product: [its page](publish-ended-with-origin.md) |
 | A publish said that it was replaced | A bug of the product: [its page](publish-said-replaced.md) |
 

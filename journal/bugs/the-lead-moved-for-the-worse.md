@@ -9,7 +9,10 @@
 
 On real programs the lead now stayed through seven such cuts in an upgrade, and through 75 s of the second kind, in which `/v1/status` never failed. A leader that is cut from all still leaves.
 
-**Tests.** In `tests/cluster/test_cut_off_leader.py`: the case `ac-bc-None`, and `test_whom_a_steward_hears_does_not_depend_on_who_leads`.
+**Tests.** In `tests/steward/test_cut_off_leader.py`: the case `ac-bc-None`, and `test_whom_a_steward_hears_does_not_depend_on_who_leads`.
 
 **Cost.** While two coordinators run an earlier release, a leader that is cut from only one of them stays: it can't tell that from the first case.
 While the store is away, a steward hears no news from a member that has moved since its last state.
+
+**Since 0.3.0** no coordinator of 0.2.0 can run beside the others, and 0.2.1 says whom it hears. So the first fix, its cost and its test cases are gone.
+Until it is upgraded, a leader of 0.2.1 still has [that release's two cuts](cuts-that-move-no-lead.md).

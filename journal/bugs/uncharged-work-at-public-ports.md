@@ -19,7 +19,7 @@ One run each, on five cores that other work also used. The machine was more crow
 | 100 downloads from the origin | The median slice of 25 MB, which takes 0.035 s alone | 0.41 | 0.057 |
 | 100 downloads from the front | The median `/healthz` | 0.027 | 0.002 |
 
-**Tests.** `tests/cluster/test_tls_costs.py`.
+**Tests.** `tests/ingress/test_tls_costs.py`.
 
 **Cost.** Where there are others, one address's downloads, a CDN's too, get a third of the loop's core. A neighbour's handshake can be refused while second hellos are.
 

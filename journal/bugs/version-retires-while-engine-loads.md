@@ -8,6 +8,6 @@
 
 **Fix.** The steward keeps the versions that an engine ran as busy until it has loaded them again.
 
-**Test.** `tests/cluster/test_heartbeat.py`.
+**Test.** `tests/steward/test_heartbeat.py`.
 
 **Cost.** A version that an engine can no longer load drains only once it is repaired, or that coordinator restarts.

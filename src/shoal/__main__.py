@@ -1,3 +1,3 @@
-from shoal.cli.main import main
+from shoal.cli.main import run
 
-main(prog_name="shoal")
+run()

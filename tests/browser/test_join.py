@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from shoal.cluster.local import SHOAL
+from shoal.deploy.local import SHOAL
 from shoal.wire.credentials import id_of_secret
 from tests.browser.phone import browser_processes, join, shows
 from tests.clusters import Reply, chat, chat_body, signal_each, status_when

@@ -303,9 +303,8 @@ async def unchecked_call(phone, script, rng):
 
 
 async def saves_a_receipt(page):
-    saved = (
-        "async (id) => (await (await import('/web/join/strongbox.js')).loadUnsettled(id))?.receipts.length"
-    )
+    store = "(await import('/web/join/receipt-store.js'))"
+    saved = f"async (id) => (await {store}.loadUnsettled(id))?.receipts.length"
     async with asyncio.timeout(PATIENCE_S):
         while not await page.evaluate(saved, await page.inner_text("#device")):
             await page.wait_for_timeout(50)

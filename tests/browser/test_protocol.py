@@ -7,7 +7,7 @@ import aiohttp
 from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 
-from shoal.cluster.local import SHOAL
+from shoal.deploy.local import SHOAL
 from shoal.front import pages
 from shoal.model.experts.compact import compact
 from shoal.model.experts.expert import compute

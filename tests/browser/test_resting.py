@@ -78,9 +78,7 @@ async def test_the_cap_counts_both_ways_and_outlasts_a_reload_until_next_month(p
 
 async def test_a_tab_that_is_not_needed_is_told_so(phone, script, rng):
     page, peer = await serving(phone, script, make_files(rng, 1))
-    (network,) = [thread for thread in page.workers if thread.url.endswith("network-thread.js")]
-    await network.evaluate("() => { performance.now = () => 100 * Date.now(); }")
-    peer.renewal = messages.Renewal(replaceable=True)
+    peer.renewal = messages.Renewal(unneeded=True)
     await shows(page, "#state", "Not needed now")
     peer.renewal = messages.Renewal()
     await shows(page, "#state", "Serving")

@@ -9,10 +9,10 @@ from aiohttp.test_utils import TestServer as Server
 from click.testing import CliRunner
 
 from shoal.cli.main import main
-from shoal.cluster import publishing
-from shoal.cluster.publishing import publish
 from shoal.errors import BadInput
 from shoal.model.toy import make_toy
+from shoal.origin import publishing
+from shoal.origin.publishing import publish
 
 
 @pytest.mark.parametrize("command", [["status"], ["chat", "--deadline", "20", "hello"]])

@@ -12,7 +12,7 @@ from click.testing import CliRunner
 
 from shoal.cli.main import main
 from shoal.cli.remote import coordinator_url
-from shoal.cluster.settings import load_settings, parse_assignments
+from shoal.config.settings import load_settings, parse_assignments
 from shoal.lab.scenario import load_scenario
 from shoal.model.toy import make_toy
 from shoal.terminal import printable

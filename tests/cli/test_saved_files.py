@@ -5,8 +5,8 @@ import json
 
 import pytest
 
-from shoal.cluster.secrets import read_private
-from shoal.cluster.settings import load_settings
+from shoal.config.secrets import read_private
+from shoal.config.settings import load_settings
 from shoal.errors import BadInput
 from shoal.lab.scenario import load_scenario
 from shoal.model.text.fields import decode_body

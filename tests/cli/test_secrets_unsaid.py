@@ -10,8 +10,8 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from shoal.cluster.process.logs import JsonFormatter, start_logging
 from shoal.model.toy import make_toy
+from shoal.process.logs import JsonFormatter, start_logging
 from shoal.wire.bearer import bearer
 from shoal.worker.display import Display
 from shoal.worker.machine import get_json

@@ -7,11 +7,11 @@ import pytest
 from shoal.cli import loopback
 from shoal.cli.loopback import LoopbackCluster, Wishes
 from shoal.cli.resuming import read_choices
-from shoal.cluster.local import LocalCoordinator
-from shoal.cluster.ports import reserve_ports
-from shoal.cluster.secrets import Secrets, read_secrets
-from shoal.cluster.site.deployment import add_coordinators
-from shoal.cluster.site.rotation import rotate
+from shoal.config.ports import reserve_ports
+from shoal.config.secrets import Secrets, read_secrets
+from shoal.deploy.deployment import add_coordinators
+from shoal.deploy.local import LocalCoordinator
+from shoal.deploy.rotation import rotate
 from shoal.errors import BadInput
 from shoal.model.toy import make_toy
 

@@ -2,8 +2,8 @@
 
 import shutil
 
-from shoal.cluster.origin import service
-from shoal.cluster.role import run_role
+from shoal.origin import service
+from shoal.process.role import run_role
 
 
 async def main(role):

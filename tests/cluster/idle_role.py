@@ -4,7 +4,7 @@ import asyncio
 import os
 import subprocess
 
-from shoal.cluster.role import run_role
+from shoal.process.role import run_role
 
 
 async def main(role):

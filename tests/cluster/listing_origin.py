@@ -1,3 +1,3 @@
 from tests.cluster.listing_routes import run_listing
 
-run_listing("shoal.cluster.origin")
+run_listing("shoal.origin")

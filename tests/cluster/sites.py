@@ -6,8 +6,8 @@ import subprocess
 
 import aiohttp
 
-from shoal.cluster.local import SHOAL, ProcessGroup
-from shoal.cluster.ports import reserve_ports
+from shoal.config.ports import reserve_ports
+from shoal.deploy.local import SHOAL, ProcessGroup
 from shoal.model.toy import make_toy
 from shoal.wire.tls import client_context
 from tests.clusters import PATIENCE_S, chat, chat_body, reference_reply, status_when

@@ -2,8 +2,8 @@
 
 import time
 
-from shoal.cluster import role as roles
 from shoal.front import server
+from shoal.process import role as roles
 from shoal.threads import WatchedThreads
 
 roles.LOOK_S, roles.STORE_MISSED_S = 0.1, 5.0

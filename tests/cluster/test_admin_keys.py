@@ -7,13 +7,13 @@ import pytest
 
 from shoal.cluster import admin_keys
 from shoal.cluster.admin_keys import PREFIX, notes_of
-from shoal.cluster.secrets import keep
-from tests.cluster.test_secret_copies import FIRST, as_of_0_2_1
+from shoal.config.secrets import keep
+from tests.deploy.test_secret_copies import FIRST, as_of_0_2_1
 from tests.store.fakes import MemoryStore
 
 
 async def is_replaced(store, secrets):
-    with patch("shoal.cluster.secrets._kept", {}), patch("shoal.cluster.secrets._followed", {}):
+    with patch("shoal.config.secrets._kept", {}), patch("shoal.config.secrets._followed", {}):
         keep(Path("secret"), secrets)
         return await admin_keys.is_replaced(store, secrets.admin_key)
 

@@ -11,7 +11,7 @@ import msgspec
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from shoal.front.status import meanings
+from shoal.front.status import metric_help
 from shoal.front.status.figures import Figures
 from tests.clusters import Cluster, chat, chat_body
 
@@ -136,7 +136,7 @@ def test_just_these_alerts_fire(tmp_path, case):
 
 def test_figures_that_only_a_busy_cluster_has_are_explained_too():
     numbers = {field.name for field in msgspec.structs.fields(Figures) if "str" not in str(field.type)}
-    assert numbers == set(meanings.OF_CHATS)
+    assert numbers == set(metric_help.OF_CHATS)
 
 
 @pytest.mark.cluster
@@ -147,9 +147,9 @@ async def test_a_cluster_has_the_rules_metrics_and_explains_every_one(tmp_path):
             text = await response.text()
     helps = {family.name: family.documentation for family in text_string_to_metric_families(text)}
     unexplained = [name for name, words in helps.items() if len(words.split()) < 5 or not words.endswith(".")]
-    assert not unexplained, f"add them to {meanings.__name__}"
+    assert not unexplained, f"add them to {metric_help.__name__}"
 
     shown = {*re.findall(r"# HELP (\w+)", text), "shoal_certificate_seconds_left"}  # That one needs TLS.
     assert set(re.findall(r"shoal_\w+", RULES_FILE.read_text())) <= shown
-    assert {f"shoal_{name}" for name in meanings.OF_PROCESSES} <= shown
-    assert {f"shoal_cluster_{name}" for name in meanings.OF_CLUSTER} <= shown
+    assert {f"shoal_{name}" for name in metric_help.OF_PROCESSES} <= shown
+    assert {f"shoal_cluster_{name}" for name in metric_help.OF_CLUSTER} <= shown

@@ -10,8 +10,8 @@ import aiohttp
 import pytest
 
 from shoal.cluster.bans import Bans
-from shoal.cluster.steward.service import Steward
 from shoal.errors import BadInput
+from shoal.steward.service import Steward
 from shoal.version import __version__
 from tests.cluster.sites import shoal
 from tests.clusters import PATIENCE_S, Cluster, chat, chat_body, eventually, status_when

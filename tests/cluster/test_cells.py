@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from shoal.client import Client
-from shoal.cluster.settings import load_settings, save_settings
+from shoal.config.settings import load_settings, save_settings
 from tests.clusters import PATIENCE_S, chat_body, eventually, status_when
 
 pytestmark = pytest.mark.cluster

@@ -10,12 +10,12 @@ from pathlib import Path
 import aiohttp
 import pytest
 
-from shoal.cluster.local import LocalCoordinator, plan_coordinator
-from shoal.cluster.publishing import publish
-from shoal.cluster.secrets import read_private
-from shoal.cluster.settings import load_settings
+from shoal.config.secrets import read_private
+from shoal.config.settings import load_settings
+from shoal.deploy.local import LocalCoordinator, plan_coordinator
 from shoal.model.format import Model
 from shoal.model.toy import vary_toy
+from shoal.origin.publishing import publish
 from tests.clusters import PATIENCE_S, chat, chat_body, eventually, holds_bytes, reference_reply, status_when
 
 pytestmark = pytest.mark.cluster

@@ -9,11 +9,11 @@ from pathlib import Path
 import aiohttp
 import pytest
 
-from shoal.cluster.local import LocalCoordinator, plan_cluster, wait_until_ready
-from shoal.cluster.publishing import publish
-from shoal.cluster.secrets import admin_key, new_secret
+from shoal.config.secrets import admin_key, new_secret
+from shoal.deploy.local import LocalCoordinator, plan_cluster, wait_until_ready
 from shoal.errors import BadInput
 from shoal.model.toy import make_toy
+from shoal.origin.publishing import publish
 from shoal.wire.bearer import bearer
 from tests.clusters import PATIENCE_S, eventually
 
@@ -22,7 +22,7 @@ pytestmark = pytest.mark.cluster
 ADMIN = r"/v1/(accounts|bans|devices|offenders|volunteer-terms).*|/publish/.*"
 USERS = r"/v1/(chat/completions|completions|(responses|files|batches|models).*)"
 PEERS = r"/keys.*"
-# A device's own signature guards its deed and its key, and the rest is public.
+# A device's own signature guards its attestation and its key, and the rest is public.
 OPEN = (
     r"/(|healthz|readyz|health|metrics|join|chat|chat-offline\.js|web/.*|slices/.*|relay/.*|\{file\})"
     r"|/v1/(status|traffic|directory|volunteers|credits.*|deeds/.*|volunteer-keys/.*)"

@@ -11,8 +11,8 @@ import aiohttp
 import pytest
 from cryptography import x509
 
-from shoal.cluster.secrets import read_secrets
-from shoal.cluster.site.certificates import make_certificate
+from shoal.config.secrets import read_secrets
+from shoal.deploy.certificates import make_certificate
 from shoal.durable import write_private
 from tests.cluster.sites import HOSTS, Site, shoal
 from tests.clusters import PATIENCE_S, chat_body, eventually, readiness_when, roles_of

@@ -8,11 +8,11 @@ import pytest
 from click.testing import CliRunner
 
 from shoal.cli import status as status_command
-from shoal.cluster import publishing
 from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.toy import vary_toy
-from shoal.store.settings import DATABASE, REPLICA_SET, USER
+from shoal.origin import publishing
+from shoal.store.replicas.settings import DATABASE, REPLICA_SET, USER
 from tests.clusters import chat, chat_body, status_when
 from tests.store.members import founded
 

@@ -1,4 +1,4 @@
-"""After `shoal store rebind`, a deed that its old holder saved opens nothing."""
+"""After `shoal store rebind`, an attestation that its old holder saved opens nothing."""
 
 import asyncio
 
@@ -25,7 +25,7 @@ async def test_the_old_key_is_cut_off_and_stays_out_until_the_id_is_its_again(up
             async with session.post(
                 f"{cluster.url}/v1/deeds/{DEVICE}/{device.public_key}", data=SECRET
             ) as got:
-                device.deed = msgspec.json.decode(await got.read(), type=messages.Deed)
+                device.attestation = msgspec.json.decode(await got.read(), type=messages.Attestation)
 
         async def rebind(device):
             config = cluster.folder / "c0" / "shoal.toml"

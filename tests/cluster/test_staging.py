@@ -7,13 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from shoal.cluster.publication import PUBLICATIONS_PREFIX, Publication
-from shoal.cluster.publishing import Status
 from shoal.cluster.state import STATE_KEY, published_since, without_hosts
-from shoal.cluster.steward.planner import FIRST_STATE
 from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.picks import write_picks
 from shoal.model.toy import make_toy, vary_toy
+from shoal.origin.publishing import Status
+from shoal.steward.planner import FIRST_STATE
 from tests.cluster.sites import shoal
 from tests.clusters import chat, chat_body, reference_reply, status_when
 

@@ -7,12 +7,12 @@ import aiohttp
 import pytest
 
 from shoal.cli.loopback import worker_budget_bytes
-from shoal.cluster.local import SHOAL
-from shoal.cluster.ports import reserve_ports
-from shoal.cluster.publishing import publish
-from shoal.cluster.settings import load_settings
-from shoal.cluster.supervisor import own_folder
+from shoal.config.ports import reserve_ports
+from shoal.config.settings import load_settings
+from shoal.deploy.local import SHOAL
 from shoal.model.toy import make_toy
+from shoal.origin.publishing import publish
+from shoal.process.supervisor import own_folder
 from tests.clusters import (
     PATIENCE_S,
     Cluster,

@@ -3,9 +3,9 @@
 import psutil
 import pytest
 
-from shoal.cluster import engine_plan
-from shoal.cluster.engine_plan import plan_engines, runs_wide_trunk
-from shoal.cluster.settings import Settings
+from shoal.config import engine_plan
+from shoal.config.engine_plan import plan_engines, runs_wide_trunk
+from shoal.config.settings import Settings
 from shoal.cores import core_numbers
 from shoal.model.toy import make_toy
 from tests.clusters import chat, chat_body, roles_of

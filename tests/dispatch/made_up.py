@@ -49,7 +49,7 @@ class Traffic:
         self._load(pool, rng.choice([1, 1, 3, 12]))
         waiting = self._rows(pool, tables.rows.unplaced)
         if rng.random() < 0.5:
-            avoided = rng.choice([-1, *pool.lineup.seats.tolist()])
+            avoided = rng.choice([-1, *pool.ranking.seats.tolist()])
             calls, _ = kernels.cover(tables.bound, pool.bound, waiting, len(waiting), avoided, self.now)
         else:
             calls, _ = kernels.fill(tables.bound, pool.bound, waiting, 10, rng.uniform(0.5, 2), self.now)
@@ -106,7 +106,7 @@ class Traffic:
     def _send(self, pool, place, wants, items):
         call, seat, is_reply = (
             self.tables.calls.claim(),
-            pool.lineup.seats.item(place),
+            pool.ranking.seats.item(place),
             self.rng.random() < 0.3,
         )
         self.kernels.write_call(self.tables.bound, pool.bound, call, seat, wants, items, is_reply, self.now)

@@ -7,7 +7,7 @@ import pytest
 from shoal.dispatch.devices.handshake import Handshake, TurnedAway, Venue
 from shoal.errors import BadInput
 from shoal.wire import messages
-from shoal.wire.credentials import Credentials, seal_deed
+from shoal.wire.credentials import Credentials, seal_attestation
 
 HERE, THERE = Venue("wss://here:1", b"here"), Venue("wss://there:1", b"there")
 OLD_ID = "a" * 24
@@ -59,13 +59,13 @@ def test_nor_another_keys(device):
         answer(Credentials("2" * 64).sign(HERE.url, challenge))
 
 
-def test_a_deed_is_good_for_one_cluster_and_one_key(device):
+def test_an_attestation_is_good_for_one_cluster_and_one_key(device):
     thief = Credentials("2" * 64)
-    device.deed = thief.deed = seal_deed(HERE.cluster_secret, OLD_ID, device.public_key)
+    device.attestation = thief.attestation = seal_attestation(HERE.cluster_secret, OLD_ID, device.public_key)
     answer, challenge = greet(HERE, device)
-    assert answer(device.sign(HERE.url, challenge)).deed.device == device.id == OLD_ID
+    assert answer(device.sign(HERE.url, challenge)).attestation.device == device.id == OLD_ID
     for venue, credentials in ((THERE, device), (HERE, thief)):
-        with pytest.raises(BadInput, match="deed"):
+        with pytest.raises(BadInput, match="attestation"):
             greet(venue, credentials)
 
 

@@ -80,14 +80,14 @@ def test_a_picks_life(moves, states):
 @pytest.mark.parametrize(("name", "state"), [("cover", "unplaced"), ("fill", "unplaced"), ("deal", "queued")])
 def test_each_pick_that_stops_waiting_goes_once_to_a_holder_of_its_slice(name, state):
     def check(traffic, run, bound, *_):
-        rows, seats, lineup = traffic.tables.rows, traffic.tables.seats, pool_of(traffic, bound).lineup
+        rows, seats, ranking = traffic.tables.rows, traffic.tables.seats, pool_of(traffic, bound).ranking
         before, queues = getattr(rows, state).copy(), np.stack([seats.cpu_at, seats.uplink_at])
         result = run()
         calls = result if name == "deal" else result[0]
         given = [(place, piece) for place, items in calls for piece in pieces_of(items)]
         assert sorted(piece for _, piece in given) == pieces_in(before ^ getattr(rows, state))
-        assert all(lineup.holds[place, rows.slices[piece]] for place, piece in given)
-        assert all(seats.handicap_s[lineup.seats[place]] < inf for place, _ in calls)
+        assert all(ranking.holds[place, rows.slices[piece]] for place, piece in given)
+        assert all(seats.handicap_s[ranking.seats[place]] < inf for place, _ in calls)
         assert (queues == [seats.cpu_at, seats.uplink_at]).all() and not seats.planned.any()
         return result, given
 

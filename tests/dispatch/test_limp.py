@@ -5,7 +5,7 @@ from itertools import groupby
 
 import pytest
 
-from shoal.cluster.process.limp import HOLD_S, NAP_S, Limp
+from shoal.process.limp import HOLD_S, NAP_S, Limp
 from shoal.wire.cluster_map import Cell
 from tests.dispatch.limping import Process
 from tests.promises.rig import Rig

@@ -31,20 +31,21 @@ class Layer:
             self.pool.add(Member(seat, (at in held for at in range(slices))))
         self.pool.arrange(NOW)
 
-    def cover(self, rows=1, avoided=-1):
-        return self._place(_kernels.cover, rows, avoided)
+    def cover(self, rows=1, avoided=-1, job_rows=1):
+        return self._place(_kernels.cover, rows, job_rows, avoided)
 
     def fill(self, rows=1, units=2.0):
-        return self._place(_kernels.fill, rows, units)
+        return self._place(_kernels.fill, rows, rows, units)
 
-    def _place(self, kernel, rows, argument):
+    def _place(self, kernel, rows, job_rows, argument):
         """For each seat that gets any work, its picks of each row."""
         tables, pool, head = self.tables, self.pool, self.tables.rows.claim(rows)
-        _kernels.load(tables.bound, pool.bound, head, rows * self._row, NOW, "job", True)
+        for first in range(head, head + rows, job_rows):
+            _kernels.load(tables.bound, pool.bound, first, job_rows * self._row, NOW, "job", True)
         calls, _ = kernel(tables.bound, pool.bound, head + np.arange(rows), rows, argument, NOW)
         picks = {}
         for place, items in calls:
-            picks.setdefault(pool.lineup.seats.item(place), []).extend(np.frombuffer(items, ITEM)["picks"])
+            picks.setdefault(pool.ranking.seats.item(place), []).extend(np.frombuffer(items, ITEM)["picks"])
         return picks
 
 
@@ -61,7 +62,7 @@ def test_a_far_holder_is_better_than_one_that_is_stopped_doubted_or_busy(state):
 
 def test_the_only_holder_gets_no_endless_queue():
     only = Layer(holder({0}, 0.01, sum_s=0.001), slices=1)
-    longest_s = Rules().longest_queue_units * only.pool.lineup.unit_s
+    longest_s = Rules().longest_queue_units * only.pool.ranking.unit_s
     assert len(only.cover(1000)[0]) == pytest.approx(longest_s / 0.001, abs=1)
 
 
@@ -96,3 +97,16 @@ def test_rows_share_a_call_if_that_costs_them_less_than_a_call_costs(call_cost_r
 def test_a_row_goes_a_little_farther_rather_than_lengthen_a_queue(queue_weight, chosen):
     holders = holder({0}, 0.01, uplink_at=NOW + 0.002), holder({0}, 0.013)
     assert Layer(*holders, slices=1, queue_weight=queue_weight).cover() == {chosen: [1]}
+
+
+@pytest.mark.parametrize(("job_rows", "calls"), [(1, 3), (3, 1)])
+def test_a_token_and_its_drafts_share_a_call_where_three_replies_would_not(job_rows, calls):
+    holders = [holder({0}, trip_s) for trip_s in (0.01, 0.0101, 0.0102)]
+    assert len(Layer(*holders, slices=1).cover(3, job_rows=job_rows)) == calls
+
+
+@pytest.mark.parametrize(("sums_per_s", "first"), [(6_000, 1), (12_000, 2)])
+def test_a_laptop_proves_before_a_phone_unless_the_gpu_is_too_few_for_the_sums(sums_per_s, first):
+    ranking = Layer(holder(WHOLE, 0.01), holder({0, 1}, 0.02), holder({0}, 0.05)).pool.ranking
+    ranking.rank_provers(Rules().kept_for_sums * sums_per_s, NOW)
+    assert ranking.seats[ranking.provers[0]] == first

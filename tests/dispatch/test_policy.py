@@ -125,7 +125,7 @@ def test_a_batch_job_goes_after_even_a_long_prompt():
 
 @pytest.mark.parametrize("short_tokens", [(20,), (10, 60, 120), (10,) * 9 + (250,)])
 def test_short_prompts_that_fill_the_fleet_pass_long_ones_but_leave_them_about_a_quarter(short_tokens):
-    """Each kind keeps a window of passes in flight, as at a door."""
+    """Each kind keeps a window of passes in flight, as admission does."""
     rig = Rig()
     throttle(rig.device(delay_s=0.02), 0.001)
     rig.warm_up()
@@ -326,7 +326,7 @@ def test_proofs_that_were_dealt_to_a_device_that_then_leaves_go_to_another(monke
         device = policy.dealt[0][0].device
         if not left and device.id in {phone.id for phone in phones}:
             left.append(device)
-            rig.station.dispatcher._lessor.remove(device, now)
+            rig.station.dispatcher._lease_manager.remove(device, now)
         send_dealt(policy, now)
 
     asker = Asker(rig)

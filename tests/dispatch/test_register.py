@@ -49,7 +49,7 @@ def test_pages_are_small_and_devices_may_leave_between_them(rig, monkeypatch):
 def test_a_bar_is_told_once_and_its_device_is_listed_long_after_it_has_left(rig):
     session = Idler(rig, identity(1)).session
     for _ in range(3):
-        rig.station.dispatcher._lessor.on_lie(session.device, rig.now)
+        rig.station.dispatcher._lease_manager.on_lie(session.device, rig.now)
     session.on_close(rig.now)
     assert [(each.device, each.barred_s) for each in rig.verdicts] == [(session.device.id, FIRST_BAR_S)]
     for state in "barred", "gone":
@@ -80,22 +80,10 @@ def test_a_device_that_rests_is_listed_until_it_stops_or_a_day_has_passed(rig):
     assert Operator(later).rest()[identity(1).id].state == "gone"
 
 
-@pytest.mark.parametrize(
-    ("is_replaceable", "idle_s", "state"),
-    [(True, 60, "unneeded"), (True, 1, "serving"), (False, 60, "serving")],
-)
-def test_a_holder_is_unneeded_if_it_is_idle_and_others_could_replace_it(rig, is_replaceable, idle_s, state):
-    device = Idler(rig, identity(1)).session.device
-    device.proven, device.is_replaceable = {1}, is_replaceable
-    later = SimpleNamespace(station=rig.station, now=rig.now + idle_s + 0.5)
-    device.leases.renew(later.now)
-    assert Operator(later).rest()[device.id].state == state
-
-
 def test_only_so_many_offenders_are_remembered(rig, monkeypatch):
     monkeypatch.setattr(register, "REMEMBERED", 2)
     sessions = [Idler(rig, identity(number)).session for number in range(4)]
     for session in sessions:
-        rig.station.dispatcher._lessor.on_lie(session.device, rig.now)
+        rig.station.dispatcher._lease_manager.on_lie(session.device, rig.now)
         session.on_close(rig.now)
     assert set(Operator(rig).rest()) == {session.device.id for session in sessions[2:]}

@@ -2,12 +2,15 @@
 
 import tracemalloc
 
+import numpy as np
 import pytest
 
 from shoal.dispatch import limits
+from shoal.engine.rules import QUIET_TICKS, TICK_S
 from shoal.wire import messages
 from shoal.wire.credentials import Credentials
 from shoal.wire.market_messages import Grant, Grants, Lead
+from shoal.wire.row_messages import Attach
 from tests.dispatch.asking import as_the_market_sees
 from tests.promises.rig import Rig
 from tests.promises.station import Link
@@ -132,3 +135,14 @@ def test_a_grant_that_is_only_remembered_keeps_no_idle_device_from_the_market(ri
     returned = Idler(rig, identity(1), REAL * kept_its_slices)
     rig.run(25)
     assert returned.closed != kept_its_slices
+
+
+def test_a_dispatcher_that_is_slow_with_its_chores_still_reports_before_engines_find_it_quiet():
+    rig, heard_at, quiet_s = Rig(), [], QUIET_TICKS * TICK_S
+    dispatcher, now = rig.station.dispatcher, rig.now
+    dispatcher.on_message(Link(lambda _: heard_at.append(now)), Attach(), now)
+    for _ in range(50):
+        now += 0.07
+        while dispatcher.work(now):
+            pass
+    assert max(np.diff([*heard_at, now])) < quiet_s

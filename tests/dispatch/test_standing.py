@@ -2,7 +2,7 @@
 
 import pytest
 
-from shoal.dispatch.lessor import Lessor
+from shoal.dispatch.lease_manager import LeaseManager
 from shoal.model.experts.work import HEADER, PROOFS, SUMS, read_work
 from shoal.wire import frames
 from tests.dispatch.asking import SCALE, Asker, as_the_market_sees
@@ -29,14 +29,14 @@ def shirk(device, late_s, kinds=(SUMS, PROOFS)):
 @pytest.fixture
 def rig(monkeypatch):
     """Its wires are told which calls are probes."""
-    rig, probe = Rig(), Lessor.probe
+    rig, probe = Rig(), LeaseManager.probe
 
-    def spy(lessor, holder, slices, now):
-        probe(lessor, holder, slices, now)
+    def spy(lease_manager, holder, slices, now):
+        probe(lease_manager, holder, slices, now)
         (wire,) = (wire for wire in rig.station.wires if wire.far_end is holder.device.connection)
         wire.probes = {*getattr(wire, "probes", ()), list(holder.device.owed)[-1]}
 
-    monkeypatch.setattr(Lessor, "probe", spy)
+    monkeypatch.setattr(LeaseManager, "probe", spy)
     return rig
 
 

@@ -215,7 +215,7 @@ class Unwritable:
 
 async def test_a_call_that_cannot_be_written_ends_only_its_devices_connection(served):
     await served.holder(), await served.holder()
-    engine, devices = await served.engine(holders=2), served.dispatcher._lessor.devices
+    engine, devices = await served.engine(holders=2), served.dispatcher._lease_manager.devices
     caller = served.dispatcher._planner.caller
 
     def break_and_send(holder, *arguments):

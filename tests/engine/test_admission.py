@@ -2,7 +2,7 @@
 
 import pytest
 
-from shoal.engine.plan.headroom import Headroom, Strides
+from shoal.engine.plan.headroom import DecodeTimes, Headroom
 from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.rules import Rules
 from shoal.engine.troubles import Troubles
@@ -151,7 +151,7 @@ def test_chats_are_refused_when_more_would_wreck_the_gap_and_taken_again_afterwa
     fleet = Fleet()
     fleet.rows_a_turn = 2
     fleet.finish(ask(fleet, 1, max_tokens=50))
-    wrecked_s = max(Rules().most_idle_gaps * fleet.metric("stride_seconds"), Rules().readable_gap_s)
+    wrecked_s = max(Rules().most_idle_gaps * fleet.metric("decode_pass_seconds"), Rules().readable_gap_s)
     replies = []
     for _ in range(150):
         replies.append(ask(fleet, 1, max_tokens=900))
@@ -160,24 +160,26 @@ def test_chats_are_refused_when_more_would_wreck_the_gap_and_taken_again_afterwa
     assert Rules().few_chats < fleet.metric("chats") - fleet.metric("waiting_chats") < len(replies) / 2
     assert min(reply.retry_after_s for reply in replies if reply.failure) > 0
     assert sum(reply.failure == "busy" for reply in replies[-50:]) > 25
-    assert 0.7 < fleet.metric("stride_seconds") / wrecked_s < 1.3
+    assert 0.7 < fleet.metric("decode_pass_seconds") / wrecked_s < 1.3
     for reply in accepted:
         reply.stop_on(fleet.engine, fleet.now)
     assert fleet.finish(ask(fleet, 1))
 
 
 @pytest.mark.parametrize(("lucky_row_s", "is_overloaded"), [(0.01, True), (0.1, False)])
-def test_slow_strides_from_the_start_are_idle_ones_only_if_no_row_is_quick(lucky_row_s, is_overloaded):
+def test_slow_decodes_from_the_start_are_idle_ones_only_if_no_row_is_quick(lucky_row_s, is_overloaded):
     headroom = Headroom(Rules())
     for _ in range(200):
-        headroom.review(FleetUnits(layers=10, row_s=0.01), Strides(1.5, 1.0, lucky_row_s, 0.0), 60, 0, 0.2)
+        headroom.review(
+            FleetUnits(layers=10, row_s=0.01), DecodeTimes(1.5, 1.0, lucky_row_s, 0.0), 60, 0, 0.2
+        )
     assert headroom.is_overloaded == is_overloaded
 
 
-def test_slow_strides_do_not_wreck_a_gap_that_drafts_keep_short():
+def test_slow_decodes_do_not_wreck_a_gap_that_drafts_keep_short():
     headroom = Headroom(Rules())
     for _ in range(200):
-        headroom.review(FleetUnits(layers=10, row_s=0.01), Strides(0.9, 3.0, 0.01, 0.0), 60, 0, 0.2)
+        headroom.review(FleetUnits(layers=10, row_s=0.01), DecodeTimes(0.9, 3.0, 0.01, 0.0), 60, 0, 0.2)
     assert not headroom.is_overloaded
 
 
@@ -203,7 +205,7 @@ def test_a_batch_of_prompts_keeps_to_its_budget_and_replies_do_not_wait_for_it()
     for _ in range(40):
         ask(fleet, 90)
     batch = fleet._out[False] = fleet.engine.schedule(False, fleet.now)
-    assert Rules().prompt_budget_s / 2 < batch.expected_s <= Rules().prompt_budget_s
+    assert Rules().prefill_budget_s / 2 < batch.expected_s <= Rules().prefill_budget_s
     fleet.stalled = batch
     fleet.finish(reply)
 
@@ -253,7 +255,7 @@ def test_the_first_long_prompt_to_meet_a_backlog_is_held_back_after_two_reviews(
 
     early, late, window_tokens = passes(5.0)
     assert early == late < passes(0.0)[0]
-    assert window_tokens == pytest.approx(Rules().pass_tokens)
+    assert window_tokens == pytest.approx(Rules().chunk_tokens)
 
 
 def test_a_prompt_does_not_wait_out_another_accounts_much_longer_one():

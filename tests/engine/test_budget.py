@@ -177,7 +177,7 @@ def test_a_long_prompt_reaches_the_first_layer_at_an_even_pace():
     fleet.rows_a_turn = 0
     ask(fleet, 1000)
     fleet.run(0.05)
-    assert 0 < len(fleet.asked) * Rules().pass_tokens <= 0.05 * RULES.long_ceilings[-1] * CAPACITY + 100
+    assert 0 < len(fleet.asked) * Rules().chunk_tokens <= 0.05 * RULES.long_ceilings[-1] * CAPACITY + 100
 
 
 def test_beside_a_reply_a_long_prompt_starts_at_no_more_than_a_bursts_share():
@@ -189,7 +189,7 @@ def test_beside_a_reply_a_long_prompt_starts_at_no_more_than_a_bursts_share():
     ask(fleet, 1000)
     fleet.run(0.1)
     passes = sum(rows.prompt_tokens == 1000 for rows in fleet.asked)
-    assert 0 < passes * Rules().pass_tokens <= 0.1 * BURST * CAPACITY + 100
+    assert 0 < passes * Rules().chunk_tokens <= 0.1 * BURST * CAPACITY + 100
 
 
 def test_a_short_prompt_starts_though_a_long_one_fills_the_window():
@@ -198,3 +198,11 @@ def test_a_short_prompt_starts_though_a_long_one_fills_the_window():
     ask(fleet, 1000)
     fleet.run(2)
     assert ask(fleet, 20).cached_tokens == 0
+
+
+def test_prompts_keep_their_pace_though_their_last_checks_are_slow():
+    engines = Engines()
+    engines.run(10, long=ALL)
+    allowance, fleet = engines.budgets[0].allowances[Kind.LONG], engines.fleet
+    settling_s = LAYERS * RULES.flight_units * fleet.unit_s + 0.6
+    assert allowance.opens_at(allowance.tokens_per_s * settling_s) < math.inf

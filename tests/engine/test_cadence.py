@@ -13,8 +13,8 @@ from tests.engine.fleet import Fleet
 from tests.promises.rig import Rig
 from tests.promises.toys import Reply
 
-STRIDE_S = 0.2
-CALM_GAP_S = STRIDE_S * (1 + Rules().least_stretch)
+DECODE_S = 0.2
+CALM_GAP_S = DECODE_S * (1 + Rules().least_stretch)
 
 
 def release_at(cadence, sampled_at, last_released_at):
@@ -23,10 +23,10 @@ def release_at(cadence, sampled_at, last_released_at):
     return cadence.release_at(chat, False)
 
 
-def cadence_after(strides_s, lags_s):
+def cadence_after(decodes_s, lags_s):
     cadence = Cadence(Rules())
-    for stride_s, lag_s in zip(strides_s, lags_s, strict=True):
-        cadence.strides.add(stride_s, 0)
+    for decode_s, lag_s in zip(decodes_s, lags_s, strict=True):
+        cadence.decodes.add(decode_s, 0)
         cadence.lags.add(lag_s, 0)
     cadence.review(0)
     return cadence
@@ -36,10 +36,10 @@ def play(cadence, tokens, rng):
     """One token in ten is hedged, and checks take an uneven time. Returns samplings and releases."""
     sampled, released = [0.0], [math.inf]
     for _ in range(tokens):
-        stride_s, lag_s = STRIDE_S + 0.05 * (rng.random() < 0.1), rng.uniform(0.2, 0.3)
-        sampled.append(sampled[-1] + stride_s)
+        decode_s, lag_s = DECODE_S + 0.05 * (rng.random() < 0.1), rng.uniform(0.2, 0.3)
+        sampled.append(sampled[-1] + decode_s)
         released.append(max(release_at(cadence, sampled[-1], released[-1]), sampled[-1] + lag_s))
-        cadence.strides.add(stride_s, sampled[-1])
+        cadence.decodes.add(decode_s, sampled[-1])
         cadence.lags.add(lag_s, sampled[-1])
         cadence.review(sampled[-1])
     return np.array(sampled[201:]), np.array(released[201:])
@@ -47,17 +47,17 @@ def play(cadence, tokens, rng):
 
 def test_late_tokens_are_evened_out_at_a_bounded_delay():
     sampled, released = play(Cadence(Rules()), 1200, random.Random(0))
-    assert np.quantile(np.diff(released), 0.99) < 1.1 * STRIDE_S < np.quantile(np.diff(sampled), 0.99)
+    assert np.quantile(np.diff(released), 0.99) < 1.1 * DECODE_S < np.quantile(np.diff(sampled), 0.99)
     assert max(released - sampled) <= 2.0 + 1e-9
 
 
 def test_the_buffer_that_a_reply_has_built_up_hides_a_slow_spell():
-    cadence = cadence_after([STRIDE_S] * 100, [0.3] * 100)
-    sampled = np.cumsum([STRIDE_S] * 60 + [1.5 * STRIDE_S] * 3 + [STRIDE_S] * 10)
+    cadence = cadence_after([DECODE_S] * 100, [0.3] * 100)
+    sampled = np.cumsum([DECODE_S] * 60 + [1.5 * DECODE_S] * 3 + [DECODE_S] * 10)
     released = [math.inf]
     for sampled_at in sampled:
         released.append(max(release_at(cadence, sampled_at, released[-1]), sampled_at + 0.3))
-    assert max(np.diff(released[1:])) < 1.05 * STRIDE_S
+    assert max(np.diff(released[1:])) < 1.05 * DECODE_S
 
 
 def test_tokens_that_need_no_check_are_not_held():
@@ -66,13 +66,13 @@ def test_tokens_that_need_no_check_are_not_held():
 
 
 def test_a_faults_slow_checks_do_not_set_the_delay():
-    cadence = cadence_after([STRIDE_S] * 90 + [30.0] * 10, [0.1] * 90 + [30.0] * 10)
+    cadence = cadence_after([DECODE_S] * 90 + [30.0] * 10, [0.1] * 90 + [30.0] * 10)
     assert release_at(cadence, 7.0, math.inf) < 8.0
 
 
 def test_gaps_stretch_while_many_are_late_and_hardly_after_one_stall():
     def gap_after(late_shares):
-        cadence = cadence_after([STRIDE_S] * 100, [0.5] * 100)
+        cadence = cadence_after([DECODE_S] * 100, [0.5] * 100)
         for share in late_shares:
             for gap in range(100):
                 cadence.add_gap(SimpleNamespace(timing=Timing(0.0)), gap >= 100 * share, 1.0)
@@ -82,14 +82,14 @@ def test_gaps_stretch_while_many_are_late_and_hardly_after_one_stall():
     assert gap_after([0.01, 0.0] * 25) == pytest.approx(CALM_GAP_S)
     assert gap_after([1.0]) < 1.03 * CALM_GAP_S
     assert gap_after([0.0] * 50 + [1.0]) == pytest.approx(CALM_GAP_S)
-    assert gap_after([0.1] * 20) > 1.3 * STRIDE_S
+    assert gap_after([0.1] * 20) > 1.3 * DECODE_S
     assert gap_after([0.1] * 10 + [0.0] * 100) == pytest.approx(CALM_GAP_S)
 
 
-def test_a_reply_that_is_all_checked_empties_a_buffer_of_eight_tokens_within_a_stride():
-    cadence = cadence_after([STRIDE_S] * 100, [0.5] * 100)
-    chat = SimpleNamespace(tape=None, timing=Timing(0.0, last_gap_s=STRIDE_S))
-    assert 0 < 8 * cadence.release_at(chat, True) <= STRIDE_S
+def test_a_reply_that_is_all_checked_empties_a_buffer_of_eight_tokens_within_a_decode():
+    cadence = cadence_after([DECODE_S] * 100, [0.5] * 100)
+    chat = SimpleNamespace(tape=None, timing=Timing(0.0, last_gap_s=DECODE_S))
+    assert 0 < 8 * cadence.release_at(chat, True) <= DECODE_S
 
 
 def test_the_delay_has_a_limit():
@@ -101,9 +101,9 @@ def test_a_first_token_waits_only_for_its_check_and_the_buffer_then_fills():
     play(cadence := Cadence(Rules()), 300, random.Random(0))
     released = [math.inf]
     for token in range(30):
-        released.append(release_at(cadence, token * STRIDE_S, released[-1]))
-    assert released[1] <= 0.3 < 0.35 < released[-1] - 29 * STRIDE_S
-    assert max(np.diff(released[1:])) < 1.1 * STRIDE_S
+        released.append(release_at(cadence, token * DECODE_S, released[-1]))
+    assert released[1] <= 0.3 < 0.35 < released[-1] - 29 * DECODE_S
+    assert max(np.diff(released[1:])) < 1.1 * DECODE_S
 
 
 @pytest.mark.parametrize("drafter", [None, Oracle(0.7)])
@@ -137,8 +137,8 @@ def test_an_engine_hides_a_late_sum_from_the_reader():
         rig.gpu.pause()
         rig.run(0.03)
         rig.gpu.wake()
-    strides_s, gaps_s = rig.engine._chats._cadence.strides.sorted(), np.diff(reply.heard_at[100:])
-    assert max(gaps_s) < np.mean(strides_s) + 0.01 < np.quantile(strides_s, 0.99)
+    decodes_s, gaps_s = rig.engine._chats._cadence.decodes.sorted(), np.diff(reply.heard_at[100:])
+    assert max(gaps_s) < np.mean(decodes_s) + 0.01 < np.quantile(decodes_s, 0.99)
 
 
 def test_a_stall_does_not_slow_later_replies():

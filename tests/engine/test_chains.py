@@ -229,7 +229,7 @@ def test_the_bar_rises_to_what_a_draft_costs_its_own_pass(slowing, least, most):
     drafting, rng = Drafting(Rules(), None, ()), random.Random(0)
     for _ in range(200):
         drafts = rng.choice([0, 0, 0, 1, 3])
-        drafting.add_stride(
+        drafting.add_decode(
             SimpleNamespace(drafts=SimpleNamespace(count=drafts)), 1 + slowing * drafts + rng.gauss(0, 0.2)
         )
     drafting.review(Conditions(6.0, 1.0, 1.0, 0.0, 0.0, 0.0))
@@ -250,3 +250,21 @@ def test_chats_leave_nothing_for_the_garbage_collector():
         assert gc.collect() == 0
     finally:
         gc.enable()
+
+
+def test_chains_are_not_split_and_joined_in_turn_by_the_load_of_their_own_jobs():
+    def splits(load, load_when_split):
+        jobs_load = load_when_split if drafting.splits_chains else load
+        drafting.review(Conditions(6.0, 1.0, 1.0, 0.0, 0.0, jobs_load))
+        return drafting.splits_chains
+
+    drafting = Drafting(Rules(), None, [])
+    assert not any(splits(0.65, 0.9) for _ in range(4))
+    assert all(splits(0.35, 0.6) for _ in range(4))
+
+
+@pytest.mark.parametrize(("chats", "load", "drafts"), [(100, 0.1, 6), (100, 0.5, 2), (2, 0.5, 6)])
+def test_many_chats_on_a_half_full_fleet_get_short_chains_though_no_queue_shows(chats, load, drafts):
+    drafting = Drafting(Rules(), None, range(chats))
+    drafting.review(Conditions(6.0, 1.0, 1.0, 0.0, 0.0, 0.0, load))
+    assert sum(0.7**length >= drafting.bar for length in range(1, 7)) == drafts

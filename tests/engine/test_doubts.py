@@ -1,7 +1,7 @@
 """Nobody hears of a token that is taken back, and a reply is the reference's wherever it is taken over."""
 
 import itertools
-import re
+import json
 
 import numpy as np
 import pytest
@@ -10,6 +10,7 @@ from shoal.engine.plan.passes import Passes
 from shoal.model.text.doubts import Doubts
 from shoal.model.text.facts import ValueRefused
 from shoal.model.text.request import Resolved
+from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.wire.chat_messages import Started, Token
 from tests.engine.drafters import KnowingGuesser, Oracle
 from tests.engine.fleet import Fleet
@@ -23,14 +24,15 @@ ROWS = held_to({"type": "array", "items": closed(a=NUMBER)})
 
 
 def write_rows(monkeypatch, most=6):
-    """The toy picks each row's space, and whether it wants a comma too many, which is then taken back."""
+    """The toy picks each row's space, and whether it puts its number in quotes, which are then mended."""
 
     def steer(sampler, logits, tokens, reply):
         wanted, text = np.full_like(logits, -100), reference(toy()).text.show(reply)
-        rows, row = text.count("{"), text.rpartition("{")[2].replace(",}", "}")
-        steps = [*'"a":', " \t", str(rows % 10), ",}" if rows > 1 else ",", "," if rows < most else "]", "{"]
-        liked = "}" if re.search(r"\d,\Z", row) else steps[len(row) % 9] if rows else "{" if text else "["
-        wanted[spelled(liked)] = logits[spelled(liked)] % 1 + np.isin(spelled(liked), spelled(",")) / 2
+        rows, row = text.count("{"), text.rpartition("{")[2]
+        value = ['"', str(rows), '"'] if row[5:6] == '"' else [str(rows) * (rows < most) + '"' * (rows > 1)]
+        steps = [*'"a":', " \t", *value, "}", "," if rows < most else "]", "{"]
+        liked = spelled(steps[len(row) % len(steps)] if rows else "{" if text else "[")
+        wanted[liked] = logits[liked] % 1
         wanted[sampler._end_tokens] = 100 if "]" in text else -100
         return wanted
 
@@ -46,13 +48,21 @@ class Held(Reply):
 
     @property
     def done(self):
+        assert not self.failure
         return len(self.tokens) >= len(self.right.tokens)
 
     def send(self, message):
+        digest = self.digest
         super().send(message)
         if isinstance(message, Token):
-            self.digests.append(self.digest)
+            self.digests.append(message.digest)
+            self.digest = message.digest or digest
         self.taken_back += getattr(message, "taken_back", 0)
+
+    def resume(self, first, count):
+        """As a front does after so many tokens: from the last that had a digest."""
+        count = max((at for at in range(1, count + 1) if first.digests[at - 1]), default=0)
+        self.tokens, self.digest = first.tokens[:count], [FIRST_DIGEST, *first.digests][count]
 
     def assert_exact(self):
         assert (self.tokens, self.digest) == (self.right.tokens, self.right.digest)
@@ -97,10 +107,10 @@ def test_a_reply_of_rows_is_valid_and_the_same_wherever_it_moves(monkeypatch, ta
     oracle.defer = fleet.deferred.append
     finish(fleet, first)
     assert taken_back
-    assert not re.search(r"\d,", first.right.text)
+    assert json.loads(first.right.text) == [{"a": row} for row in (1, 2, 3, 4)]
     for count in range(1 + seed % 3, len(first.tokens), 3):
         moved = Held(ROWS, seed=seed, max_tokens=48, prompt=first.prompt)
-        moved.tokens, moved.digest = first.tokens[:count], first.digests[count - 1]
+        moved.resume(first, count)
         finish(Fleet(), moved)
 
 
@@ -119,16 +129,12 @@ def test_chats_that_take_turns_in_memory_take_back_the_same(monkeypatch, seed):
         (NO_CALLS, {"<get_tide>": 160, "Low.": 120}, "Low."),
         (NO_CALLS, {f"<a><tool_call>{CALL}": 160, "<a>Low.": 140, "Low.": 120}, "<a>Low."),
         (NO_CALLS, {"<tool_call>3": 160, "Low.": 120}, "<tool_call>3"),
-        (ONE_KEY, {'{"a":1, "b":2}': 160, '{"a":1}': 140}, '{"a":1}'),
-        (ONE_KEY, {'{"a":"1"}': 160, '{"a":1}': 140}, '{"a":1}'),
+        (ONE_KEY, {'```\n{"a":1}```': 160, '{"a":2}': 140}, '{"a": 1}'),
+        (ONE_KEY, {'{"a":1': 160}, '{"a":1}'),
         (ONE_KEY, {"[1,2]": 160}, "[1,2]"),
-        (ONE_KEY, {'{"a":"650"}': 160, '{"a":650,"b":1}': 140, '{"a":650}': 120}, '{"a":650}'),
-        (
-            held_to(closed(a=TEXT)),
-            {'{"a":65}': 160, '{"a":"65","b":1}': 140, '{"a":"65"}': 120},
-            '{"a":"65"}',
-        ),
-        (held_to(closed(a=INTEGERS)), {"[1,2]": 160, '{"a":[1,2]}': 140}, '{"a":[1,2]}'),
+        (ONE_KEY, {'{"a":"650"}': 160, '{"a":65}': 140}, '{"a": 650}'),
+        (held_to(closed(a=TEXT)), {'{"a":65}': 160, '{"a":"6"}': 140}, '{"a": "65"}'),
+        (held_to(closed(a=INTEGERS)), {"{a:[1,2]}": 160, '{"a":[1]}': 140}, '{"a": [1, 2]}'),
     ],
     ids=range(10),
 )
@@ -141,7 +147,7 @@ def test_a_reply_is_the_same_after_whichever_token_it_moves(
     assert first.right.text.strip() == expected
     for count in range(1, len(first.tokens)):
         moved = Held(options, prompt=first.prompt)
-        moved.tokens, moved.digest = first.tokens[:count], first.digests[count - 1]
+        moved.resume(first, count)
         finish(Fleet(), moved)
 
 
@@ -160,7 +166,7 @@ def test_unlucky_draws_go_the_same_after_whichever_token_a_reply_moves(monkeypat
     assert taken_back and first.right.text.startswith('"aaaa')
     for count in range(1, len(first.tokens)):
         moved = Held(options, seed=seed, prompt=first.prompt)
-        moved.tokens, moved.digest = first.tokens[:count], first.digests[count - 1]
+        moved.resume(first, count)
         finish(Fleet(), moved)
 
 
@@ -175,7 +181,7 @@ def test_a_front_hears_once_how_many_tokens_were_taken_back(monkeypatch, taken_b
 @pytest.mark.parametrize("is_slow", [False, True])
 def test_a_front_hears_of_the_tokens_that_a_refused_reply_had_wasted(monkeypatch, taken_back, is_slow):
     """And of a slow one's before it ends, since its caller may leave."""
-    script(monkeypatch, {'["1","2","650"]': 160, '[1,"2","650"]': 150, '[1,2,"650"]': 140, "[1,2,650]": 130})
+    script(monkeypatch, {'["1","2","650"]': 160})
     options, reply, heard = held_to({"type": "array", "items": DOSE}), Reply(max_tokens=70), []
     with pytest.raises(ValueRefused):
         Held(options)
@@ -186,8 +192,16 @@ def test_a_front_hears_of_the_tokens_that_a_refused_reply_had_wasted(monkeypatch
     fleet.start(reply)
     fleet.run_until(lambda: reply.failure)
     *early, last = (getattr(message, "taken_back", 0) for message in heard)
-    assert reply.tokens == spelled("[") and sum(early) + last == wasted + len(spelled("1,2,650"))
+    assert reply.tokens == spelled("[") and sum(early) + last == wasted + len("[1, 2, 650]")
     assert sum(early) == wasted or not is_slow
+
+
+def test_a_mended_answer_takes_few_passes_more(monkeypatch):
+    text, passes, start_pass = "```json\n" + json.dumps(list(range(15))), [], Passes._start_pass
+    script(monkeypatch, {text: 160})
+    monkeypatch.setattr(Passes, "_start_pass", lambda *step: (passes.append(step), start_pass(*step)))
+    finish(Fleet(), Held(held_to(INTEGERS)))
+    assert len(passes) < len(text) + 8
 
 
 def test_a_front_hears_of_progress_while_tokens_are_held_or_taken_back(monkeypatch, taken_back):
@@ -230,7 +244,8 @@ def test_an_engine_that_cannot_hold_the_whole_reply_keeps_back_what_is_in_doubt(
         ({"type": "boolean"}, "null", ""),
         ({"type": "string"}, "null", ""),
         (TEXT, '"f(",")"', '"f("'),
-        (DOSE, '"450"', ""),  # Outside the quotes, this model writes another number.
+        (DOSE, '"650"', ""),
+        (DOSE, f'"{"5" * 70}"', ""),  # It is cut off.
         ({"const": [1, 2]}, "[1, 3]", "[1, "),
     ],
 )

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from shoal.cluster import engine_plan
+from shoal.config import engine_plan
 from shoal.engine.plan.ready import Ready
 from shoal.engine.rules import Rules
 from tests.engine.fleet import Fleet
@@ -28,7 +28,7 @@ def rows_a_reading(is_wide, replies=96):
         now = now if ready.replies else max(now, away[0][0])
         while away and away[0][0] <= now:
             ready.add(heapq.heappop(away)[1])
-        batch = ready.plan_replies(chats).advancing
+        batch = ready.plan_decode(chats).advancing
         layers = len({pass_.layer for pass_ in batch})
         readings += layers
         now += 1.1 * layers + 0.13 * len(batch)

@@ -73,7 +73,7 @@ def test_fronts_are_told_what_fits_and_more_is_refused_at_once():
     assert Fleet().engine.load().context[toy().version] == toy().manifest.architecture.context
 
 
-def test_a_system_prompt_that_is_being_read_is_read_once_and_held_once():
+def test_a_system_prompt_that_is_being_prefilled_is_read_once_and_held_once():
     fleet, system = Fleet(), [token % 200 for token in range(10 * PAGE_TOKENS)]
     replies = [fleet.start(Reply([*system, seed], 2, seed)) for seed in range(10)]
     fleet.finish(*replies)

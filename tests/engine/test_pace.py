@@ -10,22 +10,22 @@ from tests.engine.fleet import Pair
 from tests.promises.toys import Reply, toy
 
 
-def others(*strides_s, chats=100):
-    return [Load(chats, 1, [], stride_s=stride_s) for stride_s in strides_s]
+def others(*decodes_s, chats=100):
+    return [Load(chats, 1, [], decode_s=decode_s) for decode_s in decodes_s]
 
 
-def moves_in(pace, strides, stride_s, loads, running=100):
-    return sum(pace.review(stride_s, running, loads, stride_s / 10) for _ in range(round(10 * strides)))
+def moves_in(pace, decodes, decode_s, loads, running=100):
+    return sum(pace.review(decode_s, running, loads, decode_s / 10) for _ in range(round(10 * decodes)))
 
 
 @pytest.mark.parametrize(
-    ("stride_s", "loads"),
+    ("decode_s", "loads"),
     [(2.05, others(2, 1.95, 2.1)), (3, others(3, 3, 1)), (3, others(1, 1, chats=0)), (3, []), (0, others(2))],
     ids=["alike", "one is quick", "the others are idle", "alone", "no reply yet"],
 )
-def test_an_engine_that_is_no_slower_than_most_gives_nothing_away(stride_s, loads):
+def test_an_engine_that_is_no_slower_than_most_gives_nothing_away(decode_s, loads):
     pace = Pace(Rules())
-    assert moves_in(pace, 50, stride_s, loads) == 0
+    assert moves_in(pace, 50, decode_s, loads) == 0
     assert not pace.is_slow
 
 
@@ -39,13 +39,50 @@ def test_a_hiccup_moves_nothing_and_recovery_stops_the_moves_at_once():
     assert not pace.is_slow
 
 
+def limping(seconds):
+    pace = Pace(Rules())
+    for _ in range(round(seconds / 0.015)):
+        pace.limp.note(0.015, 0.002, 0.0)
+    return pace
+
+
+def neighbour(**changes):
+    return replace(Load(100, 1, [], {"v": 512}, decode_s=1.0, busy=0.4), **changes)
+
+
+def test_an_engine_that_limps_gives_all_but_one_reply_away_at_once_until_it_is_well():
+    pace = limping(3)
+    assert pace.review(1.0, 100, [neighbour()], 0.2) == 99 and pace.is_slow
+    for _ in range(200):
+        pace.limp.note(0.005, 0.0, 0.0)
+    assert pace.review(1.0, 100, [neighbour()], 0.2) == 0 and not pace.is_slow
+
+
+def test_it_does_so_even_to_full_engines_if_its_limp_costs_more_than_their_crowd():
+    assert limping(3).review(1.0, 100, [neighbour(busy=0.9)] * 4, 0.2) == 99
+
+
+@pytest.mark.parametrize(
+    ("seconds", "loads"),
+    [
+        (1, [neighbour()]),
+        (3, [neighbour(limps=True)]),
+        (3, [neighbour(busy=0.6)]),
+        (3, [neighbour(), neighbour(limps=True)]),
+    ],
+    ids=["briefly", "all limp", "the other is busy", "too many would come"],
+)
+def test_a_limp_alone_moves_no_reply_that_would_not_gain(seconds, loads):
+    assert limping(seconds).review(1.0, 100, loads, 0.2) == 0
+
+
 def slow_pair(**heirs_load):
     pair = Pair()
     pair.deliver()
     replies = [pair.start(Reply([number] * 100, max_tokens=200)) for number in range(4)]
     pair.fleet.run_until(lambda: all(reply.tokens for reply in replies))
     pair.fleet.engine.handle(
-        pair.link, replace(Load(1, 1, [], {toy().version: 512}, stride_s=0.001), **heirs_load), 0
+        pair.link, replace(Load(1, 1, [], {toy().version: 512}, decode_s=0.001), **heirs_load), 0
     )
     return pair, replies
 

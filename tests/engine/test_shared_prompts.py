@@ -6,7 +6,7 @@ import subprocess
 import openai
 import pytest
 
-from shoal.cluster.local import SHOAL
+from shoal.deploy.local import SHOAL
 from shoal.engine.rules import Rules
 from shoal.model.text.tokenizer import Text
 from shoal.model.toy import toy_words

@@ -19,7 +19,7 @@ class Watcher:
         self.load = message if isinstance(message, Load) else message.applied_to(self.load)
 
     def knows(self, load):
-        unhurried = UNHURRIED_AT_FRONTS if self.watch.bulletins else UNHURRIED_ELSEWHERE
+        unhurried = UNHURRIED_AT_FRONTS if self.watch.gossip else UNHURRIED_ELSEWHERE
         stale = {name for name, value in asdict(load).items() if getattr(self.load, name) != value}
         return stale <= (unhurried if self.watch.takes_changes else set())
 

@@ -13,11 +13,11 @@ from typing import Any
 
 import aiohttp
 
-from shoal.cluster import secrets
+from shoal.api.request import parse_request
 from shoal.cluster.bans import Bans
-from shoal.cluster.local import plan_coordinator
-from shoal.cluster.ports import bind
-from shoal.cluster.shared_counts import SharedCounts
+from shoal.config import secrets
+from shoal.config.ports import bind
+from shoal.deploy.local import plan_coordinator
 from shoal.durable import write_private
 from shoal.front.accounts.keys import ANONYMOUS
 from shoal.front.ids.records import request_key
@@ -26,19 +26,20 @@ from shoal.front.requests.admission import CONFIRMING_REVISION
 from shoal.front.server import Front
 from shoal.ledger.writer import CreditWriter
 from shoal.model.format import Model
-from shoal.model.text.body import REVISION, Defaults, parse_request
+from shoal.model.text.body import REVISION, Defaults
 from shoal.model.text.options import Options
 from shoal.model.text.request import lowest_revision
 from shoal.model.text.scores import Scores
 from shoal.model.text.tokenizer import Text
 from shoal.model.toy import toy_words
 from shoal.model.trunk.sampling import FIRST_DIGEST
+from shoal.process.shared_counts import SharedCounts
 from shoal.store import mark
 from shoal.store.base import StoreAway
 from shoal.store.sqlite import SqliteStore
 from shoal.wire.chat_messages import (
-    Bulletin,
     Failed,
+    GossipMessage,
     Load,
     Mirror,
     Queued,
@@ -148,7 +149,7 @@ class ScriptedEngine:
             if stream := self.streams.pop((link, message.stream), None):
                 stream.stopped = True
                 self.report()
-        elif isinstance(message, Bulletin):
+        elif isinstance(message, GossipMessage):
             for watcher in self.links:
                 watcher.send(message)
         elif isinstance(message, Mirror):
@@ -222,9 +223,9 @@ class Rig:
             self.roles.append(self._role(name, settings))
             self.urls.append(self.roles[-1].settings.url)
             self.fronts.append(Front(self.roles[-1]))
-            self.heirs.append(self.fronts[-1]._bulletins.on_bequest)
+            self.heirs.append(self.fronts[-1]._gossip.on_bequest)
             # An heir's write would come at a time that no test can know, and could undo its delete.
-            self.fronts[-1]._bulletins.on_bequest = lambda unsaved, confirm: confirm()
+            self.fronts[-1]._gossip.on_bequest = lambda unsaved, confirm: confirm()
             self.tasks.append(asyncio.create_task(self.fronts[-1].run()))
         await until(lambda: len(self._followers) == 2)
         self.serve(self.models[0])

@@ -9,7 +9,7 @@ import openai
 import pytest
 from pydantic import BaseModel, Field
 
-from shoal.cluster.local import SHOAL
+from shoal.deploy.local import SHOAL
 from tests.clusters import Cluster
 from tests.front.openai_types import check_whole
 

@@ -10,7 +10,7 @@ from pathlib import Path
 import openai
 import pytest
 
-from shoal.cluster.local import SHOAL
+from shoal.deploy.local import SHOAL
 from shoal.model.format import Model
 from tests.clusters import Cluster, Reply, chat_body, eventually, members_of, roles_of, status_when
 
@@ -77,7 +77,7 @@ async def test_with_a_slice_uncovered_a_request_waits_and_finishes_or_fails_by_n
     await status_when(cluster.url, lambda status: status["uncovered_slices"] > 0)
     pieces = []
     patient = asyncio.create_task(stream(cluster, chat_body(1), pieces))
-    for deadline_s in ("2", "6"):  # Refused at the door, and after waiting.
+    for deadline_s in ("2", "6"):  # Refused on arrival, and after waiting.
         with pytest.raises(openai.APIError, match=r"slice 'layer \d+, experts"):
             await stream(cluster, chat_body(2), headers={"X-Deadline-Seconds": deadline_s})
     assert not any(pieces)

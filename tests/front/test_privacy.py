@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from shoal.cluster.secrets import admin_key
+from shoal.config.secrets import admin_key
 from shoal.front.ids import checkpoints
 from shoal.wire.bearer import bearer
 from tests.front.scripted import Rig, chat, events, text_of, until

@@ -6,11 +6,12 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from shoal.api.request import parse_request
 from shoal.lab.load.audit import audit
 from shoal.lab.load.records import Conversation, Stream, Turn
 from shoal.model.format import Model
 from shoal.model.reference import Reference
-from shoal.model.text.request import parse_request, resolve
+from shoal.model.text.request import resolve
 from shoal.model.toy import make_toy, toy_words, vary_toy
 
 TOKENS = 6

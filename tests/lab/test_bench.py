@@ -11,8 +11,8 @@ from pathlib import Path
 import psutil
 import pytest
 
-from shoal.cluster.ports import reserve_ports
-from shoal.cluster.secrets import new_secret
+from shoal.config.ports import reserve_ports
+from shoal.config.secrets import new_secret
 from shoal.lab.bench.journal import JOURNAL_NAME
 from shoal.lab.fields import BENCH_FIELDS
 

@@ -3,11 +3,11 @@
 import copy
 from collections import Counter
 
-from shoal.cluster.placement import resize
 from shoal.market.catalogue import Layers, Offering
 from shoal.market.market import Market
 from shoal.market.rules import Rules
 from shoal.model.format import SliceInfo
+from shoal.steward.placement import resize
 from shoal.wire.cluster_map import cells_by_id
 from shoal.wire.market_messages import DeviceReport, Grant, Report, Speed
 

@@ -7,10 +7,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from shoal.cluster import placement
 from shoal.dispatch.duties import Duties
 from shoal.market.catalogue import Offering
 from shoal.market.market import Market
+from shoal.steward import placement
 from shoal.wire.cluster_map import ClusterMap, Process, cells_by_id
 from shoal.wire.market_messages import Report
 from tests.market.bazaar import layers, volunteer

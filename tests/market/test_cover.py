@@ -6,7 +6,7 @@ from functools import cache
 
 import pytest
 
-from shoal.market.brim import fill_to_the_brim
+from shoal.market.exact_fit import fit_exactly
 from tests.market.bazaar import SIZE, Bazaar, layers
 
 
@@ -199,7 +199,7 @@ def test_slices_of_up_to_four_sizes_are_packed_just_if_they_fit(seed):
     sizes = [*rng.choices([3, 5, 7, 11], k=8), 3, 5]
     cuts = sorted(rng.choices(range(sum(sizes)), k=3))
     rooms = [high - low + rng.randrange(2) for low, high in zip([0, *cuts], [*cuts, sum(sizes)], strict=True)]
-    shares = fill_to_the_brim(tuple(Counter(sizes).most_common()), tuple(rooms))
+    shares = fit_exactly(tuple(Counter(sizes).most_common()), tuple(rooms))
     assert bool(shares) == sizes_fit(sizes, rooms)
     if shares:
         assert sum(map(Counter, shares), Counter()) == Counter(sizes)

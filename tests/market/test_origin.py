@@ -1,5 +1,7 @@
 """How the origin is shared, with downloads that take time."""
 
+import pytest
+
 from tests.market.bazaar import SIZE, Bazaar, layers
 
 LINK = SIZE / 40
@@ -46,6 +48,21 @@ def test_other_downloads_pause_for_first_copies_and_resume_where_they_were():
     took_s = seconds_until(bazaar, lambda: all(device.cached for device in loading))
     assert took_s < longest_s + 3 < SIZE / LINK
     assert all(device.cached == [fetched[device.device][0]] for device in loading)
+
+
+@pytest.mark.parametrize(("networks", "at_once"), [(1, 18), (4, 36)])
+def test_spare_copies_nearly_fill_the_origin_but_one_network_gets_only_half(networks, at_once):
+    bazaar = Bazaar(layers(4, 8))
+    for number in range(4):
+        bazaar.join(f"holder-{number}-", 32, slices=1, network=f"home-{number}")
+    bazaar.run(5)
+    bazaar.market.origin_bytes_per_s = 39.9 * LINK
+    for number in range(networks):
+        phones = bazaar.join(f"phone-{number}-", 120 // networks, slices=1, network=f"carrier-{number}")
+        bazaar.links |= {phone.device: LINK for phone in phones}
+    for _ in range(2):  # The second wave gets what the first gave back.
+        bazaar.run(0.8 * SIZE / LINK)
+        assert sum(bool(device.loading) for device in bazaar.devices.values()) == at_once
 
 
 def test_one_first_copy_pauses_only_what_it_needs():

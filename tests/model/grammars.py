@@ -45,7 +45,7 @@ def writes(vocabulary, options, tokens):
         return all(
             sampler.pick(wishes[token], tokens, at, b"").token == token for at, token in enumerate(tokens)
         )
-    except TakeBack:
+    except (TakeBack, ValueRefused):
         return False
 
 

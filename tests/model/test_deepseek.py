@@ -8,7 +8,7 @@ import subprocess
 import aiohttp
 import pytest
 
-from shoal.cluster.local import SHOAL
+from shoal.deploy.local import SHOAL
 from tests.clusters import Cluster, chat, chat_body, reference_reply
 from tests.model.checkpoints import make_checkpoint_with_module, store_in_fp8
 

@@ -1,4 +1,4 @@
-"""Tokens that were heading for a call or for a key too many are taken back, and no others."""
+"""Tokens that were heading for a call are taken back, and no others."""
 
 import random
 import string
@@ -94,12 +94,14 @@ def test_a_thought_may_draft_a_call_that_the_answer_may_not_make(monkeypatch):
     assert generate(Options(grammar=grammar, uncalled=("get_tide",)), 200).text == f"{start}Low."
 
 
-def test_the_digest_and_the_scores_are_those_of_the_tokens_that_stay(monkeypatch):
+def test_the_scores_are_those_of_the_tokens_that_stay(monkeypatch):
     options = Options(grammar=ONE_KEY.grammar, logprobs=2)
-    script(monkeypatch, {'{"a":8, "b":1}': 60, '{"a":8}': 40})
-    second_thoughts = generate(options)
-    script(monkeypatch, {'{"a":8}': 40})
-    assert second_thoughts == generate(options)
+    script(monkeypatch, {'{"a": "8"}': 60})
+    mended, own = generate(options), generate(Options(grammar=grammar_of({"type": "object"})))
+    script(monkeypatch, {'{"a": 8}': 40})
+    plain = generate(options)
+    assert (mended.tokens, mended.answer.scores) == (plain.tokens, plain.answer.scores)
+    assert mended.digest == own.digest != plain.digest  # It is of the logits that decided the reply.
 
 
 def test_a_model_that_knows_only_calls_ends_soon(monkeypatch):

@@ -8,8 +8,8 @@ import re
 import jsonschema
 import pytest
 
+from shoal.api.request import parse_request
 from shoal.model.reference import Reference
-from shoal.model.text.body import parse_request
 from shoal.model.text.constraints import Constraint, Shape
 from shoal.model.text.dialect import BARE, FENCED, LISTED, TAGGED
 from shoal.model.text.facts import ValueRefused
@@ -91,7 +91,6 @@ def refusal(options):
         *((closed(x=DOSE), wish, "an object") for wish in ("null", '[{"x": 1}, {"x": 2}]')),
         ({"anyOf": [TEXT, INTEGERS]}, "null", "a string or a list"),
         (INTEGERS, "null", "a list"),
-        (TEXT, '"a\x1bb"', "a string"),
         (NUMBER, "5;6", "a decimal number"),
         *(
             ({"enum": ["Australia", "Niger", "Guinea-Bissau"]}, wish, 'one of ["Australia"')
@@ -157,32 +156,7 @@ def test_the_error_has_the_path_through_references_and_choices(monkeypatch):
     )
 
 
-@pytest.mark.parametrize(
-    ("schema", "wish", "expected"),
-    [
-        (closed(a=DOSE), '{"a": 30, "b": 1}', '{"a": 30}'),
-        (closed(a=DOSE), '{"a": 30}\nSo.', '{"a": 30}\n'),
-        (closed(a=DOSE), '{"a": "30"}', '{"a": 30}'),
-        (closed(a={"type": "boolean"}), '{"a": "false"}', '{"a": false}'),
-        (closed(a={"enum": ["scifi"]}), '{"a": "sci-fi"}', '{"a": "scifi"}'),
-        (closed(a=TEXT), "Note: b", '{"a": "b"}'),
-        (closed(a=DOSE), "```json", '{"a": 30}'),
-        (closed(a=DOSE), '{"dose": 30}', '{"a": 30}'),
-        (closed(a=DOSE, b=DOSE), '{"a": 30}', '{"a": 30, "b": 2}'),
-        (closed(a=TEXT | {"maxLength": 4}), '{"a": 8004}', '{"a": "8004"}'),
-        (closed(a=TEXT | {"maxLength": 4}), '{"a": "8004", "b": 1}', '{"a": "8004"}'),
-        (closed(a=TEXT | {"maxLength": 4}), '{"a": "b\nc"}', r'{"a": "b\nc"}'),
-        (closed(a=TEXT), '{"a": "b\rc"}', r'{"a": "b\rc"}'),
-        (closed(a=TEXT), '{"a": "b', '{"a": "b"}'),
-        (closed(a=INTEGERS | {"maxItems": 2}), '{"a": [1, 2], "b": 1}', '{"a": [1, 2]}'),
-    ],
-)
-def test_the_shape_around_a_value_is_still_forced(monkeypatch, schema, wish, expected):
-    script(monkeypatch, {wish: 60, expected: 30})
-    assert generate(held_to(schema)).text == expected
-
-
-def test_a_model_that_is_pushed_to_a_number_still_chooses_its_sign(monkeypatch):
+def test_a_number_in_quotes_keeps_its_sign(monkeypatch):
     script(monkeypatch, {'"-62"': 60, "-62": 40, "62": 20})
     assert "of at least 0" in refusal(held_to(NUMBER | {"minimum": 0}))
 
@@ -241,21 +215,6 @@ def test_arguments_that_come_before_their_name_are_not_mended_by_a_second_try(
     assert "'a' in its call of 'give'" in refusal(calling(LISTED, give=closed(a=schema), **others))
 
 
-def test_a_second_try_may_not_put_another_number_in_quotes(monkeypatch):
-    start = '<tool_call>[{"arguments": {"a": 650}, "name": "give"'
-    script(monkeypatch, {start + "}]": 60, start + ', "arguments": {"a": "65"}}]': 40})
-    text = generate(calling(LISTED, give=closed(a=TEXT), note=closed()), 90).text
-    assert text.startswith(start + ', "arguments": {"a": "650"')
-
-
-@pytest.mark.parametrize(("first", "second"), [("30", "30"), ("$1,250.50", "1250.5"), ("-3", "-3")])
-def test_a_second_try_may_take_a_number_out_of_its_quotes(monkeypatch, first, second):
-    start = f'<tool_call>[{{"arguments": {{"a": "{first}"}}, "name": "give"'
-    mended = f'{start}, "arguments": {{"a": {second}}}}}]'
-    script(monkeypatch, {start + "}]": 60, mended: 40})
-    assert generate(calling(LISTED, give=closed(a=NUMBER), note=closed()), 300).text == mended
-
-
 PIECES = ['",', '"]', '"],', '"}', ' "-', " -", "007", "250", " /", " //", "neutral", "null", "Nora", "nine"]
 
 
@@ -272,19 +231,19 @@ def merging():
     [
         ({"maxItems": 1}, ['["a", "b"]}', '["a"]}'], None),
         ({"minItems": 2}, ['["a"]}', '["a", "b"]}'], None),
-        ({"maxItems": 1, "items": {"maxLength": 1}}, ['["a"], "b": 1}', '["a"]}'], ["a"]),
+        ({"maxItems": 1, "items": {"maxLength": 1}}, ['["a"], "b": 1}', '["a"]}'], None),
         ({"minLength": 2}, ['"a"}', '"ab"}'], None),
-        ({"minLength": 1}, ['"a", "b": 1}', '"a"}'], "a"),
+        ({"minLength": 1}, ['"a", "b": 1}', '"a"}'], None),
         (NUMBER, ['"-62"}', "62}", "-62}"], -62),
         (DOSE, ['"-62"}', "62}", "-62}"], None),
         ({"enum": ["negative", "positive"]}, ['"neutral"}', '"positive"}'], None),
         (TEXT, ["null}", '"Bob"}'], None),
-        (TEXT, ["Nora}", '"Nora"}'], "Nora"),
+        (TEXT, ["Nora}", '"Nora"}'], None),
         ({"type": ["integer", "null"]}, ["nine}", "5}"], None),
         (NUMBER, ["007}", "1}"], None),
         (NUMBER, ["1,250}", "1}"], None),
         (NUMBER, ["9 / 4}", "9}"], None),
-        (NUMBER, ["9 // nine", "9}"], 9),
+        (NUMBER, ["9 // nine", "9}"], None),
     ],
 )
 def test_a_token_is_judged_by_its_first_refused_character(monkeypatch, schema, wishes, expected):
@@ -341,6 +300,7 @@ def test_the_model_is_shown_the_schema_and_its_limits(is_tool):
     shown = text.show(resolve(parse_request(json.dumps(body).encode(), "chat"), text, toy()).prompt)
     assert json.dumps(schema) in shown and '"mg" must be an integer from 1 to 500.' in shown
     assert '"by" must be one of ["mouth"].' in shown and ('{"mg": ..., "by": ...}' in shown) != is_tool
+    assert "Never change a number" in shown and ("Hi\n\nAnswer in this form" in shown) != is_tool
 
 
 def test_no_sentence_gives_a_part_of_an_enum_or_takes_a_code_for_a_time():

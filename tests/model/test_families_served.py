@@ -6,9 +6,10 @@ import subprocess
 import openai
 import pytest
 
-from shoal.cluster.local import SHOAL
+from shoal.api.request import parse_request
+from shoal.deploy.local import SHOAL
 from shoal.model.importing import import_model
-from shoal.model.text.request import parse_request, resolve
+from shoal.model.text.request import resolve
 from shoal.model.text.tokenizer import Text
 from tests.clusters import Cluster
 from tests.model import test_kimi, test_parameters

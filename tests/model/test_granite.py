@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from shoal.cluster.local import SHOAL
+from shoal.deploy.local import SHOAL
 from tests.clusters import Cluster, Reply, chat
 
 GRANITE = "ibm-granite/granite-3.1-1b-a400m-instruct"

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from shoal.model.text.body import parse_request
+from shoal.api.request import parse_request
 from shoal.model.text.fields import RequestError
 from shoal.model.text.request import lowest_revision
 from shoal.model.text.transcript import Transcript
@@ -192,7 +192,7 @@ def test_a_field_of_an_earlier_message_reaches_the_template(ask, name, calls):
     template = TURNS.replace(":", "{{ turn.name }}{{ turn.reasoning_content }}")
     vocabulary, request, resolved = ask(template, **said(tool_calls=calls, **{name: "ebbing"}))
     assert "ebbing" in vocabulary.text.show(resolved.prompt)
-    assert lowest_revision(request, vocabulary.text) == (5 if calls else 4)
+    assert lowest_revision(request, vocabulary.text) == (6 if calls else 4)
 
 
 def test_what_the_sdks_send_back_changes_nothing(ask):

@@ -17,7 +17,7 @@ import huggingface_hub
 import pytest
 from obstore.store import S3Store
 
-from shoal.cluster.local import SHOAL
+from shoal.deploy.local import SHOAL
 from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.importing import find_or_import, import_model

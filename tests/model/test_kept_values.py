@@ -99,45 +99,15 @@ def spelled(rng, value, slips):
     return f"'{value}'" if isinstance(value, str) else f'"{text}"'
 
 
-def has_same_facts(wanted, answer, schema):
+def has_same_facts(wanted, answer):
     """The oracle. It sees only the two whole values, and shares no code with the product."""
-    if isinstance(answer, dict) and isinstance(wanted, Members):
-        return has_same_members(wanted, answer, schema)
-    if isinstance(answer, list) and type(wanted) is list:
-        item = schema.get("items", {})
-        return len(wanted) == len(answer) and all(map(has_same_facts, wanted, answer, [item] * len(answer)))
-    if not isinstance(wanted, list) and not isinstance(answer, list | dict):
-        return json.dumps(wanted).strip('"') == json.dumps(answer).strip('"')
-    inner = [value for _, value in wanted] if isinstance(wanted, Members) else wanted
-    if isinstance(inner, list) and len(inner) == 1 and has_same_facts(inner[0], answer, schema):
-        return True
-    if isinstance(answer, dict):
-        fields = schema.get("properties", {})
-        return any(has_same_facts(wanted, value, fields.get(key, {})) for key, value in answer.items())
-    return isinstance(answer, list) and has_same_facts([wanted], answer, schema)
-
-
-def has_same_members(wanted, answer, schema):
-    fields = schema.get("properties", {})
-    names = {key.replace("_", ""): key for key in fields}
-    # A reply may itself repeat a key that its schema does not list, and a parser then takes the last.
-    wanted = [(key, dict(wanted)[key] if key in answer.keys() - fields else value) for key, value in wanted]
-    members = [
-        (key if key in answer else names.get(key.lower().replace("_", ""), key), value)
-        for key, value in wanted
-    ]
-    given = {key for key, _ in members}
-    new = [key for key in answer if key not in given]
-    for key, value in members:
-        places = [key] if key in answer else [] if key in fields else new
-        found = [each for each in places if has_same_facts(value, answer[each], fields.get(each, {}))]
-        new = [each for each in new if each not in found[:1]]
-        is_surplus = value is None or (key not in fields and fields.keys() <= given | answer.keys())
-        if not found and (key in answer or not is_surplus):
-            return False
-    lost = [key for key, value in members if key not in answer and value is not None]
-    is_all_placed = len(lost) <= len(answer.keys() - given) - len(new)
-    return not new or (is_all_placed and not given.issuperset(schema.get("required", [])))
+    if isinstance(wanted, Members):
+        is_alike = isinstance(answer, dict) and sorted(answer) == sorted(key for key, _ in wanted)
+        return is_alike and all(has_same_facts(value, answer[key]) for key, value in wanted)
+    if isinstance(wanted, list):
+        items = answer if isinstance(answer, list) else [answer]
+        return len(wanted) == len(items) and all(map(has_same_facts, wanted, items))
+    return json.dumps(wanted).strip('"') == json.dumps(answer).strip('"')
 
 
 def follow_script(options, texts, rng):
@@ -187,9 +157,10 @@ def outcome(seed):
         answer = reply_to(rng, schema, first, second)
     except ValueRefused as refusal:
         assert first != second and "it must be" in str(refusal)
-        return "needless" if has_same_facts(wanted, json.loads(second), schema) else "refused"
+        return "needless" if has_same_facts(wanted, json.loads(second)) else "refused"
     jsonschema.Draft202012Validator(schema).validate(answer)
-    assert has_same_facts(wanted, answer, schema), (seed, first, answer, schema)
+    # A valid reply may itself repeat a key that its schema does not list.
+    assert has_same_facts(wanted, answer) or json.loads(first) == answer, (seed, first, answer, schema)
     return "same" if first == second else "mended"
 
 

@@ -6,9 +6,10 @@ import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
 
+from shoal.api.request import parse_request
 from shoal.cli.reference import command
 from shoal.model.reference import Reference
-from shoal.model.text.body import Defaults, parse_request
+from shoal.model.text.body import Defaults
 from shoal.model.text.fields import RequestError
 from shoal.model.text.markup import Splitter
 from shoal.model.text.request import lowest_revision, resolve_batch, samples_as_before
@@ -34,7 +35,8 @@ def test_a_thought_is_closed_at_its_budget(monkeypatch, ask, template, body, exp
     whole = f"{'<think>' * (template == THINKS)}abéc\n</think>{{}}"
     script(monkeypatch, {whole: 60, f"{expected}\n</think>{{}}": 30})
     assert Reference(vocabulary.model).generate(resolved).text == f"{expected}\n</think>{{}}"
-    assert lowest_revision(request, vocabulary.text) == 5 and not samples_as_before(resolved.options, 4)
+    assert lowest_revision(request, vocabulary.text) == (6 if resolved.options.grammar else 5)
+    assert not samples_as_before(resolved.options, 4)
 
 
 @pytest.mark.parametrize("max_tokens", range(4, 12))

@@ -5,8 +5,8 @@ import json
 import msgspec
 import pytest
 
+from shoal.api.request import parse_request
 from shoal.model.format import Model
-from shoal.model.text.body import parse_request
 from shoal.model.text.fields import RequestError
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.request import check_grammar, resolve_batch

@@ -122,7 +122,7 @@ def test_calls_follow_the_request(toy, body, text, expected):  # noqa: F811
     ("schema", "wish"),
     [
         *((INTEGER | {"maximum": 500}, wish) for wish in ("650", "2.5", "1,250", "1 250", "5\n6", "007")),
-        *((INTEGER, wish) for wish in ("", "None", "many", "<5", "5<6", "5 <6", "[1, 2]", "5 kg", '"5"')),
+        *((INTEGER, wish) for wish in ("", "None", "many", "<5", "5<6", "5 <6", "[1, 2]", "5 kg")),
         (INTEGER | {"minimum": 100}, "80"),
         (INTEGER | {"minimum": 0}, "-8"),
         ({"type": "number", "multipleOf": 9.99}, "20"),
@@ -148,7 +148,7 @@ def test_calls_follow_the_request(toy, body, text, expected):  # noqa: F811
             for wish in ("a</parameter>\n\n\n\nb", "a</parameter></function></api>", f"{call(a=1)} b")
         ),
         ({"enum": ["v1", "v2"]}, "x3"),
-        *((TEXTS | {"maxItems": 1}, wish) for wish in ('["a", "b"]', '["a"], ["b"]', "a\nb", '["a"')),
+        *((TEXTS | {"maxItems": 1}, wish) for wish in ('["a", "b"]', '["a"], ["b"]', "a\nb")),
         ({"properties": {"b": INTEGER | {"maximum": 5}}, "type": "object"}, '{"b": 65}'),
         ({"anyOf": [UNIT, INTEGER | {"maximum": 5}]}, "7"),
         ({"anyOf": [TEXT, INTEGER | {"maximum": 5}]}, "7"),
@@ -165,14 +165,14 @@ def test_a_value_that_breaks_its_schema_ends_the_reply(arguments, monkeypatch, s
     ("schema", "wish", "second_wish", "value"),
     [
         (TEXTS, call(a="['x', 'y']"), call(a='["x", "y"]'), ["x", "y"]),
-        (INTEGER, call(a=5).replace("</parameter>\n", ""), call(a=5), 5),
-        (TEXT, call(), call(a="5"), "5"),
+        (TEXTS, call(a="['xy'"), call(a='["xz"]'), ["xy"]),
+        (INTEGER, call(a='"650"'), call(a=65), 650),
+        (TEXT, call(a=" a  b\n").removesuffix("</tool_call>"), call(a="a"), " a  b\n"),
         (INTEGER, call(a=5).replace("</function>\n", ""), call(a=5), 5),
+        (TEXT, call(a="x").replace("</function>\n", ""), call(a="x"), "x"),
     ],
 )
-def test_tags_keys_and_spellings_are_the_constraints(
-    arguments, monkeypatch, schema, wish, second_wish, value
-):
+def test_tags_and_spellings_are_mended(arguments, monkeypatch, schema, wish, second_wish, value):
     script(monkeypatch, {wish: 60, second_wish: 40})
     assert arguments(taking(a=schema)) == {"a": value}
 
@@ -180,20 +180,14 @@ def test_tags_keys_and_spellings_are_the_constraints(
 @pytest.mark.parametrize("tags", ["</table>", "</tool>", "</function>\n<function a>"])
 def test_a_string_is_not_cut_at_a_tag_that_only_begins_like_a_calls(arguments, monkeypatch, tags):
     script(monkeypatch, {call(a=f"a\n</parameter>\n{tags}"): 60, call(a="a"): 40})
-    with pytest.raises(ValueRefused, match="a string without </parameter>"):
+    with pytest.raises(ValueRefused, match="a value without </parameter>"):
         print(arguments(taking(a=TEXT)))
 
 
-def test_a_value_that_is_spelled_again_cannot_change(arguments, monkeypatch):
-    script(monkeypatch, {call(a="['xy']"): 60, call(a='["xz"]'): 40})
-    with pytest.raises(ValueRefused):
-        print(arguments(taking(a=TEXTS)))
-
-
 @pytest.mark.parametrize(
-    "wish", [call(amount="5"), call(a="5", b="6"), call(a="5", b="6").replace("=b", "=a")]
+    "wish", [call(), call(amount="5"), call(a="5", b="6"), call(a="5", b="6").replace("=b", "=a")]
 )
-def test_a_value_under_a_refused_key_is_not_dropped(arguments, monkeypatch, wish):
+def test_no_key_is_added_renamed_or_dropped(arguments, monkeypatch, wish):
     script(monkeypatch, {wish: 60, call(a="5"): 40})
     with pytest.raises(ValueRefused, match="for the arguments in its call"):
         print(arguments(taking(a=TEXT)))

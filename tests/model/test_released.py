@@ -5,9 +5,10 @@ from pathlib import Path
 
 import pytest
 
+from shoal.api.request import parse_request
 from shoal.model.format import Model
 from shoal.model.reference import Reference
-from shoal.model.text.request import parse_request, resolve
+from shoal.model.text.request import resolve
 from shoal.model.trunk.forward import fastest_kernels
 from shoal.model.trunk.spec import NumpyTrunk
 

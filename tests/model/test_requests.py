@@ -8,12 +8,13 @@ import pytest
 from openai.types import Completion as PlainCompletion
 from openai.types.chat import ChatCompletion, ChatCompletionChunk
 
+from shoal.api.completion import Completion, Heading
+from shoal.api.request import parse_request
 from shoal.errors import BadInput
 from shoal.model.format import Model
-from shoal.model.text.completion import Completion, Heading
 from shoal.model.text.markup import NO_MARKUP
 from shoal.model.text.reply import Reply
-from shoal.model.text.request import MAX_BODY_BYTES, RequestError, Resolved, parse_request, resolve
+from shoal.model.text.request import MAX_BODY_BYTES, RequestError, Resolved, resolve
 from shoal.model.text.tokenizer import Text
 from shoal.model.text.transcript import ChoiceAnswer
 from shoal.model.toy import make_toy

@@ -9,7 +9,7 @@ import torch
 import transformers
 from pydantic import BaseModel, ConfigDict, Field
 
-from shoal.model.text.body import parse_request
+from shoal.api.request import parse_request
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.options import Options
 from shoal.model.text.request import resolve_batch

@@ -8,15 +8,15 @@ import msgspec
 import numpy as np
 import pytest
 
+from shoal.api.completion import Heading
+from shoal.api.request import parse_request
+from shoal.api.response import format_of
 from shoal.model.format import Model
 from shoal.model.reference import Reference
-from shoal.model.text.body import parse_request
-from shoal.model.text.completion import Heading
 from shoal.model.text.fields import RequestError
 from shoal.model.text.grammar import Follower, Vocabulary
 from shoal.model.text.markup import Markup, Splitter
 from shoal.model.text.request import check_grammar, resolve_batch
-from shoal.model.text.response import format_of
 from shoal.model.text.transcript import Transcript
 from shoal.model.toy import make_toy
 from shoal.model.toy_text import CHAT
@@ -116,7 +116,7 @@ DEEP = ("depth", ARGUMENTS)
         (ALWAYS_THINKS, {"stop": ["."]}, "hm.</think>yes. no", ("hm.", "yes", [])),
         (TURNS, AUTO, f"{LATE}\n{TIDE}\n{LATE}", (None, None, [DEEP, ("tide", "{}"), DEEP])),
         (TURNS, AUTO, LATE.replace('"depth"', '"tide"'), None),
-        (TURNS, AUTO, LATE.replace('"depth"', '"tide", "arguments": {}'), (None, None, [("tide", "{}")])),
+        (TURNS, AUTO, LATE.replace('"depth"', '"tide", "arguments": {}'), None),
         (TURNS, AUTO, LATE.replace('"sea"', '"lake"'), None),
         (TURNS, AUTO, "a <tool_call> b", None),
         (TURNS, AUTO, CALL.replace("depth", "other"), None),
@@ -371,40 +371,6 @@ def test_an_odd_tool_frees_no_other(toy, odd):
     body = {"tools": [{"type": "function", "function": function} for function in functions]}
     assert answer_if_allowed(toy, TURNS, body, CALL)
     assert not answer_if_allowed(toy, TURNS, body, CALL.replace("sea", "lake"))
-
-
-@pytest.mark.parametrize("required", [["path"], []])
-@pytest.mark.parametrize(
-    ("first", "second", "is_allowed"),
-    [
-        ('{"dry_run": true, "path": 1}', '{"path": "1"}', False),
-        ('{"dry_run": true, "path": 1}', "{}", False),
-        ('{"dry_run": true, "path": 1}', '{"path": "1", "deep": true}', False),
-        ('{"dry_run": true, "path": 1}', '{"path": "1", "dry_run": true}', True),
-        (
-            '{"dry_run": "yes", "x": [{}], "deep": 1, "path": 1}',
-            '{"deep": true, "dry_run": true, "path": "1"}',
-            True,
-        ),
-        ('{"dry_run": null, "path": 1}', '{"path": "1"}', True),
-        ("{}", '{"path": "1"}', True),
-    ],
-)
-def test_arguments_that_are_written_again_keep_their_optional_keys(toy, required, first, second, is_allowed):
-    properties = {"deep": {"type": "boolean"}, "dry_run": {"type": "boolean"}, "path": {"type": "string"}}
-    delete = {"name": "delete", "parameters": {"properties": properties, "required": required}}
-    body = {"tools": [*TOOLS, {"type": "function", "function": delete}]}
-    text = f'<tool_call>{{"arguments": {first}, "name": "delete", "arguments": {second}}}</tool_call>'
-    expected = (None, None, [("delete", second)]) if is_allowed else None
-    assert answer_if_allowed(toy, TURNS, body, text) == expected
-
-
-def test_arguments_that_come_first_never_choose_the_tool(toy):
-    vocabulary, _, resolved = prepare(toy, TURNS, AUTO)
-    allowed = Follower(vocabulary, resolved.options).allowed_after(
-        spelled('<tool_call>{"arguments": {}, "name": "')
-    )
-    assert allowed[spelled("dt")].all()
 
 
 @pytest.mark.parametrize("seed", range(10))

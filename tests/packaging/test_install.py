@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from shoal.cluster.local import ProcessGroup
+from shoal.deploy.local import ProcessGroup
 from shoal.front.pages import WEB
 from tests import clusters
 from tests.clusters import chat, chat_body, status_when

@@ -6,7 +6,6 @@ import random
 
 import numpy as np
 
-from shoal.cluster.role import run_role
 from shoal.dispatch import _kernels
 from shoal.dispatch import service as dispatcher
 from shoal.dispatch.devices import leases
@@ -18,6 +17,7 @@ from shoal.front.ids import records, sealing
 from shoal.front.requests import exchange
 from shoal.ledger.writer import CreditWriter
 from shoal.model.experts.packing import pack
+from shoal.process.role import run_role
 
 
 def check():
@@ -74,7 +74,7 @@ def waiting():
         for job in rows.job[np.unique(rows.head[rows.unplaced != 0])].tolist():
             span = slice(job.head, job.head + job.count)
             lacking = rows.slices[span][each_pick(rows.unplaced[span], rows.width)]
-            if job.pool.lineup.unserved[lacking].any():
+            if job.pool.ranking.unserved[lacking].any():
                 for row in job.head + np.flatnonzero(rows.unsummed[span]):
                     first = each_pick(rows.unsummed[[row]], rows.width).argmax()
                     rows.parts[row, first] = pack(np.zeros(job.pool.layer.hidden, np.int64))

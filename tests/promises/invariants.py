@@ -11,7 +11,11 @@ from shoal.model.experts.work import PROOFS, SUMS, input_bytes
 
 
 def check_tables(dispatcher):
-    tables, planner, devices = dispatcher._tables, dispatcher._planner, dispatcher._lessor.devices.values()
+    tables, planner, devices = (
+        dispatcher._tables,
+        dispatcher._planner,
+        dispatcher._lease_manager.devices.values(),
+    )
     owed = tables.calls.owed[tables.calls.taken & (tables.calls.fate == Fate.OWED)].tolist()
     jobs = [job for client in dispatcher._jobs.clients.values() for job in client.jobs.values()]
     _check_jobs(tables.rows, jobs, dispatcher._roles.prover.orders)
@@ -28,7 +32,7 @@ def is_empty(dispatcher):
     return (
         not any(table.taken.any() for table in (tables.rows, tables.calls, tables.sums))
         and not any(map(any, (tables.rows.data, tables.rows.job, tables.rows.parts.flat, tables.calls.owed)))
-        and tables.seats.taken.sum() == len(dispatcher._lessor.devices)
+        and tables.seats.taken.sum() == len(dispatcher._lease_manager.devices)
     )
 
 
@@ -114,6 +118,6 @@ def _check_seats(seats, devices, pools):
         assert (seats.handicap_s[seat] < inf) == (device.state in TAKING_CALLS)
         assert seats.counts[seat] == (device.state in COUNTING)
     for pool in pools:
-        lineup = pool.lineup
-        for holder, seat, holds in zip(lineup.holders, lineup.seats, lineup.holds.any(1), strict=True):
+        ranking = pool.ranking
+        for holder, seat, holds in zip(ranking.holders, ranking.seats, ranking.holds.any(1), strict=True):
             assert not holds or (holder in pool and seats.device[seat] is holder.device), "a holder has left"

@@ -87,7 +87,7 @@ class Simulation:
                 before, self._sizes[table] = self._sizes.get(table, table.size), table.size
                 self.met["growth"] += table.size > before
                 self.met["shrinking"] += table.size < before
-            for device in station.dispatcher._lessor.devices.values():
+            for device in station.dispatcher._lease_manager.devices.values():
                 self.met["reused seats"] += self._seated.get((station, device.seat), device) is not device
                 self._seated[station, device.seat] = device
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 import tomli_w
 
-from shoal.cluster.local import SHOAL
+from shoal.deploy.local import SHOAL
 from shoal.lab.bench.verdict import ALL_MET, PROMISE_BROKEN
 from tests.promises import broken_guards
 

@@ -4,7 +4,7 @@ from itertools import permutations
 
 import pytest
 
-from shoal.cluster.placement import resize
+from shoal.steward.placement import resize
 from shoal.wire.cluster_map import Cell, cells_by_id
 from tests.promises.rig import Rig
 from tests.promises.toys import LAYERS, toy

@@ -171,7 +171,7 @@ def test_a_stand_in_changes_leases_but_not_what_the_market_has_told_a_device():
     rig = Rig()
     device, station, stand_in = rig.device(), rig.station, Link(lambda report: None)
     rig.warm_up()
-    connected = station.dispatcher._lessor.devices[device.id]
+    connected = station.dispatcher._lease_manager.devices[device.id]
     told = connected.assignment
     station.dispatcher.on_link_closed(station.market)
     station.tell(stand_in, Lead(rig.epoch, stands_in=True))

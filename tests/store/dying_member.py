@@ -8,8 +8,8 @@ import sys
 
 from shoal.store import forcing, mark
 from shoal.store.mongo import MongoStore
-from shoal.store.mongod import Mongod
-from shoal.store.replica_set import OwnMember
+from shoal.store.replicas.mongod import Mongod
+from shoal.store.replicas.replica_set import OwnMember
 from tests.store.dying_serve import follow
 from tests.store.member_process import main
 

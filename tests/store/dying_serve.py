@@ -11,9 +11,9 @@ from pathlib import Path
 from pymongo.asynchronous.database import AsyncDatabase
 
 from shoal.cli.main import main
-from shoal.store import founding, replica_set, seat
 from shoal.store.mongo import MongoStore
-from shoal.store.mongod import Mongod
+from shoal.store.replicas import founding, replica_set, seat
+from shoal.store.replicas.mongod import Mongod
 
 CHANGES = ("replSetInitiate", "replSetReconfig", "createUser")
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from shoal.store.member import MemberSettings, run_member
+from shoal.store.replicas.member import MemberSettings, run_member
 
 
 async def main() -> None:

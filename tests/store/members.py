@@ -18,14 +18,14 @@ from typing import Any
 import msgspec
 from bson import Timestamp
 
-from shoal.cluster.ports import reserve_ports
+from shoal.config.ports import reserve_ports
 from shoal.lab.bench.switchboard import Switchboard
 from shoal.store.base import Store, StoreAway
-from shoal.store.gate import GateReport, Phase
-from shoal.store.gate_http import Gates
-from shoal.store.member import MemberAddress, MemberSettings, connect
-from shoal.store.repairs import survey
-from shoal.store.replica_set import ReplicaSet
+from shoal.store.replicas.gate import GateReport, Phase
+from shoal.store.replicas.gate_http import Gates
+from shoal.store.replicas.member import MemberAddress, MemberSettings, connect
+from shoal.store.replicas.repairs import survey
+from shoal.store.replicas.replica_set import ReplicaSet
 
 PATIENCE_S = 180
 

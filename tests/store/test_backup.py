@@ -14,14 +14,14 @@ from click.testing import CliRunner
 
 from shoal.cli.main import main
 from shoal.cluster import state
-from shoal.cluster.settings import Address, load_settings
-from shoal.cluster.steward.planner import FIRST_STATE
 from shoal.cluster.stores import take_bootstrap
+from shoal.config.settings import Address, load_settings
 from shoal.errors import BadInput
 from shoal.ledger import records
 from shoal.ledger.balances import Balances
 from shoal.ledger.folding import Folder
 from shoal.ledger.writer import CreditWriter
+from shoal.steward.planner import FIRST_STATE
 from shoal.store import holds
 from shoal.store.backup import back_up, restore
 from shoal.store.base import StoreAway

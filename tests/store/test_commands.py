@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from shoal.cluster.ports import reserve_ports
+from shoal.config.ports import reserve_ports
 from shoal.durable import write_private
 from shoal.store import backup
 from shoal.store.sqlite import SqliteStore

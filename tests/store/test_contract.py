@@ -12,7 +12,7 @@ from shoal.ledger.balances import Balances
 from shoal.ledger.folding import Folder
 from shoal.ledger.writer import CreditWriter
 from shoal.store.base import MAX_VALUE_BYTES, StoreAway, scan_all
-from shoal.store.member import connect
+from shoal.store.replicas.member import connect
 from shoal.store.sqlite import SqliteStore
 from tests.store.members import founded
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from shoal.store import member, mongod
+from shoal.store.replicas import member, mongod
 from tests.store.members import Members, until
 
 pytestmark = pytest.mark.cluster

@@ -8,11 +8,12 @@ import msgspec
 import pytest
 
 from shoal.cluster import stores
-from shoal.cluster.settings import parse_settings
+from shoal.config.settings import parse_settings
 from shoal.durable import write_private
 from shoal.errors import BadInput
-from shoal.store import election, forcing, keys, mark, repairs
-from shoal.store.member import connect
+from shoal.store import election, forcing, keys, mark
+from shoal.store.replicas import repairs
+from shoal.store.replicas.member import connect
 from tests.store.members import PATIENCE_S, founded, until
 from tests.store.test_mark import ACCOUNT
 from tests.store.test_members import assert_kept, write

@@ -4,8 +4,8 @@ import itertools
 
 import pytest
 
-from shoal.store import gate
-from shoal.store.gate import Disk, GateReport, Phase, Step, make_plan, next_step, obstacle
+from shoal.store.replicas import gate
+from shoal.store.replicas.gate import Disk, GateReport, Phase, Step, make_plan, next_step, obstacle
 
 ALL = "abc"
 EMPTY, UNREADABLE = Disk(), Disk(unreadable=True)

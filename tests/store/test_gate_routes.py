@@ -5,8 +5,8 @@ from dataclasses import replace
 import aiohttp
 from aiohttp import web
 
-from shoal.store.gate import GateReport
-from shoal.store.gate_http import serve_gate
+from shoal.store.replicas.gate import GateReport
+from shoal.store.replicas.gate_http import serve_gate
 from shoal.wire.bearer import bearer
 from tests.store.members import Members
 

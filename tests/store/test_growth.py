@@ -9,14 +9,15 @@ from dataclasses import replace
 import pytest
 from bson import Int64, Timestamp
 
-from shoal.cluster.ports import reserve_ports
+from shoal.config.ports import reserve_ports
 from shoal.errors import BadInput
-from shoal.store import keys, repairs
-from shoal.store.gate import Phase
-from shoal.store.gate_http import Gates
-from shoal.store.member import MemberAddress, run_member
-from shoal.store.moving_in import move_in
-from shoal.store.replica_set import ReplicaSet
+from shoal.store import keys
+from shoal.store.replicas import repairs
+from shoal.store.replicas.gate import Phase
+from shoal.store.replicas.gate_http import Gates
+from shoal.store.replicas.member import MemberAddress, run_member
+from shoal.store.replicas.moving_in import move_in
+from shoal.store.replicas.replica_set import ReplicaSet
 from shoal.store.sqlite import SqliteStore
 from tests.store.members import Members, founded, until
 from tests.store.test_backup import put
@@ -84,7 +85,7 @@ async def test_a_store_is_not_whole_until_the_embedded_one_has_moved_in(tmp_path
         assert not found.whole
         return sorted(found.members.values()) == ["primary", "secondary"] and begun.is_set()
 
-    monkeypatch.setattr("shoal.store.member.move_in", slow_move_in)
+    monkeypatch.setattr("shoal.store.replicas.member.move_in", slow_move_in)
     await put(SqliteStore(tmp_path / "a.sqlite"), "live")
     with killing(Members(tmp_path, "ab")) as members:
         members.start("b")

@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 from bson import Timestamp
 
-from shoal.store.replica_set import PRIMARY, SECONDARY, _is_stranded
-from shoal.store.stall import BEHIND_S, STILL_S, Lead, StallWatch
+from shoal.store.replicas.replica_set import PRIMARY, SECONDARY, _is_stranded
+from shoal.store.replicas.stall import BEHIND_S, STILL_S, Lead, StallWatch
 from tests.store.members import founded, until
 
 

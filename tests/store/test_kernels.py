@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from shoal.store import mongod
+from shoal.store.replicas import mongod
 
 
 @pytest.mark.parametrize(

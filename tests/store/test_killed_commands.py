@@ -6,9 +6,9 @@ import pytest
 
 from shoal.cli import store as commands
 from shoal.cluster import bans, rebinding
-from shoal.ledger import deeds
+from shoal.ledger import attestations
 from shoal.store import keys, mark
-from shoal.wire.credentials import deed_name
+from shoal.wire.credentials import attestation_name
 from tests.store.fakes import MemoryStore
 from tests.store.test_mark import ACCOUNT, Killed, killed_after, used_store
 
@@ -28,12 +28,12 @@ async def stores_left_by_kills(store, command):
 @pytest.mark.parametrize("runs_again", [1, 2])
 async def test_a_rebind_that_is_killed_at_any_step_still_bans_the_old_key_when_run_again(runs_again):
     store, device, thief, owner = MemoryStore(), "device", "aa" * 32, "bb" * 32
-    await deeds.bind(store, device, thief)
+    await attestations.bind(store, device, thief)
     async for left in stores_left_by_kills(store, lambda each: rebinding.rebind(each, device, owner)):
         for _ in range(runs_again):
             await rebinding.rebind(left, device, owner)
-        assert await deeds.key_of(left, device) == owner
-        assert bans.read_bans(left.records[bans.KEY].value).devices == {deed_name(device, thief)}
+        assert await attestations.key_of(left, device) == owner
+        assert bans.read_bans(left.records[bans.KEY].value).devices == {attestation_name(device, thief)}
 
 
 async def test_reinstating_all_that_is_killed_at_any_step_ends_when_run_again_and_spares_a_withheld_key(

@@ -8,10 +8,10 @@ from click.testing import CliRunner
 
 from shoal.cli import store as cli
 from shoal.cluster import stores
-from shoal.cluster.secrets import Secrets
-from shoal.cluster.settings import parse_settings
-from shoal.cluster.steward import testimony
+from shoal.config.secrets import Secrets
+from shoal.config.settings import parse_settings
 from shoal.durable import write_private
+from shoal.steward import mark_sync
 from shoal.store import guard, mark
 from shoal.store.backup import back_up, restore
 from shoal.store.base import StoreAway
@@ -45,7 +45,7 @@ def start(tmp_path, monkeypatch, clock):
         guarded = stores.open_guarded(settings, may_name=not is_command)
         await guarded.get("id")
         if not is_command:
-            witness = testimony.Testimony(guarded, settings, 0)
+            witness = mark_sync.MarkSync(guarded, settings, 0)
             while not await witness.vouches(b""):
                 pass
             await witness.beat()

@@ -9,15 +9,15 @@ import msgspec
 import pytest
 
 from shoal.cluster import bans
-from shoal.cluster.settings import parse_settings
-from shoal.cluster.steward import testimony
 from shoal.cluster.stores import secret_mark
+from shoal.config.settings import parse_settings
 from shoal.durable import write_private
+from shoal.steward import mark_sync
 from shoal.store import election, forcing, guard, keys, mark
 from shoal.store.backup import NotEmpty, back_up, restore
 from shoal.store.base import StoreAway, upsert
 from shoal.store.guard import Expectation, Guarded
-from shoal.store.moving_in import move_in
+from shoal.store.replicas.moving_in import move_in
 from shoal.store.sqlite import SqliteStore
 from shoal.store.tally import Tally
 from tests.store.fakes import MemoryStore
@@ -54,12 +54,12 @@ class Coordinator:
             tally=process and Tally(store, settings.dir, name, process),
         )
         self.store = Guarded(store, expected, may_name=True)
-        self._testimony = testimony.Testimony(self.store, settings, epoch)
+        self._mark_sync = mark_sync.MarkSync(self.store, settings, epoch)
 
     async def serve(self, saved_bans=b""):
-        while not await self._testimony.vouches(saved_bans):
+        while not await self._mark_sync.vouches(saved_bans):
             pass
-        await self._testimony.beat()
+        await self._mark_sync.beat()
         return self
 
 

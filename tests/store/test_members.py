@@ -14,18 +14,18 @@ import pytest
 from pymongo.errors import OperationFailure, PyMongoError
 
 from shoal.cluster import stores
-from shoal.cluster.ports import reserve_ports
-from shoal.cluster.settings import parse_settings
-from shoal.cluster.site.certificates import make_authority, make_certificate
+from shoal.config.ports import reserve_ports
+from shoal.config.settings import parse_settings
+from shoal.deploy.certificates import make_authority, make_certificate
 from shoal.durable import write_private
 from shoal.errors import BadInput
-from shoal.store import mongod, repairs
 from shoal.store.base import StoreAway
-from shoal.store.gate_http import Gates
 from shoal.store.keys import reinstate, suspended_accounts
-from shoal.store.member import Member, MemberAddress, TlsFiles, connect, run_member
 from shoal.store.mongo import MongoStore
-from shoal.store.replica_set import OwnMember
+from shoal.store.replicas import mongod, repairs
+from shoal.store.replicas.gate_http import Gates
+from shoal.store.replicas.member import Member, MemberAddress, TlsFiles, connect, run_member
+from shoal.store.replicas.replica_set import OwnMember
 from tests.store.members import Members, founded, until
 
 pytestmark = pytest.mark.cluster
@@ -355,7 +355,7 @@ async def test_a_mongod_that_runs_but_never_answers_is_restarted(tmp_path, monke
     """A stopped one that is not seen to be stopped stands in for a deadlock."""
     monkeypatch.setattr(mongod, "MAX_STOPPED_LOOKS", math.inf)
     monkeypatch.setattr(mongod, "STOP_PATIENCE_S", 1)
-    monkeypatch.setattr("shoal.store.member.DEAF_S", 6)
+    monkeypatch.setattr("shoal.store.replicas.member.DEAF_S", 6)
     async with founded(tmp_path) as members, members.store() as store:
         await members.stop("a")
         running = asyncio.create_task(run_member(members.settings("a")))

@@ -9,12 +9,12 @@ from aiohttp import test_utils, web
 
 from shoal.cluster import bans, orders, rebinding
 from shoal.cluster.state import MEMBERS_PREFIX, overwrite
-from shoal.cluster.steward.service import Steward
 from shoal.front.accounts.admin import AdminRoutes
 from shoal.front.accounts.keys import Accounts
 from shoal.front.accounts.shares import ShareTerms
 from shoal.front.errors import ApiError
-from shoal.ledger import deeds
+from shoal.ledger import attestations
+from shoal.steward.service import Steward
 from shoal.store import guard, keys
 from shoal.store.base import StoreAway
 from tests.store.fakes import MemoryStore
@@ -57,7 +57,7 @@ async def is_banned(store):
 
 
 async def is_rebound(store):
-    return await deeds.key_of(store, "device") == OWNER
+    return await attestations.key_of(store, "device") == OWNER
 
 
 async def has_no_terms(store):
@@ -83,7 +83,7 @@ async def steward_of(folder, name, store, pause_s):
         await asyncio.sleep(pause_s)
 
     coordinator, steward = await Coordinator(folder, name, store).serve(), Steward.__new__(Steward)
-    steward._store, steward._testimony = coordinator.store, coordinator._testimony
+    steward._store, steward._mark_sync = coordinator.store, coordinator._mark_sync
     steward._heartbeat, steward._hub = Mock(beat=beat), Mock()
     steward._state, steward._store_answers, steward._bans_are_saved = None, True, True
     steward._saved_bans, steward._bans = folder / name / "bans", b""
@@ -103,7 +103,7 @@ async def steward_of(folder, name, store, pause_s):
 async def test_an_order_from_just_before_a_kill_outlasts_a_restore(tmp_path, monkeypatch, order, holds, kept):
     monkeypatch.setattr(orders, "PATIENCE_S", 3600)
     store, _ = await store_with_a_key(tmp_path)
-    await deeds.bind(store, "device", "aa" * 32)
+    await attestations.bind(store, "device", "aa" * 32)
     stewards = [await steward_of(tmp_path, "a", store, 0.05), await steward_of(tmp_path, "b", store, 0.3)]
     restored = await restored_copy(store, tmp_path)
     visits = [asyncio.create_task(each._visit_store()) for each in stewards]

@@ -1,7 +1,7 @@
 import pytest
 
 from shoal.errors import BadInput
-from shoal.store.mongod import find_mongod
+from shoal.store.replicas.mongod import find_mongod
 
 
 @pytest.fixture

@@ -11,16 +11,16 @@ from pathlib import Path
 import pymongo
 import pytest
 
-from shoal.cluster import replacing
-from shoal.cluster.ports import reserve_ports
-from shoal.cluster.supervisor import own_folder
+from shoal.config.ports import reserve_ports
+from shoal.deploy import replacing
 from shoal.durable import write_private
 from shoal.errors import BadInput
+from shoal.process.supervisor import own_folder
 from shoal.store import mark
 from shoal.store.backup import back_up
 from shoal.store.base import upsert
 from shoal.store.mongo import MongoStore
-from shoal.store.mongod import find_mongod
+from shoal.store.replicas.mongod import find_mongod
 from shoal.store.sqlite import SqliteStore
 from tests.store.fakes import MemoryStore
 from tests.store.test_backup import lone_coordinator, put, shoal_store
@@ -148,6 +148,14 @@ class TestUnderStoreUri:
             await upsert(store, mark.KEY, lambda _: b"beat")
         assert "is in use" in restoring.result().output
         assert await put(store, "request/1") == b"old"
+
+    def test_an_old_mongodb_is_refused(self, tmp_path, file, server, monkeypatch):
+        monkeypatch.setattr(
+            "shoal.store.mongo.LEAST_WIRE_VERSION", server.admin.command("hello")["maxWireVersion"] + 1
+        )
+        done = shoal_store("restore", file, *own_database(tmp_path, server, "old")[1])
+        assert done.exit_code and "needs MongoDB 8" in done.output
+        assert not server["old"]["records"].count_documents({})
 
     def test_a_name_that_differs_from_another_only_in_case_is_refused(self, tmp_path, file, server):
         server["Taken"]["other"].insert_one({})

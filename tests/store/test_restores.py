@@ -12,15 +12,15 @@ import pytest
 
 from shoal.cluster import bans, rebinding
 from shoal.cluster.library import Library
-from shoal.cluster.origin.depot import Depot
-from shoal.cluster.origin.keeper import Keeper
 from shoal.cluster.state import STATE_KEY, WANTED_KEY, State, read_saved, without_hosts
-from shoal.cluster.steward.planner import FIRST_STATE
-from shoal.cluster.steward.service import Steward
 from shoal.front.accounts import shares
 from shoal.front.accounts.keys import Accounts
 from shoal.front.errors import ApiError
-from shoal.ledger import deeds
+from shoal.ledger import attestations
+from shoal.origin.library_writer import LibraryWriter
+from shoal.origin.replicator import Replicator
+from shoal.steward.planner import FIRST_STATE
+from shoal.steward.service import Steward
 from shoal.store import election, guard, keys, mark
 from shoal.store.backup import back_up, restore, verify
 from shoal.store.base import StoreAway, upsert
@@ -50,18 +50,18 @@ async def restored_copy(store, folder, trial=False):
 async def test_a_restore_does_not_give_a_rebound_id_back_to_its_thief(tmp_path):
     store, _ = await used_store(tmp_path)
     device, thief, owner = "device", "aa" * 32, "bb" * 32
-    await deeds.bind(store, device, thief)
+    await attestations.bind(store, device, thief)
     restored = await restored_copy(store, tmp_path)
     await rebinding.rebind(store, device, owner)
     await Coordinator(tmp_path, "a", restored).serve((await store.get(bans.KEY)).value)
-    assert await deeds.key_of(restored, device) == owner
+    assert await attestations.key_of(restored, device) == owner
 
 
 @pytest.mark.parametrize("folder_is_later", [True, False])
 async def test_of_two_rebinds_of_an_id_the_later_one_holds_after_a_restore(tmp_path, folder_is_later):
     store, _ = await used_store(tmp_path)
     device, thief, owner = "device", "aa" * 32, "bb" * 32
-    await deeds.bind(store, device, owner)
+    await attestations.bind(store, device, owner)
     copies, lists = [], []
     for key in thief, owner:
         await rebinding.rebind(store, device, key)
@@ -69,7 +69,7 @@ async def test_of_two_rebinds_of_an_id_the_later_one_holds_after_a_restore(tmp_p
         lists.append((await store.get(bans.KEY)).value)
     restored = copies[not folder_is_later]
     await Coordinator(tmp_path, "a", restored).serve(lists[folder_is_later])
-    assert await deeds.key_of(restored, device) == owner
+    assert await attestations.key_of(restored, device) == owner
     assert bans.read_bans(restored.records[bans.KEY].value) == bans.read_bans(lists[1])
 
 
@@ -122,10 +122,10 @@ async def test_a_restore_does_not_revive_volunteers_keys_that_were_ended_before_
 
 
 async def test_a_steward_saves_a_ban_from_just_before_its_stop(tmp_path, monkeypatch):
-    monkeypatch.setattr("shoal.cluster.steward.service.round_s", lambda state: 3600)
+    monkeypatch.setattr("shoal.steward.service.round_s", lambda state: 3600)
     store, first = await used_store(tmp_path)
     steward, visited = Steward.__new__(Steward), asyncio.Event()
-    steward._store, steward._testimony, steward._heartbeat = first.store, first._testimony, AsyncMock()
+    steward._store, steward._mark_sync, steward._heartbeat = first.store, first._mark_sync, AsyncMock()
     steward._hub = Mock(confirm=lambda at_s: visited.set())
     steward._state, steward._store_answers, steward._bans_are_saved = None, True, True
     steward._saved_bans, steward._bans = tmp_path / "bans", b""
@@ -299,7 +299,7 @@ def state_in_epoch(version, epoch, serial, begun=0):
 async def steward_without_its_store(folder, epoch):
     steward = Steward.__new__(Steward)
     steward._saved, steward._state, steward._store_answers = folder / "state", None, False
-    steward._testimony = (await used_store(folder))[1]._testimony
+    steward._mark_sync = (await used_store(folder))[1]._mark_sync
     steward._adopt_stored(state_in_epoch("serving", epoch, 11))
     return steward
 
@@ -322,14 +322,16 @@ async def test_a_peer_with_a_folder_from_a_drill_brings_no_map_of_its_own(tmp_pa
 async def test_a_model_is_deleted_on_the_stores_word_and_not_on_a_peers(tmp_path):
     """The peer's folder may be a clone's, which ran on with the same identity."""
     steward, library = await steward_without_its_store(tmp_path, 1), Library(tmp_path / "library")
-    keeper = Keeper(SimpleNamespace(library=library, report_metrics=lambda read: None), Depot(library), None)
+    replicator = Replicator(
+        SimpleNamespace(library=library, report_metrics=lambda read: None), LibraryWriter(library), None
+    )
     library.mark_ready("serving")
     steward._hear_rumour(other := state_in_epoch("other", 2, 21, steward._state.begun))
     for state in steward._state, read_saved(tmp_path):
-        keeper._sweep(state)
+        replicator._sweep(state)
     assert library.ready_versions() == ["serving"]
     steward._adopt_stored(other)
-    keeper._sweep(steward._state)
+    replicator._sweep(steward._state)
     assert library.ready_versions() == []
 
 

@@ -7,7 +7,7 @@ import signal
 import pytest
 
 from shoal.store.base import StoreAway
-from shoal.store.mongod import Mongod
+from shoal.store.replicas.mongod import Mongod
 from tests.store.members import founded
 
 pytestmark = pytest.mark.cluster

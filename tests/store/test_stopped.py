@@ -5,7 +5,7 @@ import subprocess
 
 import psutil
 
-from shoal.store import mongod
+from shoal.store.replicas import mongod
 from tests.clusters import eventually
 
 

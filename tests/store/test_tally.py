@@ -6,8 +6,8 @@ import threading
 import pytest
 
 from shoal.cluster import stores
-from shoal.cluster.settings import parse_settings
 from shoal.cluster.state import MEMBERS_PREFIX
+from shoal.config.settings import parse_settings
 from shoal.store import election, guard, mark, tally
 from shoal.store.base import StoreAway
 from tests.store.fakes import Delay, MemoryStore, direct

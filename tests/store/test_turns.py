@@ -18,7 +18,7 @@ class Server:
 
 
 async def arrive(turns, questions, share):
-    """One at a time, each after the lanes have had their chance."""
+    """One at a time, each after the slots have had their chance."""
     callers = []
     for question in questions:
         callers.append(asyncio.create_task(turns.ask(question, share)))
@@ -37,7 +37,7 @@ async def test_those_that_wait_go_together_in_order_as_far_as_they_fit(share, ba
     assert ["".join(batch) for batch in server.batches] == batches
 
 
-async def test_a_caller_that_leaves_frees_no_lane_and_is_not_served_later():
+async def test_a_caller_that_leaves_frees_no_slot_and_is_not_served_later():
     server = Server()
     served, waiting, staying = await arrive(Turns(server, 1), "abc", 0.1)
     served.cancel()

@@ -6,7 +6,7 @@
 import msgspec
 import pytest
 
-from shoal.store import mark, summed
+from shoal.store import mark, summed, tally
 from shoal.store.backup import back_up, restore
 from shoal.store.base import update
 from tests.store.fakes import MemoryStore
@@ -96,3 +96,31 @@ async def test_a_store_that_lost_the_end_of_its_upgrade_gets_it_from_the_first_f
     a = await Coordinator(tmp_path, "a", store).serve()
     assert not await old_release_beats(store)
     assert msgspec.json.decode(summed.checked(a.witness.path.read_bytes()), type=OldMark)
+
+
+async def old_front_counts(store, name, known=None) -> bool:
+    """As 8a0946a does before it confirms a write. It knows its last count, and does not read the mark."""
+    key = f"tally/{name}/front-0"
+    while True:
+        record, known = known or await store.put_if_absent(key, b"0"), None
+        try:
+            count = int(record.value) + 1
+        except ValueError:
+            return False
+        if await store.cas(key, record.revision, b"%d" % count):
+            return True
+
+
+async def test_an_old_front_that_slept_through_the_upgrade_confirms_no_write(tmp_path):
+    store = await old_store()
+    assert await old_front_counts(store, "a")
+    known = await store.get(key := "tally/a/front-0")
+    (tmp_path / "front-0.tally").write_bytes(summed.with_sum(msgspec.json.encode(tally.Count("old", key, 1))))
+    for _ in range(2):
+        await tally.close_old_fronts(store, ["a", "gone"])
+
+    new_front = tally.Tally(store, tmp_path, "a", "a/front-0")
+    assert await new_front.seems_whole("old") and not await new_front.lacking()
+    assert await new_front.count("old")
+    assert not await old_front_counts(store, "a", known)
+    assert not await old_front_counts(store, "gone")

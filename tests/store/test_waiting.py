@@ -8,10 +8,11 @@ import pytest
 from pymongo.asynchronous.collection import AsyncCollection
 from pymongo.errors import AutoReconnect, BulkWriteError, ExecutionTimeout, OperationFailure
 
-from shoal.cluster.settings import parse_settings
 from shoal.cluster.stores import open_guarded
-from shoal.store import guard, member, mongo
+from shoal.config.settings import parse_settings
+from shoal.store import guard, mongo
 from shoal.store.base import StoreAway
+from shoal.store.replicas import member
 from tests.store.members import PATIENCE_S, Members
 from tests.store.test_mark import used_store
 

@@ -3,7 +3,7 @@
     PYTHONPATH=RELEASE/src python tests/upgrade/record.py COORDINATORS FIRST_PORT OUT.tar.xz
 
 That release's backup of the store goes beside it, as OUT.backup.
-It imports nothing of Shoal, so that it runs against any release.
+It imports nothing of Shoal, so that it runs against any release from 0.3.0 on.
 """
 
 import json
@@ -16,7 +16,7 @@ import urllib.request
 from pathlib import Path
 
 # A replica set keeps its ports. Give each fixture its own 96, below the ones that other tests search.
-UP = "from shoal.cluster import ports; ports.SEARCHED_PORTS = range({0}, {0} + 96); import shoal.__main__"
+UP = "from shoal.config import ports; ports.SEARCHED_PORTS = range({0}, {0} + 96); import shoal.__main__"
 BODY = {"messages": [{"role": "user", "content": "the deep blue sea"}], "max_tokens": 8}
 LEFT_OUT = "log", "mongod.log", "journal", "slices", "files"
 

@@ -19,8 +19,8 @@ from pathlib import Path
 import aiohttp
 import pytest
 
-from shoal.cluster.local import SHOAL
-from shoal.cluster.ports import PAGE_PORTS, SEARCHED_PORTS
+from shoal.config.ports import PAGE_PORTS, SEARCHED_PORTS
+from shoal.deploy.local import SHOAL
 from shoal.model.toy import make_toy
 from tests.clusters import PATIENCE_S, Cluster, chat, chat_body, eventually
 

@@ -11,7 +11,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from shoal.cluster import bans, secrets, state
+from shoal.cluster import bans, state
+from shoal.config import secrets
 from shoal.front.accounts import keys as accounts
 from shoal.front.accounts import shares
 from shoal.front.ids import answers, checkpoints, records, signed

@@ -7,7 +7,7 @@ import aiofastnet
 import msgspec
 import pytest
 
-from shoal.cluster.site.certificates import make_authority, make_certificate
+from shoal.deploy.certificates import make_authority, make_certificate
 from shoal.wire import peers
 from shoal.wire.row_messages import Drop, Mixed
 from tests.clusters import eventually

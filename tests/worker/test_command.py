@@ -17,7 +17,7 @@ from click.testing import CliRunner
 from filelock import FileLock
 
 from shoal.cli.main import main
-from shoal.cluster.local import SHOAL
+from shoal.deploy.local import SHOAL
 from shoal.worker.identity import Identity, load_identity, read_identity, save_identity
 from shoal.worker.memory import Memory, load_memory, save_memory
 from tests.clusters import PATIENCE_S, chat, chat_body, eventually, status_when

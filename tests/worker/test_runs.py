@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import hashlib
 import json
 import math
@@ -19,14 +20,16 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 from msgspec.structs import replace
 
-from shoal.cluster.local import SHOAL
+from shoal.deploy.local import SHOAL
 from shoal.model.experts.expert import compute
 from shoal.worker import control, pages
 from shoal.worker.cpu import NICENESS
 from shoal.worker.identity import load_identity
 from shoal.worker.lending import Lending, Terms
 from shoal.worker.memory import load_memory
+from shoal.worker.receipt_store import CLAIMABLE_S
 from shoal.worker.receipts import Receipts, split_hashes
+from shoal.worker.traffic import Caps
 from tests.clusters import PATIENCE_S, chat, chat_body, eventually, status_when
 
 pytestmark = pytest.mark.cluster
@@ -203,6 +206,42 @@ async def test_at_rest_it_claims_receipts_that_have_no_result(up, tmp_path, monk
         await eventually(lambda: not slices)
         assert receipts.credited_pieces == (await read(cluster, f"/v1/credits/{identity.id}"))["total"] > 0
         lending.stop()
+        await run
+
+
+@pytest.mark.parametrize("why", ["pause", "cap", "slices deleted"])
+async def test_restarted_at_rest_it_downloads_what_its_receipts_need(up, tmp_path, monkeypatch, why):
+    cluster, identity = up("--workers", 0), load_identity(tmp_path)
+    monkeypatch.setattr("shoal.worker.lending.DRAIN_S", 0.0)
+    monkeypatch.setattr("shoal.worker.lending.FIRST_CLAIM_PAUSE_S", 0.2)
+    monkeypatch.setattr("shoal.worker.lending.LONGEST_CLAIM_PAUSE_S", 0.2)
+    monkeypatch.setattr("shoal.worker.lending.Receipts", lambda: Receipts(max_result_bytes=0))
+    async with aiohttp.ClientSession() as session:
+        terms = Terms([cluster.url], tmp_path, 10**9, memory_only=why != "slices deleted")
+        first = Lending(terms, identity, compute, session)
+        first.receipts.settle = lambda *_: None
+        run = asyncio.create_task(first.run())
+        await serve_a_chat(cluster, lambda: "serving", 1)
+        first.stop()
+        await run
+        shutil.rmtree(tmp_path / "slices", ignore_errors=True)
+        if why == "cap":
+            terms = dataclasses.replace(terms, caps=Caps(monthly_bytes=10_000))
+        else:
+            control.write_pause(tmp_path, math.inf)
+
+        second = Lending(terms, identity, compute, session)
+        run, receipts = asyncio.create_task(second.run()), second.receipts
+        assert receipts.needed_slices()
+        if why == "cap":  # It is passed only for receipts that may not outlast it.
+            await eventually(lambda: receipts.stranded)
+            assert not second._may_download_at_rest()
+            for receipt in receipts.all:
+                receipt.saved_at -= CLAIMABLE_S / 2
+        await eventually(lambda: not receipts.count and not second._status().slices_bytes)
+        assert second._status().resting
+        assert receipts.credited_pieces == (await read(cluster, f"/v1/credits/{identity.id}"))["total"] > 0
+        second.stop()
         await run
 
 

@@ -81,7 +81,7 @@ def test_a_service_trusts_the_authorities_that_its_installer_did(home, monkeypat
 def test_a_service_whose_identity_has_not_moved_is_no_success(home, monkeypatch):
     (home / "identity.json").write_text(json.dumps({"secret": "5" * 64}))
     monkeypatch.setattr(worker, "get_json", AsyncMock())
-    monkeypatch.setattr("shoal.worker.deed._ask", AsyncMock(return_value=None))
+    monkeypatch.setattr("shoal.worker.attestation._ask", AsyncMock(return_value=None))
     installed = shoal("worker", "http://127.0.0.1:1", "--budget", "1MB", "--dir", home, "--install-service")
     assert (installed.exit_code, "shoal identity move" in installed.output) == (1, True)
 

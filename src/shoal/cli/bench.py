@@ -15,7 +15,7 @@ import click
 import uvloop
 
 from shoal.cli.paths import GivenPath
-from shoal.cluster.settings import parse_assignments
+from shoal.config.settings import parse_assignments
 from shoal.errors import BadInput
 from shoal.lab.bench import plot, verdict
 from shoal.lab.bench.hosts import load_hosts, parse_part, parse_time
@@ -56,7 +56,7 @@ def command(scenario_file: Path, folders: tuple[Path, ...], merging: bool, **giv
     """Play a scenario against a real cluster, audit every token and credit, and report.
 
     The exit status is 0 if all is met, 1 if only a limit is missed, 2 for bad input or a run that
-    could not start, and 3 if a promise is broken.
+    could not start or be checked, and 3 if a promise is broken.
     """
     logging.basicConfig(format="%(message)s")
     logging.getLogger("shoal.lab").setLevel(logging.INFO)

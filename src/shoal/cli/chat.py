@@ -8,6 +8,7 @@ from typing import Any
 
 import click
 
+from shoal.cli.numbers import Number
 from shoal.cli.remote import ca_option, call, check_one_login, open_session, pasted_key, url_option
 from shoal.client import DEFAULT_DEADLINE_S, MAX_DEADLINE_S, Attempt, Client, RequestFailed, SecondAnswer
 from shoal.terminal import printable, without_secrets
@@ -31,11 +32,11 @@ NOTE_KEPT_S = 15.0
 )
 @click.option("--system", help="A system prompt.")
 @click.option("--max-tokens", type=int, help="Longest reply.")
-@click.option("--temperature", type=float, help="From 0 to 2.  [default: 1]")
+@click.option("--temperature", type=Number(0, 2), help="[default: 1]")
 @click.option("--seed", type=int, help="The same seed and messages give the same reply.")
 @click.option(
     "--deadline",
-    type=click.FloatRange(0, MAX_DEADLINE_S, min_open=True),
+    type=Number(0, MAX_DEADLINE_S, min_open=True),
     help=f"Seconds to allow for each reply.  [default: {DEFAULT_DEADLINE_S:g} since its last progress]",
 )
 @click.option("--verbose", "-v", is_flag=True, help="Show each reply's version, seed and digest.")

@@ -5,9 +5,9 @@ from pathlib import Path
 import click
 
 from shoal.cli.paths import GivenPath
-from shoal.cluster.settings import load_settings
-from shoal.cluster.supervisor import supervise
+from shoal.config.settings import load_settings
 from shoal.dispatch.devices.domains import Domains
+from shoal.process.supervisor import supervise
 
 
 @click.command()

@@ -5,11 +5,12 @@ from pathlib import Path
 import click
 import tomli_w
 
+from shoal.cli.numbers import Number
 from shoal.cli.paths import GivenPath
 from shoal.lab.dilation import dilate
 from shoal.lab.scenario import load_scenario
 
-_POSITIVE = click.FloatRange(0, min_open=True)
+_POSITIVE = Number(0, min_open=True)
 
 
 @click.command()

@@ -3,6 +3,7 @@
 import click
 import tomli_w
 
+from shoal.cli.numbers import Number
 from shoal.lab.family import draw_scenario
 from shoal.lab.simulator.cases import draw_case
 
@@ -11,7 +12,7 @@ from shoal.lab.simulator.cases import draw_case
 @click.argument("seed", type=click.IntRange(0, 2**62, max_open=True))
 @click.option(
     "--load",
-    type=click.FloatRange(0, 100, min_open=True),
+    type=Number(0, 100, min_open=True),
     default=0.5,
     show_default=True,
     help="Demand, as a share of what the fleet's uplinks could carry.",

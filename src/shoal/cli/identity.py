@@ -10,7 +10,7 @@ from shoal.cli.paths import GivenPath, folder_option
 from shoal.cli.remote import ca_option, call, coordinator_url, open_session
 from shoal.errors import BadInput
 from shoal.terminal import printable, without_secrets
-from shoal.worker.deed import move_id
+from shoal.worker.attestation import move_id
 from shoal.worker.identity import (
     FILE_NAME,
     Identity,

@@ -5,8 +5,8 @@ from pathlib import Path
 import click
 
 from shoal.cli.paths import GivenPath
-from shoal.cluster.settings import STORE_MEMBERS, parse_assignments
-from shoal.cluster.site.deployment import add_coordinators, homes_in
+from shoal.config.settings import STORE_MEMBERS, parse_assignments
+from shoal.deploy.deployment import add_coordinators, homes_in
 
 
 @click.command()

@@ -32,8 +32,8 @@ def as_admin(action: Callable[..., None]) -> Callable[..., None]:
     def wrapper(url: str, ca: Path | None, admin_key: str | None, config: Path | None, **rest: Any) -> None:
         if config:
             # These need the coordinator's libraries, which an operator's laptop may not have.
-            from shoal.cluster import secrets
-            from shoal.cluster.settings import load_settings
+            from shoal.config import secrets
+            from shoal.config.settings import load_settings
 
             settings = load_settings(config)
             url, ca, admin_key = settings.url, settings.ca_file, secrets.admin_key(settings)

@@ -26,10 +26,12 @@ from shoal.cli.resuming import (
     last_secret,
     read_choices,
 )
-from shoal.cluster import secrets
-from shoal.cluster.engine_plan import has_wide_trunk
 from shoal.cluster.library import Library
-from shoal.cluster.local import (
+from shoal.config import secrets
+from shoal.config.engine_plan import has_wide_trunk
+from shoal.config.ports import check_free
+from shoal.cores import usable_cores
+from shoal.deploy.local import (
     SHOAL,
     LocalCoordinator,
     ProcessGroup,
@@ -37,15 +39,13 @@ from shoal.cluster.local import (
     wait_for_status,
     wait_until_ready,
 )
-from shoal.cluster.ports import check_free
-from shoal.cluster.publishing import publish
-from shoal.cores import usable_cores
 from shoal.durable import write_private, write_whole
 from shoal.errors import BadInput
 from shoal.model.format import Damaged, Model
 from shoal.model.toy import make_toy
-from shoal.store.mongod import find_mongod
-from shoal.worker.deed import move_id
+from shoal.origin.publishing import publish
+from shoal.store.replicas.mongod import find_mongod
+from shoal.worker.attestation import move_id
 from shoal.worker.identity import load_identity
 
 DEFAULT_PORT = 8600

@@ -1,5 +1,6 @@
 """The entry point. Commands load on demand, so a volunteer needs no coordinator's libraries."""
 
+import gc
 import importlib
 from typing import Any
 
@@ -91,3 +92,12 @@ class Commands(click.Group):
 @click.version_option(__version__)
 def main() -> None:
     """Serve a mixture-of-experts model, bit for bit, on devices lent by strangers."""
+    if not gc.isenabled():  # By `run`. The command's libraries are loaded now.
+        gc.freeze()
+        gc.enable()
+
+
+def run() -> None:
+    """As a program. A short command would spend a quarter of its time on looking for garbage in libraries."""
+    gc.disable()
+    main(prog_name="shoal")

@@ -10,8 +10,9 @@ from aiohttp import web
 from tqdm import tqdm
 
 from shoal.cli import publish
+from shoal.cli.numbers import Number
 from shoal.cli.paths import GivenPath
-from shoal.cluster.ports import check_free
+from shoal.config.ports import check_free
 from shoal.errors import BadInput
 from shoal.lab.seeded_store import seeded_store
 from shoal.model.format import MANIFEST_NAME, Model
@@ -25,6 +26,7 @@ from shoal.model.toy_trunk import DEEPSEEK_V3
 from shoal.model.uploading import Uploader
 from shoal.texts import NOT_TEXT, decoded
 
+_SHARE = Number(0, 1)
 _FOLDER = GivenPath(file_okay=False)
 
 
@@ -42,8 +44,10 @@ def command() -> None:
 @click.option("--experts-per-slice", default=16)
 @click.option("--hidden", default=64)
 @click.option("--intermediate", default=32)
-@click.option("--hot-experts", default=0.05, help="The share of a layer's experts that are hot.")
-@click.option("--hot-share", default=0.4, help="The share of the router's picks that go to them.")
+@click.option("--hot-experts", type=_SHARE, default=0.05, help="The share of a layer's experts that are hot.")
+@click.option(
+    "--hot-share", type=_SHARE, default=0.4, help="The share of the router's picks that go to them."
+)
 @click.option("--hot-layout", type=click.Choice(["scattered", "adjacent"]), default="scattered")
 @click.option("--context", default=8192, help="In tokens.")
 @click.option(
@@ -90,7 +94,7 @@ def serve_slices(folder: Path, listen: str, port: int) -> None:
 @command.command("import")
 @click.argument("source")
 @click.argument("out", type=_FOLDER)
-@click.option("--slice-mb", type=float, help="The largest slice.  [default: 16 experts, up to 800 MB]")
+@click.option("--slice-mb", type=Number(0), help="The largest slice.  [default: 16 experts, up to 800 MB]")
 @click.option("--name", help="As clients see it.  [default: from SOURCE]")
 @click.option("--date", type=click.DateTime(["%Y-%m-%d"]), help="For the chat template.  [default: today]")
 # DeepSeek-V3 then leaves 20 GB in OUT, not 674. Only a cluster with a `slice_store` can serve such a

@@ -6,7 +6,7 @@ from typing import Any
 
 import click
 
-from shoal.cluster.paths import given_path
+from shoal.config.paths import given_path
 
 
 class GivenPath(click.Path):

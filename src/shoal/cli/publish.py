@@ -10,9 +10,9 @@ from tqdm import tqdm
 
 from shoal.cli.paths import GivenPath
 from shoal.cli.remote import admin_key_option, ca_option, check_one_login, url_option
-from shoal.cluster.publishing import Status, publish
 from shoal.market.forecast import forecast
 from shoal.model.format import Manifest, Model
+from shoal.origin.publishing import Status, publish
 from shoal.worker.network import proxy_for
 
 LINE_EVERY_S = 10.0  # Where there is no terminal for a bar.

@@ -15,6 +15,9 @@ import msgspec
 from threadpoolctl import threadpool_limits
 from tqdm import tqdm
 
+from shoal.api.completion import Heading
+from shoal.api.request import parse_request
+from shoal.api.response import format_of
 from shoal.cli.json_input import read_objects
 from shoal.cli.paths import GivenPath
 from shoal.cli.recorded import Record, Response
@@ -27,13 +30,11 @@ from shoal.model.reference import Reference
 from shoal.model.replaying import Replay, replay_all
 from shoal.model.slice_store import SliceStore
 from shoal.model.sweep import Kernels, Sweeper
-from shoal.model.text.body import Kind, Request, parse_request
-from shoal.model.text.completion import Heading
+from shoal.model.text.body import Kind, Request
 from shoal.model.text.facts import ValueRefused
 from shoal.model.text.fields import MAX_BODY_BYTES
 from shoal.model.text.grammar import GrammarFailed, ParsersLost, Vocabulary
 from shoal.model.text.request import Resolved, check_grammar, choices, resolve_batch
-from shoal.model.text.response import format_of
 from shoal.model.toy_slices import ToySlice, is_seeded
 from shoal.model.trunk.forward import fastest_kernels
 from shoal.model.trunk.spec import NumpyTrunk

@@ -77,7 +77,8 @@ json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON."
 
 
 def open_session(ca: Path | None) -> aiohttp.ClientSession:
-    connector = aiohttp.TCPConnector(ssl=client_context(ca))
+    # aiohttp has read the system's authorities already, which takes 50 ms.
+    connector = aiohttp.TCPConnector(ssl=client_context(ca) if ca else True)
     return aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(CALL_TIMEOUT_S))
 
 

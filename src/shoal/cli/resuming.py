@@ -5,9 +5,9 @@ from pathlib import Path
 
 import msgspec
 
-from shoal.cluster import secrets
-from shoal.cluster.settings import Settings, load_settings
-from shoal.cluster.site.copies import check_admin_key, latest_secret
+from shoal.config import secrets
+from shoal.config.settings import Settings, load_settings
+from shoal.deploy.copies import check_admin_key, latest_secret
 from shoal.errors import BadInput
 from shoal.model.format import MANIFEST_NAME, Model
 

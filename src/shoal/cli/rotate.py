@@ -6,9 +6,9 @@ from pathlib import Path
 import click
 
 from shoal.cli.paths import GivenPath
-from shoal.cluster.secrets import Secrets
-from shoal.cluster.site.rotation import renew_certificates, rotate
-from shoal.cluster.supervisor import own_folder
+from shoal.config.secrets import Secrets
+from shoal.deploy.rotation import renew_certificates, rotate
+from shoal.process.supervisor import own_folder
 
 folder_argument = click.argument("folder", metavar="DIR", type=GivenPath(exists=True, file_okay=False))
 
@@ -32,6 +32,8 @@ def admin_key(folder: Path) -> None:
 
 @command.command()
 @folder_argument
+# It saves the credit for work that was in flight, but whoever has the old secret can forge claims.
+# So use it only for a rotation that follows no theft (journal/replaced-secrets.md).
 @click.option(
     "--honour-tickets",
     is_flag=True,

@@ -33,6 +33,9 @@ def command(
     for sentence in status["chats"]["summary"]:
         click.secho(sentence, fg="yellow" if sentence == status["chats"]["bottleneck"] else None)
     _show_coverage(status)
+    if len(groups := status.get("slice_store_groups", [])) > 1:
+        names = printable(" against ".join(map(", ".join, groups)))
+        click.secho(f"The coordinators differ in `slice_store`: {names}. No new version is taken.", fg="red")
     for each in status["coordinators"] + status["joining"]:
         if each["live"] and (missing_gb := each["missing_disk_bytes"] / 1e9):
             click.secho(f"{each['name']} needs {missing_gb:.2f} GB more disk to copy the model.", fg="red")

@@ -14,10 +14,8 @@ from typing import TypeVar
 import click
 
 from shoal.cli.paths import GivenPath
-from shoal.cluster import rebinding, replacing
+from shoal.cluster import rebinding
 from shoal.cluster.library import Library
-from shoal.cluster.secrets import in_use
-from shoal.cluster.settings import Settings, load_settings
 from shoal.cluster.state import STATE_KEY, published_since, read_saved, without_hosts
 from shoal.cluster.stores import (
     EMBEDDED_NAME,
@@ -30,13 +28,17 @@ from shoal.cluster.stores import (
     secret_mark,
     spare_bytes,
 )
-from shoal.cluster.supervisor import own_folder
+from shoal.config.secrets import in_use
+from shoal.config.settings import Settings, load_settings
+from shoal.deploy import replacing
 from shoal.errors import BadInput
 from shoal.ledger import records
-from shoal.store import backup, forcing, keys, lineage, mark, repairs
+from shoal.process.supervisor import own_folder
+from shoal.store import backup, forcing, keys, lineage, mark
 from shoal.store.base import Store, StoreAway
 from shoal.store.guard import NotTheLatest, StraySecret
-from shoal.store.member import MemberSettings, run_member
+from shoal.store.replicas import repairs
+from shoal.store.replicas.member import MemberSettings, run_member
 
 T = TypeVar("T")
 

@@ -9,9 +9,9 @@ import click
 
 from shoal.cli.loopback import LoopbackCluster, Wishes
 from shoal.cli.paths import GivenPath
-from shoal.cluster.settings import parse_assignments
-from shoal.cluster.supervisor import own_folder
+from shoal.config.settings import parse_assignments
 from shoal.model.format import Model
+from shoal.process.supervisor import own_folder
 
 
 @click.command()

@@ -12,6 +12,7 @@ import aiohttp
 import click
 from filelock import Timeout
 
+from shoal.cli.numbers import Number
 from shoal.cli.paths import folder_option
 from shoal.cli.remote import ca_option, coordinator_url, open_session
 from shoal.cli.sizes import ByteSize
@@ -21,12 +22,12 @@ from shoal.errors import BadInput
 from shoal.wire.messages import MAX_NAME_CHARS, Directory
 from shoal.wire.tls import client_context
 from shoal.worker import login_service
+from shoal.worker.attestation import fetch_attestation
 from shoal.worker.backend import Compute, choose_backend
 from shoal.worker.budget import fit_budget
 from shoal.worker.console import CurrentStderr, harmless_output
 from shoal.worker.control import folder_lock
 from shoal.worker.cpu import lower_priority
-from shoal.worker.deed import fetch_deed
 from shoal.worker.hours import Hours
 from shoal.worker.identity import Identity, load_identity
 from shoal.worker.lending import Lending, Terms, advice_to_move
@@ -36,7 +37,7 @@ from shoal.worker.traffic import Caps
 BYTES_PER_MBIT = 125_000
 
 _cap = ByteSize(least_bytes=10_000)
-_megabits = click.FloatRange(min=0, min_open=True)
+_megabits = Number(1e-6, 1e9)
 
 
 def _url(text: str) -> str:
@@ -122,6 +123,8 @@ def _own_command(ctx: click.Context) -> list[str]:
     metavar="DAY",
     help="Its first day, as on your bill.",
 )
+# It lends a laptop for more hours, but drains its owner's battery. Use it only where they don't mind
+# (journal/resting.md).
 @click.option("--on-battery", is_flag=True, help="Serve on battery too.")
 @ca_option
 @click.option("--install-service", is_flag=True, help="Run with these options now, and at each login.")
@@ -208,7 +211,7 @@ def _obstacle(terms: Terms, identity: Identity) -> str:
         async with open_session(terms.ca) as session:
             try:
                 await get_json(session, f"{url}/v1/directory", Directory)
-                if identity.secret and not await fetch_deed(session, url, identity):
+                if identity.secret and not await fetch_attestation(session, url, identity):
                     return advice_to_move(terms)
             except BadInput as error:
                 return str(error)

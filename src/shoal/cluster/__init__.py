@@ -1,1 +1,1 @@
-"""Settings, membership, supervision, the origin and publishing."""
+"""What a cluster's coordinators share: its state and bans in the store, and its models on disk."""

@@ -6,8 +6,8 @@ A note is never removed, and a rotation always makes a key that has none. See jo
 import asyncio
 import contextlib
 
-from shoal.cluster.secrets import Secrets, followed, key_digest, takes_unordered
-from shoal.cluster.settings import Settings
+from shoal.config.secrets import Secrets, followed, key_digest, takes_unordered
+from shoal.config.settings import Settings
 from shoal.errors import BadInput
 from shoal.store.base import Store, StoreAway
 

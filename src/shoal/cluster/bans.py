@@ -23,13 +23,17 @@ class Bans(msgspec.Struct, frozen=True, dict=True):
     devices: frozenset[str] = frozenset()
     networks: frozenset[str] = frozenset()
     blanked: frozenset[str] = frozenset()  # Devices, whatever they call themselves, and names.
-    # No bans: the deeds that took the place of banned ones, each with a time that orders those of one id.
+    # No bans: the attestations that replaced banned ones, each with a time that orders those of one id.
     rebound: dict[str, int] = {}
 
     def __or__(self, other: Self) -> Self:
-        """Every ban of either, but for the deed that was rebound last for each id."""
-        rebinds = sorted((at, deed) for each in (self, other) for deed, at in each.rebound.items())
-        rebound = dict({deed.partition("/")[0]: (deed, at) for at, deed in rebinds}.values())
+        """Every ban of either, but for the attestation that was rebound last for each id."""
+        rebinds = sorted(
+            (at, attestation) for each in (self, other) for attestation, at in each.rebound.items()
+        )
+        rebound = dict(
+            {attestation.partition("/")[0]: (attestation, at) for at, attestation in rebinds}.values()
+        )
         devices = self.devices.union(other.devices, self.rebound, other.rebound).difference(rebound)
         return type(self)(devices, self.networks | other.networks, self.blanked | other.blanked, rebound)
 

@@ -1,6 +1,6 @@
 """An operator gives an id from protocol 1 to another key, when the one that came first is lost or a thief's.
 
-A deed has no end, and dispatchers never read the store. So the old one goes on the list of bans.
+An attestation has no end, and dispatchers never read the store. So the old one goes on the list of bans.
 """
 
 import time
@@ -9,24 +9,26 @@ import msgspec
 
 from shoal.cluster import bans, orders
 from shoal.errors import BadInput
-from shoal.ledger import deeds
+from shoal.ledger import attestations
 from shoal.store.base import Store, upsert
-from shoal.wire.credentials import deed_name
+from shoal.wire.credentials import attestation_name
 
 
 async def rebind(store: Store, device: str, public_key: str) -> None:
     """If it is interrupted, it can be run again."""
-    if (holder := await deeds.key_of(store, device)) is None:
+    if (holder := await attestations.key_of(store, device)) is None:
         raise BadInput(f"no key holds the id {device}")
 
     def change(value: bytes) -> bytes:
         listed = bans.read_bans(value)
         at = max([int(time.time()), *(each + 1 for each in listed.rebound.values())])
-        order = bans.Bans(frozenset({deed_name(device, holder)}), rebound={deed_name(device, public_key): at})
+        order = bans.Bans(
+            frozenset({attestation_name(device, holder)}), rebound={attestation_name(device, public_key): at}
+        )
         return msgspec.json.encode(listed | order)
 
     await upsert(store, bans.KEY, change)
-    await deeds.rebind(store, device, public_key)
+    await attestations.rebind(store, device, public_key)
     await orders.wait_until_saved(store)
 
 
@@ -34,7 +36,7 @@ async def repeat(store: Store) -> None:
     """For a store that has gone back in time, and has been given the later bans."""
     record = await store.get(bans.KEY)
     listed = bans.read_bans(record.value if record else b"")
-    for deed in listed.rebound:
-        device, _, public_key = deed.partition("/")
-        if deed_name(device, await deeds.bind(store, device, public_key)) in listed.devices:
-            await deeds.rebind(store, device, public_key)
+    for attestation in listed.rebound:
+        device, _, public_key = attestation.partition("/")
+        if attestation_name(device, await attestations.bind(store, device, public_key)) in listed.devices:
+            await attestations.rebind(store, device, public_key)

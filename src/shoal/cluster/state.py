@@ -9,7 +9,7 @@ from typing import Literal
 import msgspec
 
 from shoal.cluster.publication import PUBLICATIONS_PREFIX, Publication
-from shoal.cluster.settings import Address
+from shoal.config.settings import Address
 from shoal.store.base import Store
 from shoal.wire.cluster_map import ClusterMap, Coordinator, Process
 from shoal.wire.peers import Message
@@ -22,6 +22,7 @@ KEYS_ENDED_KEY = "account-keys-ended"
 MEMBERS_PREFIX = "cluster/member/"
 MANY_COORDINATORS = 32  # From here on, their visits are much of the store's work.
 SAVED_NAME = "state"
+ORIGIN_LIMIT_METRIC = "origin_limit_gbit"
 MISSING_DISK_METRIC = "missing_disk_bytes"  # The origin's. A full disk could not take a file that says so.
 
 
@@ -43,7 +44,8 @@ class CoordinatorRecord(msgspec.Struct, frozen=True):
     serving: str | None = None  # The version that it binds new requests to.
     closing: tuple[str, ...] | None = None  # Versions that it knows to take no retries. None before 0.2.1.
     revision: int = 0  # Of what requests come to. Not said before 0.2.1.
-    reaches: tuple[str, ...] | None = None  # The coordinators whose stewards it hears. None if it can't say.
+    reaches: tuple[str, ...] = ()  # The coordinators whose stewards it hears.
+    slice_store: str = ""
 
 
 class State(Message):
@@ -151,7 +153,11 @@ FromSteward = State | View | Confirmed | Uncovered | Banned | Answer
 
 def round_s(state: State | None) -> float:
     """The pause between a steward's visits to the store: short while a cluster's first start waits."""
-    if not (state and state.map.serving):
+    if state is None:
+        return 0.1
+    # Several coordinators may wait days for their first model, and a shared store pays for each visit.
+    awaits_publish = state.wanted is None and len(state.members) > 1 and not state.unfit
+    if not (state.map.serving or awaits_publish):
         return 0.1
     return 0.5 if len(state.members) < MANY_COORDINATORS else 1.0
 

@@ -5,20 +5,21 @@ import os
 import sqlite3
 from pathlib import Path
 
-from shoal.cluster.process.watchdog import ask_for_time
-from shoal.cluster.secrets import derive, in_use
-from shoal.cluster.settings import GATE, MONGOD, Settings
 from shoal.cluster.state import MEMBERS_PREFIX, SAVED_NAME
+from shoal.config.secrets import derive, in_use
+from shoal.config.settings import GATE, MONGOD, Settings
 from shoal.durable import sync
 from shoal.errors import BadInput
-from shoal.store import election, forcing, founding, mark, sqlite_file
+from shoal.store import election, forcing, mark, sqlite_file
 from shoal.store.base import Store
 from shoal.store.guard import Expectation, Guarded
 from shoal.store.mark import Witness
-from shoal.store.mongod import MIN_FREE_BYTES
-from shoal.store.settings import MemberAddress, MemberSettings, TlsFiles
+from shoal.store.replicas import founding
+from shoal.store.replicas.mongod import MIN_FREE_BYTES
+from shoal.store.replicas.settings import MemberAddress, MemberSettings, TlsFiles
 from shoal.store.sqlite import SqliteStore
 from shoal.store.tally import Tally
+from shoal.watchdog import ask_for_time
 
 log = logging.getLogger(__name__)
 
@@ -31,8 +32,8 @@ def open_store(settings: Settings) -> Store:
     if is_embedded(settings):
         return SqliteStore(settings.dir / EMBEDDED_NAME, create=False)
     # PyMongo is slow to import, and a lone coordinator never needs it.
-    from shoal.store.member import connect
     from shoal.store.mongo import MongoStore
+    from shoal.store.replicas.member import connect
 
     return MongoStore(settings.store_uri) if settings.store_uri else connect(member_settings(settings))
 

@@ -1,6 +1,6 @@
 """Sends a layer's rows to holders, then fences, checks and credits their results.
 
-`Dispatcher` is the one door, for the service, the tests and the benchmarks: its calls take the time, and
+`Dispatcher` is the one way in, for the service, the tests and the benchmarks: its calls take the time, and
 messages leave on the links that it was given. Its state is in `tables`. `devices` learns, `planning` decides,
 `judging` checks, fences and credits, and `jobs` answers the engines.
 

@@ -1,7 +1,7 @@
 """Loops over the tables. native/moves.h has all that can happen to a row.
 
 `rows` are slots as int64, in the order in which they are to be served. `items` are packed as tables.ITEM.
-A holder is its place in the lineup.
+A holder is its place in the ranking.
 """
 
 from array import array
@@ -19,7 +19,7 @@ def use_huge_pages() -> None:
     """For the objects that Python makes from now on, where the system has them."""
 
 def bind_tables(tables: object, /) -> BoundTables: ...
-def bind_pool(pool: object, lineup: object, layer: object, rules: object, /) -> BoundPool: ...
+def bind_pool(pool: object, ranking: object, layer: object, rules: object, /) -> BoundPool: ...
 def load(
     tables: BoundTables,
     pool: BoundPool,

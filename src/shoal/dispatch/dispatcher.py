@@ -1,4 +1,4 @@
-"""The one door to a dispatcher. Messages and the time come in; messages go out on the links that it is given.
+"""A dispatcher's interface. Messages and the time come in; messages go out on the links that it is given.
 
 It does no I/O. When `due_at` has come, whoever drives it calls `tick`, and then `work` for as long as it
 can spare. It calls `commit` about once a round.
@@ -10,7 +10,6 @@ from math import inf
 import numpy as np
 
 from shoal.allowance import Allowance
-from shoal.cluster.process.limp import Limp
 from shoal.dispatch import limits
 from shoal.dispatch.clock import earlier
 from shoal.dispatch.devices.handshake import Venue
@@ -23,7 +22,7 @@ from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.judging.results import Results
 from shoal.dispatch.judging.sums import give_up_sums, judge_sums
 from shoal.dispatch.lag import Lag
-from shoal.dispatch.lessor import Lessor
+from shoal.dispatch.lease_manager import LeaseManager
 from shoal.dispatch.outbox import Link
 from shoal.dispatch.planning.calls import Caller
 from shoal.dispatch.planning.gauge import Jams, read_health
@@ -37,6 +36,7 @@ from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
 from shoal.dispatch.tables import Tables
 from shoal.ledger.writer import CreditWriter
+from shoal.process.limp import Limp
 from shoal.wire.connection import Connection
 from shoal.wire.listing_messages import ListDevices
 from shoal.wire.market_messages import FromMarket, Grants, Lead
@@ -44,6 +44,8 @@ from shoal.wire.row_messages import Attach, Drop, Health, Keep, Rows, Stuck, ToD
 
 FromPeer = ToDispatcher | FromMarket | ListDevices | RoleNews
 CHORES_A_REVIEW = 8  # Housekeeping comes in small parts, so that no reply waits for it all.
+CHORES_A_VISIT = 4  # But code that has rested is slow, so the parts are not too small.
+LATE_REVIEWS = 1.25  # A full core is slow with its chores, and engines would take it for silent.
 
 
 class Dispatcher:
@@ -65,16 +67,24 @@ class Dispatcher:
         self._jobs, self._jams = Jobs(tables, rules), Jams()
         planner = self._planner = Planner(tables, Caller(tables, writer.issue, self.lag), rules, make_policy)
         self._credit = Credit(
-            tables, writer, keyring, ticket_secrets, lambda *its: lessor.on_lie(*its), past_secrets
+            tables, writer, keyring, ticket_secrets, lambda *its: lease_manager.on_lie(*its), past_secrets
         )
         results = self._results = Results(
-            tables, planner, self._jobs, self._credit, patience, rules, lambda *its: lessor.on_proven(*its)
+            tables,
+            planner,
+            self._jobs,
+            self._credit,
+            patience,
+            rules,
+            lambda *its: lease_manager.on_proven(*its),
         )
-        lessor: Lessor = Lessor(tables, planner, results, patience, ticket_secrets[0], lease_s, rules)
-        self._lessor, self._reports = lessor, Reports(lessor, planner, rules)
-        self.register = lessor.register
-        self._rounds = Rounds(tables.seats, lessor, planner, results, self._reports, patience, rules)
-        self._roles = Roles(tables, planner, lessor.devices, keyring.name, rules)
+        lease_manager: LeaseManager = LeaseManager(
+            tables, planner, results, patience, ticket_secrets[0], lease_s, rules
+        )
+        self._lease_manager, self._reports = lease_manager, Reports(lease_manager, planner, rules)
+        self.register = lease_manager.register
+        self._rounds = Rounds(tables.seats, lease_manager, planner, results, self._reports, patience, rules)
+        self._roles = Roles(tables, planner, lease_manager.devices, keyring.name, rules)
 
         self._chores = 0
         self._work: Parts | None = None  # What is under way, of all that no reply waits for.
@@ -96,7 +106,7 @@ class Dispatcher:
 
         It shares `chatter` with the others from its address.
         """
-        parts = self._lessor, self._results, self._credit, self._venue, self._rounds.on_session
+        parts = self._lease_manager, self._results, self._credit, self._venue, self._rounds.on_session
         session = Session(connection, domain, chatter or Allowance(*limits.BLOCK_CHATTER, now), *parts, now)
         self._rounds.on_session(session)
         return session
@@ -137,7 +147,7 @@ class Dispatcher:
 
     def follow(self, duties: Duties, now: float) -> None:
         """The cluster's map has changed, or keys that were missing may be back."""
-        self._lessor.duties, policies = duties, self._planner.policies
+        self._lease_manager.duties, policies = duties, self._planner.policies
         self.register.slice_names = duties.slice_names
         self._roles.spare_for = duties.spare_for
         if retired := policies.keys() - duties.pool_keys():
@@ -145,7 +155,7 @@ class Dispatcher:
         for key in sorted(duties.pool_keys() - policies.keys()):
             if layer := duties.load_layer(*key, self._keyring):
                 self._planner.open(key, layer)
-        for device in self._lessor.devices.values():
+        for device in self._lease_manager.devices.values():
             device.outdated = True
             device.needs_a_visit()
 
@@ -185,17 +195,17 @@ class Dispatcher:
 
     def tell_fates(self) -> None:
         """Before stopping, so that devices need not claim what was checked here."""
-        for device in self._lessor.devices.values():
+        for device in self._lease_manager.devices.values():
             self._credit.flush(device)
 
     def barred_s(self, device_id: str, now: float) -> float:
-        return self._lessor.bars.left_s(device_id, now)
+        return self._lease_manager.bars.left_s(device_id, now)
 
     def metrics(self) -> dict[str, float]:
         jobs, pieces = self._jobs, self._credit.pieces
         fates = "used", "late", "stale", "probes", "wrong"
         return {
-            "devices": len(self._lessor.devices),
+            "devices": len(self._lease_manager.devices),
             "jobs": sum(len(client.jobs) for client in jobs.clients.values()),
             "crowding": jobs.crowding.network.level,
             "strain": self._strain,
@@ -204,8 +214,8 @@ class Dispatcher:
             "jammed_cells": len(self._jams.since),
             **{f"pieces_{fate}_total": float(pieces[fate]) for fate in fates},
             "reply_jobs_total": jobs.replies,
-            "reply_seconds_total": jobs.replies_s + jobs.platoons.held_s,
-            "reply_queued_seconds_total": self._planner.queued_s + jobs.platoons.held_s,
+            "reply_seconds_total": jobs.replies_s + jobs.batcher.held_s,
+            "reply_queued_seconds_total": self._planner.queued_s + jobs.batcher.held_s,
             "sum_calls_total": self._tables.sum_calls.item(0),
             "sum_call_seconds_total": self._tables.sum_calls.item(1),
         }
@@ -221,13 +231,15 @@ class Dispatcher:
             self._results.hedge_overdue(overdue_by, now)
 
     def _set_timer(self, now: float) -> None:
-        """Platoons that are due leave first. A tick or a step may have begun others."""
+        """Batches of answers that are due leave first. A tick or a step may have begun others."""
         if self._roles.prover.primary and not self._work:
             self._roles.prover.tell_bookings(now)
-        release_at = self._jobs.platoons.release_due(now)
-        alarm_at = self._planner.caller.alarm_at + self.lag.grace_s
-        due_at = self.due_at = earlier(self._work_at(), earlier(alarm_at, release_at))
-        self._timer_at = due_at if due_at > now else now
+        due_at = self._jobs.batcher.release_due(now)
+        if (alarm_at := self._planner.caller.alarm_at + self.lag.grace_s) < due_at:
+            due_at = alarm_at
+        if (work_at := self._work_at()) < due_at:
+            due_at = work_at
+        self.due_at, self._timer_at = due_at, due_at if due_at > now else now
 
     def _work_at(self) -> float:
         planner = self._planner
@@ -273,7 +285,7 @@ class Dispatcher:
         self._credit.record_judged()
         yield
         self._tables.sweep()
-        self._lessor.free_seats()
+        self._lease_manager.free_seats()
 
     def _learn(self, now: float) -> None:
         calls, self._learn_at = self._tables.calls, now + self._long_unit_s
@@ -289,9 +301,10 @@ class Dispatcher:
         rules, crowding = self._rules, self._jobs.crowding
         self._chores += 1
         self._chore_at = now + rules.review_s / CHORES_A_REVIEW
-        self._rounds.visit(rules.review_s / CHORES_A_REVIEW, now)
+        if self._chores % CHORES_A_VISIT == CHORES_A_VISIT - 1:
+            self._rounds.visit(rules.review_s * CHORES_A_VISIT / CHORES_A_REVIEW, now)
         for at, policy in enumerate(self._planner.policies.values(), self._chores):
-            pool, lacks_holders = policy.pool, policy.pool.lineup.lacks_holders
+            pool, lacks_holders = policy.pool, policy.pool.ranking.lacks_holders
             is_urgent = pool.has_changed and (lacks_holders or pool.waiting_replies)
             is_due = (
                 (self._tables.rows.in_use and pool.has_work)
@@ -300,17 +313,17 @@ class Dispatcher:
             )
             if is_urgent or (at % CHORES_A_REVIEW == 0 and (is_due or lacks_holders)):
                 pool.arrange(now, max(crowding.network.level, self.lag.level), self._strain)
-                policy.trials.review(now - self._lessor.heartbeat_s)
+                policy.trials.review(now - self._lease_manager.heartbeat_s)
         if self._chores % CHORES_A_REVIEW == CHORES_A_REVIEW // 2:
             yield from self._sweep()
-        elif self._chores % CHORES_A_REVIEW == 1:
+        elif self._chores % CHORES_A_REVIEW == 1 or now > self._reported_at + LATE_REVIEWS * rules.review_s:
             self._report(now)
 
     def _report(self, now: float) -> None:
         pools = [policy.pool for policy in self._planner.policies.values()]
-        rules, held = self._rules, [pool for pool in pools if pool.lineup.holders]
-        self._unit_s = min([rules.review_s, *(pool.lineup.unit_s for pool in held)])
-        row_s = min((pool.lineup.reply_s for pool in held), default=0.0)
+        rules, held = self._rules, [pool for pool in pools if pool.ranking.holders]
+        self._unit_s = min([rules.review_s, *(pool.ranking.unit_s for pool in held)])
+        row_s = min((pool.ranking.reply_s for pool in held), default=0.0)
         self._jobs.crowding.review([client.trips for client in self._jobs.clients.values()], row_s)
         self.lag.review(row_s)
         cpu_s, elapsed_s = self._cpu_clock(), now - self._reported_at
@@ -325,14 +338,14 @@ class Dispatcher:
         self._roles.review(health, self._jobs.replies, self._busy, now)
         for client in self._jobs.clients.values():
             client.send_news(health)
-        if self._jobs.has_stuck or any(pool.lineup.lacks_holders for pool in pools):
+        if self._jobs.has_stuck or any(pool.ranking.lacks_holders for pool in pools):
             self._jobs.tell_stuck(now)
         self._jams.watch(pools, self._tables.rows, self._patience.seconds, now)
 
     def _strongest_pools(self) -> Health:
         """One for each cell that is covered, of whichever version."""
-        covered = (policy.pool for policy in self._planner.policies.values() if policy.pool.lineup.strength)
-        strongest = {pool.key[0]: pool for pool in sorted(covered, key=lambda pool: pool.lineup.strength)}
+        covered = (policy.pool for policy in self._planner.policies.values() if policy.pool.ranking.strength)
+        strongest = {pool.key[0]: pool for pool in sorted(covered, key=lambda pool: pool.ranking.strength)}
         cells = read_health(list(strongest.values()), self._busy, self._jobs.crowding.anywhere.mean_s)
         return Health(cells, self.limp.grade)
 

@@ -4,7 +4,7 @@ import msgspec
 
 from shoal.dispatch import _kernels
 from shoal.dispatch.crowding import Crowding, Trips
-from shoal.dispatch.outbox import Link, Outbox, Platoons
+from shoal.dispatch.outbox import AnswerBatcher, Link, Outbox
 from shoal.dispatch.planning.pool import Pool
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Move, Tables, each_pick, pack_items
@@ -39,7 +39,7 @@ class Jobs:
         self.clients: dict[Link, EngineClient] = {}
         self.replies, self.replies_s = 0, 0.0  # Those answered, and how long that took.
         self.crowding = Crowding(rules)
-        self.platoons = Platoons(self.crowding.network, rules)
+        self.batcher = AnswerBatcher(self.crowding.network, rules)
         self._tables, self._rules = tables, rules
 
     def open(self, client: EngineClient, request: Rows, pool: Pool, now: float) -> Job:
@@ -49,10 +49,10 @@ class Jobs:
             raise ValueError(f"job {request.job} is open already, or is not whole rows of its layer")
         head, order = tables.rows.claim(count), now
         if request.is_batch:
-            order += self._rules.batch_job_units * pool.lineup.unit_s
+            order += self._rules.batch_job_units * pool.ranking.unit_s
         elif request.prompt_tokens:
             length = min(request.prompt_tokens / self._rules.long_prompt_tokens, 1.0)
-            order += length * self._rules.long_prompt_units * pool.lineup.unit_s
+            order += length * self._rules.long_prompt_units * pool.ranking.unit_s
         job = Job(client, request.job, pool, head, count, now, is_reply, request.may_run_ahead)
         _kernels.load(tables.bound, pool.bound, head, request.rows, order, job, is_reply)
         client.jobs[request.job] = job
@@ -90,7 +90,7 @@ class Jobs:
         if job.answered and count < job.count:
             rows, spare = self._tables.rows, slice(job.head + max(count, 0), job.head + job.count)
             _kernels.move_rows(self._tables.bound, spare.start, spare.stop - spare.start, Move.SPARED)
-            rows.order[spare] = job.arrived_at + self._rules.long_prompt_units * job.pool.lineup.unit_s
+            rows.order[spare] = job.arrived_at + self._rules.long_prompt_units * job.pool.ranking.unit_s
 
     def drop(self, job: Job) -> None:
         rows, span = self._tables.rows, slice(job.head, job.head + job.count)
@@ -136,12 +136,12 @@ class Jobs:
             for job in client.jobs.values():
                 if job.arrived_at > now - self._rules.least_patience_s:
                     break
-                lineup = job.pool.lineup
-                if lineup.lacks_holders if job.lacks is None else not lineup.uncovered[job.lacks]:
+                ranking = job.pool.ranking
+                if ranking.lacks_holders if job.lacks is None else not ranking.uncovered[job.lacks]:
                     span = slice(job.head, job.head + job.count)
                     lacking = (rows.unsummed[span] | rows.unproved[span]) & rows.unchecked[span]
                     slices = rows.slices[span][each_pick(lacking, rows.width)]
-                    if len(uncovered := slices[lineup.uncovered[slices]]):
+                    if len(uncovered := slices[ranking.uncovered[slices]]):
                         job.lacks = int(uncovered.min())
                         client.send(Stuck(job.id, job.pool.layer.slices[job.lacks].name))
                     elif job.lacks is not None:
@@ -155,12 +155,12 @@ class Jobs:
         totals = _kernels.take_totals(self._tables.bound, job.head, job.count, job.pool.add_sums)
         client.held.append(Mixed(job.id, checked, totals))
         if not job.is_reply:
-            self.platoons.release(client, now)
+            self.batcher.release(client, now)
             return
         self.replies += 1
         self.replies_s += now - job.arrived_at
         client.replies_owed -= 1
-        if self.crowding.network.level or client.platoon:
-            self.platoons.join(client, job.pool.lineup.reply_s, now)
+        if self.crowding.network.level or client.batch:
+            self.batcher.join(client, job.pool.ranking.reply_s, now)
         else:
             client.flush()

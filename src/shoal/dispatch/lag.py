@@ -42,7 +42,7 @@ class Lag:
         self.unread_s = 0.0  # For so long, at most, this turn's frames have lain unread.
         self.grace_s = 0.0  # Every call may take so much longer before it is overdue.
         self._rules, self._queueing = rules, Queueing(rules.behind_rows, rules.behind_gain)
-        self._answers, self._pongs, self._soundings = Shared(rules), Shared(rules), 0
+        self._answers, self._pongs, self._path_pings = Shared(rules), Shared(rules), 0
 
     @property
     def path_s(self) -> float:
@@ -69,13 +69,13 @@ class Lag:
 
     def sound(self, devices: Iterable[ConnectedDevice], now: float) -> None:
         """While all are late, pings a few that have no result to send first."""
-        if self._soundings and (self.path_s or self.grace_s > self._rules.least_slack_s):
+        if self._path_pings and (self.path_s or self.grace_s > self._rules.least_slack_s):
             for device in devices:
-                if self._soundings and not (device.owed or device.sounding):
-                    self._soundings -= 1
+                if self._path_pings and not (device.owed or device.path_ping):
+                    self._path_pings -= 1
                     device.sound(now)
 
-    def on_sounding(self, seat: int, late_s: float) -> None:
+    def on_path_pong(self, seat: int, late_s: float) -> None:
         self._pongs.add([(seat, late_s - self.unread_s)])
 
     def review(self, row_s: float) -> None:
@@ -84,4 +84,4 @@ class Lag:
         self._answers.fade()
         self._pongs.fade()
         self.grace_s = self._answers.seconds
-        self._soundings = 2 * self._rules.alike_devices
+        self._path_pings = 2 * self._rules.alike_devices

@@ -2,7 +2,7 @@
 
 So a verdict waits for the next answer. And while frames queue in the network, an answer waits a moment for
 its engine's other replies here. Those that leave together come back together at the next layer, and share
-calls there. So chats form platoons by themselves, and a late row is left behind.
+calls there. So chats form batches by themselves, and a late row is left behind.
 """
 
 from collections import deque
@@ -26,8 +26,8 @@ class Outbox:
     def __init__(self, link: Link) -> None:
         self.held: list[Message] = []
         self.replies_owed = 0
-        self.platoon: list[float] = []  # When each reply that is held was ready.
-        self.held_until = inf  # When the platoon must leave.
+        self.batch: list[float] = []  # When each reply that is held was ready.
+        self.held_until = inf  # When the batch must leave.
         self._link = link
 
     def send(self, message: Message) -> None:
@@ -45,11 +45,11 @@ class Outbox:
         for message in self.held:
             self._link.send(message)
         self.held.clear()
-        if self.platoon:
-            self.platoon, self.held_until = [], inf
+        if self.batch:
+            self.batch, self.held_until = [], inf
 
 
-class Platoons:
+class AnswerBatcher:
     """They are for the network alone. Where frames wait for this process, they would make that worse."""
 
     def __init__(self, network: Queueing, rules: Rules) -> None:
@@ -60,15 +60,15 @@ class Platoons:
     def join(self, engine: Outbox, row_s: float, now: float) -> None:
         """A reply's answer has been put in its outbox. `row_s` is what an idle row takes."""
         crowding = self._network.level
-        engine.platoon.append(now)
-        if not (crowding and engine.replies_owed and len(engine.platoon) < self._rules.platoon_jobs):
+        engine.batch.append(now)
+        if not (crowding and engine.replies_owed and len(engine.batch) < self._rules.most_batched_answers):
             self.release(engine, now)
         elif engine.held_until == inf:
             engine.held_until = now + crowding * self._rules.hold_rows * row_s
             self._waiting.append((engine.held_until, engine))
 
     def release(self, engine: Outbox, now: float) -> None:
-        self.held_s += now * len(engine.platoon) - sum(engine.platoon)
+        self.held_s += now * len(engine.batch) - sum(engine.batch)
         engine.flush()
 
     def release_due(self, now: float) -> float:

@@ -23,7 +23,6 @@ from shoal.wire.listing_messages import DevicePage, ListDevices, ListedDevice
 PAGE_DEVICES, PAGE_SLICES = 1000, 1000
 REMEMBERED = 10_000  # Offenders, and as many that rest.
 LONGEST_REST_S = 86_400  # Nobody hears of a worker that is stopped while it rests.
-UNNEEDED_S = 60
 
 # By the field of a listed device that shows it.
 _ATTRIBUTES = {
@@ -127,7 +126,7 @@ class Register:
         seats, seat, names = self._seats, np.array([each.seat for each in devices], int), self.slice_names
         idles_s = (now - seats.called_at[seat]).astype(int).tolist()
         page = [
-            ListedDevice(device.id, _state(device, idle_s, now), idle_s=idle_s)
+            ListedDevice(device.id, _state(device, now), idle_s=idle_s)
             for device, idle_s in zip(devices, idles_s, strict=True)
         ]
         for field in details & _ATTRIBUTES.keys():
@@ -167,7 +166,7 @@ def seen(device: ConnectedDevice) -> Sighting:
     return Sighting(device.id, device.name, device.owner, device.address, device.domain, device.release)
 
 
-def _state(device: ConnectedDevice, idle_s: int, now: float) -> str:
+def _state(device: ConnectedDevice, now: float) -> str:
     if device.leaving:
         return "leaving"
     if device.state is _ABSENT or device.leases.expired(now):
@@ -175,5 +174,5 @@ def _state(device: ConnectedDevice, idle_s: int, now: float) -> str:
     if device.state in IN_DOUBT:
         return "slow"
     if device.proven:
-        return "unneeded" if device.is_replaceable and idle_s >= UNNEEDED_S else "serving"
+        return "serving" if device.need.is_needed else "unneeded"
     return "loading" if device.grant and device.grant.slots else "idle"

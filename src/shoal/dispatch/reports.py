@@ -10,7 +10,7 @@ from shoal.dispatch import limits
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.health import COUNTING, IN_DOUBT
 from shoal.dispatch.duties import Duties
-from shoal.dispatch.lessor import Lessor
+from shoal.dispatch.lease_manager import LeaseManager
 from shoal.dispatch.outbox import Link
 from shoal.dispatch.planning.gauge import waits_s
 from shoal.dispatch.planning.planner import Planner
@@ -23,17 +23,17 @@ def devices_a_report(dispatchers: int) -> int:
 
 
 class Reports:
-    def __init__(self, lessor: Lessor, planner: Planner, rules: Rules) -> None:
+    def __init__(self, lease_manager: LeaseManager, planner: Planner, rules: Rules) -> None:
         self.epoch = 0
         self.market: Link | None = None  # Whichever last showed the newest epoch.
         self.led_at = -math.inf  # When it last reported to a market that can place devices.
         self._confirms_only = False
-        self._lessor, self._planner, self._rules = lessor, planner, rules
+        self._lease_manager, self._planner, self._rules = lease_manager, planner, rules
 
     @property
     def _map_epoch(self) -> int:
         """A dispatcher that has just started has met no market, but its map shows who was deposed."""
-        return self._lessor.duties.epoch if self._lessor.duties else 0
+        return self._lease_manager.duties.epoch if self._lease_manager.duties else 0
 
     def follow(self, market: Link, lead: Lead, now: float) -> None:
         is_needless = lead.stands_in and self.market and lead.epoch == self.epoch
@@ -43,14 +43,14 @@ class Reports:
         if self.market:
             self.market.close()
         self.market, self.epoch, self._confirms_only = market, lead.epoch, False
-        self._lessor.changed = set(self._lessor.devices)
+        self._lease_manager.changed = set(self._lease_manager.devices)
         self.send(now)
 
     def take_grants(self, market: Link, grants: Grants, now: float) -> None:
         if market is self.market and self.epoch >= self._map_epoch:
             self._confirms_only = grants.confirms_only
             for grant in grants.grants:
-                self._lessor.grant(grant, (self.epoch, grants.serial), now)
+                self._lease_manager.grant(grant, (self.epoch, grants.serial), now)
 
     def notice(self, device: ConnectedDevice, now: float) -> None:
         answering, slow = (
@@ -60,12 +60,12 @@ class Reports:
         call_s, change = sum(astuple(device.pace.speed)), self._rules.speed_change
         if device.reported[:2] != (answering, slow) or not 1 / change < device.reported[2] / call_s < change:
             device.reported = answering, slow, call_s
-            self._lessor.changed.add(device.id)
+            self._lease_manager.changed.add(device.id)
 
     def send(self, now: float) -> None:
-        devices = self._lessor.devices
-        changed, self._lessor.changed = self._lessor.changed, set()
-        turned_away, self._lessor.turned_away = self._lessor.turned_away, {}
+        devices = self._lease_manager.devices
+        changed, self._lease_manager.changed = self._lease_manager.changed, set()
+        turned_away, self._lease_manager.turned_away = self._lease_manager.turned_away, {}
         demand: Counter[tuple[int, str]] = Counter()
         draining_demand: list[tuple[int, str, float]] = []
         waits: list[tuple[int, str, float]] = []
@@ -73,10 +73,10 @@ class Reports:
             pool, slices = policy.pool, policy.pool.layer.slices
             asked = {(cell, slices[at].hash): pool.demand.item(at) for at in np.flatnonzero(pool.demand)}
             demand.update(asked)
-            if self._lessor.duties and version != self._lessor.duties.serving:
+            if self._lease_manager.duties and version != self._lease_manager.duties.serving:
                 draining_demand += [(*slot, float(pieces)) for slot, pieces in asked.items()]
             pool.demand.fill(0)
-            units = waits_s(pool, now) / pool.lineup.unit_s
+            units = waits_s(pool, now) / pool.ranking.unit_s
             waits += [(cell, slices[at].hash, units.item(at)) for at in np.flatnonzero(units)]
         if self.market:
             # What the market knows of one that has redialled is of a connection that has ended.
@@ -88,7 +88,7 @@ class Reports:
                 waits=waits,
                 turned_away=turned_away,
                 draining_demand=draining_demand,
-                is_partial=bool(self._lessor.changed),
+                is_partial=bool(self._lease_manager.changed),
             )
             self.market.send(report)
             if not self._confirms_only:
@@ -96,14 +96,14 @@ class Reports:
 
     def _describe_some(self, devices: list[ConnectedDevice], now: float) -> list[DeviceReport]:
         """As many as one report may hold: those at work first, and then those that list the least."""
-        duties, room = self._lessor.duties, limits.HASHES_A_REPORT
+        duties, room = self._lease_manager.duties, limits.HASHES_A_REPORT
         described: list[DeviceReport] = []
         for device in sorted(devices, key=lambda device: (not device.proven, len(device.shelf.marks))):
             if duties and room > 0 and len(described) < devices_a_report(duties.dispatcher_count):
                 room -= len(device.shelf.marks) + len(device.grant.slots if device.grant else ())
                 described.append(self._describe(device, duties, now))
             else:
-                self._lessor.changed.add(device.id)
+                self._lease_manager.changed.add(device.id)
         return described
 
     def _describe(self, device: ConnectedDevice, duties: Duties, now: float) -> DeviceReport:
@@ -121,7 +121,7 @@ class Reports:
             ],
             answering=answering,
             leaving=device.leaving,
-            barred_s=self._lessor.bars.left_s(device.id, now),
+            barred_s=self._lease_manager.bars.left_s(device.id, now),
             speed=device.pace.speed,
             name=device.name,
             owner=device.owner,

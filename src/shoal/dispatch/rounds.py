@@ -11,7 +11,7 @@ from shoal.dispatch import limits
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.health import COUNTING, IN_DOUBT, TAKING_CALLS, Event, Patience, State
 from shoal.dispatch.judging.results import Results
-from shoal.dispatch.lessor import Lessor
+from shoal.dispatch.lease_manager import LeaseManager
 from shoal.dispatch.planning.planner import Planner
 from shoal.dispatch.planning.pool import Pool
 from shoal.dispatch.reports import Reports
@@ -24,14 +24,19 @@ class Rounds:
     def __init__(
         self,
         seats: Seats,
-        lessor: Lessor,
+        lease_manager: LeaseManager,
         planner: Planner,
         results: Results,
         reports: Reports,
         patience: Patience,
         rules: Rules,
     ) -> None:
-        self._seats, self._lessor, self._planner, self._results = seats, lessor, planner, results
+        self._seats, self._lease_manager, self._planner, self._results = (
+            seats,
+            lease_manager,
+            planner,
+            results,
+        )
         self._reports, self._patience, self._rules = reports, patience, rules
         self._greeting: dict[Session, None] = {}
         self._sessions: dict[ConnectedDevice, Session] = {}
@@ -55,7 +60,7 @@ class Rounds:
     def visit(self, next_in_s: float, now: float) -> None:
         seats, rules = self._seats, self._rules
         quiet_s = now - np.maximum(seats.heard_at, self._patience.stalled_until)
-        are_late = np.abs(quiet_s - self._lessor.heartbeat_s - rules.round_s) < rules.round_s / 2
+        are_late = np.abs(quiet_s - self._lease_manager.heartbeat_s - rules.round_s) < rules.round_s / 2
         if np.count_nonzero(are_late & seats.taken) > max(3, rules.roll_call_share * len(self._sessions)):
             if now > self._roll_call_until:
                 self._round_ends_at, self._unvisited = now, []
@@ -68,7 +73,7 @@ class Rounds:
                 self._look_after(device, now)
 
     def _begin_round(self, quiet_s: Floats, now: float) -> None:
-        rules, seats, heartbeat_s = self._rules, self._seats, self._lessor.heartbeat_s
+        rules, seats, heartbeat_s = self._rules, self._seats, self._lease_manager.heartbeat_s
         self._rounds, self._round_ends_at = self._rounds + 1, now + rules.round_s
         for session in [each for each in self._greeting if each.opened_at < now - rules.greeting_timeout_s]:
             session.refuse("the greeting took too long", limits.RETRY_AFTER_S, now)
@@ -87,7 +92,7 @@ class Rounds:
     def _look_after(self, device: ConnectedDevice, now: float) -> None:
         # A connection outlives its leases, so that a device that wakes learns what became of its calls.
         heard_at = self._seats.heard_at.item(device.seat)
-        if now - heard_at > max(3 * self._lessor.lease_s, self._rules.call_timeout_s):
+        if now - heard_at > max(3 * self._lease_manager.lease_s, self._rules.call_timeout_s):
             self._sessions[device].refuse("the device was silent for too long", 0.0, now)
         elif not device.pace.timed:
             if device.ping and now - device.ping[1] > self._rules.call_timeout_s:
@@ -99,10 +104,10 @@ class Rounds:
             self._results.review_owed(device, now)
             leases = device.leases
             unproven = len(device.proven) < len(leases.by_hash)
-            device.outdated |= device.was_barred and not self._lessor.bars.left_s(device.id, now)
+            device.outdated |= device.was_barred and not self._lease_manager.bars.left_s(device.id, now)
             if device.outdated or (unproven and not device.owed) or (leases.expired(now) and leases.by_hash):
                 device.outdated = False
-                self._lessor.reconcile(device, now)
+                self._lease_manager.reconcile(device, now)
             self._watch_silence(device, now - max(heard_at, self._patience.stalled_until), now)
             device.grade(now)
             is_probed = device.state in TAKING_CALLS and self._keep_measured(device, now)
@@ -120,7 +125,7 @@ class Rounds:
 
     def _watch_silence(self, device: ConnectedDevice, quiet_s: float, now: float) -> None:
         rules, lags = self._rules, device.conduct.pong_s
-        is_unheard = quiet_s > 1.5 * self._lessor.heartbeat_s + rules.round_s
+        is_unheard = quiet_s > 1.5 * self._lease_manager.heartbeat_s + rules.round_s
         if is_unheard:
             device.on(Event.SILENT, now)
         if not lags and self._is_watched(device, quiet_s, now):
@@ -140,17 +145,17 @@ class Rounds:
             return True
         if quiet_s <= self._rules.thin_quiet_s:
             return False
-        return now < self._roll_call_until or any(map(self._is_thin, self._lessor.holders[device]))
+        return now < self._roll_call_until or any(map(self._is_thin, self._lease_manager.holders[device]))
 
     def _is_thin(self, pool: Pool) -> bool:
-        return pool.lineup.strength < self._rules.thin_holders * len(pool.layer.slices) and bool(
-            pool.lineup.holders
+        return pool.ranking.strength < self._rules.thin_holders * len(pool.layer.slices) and bool(
+            pool.ranking.holders
         )
 
     def _keep_measured(self, device: ConnectedDevice, now: float) -> bool:
         """Returns whether it has probes to come."""
-        holders, idle_s = self._lessor.holders[device], now - self._seats.called_at.item(device.seat)
-        if device.state in IN_DOUBT and idle_s > self._lessor.heartbeat_s * (
+        holders, idle_s = self._lease_manager.holders[device], now - self._seats.called_at.item(device.seat)
+        if device.state in IN_DOUBT and idle_s > self._lease_manager.heartbeat_s * (
             2 << min(device.conduct.pardons, 4)
         ):
             # There has been no work to try it on, and there might be none while it does not count.
@@ -169,5 +174,5 @@ class Rounds:
         if idle_s > self._rules.least_patience_s:
             device.pace.probes_left -= 1
             holder = next(iter(holders.values()))
-            self._lessor.probe(holder, sorted(holder.slices)[: holder.pool.layer.max_pieces], now)
+            self._lease_manager.probe(holder, sorted(holder.slices)[: holder.pool.layer.max_pieces], now)
         return True

@@ -57,12 +57,12 @@ class Rules:
     crowding_rows: float = 0.05
     crowding_gain: float = 0.1
     clock_drift: float = 2e-4  # Seconds a second, between two machines.
-    # Then the three rules above move to these, so that rows share calls, and answers wait for their platoons.
+    # Then the three rules above move to these, so that rows share calls, and answers wait for their batches.
     crowded_stretch: float = 1.6
     crowded_queue_weight: float = 0.5
     crowded_call_cost_rows: float = 2.0
     hold_rows: float = 0.7
-    platoon_jobs: int = 10
+    most_batched_answers: int = 10
 
     # Rows also share calls once frames lie unread for this share of an idle row's time; wholly at twice that.
     behind_rows: float = 0.5

@@ -13,10 +13,8 @@ from functools import partial
 from msgspec.structs import asdict
 
 from shoal.cluster.library import Library
-from shoal.cluster.process.event_log import events
-from shoal.cluster.role import Role
 from shoal.dispatch import _kernels, clock, limits
-from shoal.dispatch.bouncer import Bouncer
+from shoal.dispatch.ban_enforcer import BanEnforcer
 from shoal.dispatch.devices.blocks import Block, Blocks
 from shoal.dispatch.devices.domains import Domains
 from shoal.dispatch.devices.handshake import Venue
@@ -33,6 +31,8 @@ from shoal.dispatch.ticker import Ticker
 from shoal.dispatch.unstored import Unstored
 from shoal.ledger.writer import CreditWriter
 from shoal.model.experts import expert
+from shoal.process.event_log import events
+from shoal.process.role import Role
 from shoal.store import cadence
 from shoal.store.base import StoreAway
 from shoal.wire import peers, sockets
@@ -77,8 +77,8 @@ class DispatcherService:
         self._has_map = False
         dispatcher.register.on_verdict = log_verdict
         self._standbys: dict[tuple[int, Process], peers.Dialer] = {}
-        self._bouncer = Bouncer(lambda: role.bans)
-        role.on_bans = lambda: self._bouncer.on_bans(clock.now())
+        self._ban_enforcer = BanEnforcer(lambda: role.bans)
+        role.on_bans = lambda: self._ban_enforcer.on_bans(clock.now())
 
     def on_map(self, cluster: ClusterMap) -> None:
         duties = Duties(self._role.name, cluster, lambda version: self._role.library.model(version).manifest)
@@ -112,7 +112,7 @@ class DispatcherService:
         elif not self._has_map:  # It can't yet tell its own fronts, and the device soon dials again.
             session.close()
             session.on_close(now)
-        self._bouncer.watch(session, address, now)
+        self._ban_enforcer.watch(session, address, now)
         return DeviceListener(session, block, self.ticker)
 
     async def commit_forever(self, unstored: Unstored) -> None:

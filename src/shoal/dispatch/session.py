@@ -11,7 +11,7 @@ from shoal.dispatch.devices.handshake import Handshake, TurnedAway, Venue
 from shoal.dispatch.devices.shelf import Shelf
 from shoal.dispatch.judging.credit import Credit
 from shoal.dispatch.judging.results import Results
-from shoal.dispatch.lessor import Lessor
+from shoal.dispatch.lease_manager import LeaseManager
 from shoal.dispatch.register import Sighting, seen
 from shoal.errors import BadInput
 from shoal.wire import frames, messages
@@ -24,7 +24,7 @@ class Session:
         connection: Connection,
         domain: str,
         shared_chatter: Allowance,
-        lessor: Lessor,
+        lease_manager: LeaseManager,
         results: Results,
         credit: Credit,
         venue: Venue,
@@ -35,9 +35,11 @@ class Session:
         self.address = ""
         self.opened_at, self.closed = now, False
         self._connection, self._domain, self._venue, self._on_change = connection, domain, venue, on_change
-        self._lessor, self._results, self._credit = lessor, results, credit
+        self._lease_manager, self._results, self._credit = lease_manager, results, credit
         most, per_s = limits.CONNECTION_CHATTER
-        self._own_chatter = Allowance(most, per_s + limits.CHATTER_A_HEARTBEAT / lessor.heartbeat_s, now)
+        self._own_chatter = Allowance(
+            most, per_s + limits.CHATTER_A_HEARTBEAT / lease_manager.heartbeat_s, now
+        )
         self._shared_chatter, self._renewed_at, self._held_heartbeats = shared_chatter, now, 0.0
         self._handshake = Handshake(venue, connection)
         self._parts = bytearray()  # The end of the next claim.
@@ -67,13 +69,15 @@ class Session:
             self.refuse(str(error)[:200], limits.RETRY_AFTER_S, now)
 
     def turn_away(self, turned: TurnedAway, now: float) -> None:
-        self._lessor.turned_away[turned.who] = turned.cause
+        self._lease_manager.turned_away[turned.who] = turned.cause
         if self.device:
-            self._lessor.register.on_banned(seen(self.device), turned.refusal.reason, was_connected=True)
+            self._lease_manager.register.on_banned(
+                seen(self.device), turned.refusal.reason, was_connected=True
+            )
         elif hello := turned.hello:
             labels = hello.name or "", hello.owner or ""
             offender = Sighting(turned.who, *labels, self.address, self._domain, hello.release)
-            self._lessor.register.on_banned(offender, turned.refusal.reason, was_connected=False)
+            self._lease_manager.register.on_banned(offender, turned.refusal.reason, was_connected=False)
         self._end(turned.refusal, now)
 
     def refuse(self, reason: str, retry_after_s: float | None, now: float) -> None:
@@ -92,16 +96,18 @@ class Session:
             self.closed, self._parts = True, bytearray()
             self._on_change(self)
         if self.device:
-            self._lessor.remove(self.device, now)
+            self._lease_manager.remove(self.device, now)
 
     def _admit(self, hello: messages.Hello, now: float) -> None:
-        lessor = self._lessor
-        device = self.device = lessor.admit(hello, self._connection, self._domain, now)
+        lease_manager = self._lease_manager
+        device = self.device = lease_manager.admit(hello, self._connection, self._domain, now)
         device.address = self.address
         self._on_change(self)
         self._credit.describe(device.id, hello.name, hello.owner)
         device.say(
-            messages.Welcome(lessor.heartbeat_s, lessor.lease_s, self._venue.cluster, takes_parts=True)
+            messages.Welcome(
+                lease_manager.heartbeat_s, lease_manager.lease_s, self._venue.cluster, takes_parts=True
+            )
         )
         device.send_ping(now)
 
@@ -126,47 +132,49 @@ class Session:
                 self._credit.tell(device, "claims_deferred", claim.id)
                 return
         if not self._credit.judge(device, claim):
-            self._lessor.on_lie(device, now, "a wrong or forged claim")
+            self._lease_manager.on_lie(device, now, "a wrong or forged claim")
 
     def _on_control(self, device: ConnectedDevice, message: messages.FromDevice, now: float) -> bool:
         """Returns whether it answers something that the dispatcher sent."""
-        lessor = self._lessor
+        lease_manager = self._lease_manager
         match message:
-            case messages.Heartbeat() if now >= self._renewed_at + self._held_heartbeats * lessor.heartbeat_s:
+            case messages.Heartbeat() if (
+                now >= self._renewed_at + self._held_heartbeats * lease_manager.heartbeat_s
+            ):
                 self._renewed_at, self._held_heartbeats = now, 0.0
                 # Leases that ran out end before the term restarts, and the device is told so.
                 lapsed = device.leases.expired(now)
                 if lapsed:
-                    lessor.reconcile(device, now)
+                    lease_manager.reconcile(device, now)
                 device.leases.renew(now)
-                holders = lessor.holders[device].values()
-                device.is_replaceable = bool(holders) and all(holder.is_replaceable for holder in holders)
-                device.say(messages.Renewal(device.take_fates(), device.is_replaceable))
+                holders = lease_manager.holders[device].values()
+                device.need.review(bool(holders) and all(holder.is_replaceable for holder in holders), now)
+                device.say(messages.Renewal(device.take_fates(), unneeded=not device.need.is_needed))
                 if lapsed:
-                    lessor.reconcile(device, now)
+                    lease_manager.reconcile(device, now)
             case messages.Pong(nonce):
                 return self._on_pong(device, nonce, now)
             case messages.Holdings():
                 before, device.shelf = device.shelf, Shelf(message)
-                lessor.changed.add(device.id)
+                lease_manager.changed.add(device.id)
                 device.needs_a_visit()
                 if device.shelf.marks != before.marks:
                     self._spend(limits.NEW_HOLDINGS_UNITS, now)
-                    lessor.reconcile(device, now)
+                    lease_manager.reconcile(device, now)
             case messages.Decline(call):
                 return self._results.on_decline(device, call, now)
             case messages.Goodbye(rests) if not device.leaving:
                 device.leaving, device.rests = True, rests
-                lessor.reconcile(device, now)
+                lease_manager.reconcile(device, now)
                 self._credit.flush(device)
             case messages.Hello():
                 raise BadInput("a connection has only one hello")
         return False
 
     def _on_pong(self, device: ConnectedDevice, nonce: int, now: float) -> bool:
-        if device.sounding and device.sounding[0] == nonce:
-            sounded_at, device.sounding = device.sounding[1], None
-            self._results.on_sounding(device, now - sounded_at)
+        if device.path_ping and device.path_ping[0] == nonce:
+            pinged_at, device.path_ping = device.path_ping[1], None
+            self._results.on_path_pong(device, now - pinged_at)
             return True
         if device.ping is None or device.ping[0] != nonce:
             return False
@@ -175,7 +183,7 @@ class Session:
         if was_timed:
             self._results.on_pong(device, pinged_at, now)
         elif device.pace.timed:
-            self._lessor.reconcile(device, now)
+            self._lease_manager.reconcile(device, now)
         else:
             device.send_ping(now)
         return True

@@ -59,7 +59,8 @@ class Ticker:
         inbox, self._inbox, dispatcher, now = self._inbox, [], self._dispatcher, clock.now()
         if self.failure.done():
             return
-        self._note_lag(len(inbox), now)
+        frames = len(inbox)
+        self._note_lag(frames, now)
         try:
             self._take(inbox, now)
             dispatcher.tick(now)
@@ -71,8 +72,8 @@ class Ticker:
             return
         # If the last turn had only just ended, these frames came while it ran, on average halfway.
         follows = now - self._ended_at < self._ended_at - self._began_at
-        self._frames += len(inbox)
-        self._frames_s += len(inbox) * (ticked_at - ((self._began_at + now) / 2 if follows else now))
+        self._frames += frames
+        self._frames_s += frames * (ticked_at - ((self._began_at + now) / 2 if follows else now))
         self._began_at, self._ended_at = now, ended_at
         self._plan_next(dispatcher.due_at, now)
 
@@ -128,10 +129,3 @@ class Ticker:
             source.on_close(now)
         else:
             self._dispatcher.on_link_closed(source)
-
-    def _note_waits(self, frames: int, began_at: float, worked_s: float) -> None:
-        # If the last turn has only just ended, these frames came while it ran, on average halfway.
-        follows = began_at - self._ended_at < self._ended_at - self._began_at
-        self._frames += frames
-        self._frames_s += frames * (worked_s + follows * (began_at - self._began_at) / 2)
-        self._began_at, self._ended_at = began_at, clock.now()

@@ -1,12 +1,12 @@
 from functools import partial
 
-from shoal.cluster.role import Role, run_role
 from shoal.engine.drafter import Drafter
 from shoal.engine.drafts.background import ModelDrafter
 from shoal.engine.drafts.lookup import LookupDrafter
 from shoal.engine.drafts.small_model import SmallModel
 from shoal.engine.service import main
 from shoal.model.format import Model
+from shoal.process.role import Role, run_role
 
 
 def choose_drafter(role: Role) -> Drafter:

@@ -75,8 +75,8 @@ class DraftState:
         self.is_open = False  # The drafter has been told of the chat.
         self.guesser: Guesser | None = None
         self.chances: dict[int, float] = {}  # Of the drafts on the tape, by position.
-        self.allowance = 0.0  # For the present stride. Its fraction is carried to the next.
-        self.count = 0  # How many that stride has.
+        self.allowance = 0.0  # For the present decode. Its fraction is carried to the next.
+        self.count = 0  # How many that decode has.
         self.record = GuessRecord()
 
 
@@ -86,16 +86,16 @@ class Timing(msgspec.Struct, gc=False):
     released_at: float  # When its last token left. Infinite before the first.
     release_at: float = math.inf  # When its next one will, if that is checked.
     checked_at: float | None = None
-    stride_start: tuple[float, int] = 0.0, 0  # When its newest real token set out, and how many were sampled.
-    usual_stride_s: float = 0.0  # The engine's, at that time.
-    last_gap_s: float = 0.0  # Its last stride, divided by that stride's burst.
+    decode_start: tuple[float, int] = 0.0, 0  # When its newest real token set out, and how many were sampled.
+    usual_decode_s: float = 0.0  # The engine's, at that time.
+    last_gap_s: float = 0.0  # Its last decode, divided by that decode's burst.
     mean_burst: float = 1.0
 
 
 class Chat:
     """While it runs, sequence.settled <= fed <= tape.drafted, and its passes end at `fed` without a hole.
 
-    `read_until` stays as it was when the chat was let in. Admission feeds it up to `feed_until`, which is
+    `prefill_until` stays as it was when the chat was let in. Admission feeds it up to `feed_until`, which is
     the same, except in batch work: there each token of the reply waits for admission too.
     """
 
@@ -110,6 +110,7 @@ class Chat:
             request.temperature,
             request.top_p,
             request.options,
+            most_tokens=None if request.may_go_on else self.most_tokens,
         )
         self.sampler.doubts.shown = sequence.known
         self.listeners: dict[Recipient, int] = {}  # Each with the number of reply tokens that it has.
@@ -120,7 +121,7 @@ class Chat:
         self.turn = Turn()
         self.new_tokens = 0  # Those that had no KV when it joined its queue, or was let in.
         self.cached_tokens = 0
-        self.read_until = 0  # Passes before this position are the prompt's.
+        self.prefill_until = 0  # Passes before this position are the prompt's.
         self.feed_until = 0
         self.said_read = 0  # How far its listeners know it to be read.
         self.made = 0  # How many tokens have passed their check, with those that its constraint holds.
@@ -152,7 +153,7 @@ class Chat:
         return self.sampler.ends(self.tape.picks[-1].token, self.tape.sampled - 1)
 
     @property
-    def unread_tokens(self) -> int:
+    def uncomputed_tokens(self) -> int:
         """Before it is let in: how many have no KV."""
         return self.sequence.known - self.sequence.settled
 
@@ -181,7 +182,9 @@ class Chat:
     def say_progress(self) -> None:
         """So that a front can tell a slow prompt, or a reply in doubt, from one that stops its engines."""
         reached = self.made + self.wasted
-        read_tokens = reached if reached > self.tape.checked else min(self.sequence.settled, self.read_until)
+        read_tokens = (
+            reached if reached > self.tape.checked else min(self.sequence.settled, self.prefill_until)
+        )
         if read_tokens > self.said_read:
             self.said_read = read_tokens
             self.say_started(read_tokens)

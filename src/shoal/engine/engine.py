@@ -25,7 +25,17 @@ from shoal.engine.watchers import Watchers
 from shoal.model.text.body import REVISION
 from shoal.model.text.options import Options
 from shoal.model.text.request import samples_as_before
-from shoal.wire.chat_messages import Bulletin, Changes, Failed, Load, Mirror, Start, Stop, ToEngine, Watch
+from shoal.wire.chat_messages import (
+    Changes,
+    Failed,
+    GossipMessage,
+    Load,
+    Mirror,
+    Start,
+    Stop,
+    ToEngine,
+    Watch,
+)
 from shoal.wire.cluster_map import Cell
 from shoal.wire.row_messages import Attach, FromDispatcher
 
@@ -44,6 +54,7 @@ class Engine:
         self._rules = rules
         self._routes = Routes()
         self._chats = chats = Chats(kv_bytes, rules, self._routes, drafter, wake)
+        self.limp = chats.pace.limp
         scheduler = chats.scheduler
         self._budget, self._jobs = scheduler.budget, scheduler.jobs
         self._peers: dict[Link, Peer] = {}
@@ -54,7 +65,7 @@ class Engine:
         self._reviewed_at: float | None = None
         self._busy = self._stranded_s = 0.0
         self.schedule, self.update = scheduler.schedule, scheduler.update
-        self.ready, self.prompts_due_at = scheduler.ready, scheduler.prompts_due_at
+        self.ready, self.prefill_due_at = scheduler.ready, scheduler.prefill_due_at
         self._handlers: dict[type, Callable[[Link, Any, float], None]] = {
             Start: self._on_start,
             Stop: chats.stop,
@@ -65,7 +76,7 @@ class Engine:
             Watch: self._on_watch,
             Load: self._on_load,
             Changes: self._on_changes,
-            Bulletin: self._on_bulletin,
+            GossipMessage: self._on_gossip,
         }
 
     def add_version(self, version: Version) -> None:
@@ -90,7 +101,7 @@ class Engine:
 
     def on_engine(self, name: str, link: Link) -> None:
         self._chats.mirrors.links[name] = link
-        link.send(Watch(bulletins=False, takes_changes=True))
+        link.send(Watch(gossip=False, takes_changes=True))
 
     def on_close(self, link: Link, now: float) -> None:
         if peer := self._peers.pop(link, None):
@@ -109,10 +120,10 @@ class Engine:
 
     def release(self, now: float) -> float:
         """Sends the tokens whose time has come. Returns when there will be more to do unasked."""
-        outlet = self._chats.outlet
-        if outlet.due_at <= now:
-            outlet.release_due(now)
-        return min(outlet.due_at, self.ready.look_at_parked(now)) if self.ready.parked else outlet.due_at
+        output = self._chats.output
+        if output.due_at <= now:
+            output.release_due(now)
+        return min(output.due_at, self.ready.look_at_parked(now)) if self.ready.parked else output.due_at
 
     def tick(self, now: float, busy: float = 0.0) -> None:
         """Every TICK_S. `busy` is the share of its processors' time that the process has just used."""
@@ -141,7 +152,7 @@ class Engine:
             busy=self._busy,
             of_idle=self._budget.slowdown,
             is_holding=self._budget.is_holding,
-            stride_s=chats.pace.stride_s,
+            decode_s=chats.pace.decode_s,
             is_slow=chats.pace.is_slow,
             lacks_memory=admission.lacks_memory,
             idle_layer_s=self._gauge.row_s,
@@ -156,6 +167,7 @@ class Engine:
             ],
             stalled=sorted({chat.version.id for chat in chats.by_key.values() if chat.waiting_for}),
             batch_chats=len(chats.by_key) - len(chats.interactive),
+            limps=self.limp.is_bad,
         )
 
     def metrics(self) -> dict[str, float]:
@@ -201,6 +213,6 @@ class Engine:
     def _on_watch(self, link: Link, watch: Watch, now: float) -> None:
         self._watchers.add(link, watch, self.load())
 
-    def _on_bulletin(self, link: Link, bulletin: Bulletin, now: float) -> None:
+    def _on_gossip(self, link: Link, message: GossipMessage, now: float) -> None:
         if link not in self._others:
-            self._watchers.pass_on(bulletin)
+            self._watchers.pass_on(message)

@@ -9,10 +9,10 @@ from dataclasses import dataclass
 @dataclass(frozen=True, kw_only=True)
 class Rules:
     # A step.
-    pass_tokens: int = 32
-    prompt_budget_s: float = 0.01  # Of one batch of prompts.
-    inline_replies_s: float = 0.005  # A batch that is quicker than this is not worth a thread's hand-off.
-    inline_prompts_s: float = 0.0005  # Less, since replies wait for what runs on the event loop.
+    chunk_tokens: int = 32  # Chunked prefill: a prompt goes through the layers in passes of this size.
+    prefill_budget_s: float = 0.01  # Of one batch of prompts.
+    inline_decode_s: float = 0.005  # A batch that is quicker than this is not worth a thread's hand-off.
+    inline_prefill_s: float = 0.0005  # Less, since replies wait for what runs on the event loop.
     most_unchecked_tokens: int = 64
 
     # Admission.
@@ -36,14 +36,15 @@ class Rules:
     full_slowdown: float = (
         2.5  # For prompts, it is also full once replies take so many times their idle time.
     )
-    least_idle_stride_s: float = 0.025  # No reader minds a few times this.
+    least_idle_decode_s: float = 0.025  # No reader minds a few times this.
     least_believed: float = 0.1  # Beside replies, this share of the capacity that dispatchers report counts,
     most_of_seen: float = 4.0  # and so many times what the fleet has lately carried.
     kept_share: float = 0.9  # Of what an engine spends. The rest is dealt anew, so that shares even out.
     long_of_replies: float = 0.5  # However full it is, long prompts get so many tokens for each of a reply,
     lasting_of_replies: float = 3.0  # or so many once their queue lasts, unless the devices are full,
     batch_of_replies: float = 0.02  # and batch work so many.
-    flight_units: float = 5.0  # A prompt's time in flight at each layer. Its last check takes two more.
+    flight_units: float = 5.0  # A prompt's time in flight at each layer,
+    check_units: float = 25.0  # and after the last, until the slowest of its many checks is in.
 
     # Waiting for others.
     unheard_s: float = 2.0  # A front that only stalled is soon back, so its chats outlast its link.
@@ -56,7 +57,7 @@ class Rules:
     paced: bool = True
     longest_first_delay_s: float = 1.0  # Whatever the fleet did lately. Later tokens may wait twice that.
     checked_quantile: float = 0.995
-    buffer_strides: float = 32.0  # The most that a reply's buffer holds, beyond the time of a check.
+    buffer_decodes: float = 32.0  # The most that a reply's buffer holds, beyond the time of a check.
     pace_memory: float = 0.9  # What is left of the pace after each review,
     pace_range: float = 1.3  # though it stays within this factor of what was last measured.
     least_stretch: float = 0.03  # By this share, tokens leave more slowly than they are made.
@@ -65,18 +66,21 @@ class Rules:
     most_stretch: float = 0.4  # up to this.
     stretch_credit: float = 0.05
     stretch_memory: float = 0.99
-    first_burst_strides: float = 1.5  # Where drafts bring tokens in bursts, the delays grow by these,
-    burst_strides: float = 6.0
+    first_burst_decodes: float = 1.5  # Where drafts bring tokens in bursts, the delays grow by these,
+    burst_decodes: float = 6.0
     burst_stretch: float = 0.09  # and the gap by this share.
-    longest_stride_s: float = 3.0  # That counts for those delays.
+    longest_decode_s: float = 3.0  # That counts for those delays.
     ending_haste: float = 8.0  # A reply that is all checked leaves at so many times its usual pace.
 
     # Drafts.
     most_drafts: int = 6
     least_bar: float = 0.05  # The chance that a whole chain is right, on an idle fleet.
+    loaded_bar: float = 0.36  # Less likely drafts yield only what they cost, and make bursts longer.
+    bar_loads: tuple[float, float] = 0.2, 0.45  # Between these, the least bar grows to that.
     split_trunk_share: float = 1 / 100  # With so light a trunk, each draft has its own job,
     split_load: float = 0.75  # while dispatchers' load and the engine's are below this,
     split_slowdown: float = 2.5  # and a pass takes under so many times an idle one.
+    split_growth: float = 1.7  # It begins only with room for that load to grow by this factor.
     computing_share: float = 1 / 8  # Once the trunk's batch takes this share of the devices' time,
     computing_chats: int = 2  # there are drafts only with so few chats.
 
@@ -88,12 +92,13 @@ class Rules:
     most_unsent_bytes: int = 16 << 20
     most_copies_again: int = 4  # A mirror that is short of memory would lose the chat for ever.
 
-    # Evening out the engines' strides.
+    # Evening out the engines' decodes.
     slow_lateness: float = 0.06  # Beyond this, fronts spare the engine,
     moving_lateness: float = 0.12  # and beyond this, its replies move to their mirrors:
-    moving_gain: float = 0.5  # each stride, this share of them times the excess.
-    most_lateness: float = 0.4  # Relief shows two strides later, so more would overshoot.
-    lateness_strides: float = 4.0  # Its memory.
+    moving_gain: float = 0.5  # each decode, this share of them times the excess.
+    most_lateness: float = 0.4  # Relief shows two decodes later, so more would overshoot.
+    lateness_decodes: float = 4.0  # Its memory.
+    limping_decodes: float = 2.0  # An engine that has limped badly for so long gives all its replies away.
 
 
 TICK_S = 0.1  # Every other one is a review.
@@ -116,7 +121,7 @@ FELT_S = 1.0  # Frames and replies take at least so long to show a change.
 REMEMBERED_S = 30.0  # Of how fast chats end and prompts are read. A backlog of this length is logged.
 LEAST_SAMPLES, MOST_SAMPLES = 32, 1024  # That an estimate rests on.
 FADING = 0.95  # What is left of a running mean after each batch, or each review.
-PAUSE_STRIDES = 4  # A freeze holds up every chat at once, so no median hides it. It counts as only so many.
+PAUSE_DECODES = 4  # A freeze holds up every chat at once, so no median hides it. It counts as only so many.
 USUAL_OVER_LUCKY = 1.5  # An idle fleet's time for a row, over its quickest,
 QUICKEST_FADES = 1.0001  # which grows by this with each answer.
 

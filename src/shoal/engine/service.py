@@ -7,8 +7,7 @@ from collections.abc import Callable
 from functools import partial
 from time import monotonic, process_time
 
-from shoal.cluster.engine_plan import EnginePlan, has_wide_trunk, plan_engines
-from shoal.cluster.role import Role
+from shoal.config.engine_plan import EnginePlan, has_wide_trunk, plan_engines
 from shoal.cores import unpin
 from shoal.engine.drafter import Drafter
 from shoal.engine.drafts.lookup import LookupDrafter
@@ -20,8 +19,9 @@ from shoal.engine.run.batch import Batch, compute
 from shoal.engine.run.cpu import CpuRunner
 from shoal.engine.troubles import Troubles
 from shoal.engine.version import Version
+from shoal.process.role import Role
 from shoal.wire import peers
-from shoal.wire.chat_messages import Bulletin, Changes, Load, ToEngine
+from shoal.wire.chat_messages import Changes, GossipMessage, Load, ToEngine
 from shoal.wire.cluster_map import ClusterMap, Process
 from shoal.wire.row_messages import FromDispatcher
 
@@ -53,6 +53,7 @@ class EngineService:
         accepts = ToEngine | FirstCopy | NextCopy
         take = Inboxes(self._on_message, self._on_close).add
         await peers.serve(role.settings.listen, role.peer_port, role.security, accepts, take, take)
+        self._watching = asyncio.create_task(self._engine.limp.watch_forever())
         while self._crash is None:
             began, cpu_s = monotonic(), process_time()
             await asyncio.sleep(TICK_S)
@@ -112,7 +113,12 @@ class EngineService:
         on_open = partial(self._engine.on_engine, process.name)
         address = process.host, process.port, self._role.security
         return peers.Dialer(
-            *address, Holds | Load | Changes | Bulletin, self._on_message, on_open, self._on_close, PATIENCE_S
+            *address,
+            Holds | Load | Changes | GossipMessage,
+            self._on_message,
+            on_open,
+            self._on_close,
+            PATIENCE_S,
         )
 
     def _dial_dispatcher(self, process: Process) -> peers.Dialer:
@@ -145,10 +151,10 @@ class EngineService:
         self._outgoing.is_due = True
         try:
             if self._replies.is_free and (batch := engine.schedule(True, now)):
-                self._run(batch, self._replies, rules.inline_replies_s)
+                self._run(batch, self._replies, rules.inline_decode_s)
             if self._prompts.is_free and (batch := engine.schedule(False, now)):
                 self._outgoing.flush()  # Replies' rows don't wait for it.
-                self._run(batch, self._prompts, rules.inline_prompts_s)
+                self._run(batch, self._prompts, rules.inline_prefill_s)
             due_at = engine.release(now)
         except Exception as error:
             # A batch that is lost would leave its chats hanging. A restart moves them to their mirrors.
@@ -159,7 +165,7 @@ class EngineService:
         if engine.ready.replies and self._replies.is_free:
             due_at = now
         if self._prompts.is_free:
-            due_at = min(due_at, engine.prompts_due_at())
+            due_at = min(due_at, engine.prefill_due_at())
         if due_at <= now:
             self._step_soon()
         elif due_at < self._alarm_at:

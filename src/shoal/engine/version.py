@@ -2,7 +2,7 @@ import logging
 from collections.abc import Iterable
 from itertools import takewhile
 
-from shoal.cluster.engine_plan import has_wide_trunk
+from shoal.config.engine_plan import has_wide_trunk
 from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.text.fields import RequestError

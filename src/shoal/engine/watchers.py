@@ -8,7 +8,7 @@ import itertools
 from msgspec.structs import astuple
 
 from shoal.engine.link import Link
-from shoal.wire.chat_messages import Bulletin, Changes, Load, Watch
+from shoal.wire.chat_messages import Changes, GossipMessage, Load, Watch
 
 WHOLE_REPORTS = 4  # So many watchers get the whole load each time, in turn.
 # These fields change all the time, and some watchers need them no sooner than with a whole load.
@@ -50,12 +50,12 @@ class Watchers:
             if link in wholes or not watch.takes_changes:
                 link.send(load)
             else:
-                link.send(for_fronts if watch.bulletins else for_others)
+                link.send(for_fronts if watch.gossip else for_others)
 
-    def pass_on(self, bulletin: Bulletin) -> None:
+    def pass_on(self, message: GossipMessage) -> None:
         for link, watch in self.watches.items():
-            if watch.bulletins:
-                link.send(bulletin)
+            if watch.gossip:
+                link.send(message)
 
     def _changes(self, load: Load, unhurried: set[str]) -> Changes:
         fields = enumerate(zip(Load.__struct_fields__, astuple(self._last), astuple(load), strict=True))

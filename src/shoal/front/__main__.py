@@ -1,4 +1,4 @@
-from shoal.cluster.role import run_role
 from shoal.front.server import main
+from shoal.process.role import run_role
 
 run_role("front", main)

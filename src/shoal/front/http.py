@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+from http import HTTPStatus
 from typing import TypeVar
 
 import msgspec
@@ -9,7 +10,6 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
-from shoal.cluster.process.logs import without_quotes
 from shoal.errors import BadInput
 from shoal.front import errors
 from shoal.front.errors import ApiError
@@ -17,6 +17,7 @@ from shoal.front.sites import Sites
 from shoal.model.format import Damaged
 from shoal.model.text.fields import MAX_BODY_BYTES, RequestError
 from shoal.patience import patience
+from shoal.process.logs import without_quotes
 from shoal.store.base import StoreAway
 from shoal.tracebacks import drop_locals
 
@@ -41,6 +42,20 @@ log.addFilter(without_quotes)
 def json_response(body: object, status: int = 200, headers: dict[str, str] | None = None) -> web.Response:
     data = msgspec.json.encode(body)
     return web.Response(body=data, status=status, headers=headers, content_type="application/json")
+
+
+def as_last_response(error: ApiError) -> bytes:
+    """For a connection that aiohttp never sees."""
+    body = msgspec.json.encode(error.body())
+    headers = error.headers() | {
+        "Content-Type": "application/json",
+        "Content-Length": str(len(body)),
+        "Connection": "close",
+        "Access-Control-Allow-Origin": "*",
+        "Access-Control-Expose-Headers": _EXPOSED_HEADERS,
+    }
+    lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+    return f"HTTP/1.1 {error.status} {HTTPStatus(error.status).phrase}\r\n{lines}\r\n".encode() + body
 
 
 def bearer_key(request: web.Request) -> str:

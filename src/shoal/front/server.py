@@ -10,24 +10,20 @@ from collections.abc import AsyncIterator
 from aiohttp import web
 
 from shoal.chores import Chores
-from shoal.cluster.forwarding import Forwarding
-from shoal.cluster.public.port import IDLE_CONNECTION_S, PublicPort
-from shoal.cluster.relay import Relay
-from shoal.cluster.role import Role
-from shoal.cluster.secrets import admin_key
 from shoal.cluster.stores import is_embedded
+from shoal.config.secrets import admin_key
 from shoal.errors import BadInput
 from shoal.front import http, pages
 from shoal.front.accounts.admin import AdminRoutes
+from shoal.front.accounts.attestations import Attestations
 from shoal.front.accounts.credits import Credits
-from shoal.front.accounts.deeds import Deeds
 from shoal.front.accounts.keys import Accounts
 from shoal.front.accounts.quotas import Quotas
 from shoal.front.accounts.usage import Usage
 from shoal.front.accounts.volunteer_keys import VolunteerKeys
 from shoal.front.collector import collect_forever
-from shoal.front.engines.bulletins import Bulletins
 from shoal.front.engines.chat import ChatSurroundings
+from shoal.front.engines.gossip import Gossip
 from shoal.front.engines.isolation import Isolation
 from shoal.front.engines.links import Engines
 from shoal.front.errors import ApiError
@@ -36,7 +32,8 @@ from shoal.front.ids.checkpoints import Checkpoints
 from shoal.front.ids.records import Records
 from shoal.front.jobs.requester import Requester
 from shoal.front.jobs.service import Jobs
-from shoal.front.queue.line import Line
+from shoal.front.queue.line import Line, no_turn
+from shoal.front.relay import Relay
 from shoal.front.requests.admission import Admission
 from shoal.front.requests.completions import Completions
 from shoal.front.requests.prompts import Prompts
@@ -46,6 +43,9 @@ from shoal.front.status import devices
 from shoal.front.status.devices import DeviceRoutes
 from shoal.front.status.reports import ReadRoutes
 from shoal.front.traffic import Traffic
+from shoal.ingress.forwarding import Forwarding
+from shoal.ingress.port import IDLE_CONNECTION_S, PublicPort
+from shoal.process.role import Role
 from shoal.store import cadence
 from shoal.store.base import StoreAway
 from shoal.wire.cluster_map import ClusterMap
@@ -70,10 +70,10 @@ class Front:
         self._store = store = role.open_store()
         self._traffic = traffic = Traffic()
         self._engines = engines = Engines(role.settings.name, role.security)
-        self._bulletins = Bulletins(role.name, engines)
+        self._gossip = Gossip(role.name, engines)
         unsaved_dir = role.settings.dir / "unsaved"
-        self._answers = answers = Answers(store, unsaved_dir, self._bulletins.heirs, self._gather)
-        self._bulletins.on_bequest = answers.inherit
+        self._answers = answers = Answers(store, unsaved_dir, self._gossip.heirs, self._gather)
+        self._gossip.on_bequest = answers.inherit
         self._checkpoints = checkpoints = Checkpoints(store, role.name)
         accounts = Accounts(store, role.settings.api_keys, role.secret("api keys"), lambda: role.bans)
         self._records = Records(store, self._gather)
@@ -81,7 +81,7 @@ class Front:
         prompts = Prompts(role.library, engines)
         role.load_versions(prompts.load)
         quotas = Quotas(self._usage.add, role.counts)
-        around = ChatSurroundings(engines, self._bulletins, traffic, Chores())
+        around = ChatSurroundings(engines, self._gossip, traffic, Chores())
         self._isolation = isolation = Isolation(role, engines, store)
         admission = Admission(role, around, self._records, answers, checkpoints, prompts, quotas, isolation)
         self._versions = admission.versions
@@ -91,14 +91,15 @@ class Front:
         )
         self._completions = Completions(role, around, accounts, self._replies, quotas, line)
         requester = Requester(role, accounts, quotas, self._replies)
-        self._jobs = Jobs(role, store, accounts, self._bulletins, requester, self._obstacle)
+        self._jobs = Jobs(role, store, accounts, self._gossip, requester, self._obstacle)
         self._completions.accept_job = self._jobs.responses.accept
         credits = Credits(store, lambda: role.bans)
-        self._deeds = Deeds(store, credits, role.secret("cluster id"))
+        self._attestations = Attestations(store, credits, role.secret("cluster id"))
 
         self._accounts = accounts
         self._port = PublicPort(Forwarding(role.settings.trusted_proxies, None), self._has_key)
         self._port.should_accept, self._is_ready = self._should_accept, False
+        self._port.refusal = self._refuse_unheard
         app = web.Application(middlewares=[self._port.pace, http.openai_errors])
         app[http.SITES] = self._sites = Sites(role.settings)
         app.on_response_prepare.extend([http.add_common_headers, self._close_if_draining])
@@ -108,7 +109,7 @@ class Front:
         app.add_routes(self._reports.routes())
         app.add_routes(DeviceRoutes(role, admin, credits).routes())
         app.add_routes(credits.routes())
-        app.add_routes(self._deeds.routes())
+        app.add_routes(self._attestations.routes())
         app.add_routes(admin.routes())
         app.add_routes(VolunteerKeys(role, store, accounts, credits).routes())
         app.add_routes(Relay(role).routes())
@@ -176,9 +177,14 @@ class Front:
             at_s < time.monotonic() - READY_KEPT_S for at_s in self._role.counts.held.values("ready at")
         )
 
+    def _refuse_unheard(self) -> bytes:
+        error = no_turn()
+        self._traffic.outcomes[error.code] += 1
+        return http.as_last_response(error)
+
     def _has_key(self, request: web.Request) -> bool:
         """Such a request has its account's limits instead of its address's. The operator's list has none."""
-        if request.path == devices.PATH:
+        if request.path in (devices.PATH, devices.OFFENDERS_PATH):
             with contextlib.suppress(BadInput):  # Its route says what is wrong with the secret.
                 return self._admin.may_know(http.bearer_key(request))
         return request.match_info.route in self._replying and self._accounts.may_know(
@@ -199,7 +205,7 @@ class Front:
     async def _tick(self) -> None:
         await asyncio.sleep(TICK_S)
         self._traffic.tick(self._engines.work_tokens)
-        self._bulletins.tick(self._traffic.window(), time.monotonic())
+        self._gossip.tick(self._traffic.window(), time.monotonic())
         self._completions.tick(time.monotonic())
         self._line.tick(time.monotonic())
         self._reports.tick()
@@ -218,7 +224,7 @@ class Front:
                 with contextlib.suppress(StoreAway, ApiError):
                     await self._answers.sweep(time.time(), elapsed_s)
                     await self._checkpoints.sweep(steady_s)
-                    await self._deeds.sweep(steady_s)
+                    await self._attestations.sweep(steady_s)
                     await self._jobs.storage.sweep(steady_s)
 
     async def _drain(self) -> None:

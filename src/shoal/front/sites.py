@@ -10,7 +10,7 @@ from collections.abc import Iterable
 from urllib.parse import urlsplit
 
 from shoal.addresses import forwarded_for, is_loopback, read_address
-from shoal.cluster.settings import Settings
+from shoal.config.settings import Settings
 from shoal.front.errors import ApiError
 
 # No stranger can register a name that ends so, nor one without a dot.

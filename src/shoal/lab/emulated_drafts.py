@@ -16,7 +16,6 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from shoal.cluster.library import Library
-from shoal.cluster.role import Role, run_role
 from shoal.engine import service
 from shoal.engine.drafter import Guess, Offer
 from shoal.model.arithmetic import Floats
@@ -25,6 +24,7 @@ from shoal.model.format import Model
 from shoal.model.reference import run_experts
 from shoal.model.trunk.forward import KVCache, Trunk
 from shoal.model.trunk.sampling import sample
+from shoal.process.role import Role, run_role
 from shoal.wire.chat_messages import Start
 
 NICENESS = 19  # The oracle runs on what the coordinator leaves.

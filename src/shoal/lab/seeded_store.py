@@ -6,10 +6,10 @@ from http import HTTPStatus
 
 from aiohttp import web
 
-from shoal.cluster.origin.slice_routes import FILE
 from shoal.errors import BadInput
 from shoal.model.format import Manifest
 from shoal.model.toy_slices import ToySlice, is_seeded
+from shoal.origin.slice_routes import FILE
 
 
 def seeded_store(manifest: Manifest) -> web.Application:

@@ -144,9 +144,9 @@ class Balances:
         self._store, self._cpu_share, self._shown = store, cpu_share, shown
         self._rested_at = 0.0
         self._reading = asyncio.Lock()
-        self._pages = Turns(self._answer_pages, lanes=1, stoppable=True)
-        self._devices = Turns(self._answer_devices, lanes=1, stoppable=True)
-        self._rankings = Turns(self._answer_rankings, lanes=1, stoppable=True)
+        self._pages = Turns(self._answer_pages, slots=1, stoppable=True)
+        self._devices = Turns(self._answer_devices, slots=1, stoppable=True)
+        self._rankings = Turns(self._answer_rankings, slots=1, stoppable=True)
         self._reads_begun = 0
         self._view: BalanceView | None = None
         self._view_number = 0

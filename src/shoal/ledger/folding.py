@@ -43,7 +43,7 @@ ROUND_S = 120.0
 RETRY_S = 5.0
 MAX_FOLD_BYTES = 4 << 20
 MAX_CONFLICTS = 20
-CALLS_AT_ONCE, LARGE_AT_ONCE = 8, 2  # A run or a shard may take milliseconds to decode.
+CALLS_AT_ONCE, LARGE_AT_ONCE = 8, 2  # A batch, run or shard may take milliseconds to decode.
 DEVICES_A_TURN = 4096  # Of the event loop, which the market shares.
 
 T = TypeVar("T")
@@ -78,10 +78,9 @@ class Folder:
         conflicts = 0
         while conflicts < MAX_CONFLICTS:  # A fold that succeeds leaves fewer batches of earlier rounds.
             head, revision = await settled_head(self._store)
-            batches = await self._seal_batches(clock.round)
-            if batches:
+            if days := by_day(await self._seal_batches(clock.round), today):
                 head.serial += 1
-                day, earliest = min(by_day(batches, today).items())
+                day, earliest = min(days.items())
                 head.fold = await self._plan(head, earliest, day)
             else:
                 head.floor_s = max(head.floor_s, clock.horizon_s)
@@ -116,19 +115,21 @@ class Folder:
             return record.value if record else None
 
         sealed = await for_each(keys, lambda key: update(self._store, key, same_value))
-        found = _in_turns(zip(keys, sealed, strict=True), CALLS_AT_ONCE)
+        found = _in_turns(zip(keys, sealed, strict=True), LARGE_AT_ONCE)
         return {key: decode(record, CreditBatch) async for key, record in found if record}
 
     async def _plan(self, head: Head, batches: dict[str, CreditBatch], day: str) -> Fold:
-        united = await unite_batches(self._store, batches.values(), head)
+        """Empties `batches` one by one, since freeing them all at once would hold the loop."""
+        keys = list(batches)
+        united = await unite_batches(self._store, map(batches.pop, keys), head)
         counts: dict[str, Count] = {}
 
         async def count(run: bytes) -> None:
-            pieces = united.runs[run]
+            pieces = united.runs.pop(run)
             count_run(counts, run, pieces, await read_run(self._store, run), pieces)
 
         await for_each(united.runs, count, LARGE_AT_ONCE)
-        return Fold(list(batches), day, counts, united.labels)
+        return Fold(keys, day, counts, united.labels)
 
     async def _forget_runs(self, floor_s: int) -> None:
         async for key, _ in scan_all(self._store, records.RUNS, page=16):
@@ -162,7 +163,7 @@ def by_day(batches: dict[str, CreditBatch], today: str) -> dict[str, dict[str, C
 
 async def unite_batches(store: Store, batches: Iterable[CreditBatch], head: Head) -> CreditBatch:
     united = CreditBatch()
-    async for batch in _in_turns(batches, CALLS_AT_ONCE):
+    async for batch in _in_turns(batches, LARGE_AT_ONCE):
         united.absorb(batch)
     united.runs = {
         run: held for run, held in united.runs.items() if await read_stamp(store, run) >= head.floor_s
@@ -202,7 +203,7 @@ async def _carry_out(store: Store, head: Head, fold: Fold, revision: int) -> Non
     # A batch that is gone was deleted below, after its pieces had reached their runs.
     batches = await for_each(fold.batches, store.get)
     united = await unite_batches(store, (decode(record, CreditBatch) for record in batches), head)
-    await for_each(united.runs, lambda run: _extend_run(store, run, united.runs[run]), LARGE_AT_ONCE)
+    await for_each(united.runs, lambda run: _extend_run(store, run, united.runs.pop(run)), LARGE_AT_ONCE)
     devices = defaultdict(list)
     async for device in _in_turns({**fold.counts, **fold.labels}, DEVICES_A_TURN):
         devices[head.shard_of(device)].append(device)

@@ -12,6 +12,7 @@ from shoal.market.book import FIRST_COPY, is_first_copy
 from shoal.market.catalogue import Slot
 from shoal.market.cover import Cover
 from shoal.market.devices import Device, Holding
+from shoal.market.downloads import DEFERRED
 from shoal.market.holdings import FleetHoldings
 from shoal.market.roster import Roster
 from shoal.market.volunteers import OriginTurn, Volunteers
@@ -94,7 +95,7 @@ class Allocator:
             for device, cell in review.emigrants(holdings):
                 self._emigrate(device, cell, now)
             for move in review.gather_hot_slices(holdings, self._samples):
-                if holdings.downloads.admits(0.0):
+                if holdings.downloads.admits(DEFERRED):
                     self._move(*move, now)
 
     def _take_turns(self, now: float, thawed: bool) -> None:
@@ -106,7 +107,7 @@ class Allocator:
             ceiling = self._ceiling()
             hurry = rolling_out or is_first_copy(ceiling)
             turn = volunteers.peek(hurry)
-            if turn is None or not holdings.downloads.admits(ceiling):
+            if turn is None or not holdings.downloads.admits(ceiling, turn.device):
                 break
             if gathering and turn.device.size_class < holdings.catalogue.layer_slices.bit_length():
                 break
@@ -169,7 +170,7 @@ class Allocator:
             if slot.info.hash not in device.cached:
                 if loading and not holdings.roomy:
                     break
-                if not loading and not self._admits(slot, prices.item(slot.index), thawed):
+                if not loading and not self._admits(slot, prices.item(slot.index), thawed, device):
                     self.volunteers.refuse(device, now)
                     break
                 loading = True
@@ -180,7 +181,7 @@ class Allocator:
             self.volunteers.offer_span(turn)
         holdings.recount(device, now)
 
-    def _admits(self, slot: Slot, price: float, thawed: bool = True) -> bool:
+    def _admits(self, slot: Slot, price: float, thawed: bool = True, device: Device | None = None) -> bool:
         """While chats wait for capacity, any download is urgent. But a rollout goes before all except the
         slots that are short of holders."""
         holdings, book = self._holdings, self._holdings.book
@@ -188,7 +189,7 @@ class Allocator:
             price = max(price, holdings.rules.urgent_price)
         behind_rollout = book.filling and not (slot.filling or slot.coming_heat or book.few[slot.index])
         deferred = (behind_rollout or not thawed) and not is_first_copy(price)
-        return holdings.downloads.admits(0.0 if deferred else price)
+        return holdings.downloads.admits(DEFERRED if deferred else price, device)
 
     def _trade(self, turn: OriginTurn, now: float) -> None:
         """Swap one of the device's slices for a slot that is worth clearly more."""

@@ -41,6 +41,7 @@ class Network:
     present: int = 0
     trusted: int = 0
     newcomers_loading: int = 0
+    claimed_bytes_per_s: float = 0.0  # The sum of its downloads' claims.
     strikes: float = 0.0  # Newcomers that took a slice and never served it. Decays.
     losses: float = 0.0  # Members that have just gone silent. Decays.
     lost_at: float = 0.0

@@ -4,7 +4,7 @@ No link speed is assumed. A download claims what its link was seen to take, or e
 
 A first copy starts at once, on the largest device that is free or can be spared. It is duplicated when
 another device would finish it sooner, and any download that stalls is replaced. During a rollout, downloads
-that serve neither it nor a thin slice get only the spare share. If several proven devices stall and nobody
+that serve neither it nor a thin slice get only a quarter of it. If several proven devices stall and nobody
 advances, the origin is taken to be down, and only one urgent download at a time starts, to test it. A device
 gets one slice at a time, unless the origin could send the whole model in 2 s. A cold start waits a little for
 devices that fit a layer.
@@ -27,6 +27,7 @@ ECHO_S = 1.0  # Until a pause has reached its device.
 MAX_RUNNING = 4000
 OUTAGE_WITNESSES = 8  # When this many trusted devices stall and nobody advances, the origin is to blame.
 OUTAGE_MEMORY_S = 120.0
+DEFERRED = -math.inf  # In place of a price.
 
 
 class Downloads:
@@ -53,15 +54,19 @@ class Downloads:
         """What each awaited download can count on."""
         return self.origin_bytes_per_s / max(1, self._firsts or len(self.running) - self.paused)
 
-    def admits(self, price: float) -> bool:
+    def admits(self, price: float, device: Device | None = None) -> bool:
+        rules, origin = self._rules, self.origin_bytes_per_s
         if self.origin_down:
-            return not self._trying and price >= self._rules.urgent_price
+            return not self._trying and price >= rules.urgent_price
         if is_first_copy(price):
             return True
-        share = self._rules.urgent_share if price >= self._rules.urgent_price else self._rules.spare_share
         if self.paused or len(self.running) >= MAX_RUNNING:
             return False
-        return self._claimed < share * self.origin_bytes_per_s
+        if price >= rules.urgent_price:
+            return self._claimed < rules.urgent_share * origin
+        if device and device.network.claimed_bytes_per_s >= rules.network_share * origin:
+            return False
+        return self._claimed < (rules.deferred_share if price == DEFERRED else rules.spare_share) * origin
 
     def expected_s(self, device: Device, slot: Slot) -> float:
         """On the device's own link. 0 if nothing is known."""
@@ -86,7 +91,8 @@ class Downloads:
         loaded_bytes = min(device.loaded_bytes, info.size_bytes) if device.loading == info.hash else 0
         if download is None:
             began_at = None if loaded_bytes or holding.paused else now
-            self._begin(device, Download(holding, not device.trusted, loaded_bytes, now, began_at))
+            download = Download(holding, device.network, not device.trusted, loaded_bytes, now, began_at)
+            self._begin(device, download)
         elif loaded_bytes > download.loaded_bytes and not holding.paused:
             download.advance(loaded_bytes, now)
             self._advanced_at = now
@@ -133,7 +139,7 @@ class Downloads:
 
     def _end(self, device: Device, download: Download, now: float, roomy: bool) -> None:
         del self.running[device]
-        self._claimed -= download.claim
+        self._set_claim(download, 0.0)
         self._firsts -= download.first
         self.paused -= download.holding.paused
         device.network.newcomers_loading -= download.newcomer
@@ -155,7 +161,11 @@ class Downloads:
 
     def _book(self, device: Device, download: Download) -> None:
         claim = 0.0 if download.holding.paused or device.stalled else self._link_claim(device, download)
+        self._set_claim(download, claim)
+
+    def _set_claim(self, download: Download, claim: float) -> None:
         self._claimed += claim - download.claim
+        download.network.claimed_bytes_per_s += claim - download.claim
         download.claim = claim
 
     def _link_claim(self, device: Device, download: Download) -> float:

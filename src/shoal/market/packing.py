@@ -1,15 +1,15 @@
 """Fits one copy of each of some slots into some devices.
 
 The largest slices go first, each where room is tightest, or else each where it is widest. With slices of
-several sizes, that can miss a way to fill a fleet to the brim, which `brim.py` then looks for.
+several sizes, that can miss a way to fill a fleet to the brim, which `exact_fit.py` then looks for.
 """
 
 from bisect import bisect_left, insort
 from collections import Counter, defaultdict
 
-from shoal.market.brim import fill_to_the_brim
 from shoal.market.catalogue import Slot
 from shoal.market.devices import LIVE, Device
+from shoal.market.exact_fit import fit_exactly
 
 Plan = dict[Device, list[Slot]]
 
@@ -65,7 +65,7 @@ def _share(slots: list[Slot], rooms: dict[Device, int]) -> dict[Device, Counter[
             shares[devices[at]][size] += 1
         else:
             return shares
-    counts = fill_to_the_brim(tuple(Counter(sizes).most_common()), tuple(rooms.values()))
+    counts = fit_exactly(tuple(Counter(sizes).most_common()), tuple(rooms.values()))
     if counts is None:
         return None
     return {device: Counter(its) for device, its in zip(devices, counts, strict=True)}

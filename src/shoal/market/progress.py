@@ -3,7 +3,7 @@
 from collections import deque
 from dataclasses import dataclass, field
 
-from shoal.market.devices import Holding
+from shoal.market.devices import Holding, Network
 
 SAMPLES, SAMPLE_S = 3, 0.9
 
@@ -11,6 +11,7 @@ SAMPLES, SAMPLE_S = 3, 0.9
 @dataclass(slots=True)
 class Download:
     holding: Holding
+    network: Network  # On which it began.
     newcomer: bool
     loaded_bytes: int
     advanced_at: float

@@ -15,8 +15,11 @@ class Rules:
     demand_floor: float = 0.5  # Times the mean demand, so that cold slices are ready to become hot.
 
     urgent_price: float = 1.0  # From here on a slice is worth a move, and all of the origin.
+    # Of the origin: a download starts only while those that run take less.
     urgent_share: float = 0.95
-    spare_share: float = 0.25
+    spare_share: float = 0.9
+    network_share: float = 0.45  # A spare copy's also waits while those of its own network take this much.
+    deferred_share: float = 0.25  # For one that is better made later, such as after a rollout.
     gather_share: float = 0.03  # Of the time to send the model: a cold start's wait for the best links.
     late_factor: float = 1.25  # A first copy is duplicated by a device that would finish this much sooner.
     stall_s: float = 10.0

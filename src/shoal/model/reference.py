@@ -113,12 +113,14 @@ def generate(
     if resolved.seed is None:
         raise RequestError("the reference needs the request's 'seed'", "seed")
     sampling = resolved.seed, resolved.temperature, resolved.top_p, resolved.options.pack()
-    sampler = Sampler(vocabulary, len(resolved.prompt), *sampling, draw=sample_numpy)
+    most_tokens = resolved.prompt_tokens + resolved.max_tokens
+    sampler = Sampler(vocabulary, len(resolved.prompt), *sampling, sample_numpy, most_tokens)
     picks, tokens, digest = _picks(resolved, sampler, logits_after), list(resolved.prompt), FIRST_DIGEST
     while transcript.finish_reason is None:
-        token, digest, scores = next(picks)
-        tokens.append(token)
-        transcript.push(token, scores)
+        pick = next(picks)
+        tokens.append(pick.token)
+        transcript.push(pick.token, pick.scores)
+        digest = pick.digest or digest
     answer = transcript.answer(digest, 0)
     reply = tokens[resolved.prompt_tokens :]
     return Generated(reply, "".join(answer.pieces), answer.finish_reason, digest, answer)
@@ -128,9 +130,9 @@ def _picks(resolved: Resolved, sampler: Sampler, logits_after: Logits) -> Iterat
     """Each comes once it can't be taken back."""
     sequence, first = list(resolved.prompt), len(resolved.prompt)
     picks: list[Pick] = []
-    given = first
+    given, most_tokens = first, resolved.prompt_tokens + resolved.max_tokens
     while True:
-        known = sequence + sampler.dictated(len(sequence))[:-1]
+        known = sequence + sampler.dictated(len(sequence))[: most_tokens - len(sequence)][:-1]
         for logits in logits_after(known, len(sequence) - 1):
             try:
                 pick = sampler.pick(
@@ -143,9 +145,7 @@ def _picks(resolved: Resolved, sampler: Sampler, logits_after: Logits) -> Iterat
             picks.append(pick)
             sequence.append(pick.token)
         length = len(sequence)
-        is_over = length >= resolved.prompt_tokens + resolved.max_tokens or sampler.ends(
-            sequence[-1], length - 1
-        )
+        is_over = length >= most_tokens or sampler.ends(sequence[-1], length - 1)
         kept = length if is_over else sampler.doubts.kept(sequence, length)
         yield from picks[given - first : kept - first]
         given = max(given, kept)

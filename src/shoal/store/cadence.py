@@ -13,7 +13,10 @@ async def next_tick(period_s: float) -> None:
     await asyncio.sleep(-time.time() % period_s)
 
 
-async def rest(period_s: float) -> None:
-    """Between the rounds of a loop, which then come a period apart. One that ran late still gets a pause."""
+async def rest(period_s: float, phase: float = 0.0) -> None:
+    """Between the rounds of a loop, which then come a period apart. One that ran late still gets a pause.
+
+    `phase` is the share of the period by which they follow its multiples.
+    """
     least_s = period_s / 10
-    await asyncio.sleep(least_s + -(time.time() + least_s) % period_s)
+    await asyncio.sleep(least_s + (phase * period_s - time.time() - least_s) % period_s)

@@ -9,7 +9,7 @@ import asyncio
 import logging
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -71,8 +71,15 @@ class Election:
         """Who led when the store last answered."""
         return self._seat.name if self._seat else None
 
-    async def run(self, heir: Callable[[], str | None] = lambda: None) -> None:
-        """`heir` is asked while it leads, and names whoever should do so in its place."""
+    async def run(
+        self,
+        heir: Callable[[], str | None] = lambda: None,
+        rest: Callable[[float], Awaitable[None]] = asyncio.sleep,
+    ) -> None:
+        """`heir` is asked while it leads, and names whoever should do so in its place.
+
+        `rest` is a leader's pause. A follower counts its beats as time, so it always sleeps a whole one.
+        """
         complaint = None
         try:
             while True:
@@ -83,7 +90,7 @@ class Election:
                     if complaint != str(error):
                         complaint = str(error)
                         log.warning("the election waits: %s", complaint)
-                await asyncio.sleep(BEAT_S)
+                await (asyncio.sleep(BEAT_S) if self.epoch is None else rest(BEAT_S))
         finally:
             self._sure_until = 0.0
 
@@ -93,6 +100,8 @@ class Election:
                 await self._leave(Seat(self._seat.epoch, self._name, "", name))
             elif await self._hold(self._seat):
                 return
+        elif await self._sees_renewal():
+            return
         record = await self._store.get(KEY)
         seat = self._observe(record or await self._store.put_if_absent(KEY, self._encode_first_seat()))
         patience = TAKEOVER_BEATS if seat.heir in (None, self._name) else HEIR_AWAITED_BEATS
@@ -100,6 +109,17 @@ class Election:
             await self._hold(seat)
         elif self._quiet_beats >= patience:
             await self._hold(Seat(seat.epoch + 1, self._name, self._candidate))
+
+    async def _sees_renewal(self) -> bool:
+        """By the leader that it follows. A peek costs no write, but may be stale, so it proves no silence."""
+        seat, revision = self._seat, self._revision
+        if seat is None or revision is None or seat.candidate == self._candidate or self._quiet_beats:
+            return False
+        record = await self._store.peek(KEY)
+        if record and record.revision > revision and record.value == msgspec.json.encode(seat):
+            self._revision = record.revision
+            return True
+        return False
 
     def _encode_first_seat(self) -> bytes:
         return msgspec.json.encode(Seat(1, self._name, self._candidate))

@@ -147,8 +147,8 @@ class Guarded:
         if accepted is None or expected.traces() or expected.is_forced():
             return False
         seen = expected.witness.read()
-        record, restoring, has_counts = await asyncio.gather(
-            store.peek(mark.KEY), store.peek(RESTORING), self._seems_to_have_counts()
+        has_counts, record, restoring = await asyncio.gather(  # In this order they share one command.
+            self._seems_to_have_counts(), store.peek(mark.KEY), store.peek(RESTORING)
         )
         if record is None or restoring or not has_counts:
             return False

@@ -36,12 +36,13 @@ DIAL_S = 0.5  # An attempt that has no new connection by then is left, for one t
 RETRY_PAUSE_S = 0.1
 DRIVER_GRACE_S = 0.25
 WATCH_PRIMARY_S = 0.05
-# Each lane is a connection, so nothing waits in the driver's pool, where its time would be running.
-READ_LANES, PEEK_LANES, INSERT_LANES, OTHER_LANES = 8, 2, 8, 16
+# Each slot is a connection, so nothing waits in the driver's pool, where its time would be running.
+READ_SLOTS, PEEK_SLOTS, INSERT_SLOTS, OTHER_SLOTS = 8, 2, 8, 16
 BATCH_RECORDS, BATCH_BYTES = 512, 1 << 20
 DUPLICATE_KEY, IMMUTABLE_FIELD, DATABASE_DIFFERS_IN_CASE = 11000, 66, 13297
 NO_MAJORITY = 134, 187  # Of a read, at a new primary and at a deposed one.
 MAX_NAME_BYTES = 63
+LEAST_WIRE_VERSION = 25  # MongoDB 8.0's. An older one would serve, and fail only at a restore.
 BARRIERS = 1024  # Writes that meet at one document conflict, and MongoDB tries them again after pauses.
 FORCED_TAG = "shoal-forced-start"
 
@@ -112,7 +113,7 @@ class MongoStore:
                 retryReads=False,
                 connectTimeoutMS=2000,
                 heartbeatFrequencyMS=2500,
-                maxPoolSize=READ_LANES + PEEK_LANES + INSERT_LANES + OTHER_LANES,
+                maxPoolSize=READ_SLOTS + PEEK_SLOTS + INSERT_SLOTS + OTHER_SLOTS,
                 event_listeners=[self._dials, *options.pop("event_listeners", ())],
                 **options,
             )
@@ -124,10 +125,10 @@ class MongoStore:
         self._latest = self._records.with_options(read_concern=ReadConcern("linearizable"))
         self.before_retry: Callable[[str], Awaitable[None]] | None = None  # Of an insert, with its key.
         self._barriers = database["barriers"]
-        self._reads: Turns[str, Record | None] = self._turns(self._read, READ_LANES)
-        self._peeks: Turns[str, Record | None] = self._turns(self._peek, PEEK_LANES)
-        self._inserts: Turns[Document, bool] = self._turns(self._insert, INSERT_LANES)
-        self._others: Turns[Callable[[], Awaitable[Any]], Any] = self._turns(_call_each, OTHER_LANES)
+        self._reads: Turns[str, Record | None] = self._turns(self._read, READ_SLOTS)
+        self._peeks: Turns[str, Record | None] = self._turns(self._peek, PEEK_SLOTS)
+        self._inserts: Turns[Document, bool] = self._turns(self._insert, INSERT_SLOTS)
+        self._others: Turns[Callable[[], Awaitable[Any]], Any] = self._turns(_call_each, OTHER_SLOTS)
 
     async def get(self, key: str) -> Record | None:
         return await _persist(lambda: self._reads.ask(key, _share(key)))
@@ -270,8 +271,8 @@ class MongoStore:
         answer: T = await _persist(lambda: self._others.ask(attempt))
         return answer
 
-    def _turns(self, serve: Callable[[list[Q]], Awaitable[list[T]]], lanes: int) -> Turns[Q, T]:
-        return Turns(lambda questions: self._watch(serve(questions)), lanes)
+    def _turns(self, serve: Callable[[list[Q]], Awaitable[list[T]]], slots: int) -> Turns[Q, T]:
+        return Turns(lambda questions: self._watch(serve(questions)), slots)
 
     async def _watch(self, attempt: Awaitable[T]) -> T:
         """A frozen primary never answers, so it is left once there is another. A slow one is waited for.
@@ -297,7 +298,14 @@ class MongoStore:
                     await asyncio.wait([running], timeout=WATCH_PRIMARY_S)
         finally:
             self._dials.leave(running)
+        self._refuse_old_primary()
         return running.result()
+
+    def _refuse_old_primary(self) -> None:
+        """Its release is known only once a call has reached it. A load balancer has none."""
+        for server in self._client.topology_description.server_descriptions().values():
+            if server.is_writable and 0 < server.max_wire_version < LEAST_WIRE_VERSION:
+                raise StoreAway("the store needs MongoDB 8, and its primary is older: upgrade it")
 
     def _primary(self) -> object | None:
         servers = self._client.topology_description.server_descriptions()

@@ -37,8 +37,8 @@ class SqliteStore:
         self._connection: sqlite3.Connection | None = None
         self._inode = self._served = 0
         self._turn = sqlite_file.turn(self._path, BUSY_TIMEOUT_S)
-        self._reads: Turns[Work, Any] = Turns(partial(self._on_thread, self._read_all), lanes=1)
-        self._writes: Turns[Work, Any] = Turns(self._commit, lanes=1)
+        self._reads: Turns[Work, Any] = Turns(partial(self._on_thread, self._read_all), slots=1)
+        self._writes: Turns[Work, Any] = Turns(self._commit, slots=1)
 
     async def get(self, key: str) -> Record | None:
         return await self._read(lambda db: _get(db, key))

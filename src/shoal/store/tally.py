@@ -7,19 +7,21 @@ coordinator's folder. A store that lacks a write lacks all later ones, so its co
 import asyncio
 import contextlib
 import logging
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
 
 from shoal.durable import write_whole
 from shoal.store import summed
-from shoal.store.base import Record, Store, scan_all
+from shoal.store.base import Record, Store, scan_all, update
 from shoal.store.turns import Turns
 
 log = logging.getLogger(__name__)
 
 PREFIX = "tally/"
 SUFFIX = ".tally"
+OLD_FRONT, CLOSED = "front-0", b" upgraded"  # Where a front of 0.2.1 counts; an ending that it can't read.
 SAVE_PATIENCE_S = 1.0  # A coordinator whose own disk hangs goes on, like one whose disk is full.
 
 
@@ -37,10 +39,10 @@ class Tally:
         self.beats = beats
         self._store, self._path = store, folder / (process.rpartition("/")[2] + SUFFIX)
         self._prefix = f"{PREFIX}{coordinator}/"
-        self._key = self._prefix + self._path.stem
+        self._key = f"{self._prefix}of/{self._path.stem}"  # Not 0.2.1's key, which is closed one day.
         self._record: Record | None = None
         self._last: Count | None = None
-        self._turns: Turns[str, bool] = Turns(self._count, lanes=1)
+        self._turns: Turns[str, bool] = Turns(self._count, slots=1)
         self._saving: asyncio.Task[None] | None = None
         self._is_saved = True
 
@@ -51,7 +53,7 @@ class Tally:
     async def lacking(self) -> set[str]:
         """The identities under which a process of this coordinator counted a write that the store lacks."""
         seen = self._seen()
-        stored = {key: int(record.value) async for key, record in scan_all(self._store, self._prefix)}
+        stored = {key: _number(record) async for key, record in scan_all(self._store, self._prefix)}
         return {each.store for each in seen if stored.get(each.key, 0) < each.count}
 
     async def seems_whole(self, identity: str) -> bool:
@@ -59,7 +61,7 @@ class Tally:
         seen = [each for each in self._seen() if each.store == identity]
         stored = await asyncio.gather(*(self._store.peek(each.key) for each in seen))
         return all(
-            record and int(record.value) >= each.count for each, record in zip(seen, stored, strict=True)
+            record and _number(record) >= each.count for each, record in zip(seen, stored, strict=True)
         )
 
     def _seen(self) -> list[Count]:
@@ -70,7 +72,7 @@ class Tally:
         identity, last = identities[-1], self._last
         while True:
             record, self._record = self._record or await self._store.put_if_absent(self._key, b"0"), None
-            count = int(record.value) + 1
+            count = _number(record) + 1
             if last and last.store == identity and count <= last.count:
                 return [False] * len(identities)
             if await self._store.cas(self._key, record.revision, value := b"%d" % count):
@@ -89,6 +91,19 @@ class Tally:
             if self._is_saved:
                 log.error("cannot save %s: %s", self._path, error)
             self._is_saved = False
+
+
+async def close_old_fronts(store: Store, coordinators: Iterable[str]) -> None:
+    """No front of 0.2.1 confirms a write after this, not even one that slept and still trusts the store."""
+    for name in coordinators:
+        key = f"{PREFIX}{name}/{OLD_FRONT}"
+        record = await store.get(key) or await store.put_if_absent(key, b"0" + CLOSED)
+        if not record.value.endswith(CLOSED):
+            await update(store, key, lambda count: count.removesuffix(CLOSED) + CLOSED)
+
+
+def _number(record: Record) -> int:
+    return int(record.value.removesuffix(CLOSED))
 
 
 def _read(path: Path) -> Count | None:

@@ -9,18 +9,18 @@ A = TypeVar("A")
 
 
 class Turns(Generic[Q, A]):
-    """`serve` answers a batch of questions, in their order. Up to `lanes` batches are served at once.
+    """`serve` answers a batch of questions, in their order. Up to `slots` batches are served at once.
 
     Nobody waits for a batch to fill. A caller that leaves before its turn costs nothing, and one that
-    leaves later frees no lane, since the work goes on. If `stoppable`, it stops once no caller is left.
+    leaves later frees no slot, since the work goes on. If `stoppable`, it stops once no caller is left.
     """
 
     def __init__(
-        self, serve: Callable[[list[Q]], Awaitable[list[A]]], lanes: int, stoppable: bool = False
+        self, serve: Callable[[list[Q]], Awaitable[list[A]]], slots: int, stoppable: bool = False
     ) -> None:
-        self._serve, self._max_lanes, self._stoppable = serve, lanes, stoppable
+        self._serve, self._max_slots, self._stoppable = serve, slots, stoppable
         self._waiting: dict[asyncio.Future[A], tuple[Q, float]] = {}
-        self._lanes: set[asyncio.Task[None]] = set()
+        self._slots: set[asyncio.Task[None]] = set()
         self._callers = 0
 
     async def ask(self, question: Q, share: float = 1.0) -> A:
@@ -28,23 +28,23 @@ class Turns(Generic[Q, A]):
         answer: asyncio.Future[A] = asyncio.get_running_loop().create_future()
         self._waiting[answer] = question, share
         self._callers += 1
-        if len(self._lanes) < self._max_lanes:
-            self._lanes.add(asyncio.create_task(self._drain()))
+        if len(self._slots) < self._max_slots:
+            self._slots.add(asyncio.create_task(self._drain()))
         try:
             return await answer
         finally:
             self._waiting.pop(answer, None)
             self._callers -= 1
-            while self._stoppable and self._lanes and not self._callers:
-                self._lanes.pop().cancel()
+            while self._stoppable and self._slots and not self._callers:
+                self._slots.pop().cancel()
 
     async def _drain(self) -> None:
-        lane = asyncio.current_task()
+        slot = asyncio.current_task()
         try:
             while self._waiting:
                 await self._answer(self._next_batch())
         finally:
-            self._lanes -= {lane}
+            self._slots -= {slot}
 
     def _next_batch(self) -> dict[asyncio.Future[A], Q]:
         batch: dict[asyncio.Future[A], Q] = {}

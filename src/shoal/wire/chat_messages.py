@@ -11,7 +11,7 @@ from shoal.wire.peers import Message
 class Watch(Message):
     """Asks for a `Load` now, and a few times a second from then on. Engines ask each other too."""
 
-    bulletins: bool = True  # Only fronts ask for these.
+    gossip: bool = True  # Only fronts ask for these.
     takes_changes: bool = False
 
 
@@ -86,7 +86,7 @@ class Load(Message):
     fullness: list[float] = msgspec.field(default_factory=list)  # Of each layer's uplinks.
     dispatchers_busy: dict[str, float] = msgspec.field(default_factory=dict)  # Only the busiest.
     # For evening out the engines:
-    stride_s: float = 0.0  # What a reply's pass has lately taken.
+    decode_s: float = 0.0  # What a reply's pass has lately taken.
     is_slow: bool = False  # That is clearly longer than at other engines.
     share: float = 0.0  # Unused.
     revision: int = 0  # Of what requests come to.
@@ -96,6 +96,7 @@ class Load(Message):
     stalled: list[str] = msgspec.field(default_factory=list)  # The versions whose chats wait for a slice.
     batch_chats: int = 0  # Running or waiting. The other counts and waits leave them out.
     of_idle: float = 0.0  # What its replies, if any, take at a layer, over what they would on an idle fleet.
+    limps: bool = False  # Its machine keeps it from running for much of the time.
 
 
 class Changes(Message):
@@ -160,11 +161,11 @@ class Failed(Message):
     taken_back: int = 0  # If "grammar": as in `Token`, with those that were still held.
 
 
-class Bulletin(Message):
+class GossipMessage(Message, tag="Bulletin"):
     """News for the other fronts. An engine passes it on, unread, to all that watch it."""
 
     data: bytes
 
 
-ToEngine = Watch | Start | Mirror | Stop | Bulletin
-FromEngine = Load | Changes | Queued | Started | Token | Waiting | Failed | Bulletin
+ToEngine = Watch | Start | Mirror | Stop | GossipMessage
+FromEngine = Load | Changes | Queued | Started | Token | Waiting | Failed | GossipMessage

@@ -7,24 +7,35 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from shoal.version import ARITHMETIC_REVISION, __version__
-from shoal.wire.messages import ID_CHARS, PROTOCOL, Challenge, Deed, Hello, Holdings, KeyRequest, Signature
+from shoal.wire.messages import (
+    ID_CHARS,
+    PROTOCOL,
+    Attestation,
+    Challenge,
+    Hello,
+    Holdings,
+    KeyRequest,
+    Signature,
+)
 
 
 class Credentials:
     def __init__(self, private_key: str) -> None:
         self._key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(private_key))
         self.public_key = self._key.public_key().public_bytes_raw().hex()
-        self.deed: Deed | None = None
+        self.attestation: Attestation | None = None
 
     @property
     def id(self) -> str:
-        return device_id(self.public_key, self.deed)
+        return device_id(self.public_key, self.attestation)
 
     def hello(
         self, budget_bytes: int, holdings: Holdings, name: str | None = None, owner: str | None = None
     ) -> Hello:
         program = __version__, ARITHMETIC_REVISION
-        return Hello(PROTOCOL, self.public_key, budget_bytes, holdings, name, owner, self.deed, *program)
+        return Hello(
+            PROTOCOL, self.public_key, budget_bytes, holdings, name, owner, self.attestation, *program
+        )
 
     def sign(self, url: str, challenge: Challenge, relay: str = "") -> Signature:
         """It covers what was dialled, so a cluster that passes on another's challenge gains nothing."""
@@ -35,8 +46,12 @@ class Credentials:
         return KeyRequest(self.public_key, nonce, self._key.sign(_key_statement(url, device, nonce)).hex())
 
 
-def device_id(public_key: str, deed: Deed | None = None) -> str:
-    return deed.device if deed else hashlib.sha256(bytes.fromhex(public_key)).hexdigest()[:ID_CHARS]
+def device_id(public_key: str, attestation: Attestation | None = None) -> str:
+    return (
+        attestation.device
+        if attestation
+        else hashlib.sha256(bytes.fromhex(public_key)).hexdigest()[:ID_CHARS]
+    )
 
 
 def id_of_secret(secret: bytes) -> str:
@@ -52,13 +67,15 @@ def asks_for_key(url: str, device: str, asked: KeyRequest) -> bool:
     return _holds(asked.key, asked.ed25519, _key_statement(url, device, asked.nonce))
 
 
-def deed_name(device: str, public_key: str) -> str:
-    """Under which a deed that has been taken away stands among the banned devices."""
+def attestation_name(device: str, public_key: str) -> str:
+    """Under which an attestation that has been taken away stands among the banned devices."""
     return f"{device}/{public_key}"
 
 
-def seal_deed(cluster_secret: bytes, device: str, public_key: str) -> Deed:
-    return Deed(device, hmac.digest(cluster_secret, f"deed\n{device}\n{public_key}".encode(), "sha256").hex())
+def seal_attestation(cluster_secret: bytes, device: str, public_key: str) -> Attestation:
+    return Attestation(
+        device, hmac.digest(cluster_secret, f"deed\n{device}\n{public_key}".encode(), "sha256").hex()
+    )
 
 
 def _statement(url: str, relay: str, challenge: Challenge) -> bytes:

@@ -31,7 +31,7 @@ class Holdings(Control):
     loaded_bytes: Size = 0
 
 
-class Deed(msgspec.Struct, frozen=True):
+class Attestation(msgspec.Struct, frozen=True):
     """One cluster's word that a key holds an id from protocol 1, which was the hash of a secret."""
 
     device: DeviceId
@@ -45,7 +45,7 @@ class Hello(Control):
     holdings: Holdings
     name: Name | None = None  # None keeps the one that the ledger has.
     owner: Name | None = None
-    deed: Deed | None = None
+    attestation: Attestation | None = msgspec.field(default=None, name="deed")
     release: Release = ""  # Of the worker's program, for the operator. 0.1 said none.
     arithmetic: Annotated[int, Meta(ge=1, le=1 << 16)] = 1  # The newest revision that it computes.
 
@@ -136,7 +136,7 @@ class Renewal(Control):
     """The leases last listed now run for another term."""
 
     fates: Fates | None = None
-    replaceable: bool = False  # Enough others serve each slice that the device serves here.
+    unneeded: bool = False  # The device does little here, and enough others serve each of its slices.
 
 
 class Refusal(Control):

@@ -11,7 +11,7 @@ from shoal.errors import BadInput
 from shoal.wire import messages
 from shoal.wire.connection import Connection
 from shoal.wire.credentials import Credentials
-from shoal.worker.downloads import Downloader
+from shoal.worker.downloads import NO_ASSIGNMENT, Downloader
 from shoal.worker.host import Host
 from shoal.worker.line import Line
 from shoal.worker.network import relay_url
@@ -28,7 +28,6 @@ CLAIM_BYTES_AT_ONCE = 256 << 10  # Unless one alone is larger.
 CLAIM_PAUSE_S, LONGEST_CLAIM_PAUSE_S = 0.05, 3600.0
 # A long list of slices is reported no more often than a tenth of an address's allowance pays for.
 LONG_HOLDINGS_BYTES, HOLDINGS_BYTES_PER_S = 8 << 10, 200 << 10
-NO_ASSIGNMENT = messages.Assignment((), [], [], [], "waiting for the market's first grant")
 
 
 class Worker:

@@ -9,7 +9,6 @@ from tqdm import tqdm
 from shoal.terminal import printable, without_secrets
 from shoal.worker.core import Worker
 from shoal.worker.host import Shelf
-from shoal.worker.need import Need
 from shoal.worker.receipts import Receipts
 from shoal.worker.upgrading import upgrade_command
 
@@ -23,7 +22,6 @@ class Display:
         self.worker: Worker | None = None
         self.resting = ""  # Why, if it does.
         self.shelf, self._receipts = shelf, receipts
-        self._need = Need()
         self._in_ledger: int | None = None  # Once the cluster has said.
         self._earlier_pieces = 0  # The ledger has at least so many besides this run's new work.
 
@@ -50,7 +48,6 @@ class Display:
         told = {""}
         with tqdm(bar_format="{desc}", disable=None, dynamic_ncols=True) as terminal:
             while True:
-                self._judge_need()
                 state, now = self.state(), asyncio.get_running_loop().time()
                 line = printable(without_secrets(" | ".join([state, *self._credit(), *self._download()])))
                 terminal.set_description_str(line)
@@ -63,11 +60,6 @@ class Display:
                     print(line, file=sys.stderr, flush=True)
                     last_news, logged_at = news, now
                 await asyncio.sleep(TERMINAL_EVERY_S)
-
-    def _judge_need(self) -> None:
-        leasing = [line for line in self.worker.lines.values() if line.leases] if self.worker else []
-        is_replaceable = bool(leasing) and all(line.replaceable for line in leasing)
-        self._need.note(is_replaceable, self._receipts.credited_pieces, TERMINAL_EVERY_S)
 
     def state(self) -> str:
         return printable(without_secrets(self._state()))
@@ -82,7 +74,7 @@ class Display:
         layers = sorted({slices[slice_hash].layer for slice_hash in leased if slice_hash in slices})
         if not worker.lines:
             return f"connecting ({worker.trouble})" if worker.trouble else "connecting"
-        if not self._need.is_needed:
+        if leased and all(line.unneeded for line in worker.lines.values() if line.leases):
             return NOT_NEEDED
         if layers:
             where = f"layer {layers[0]}" if len(layers) == 1 else f"{len(layers)} layers"

@@ -20,6 +20,7 @@ DOUBLINGS, DOUBLINGS_IF_DAMAGED = 1, 5
 PROGRESS_EVERY_S = 2.0
 BORROWING_POLL_S = 0.1
 DETOURS = 32  # After a silent origin, so many downloads begin at a front.
+NO_ASSIGNMENT = Assignment((), [], [], [], "waiting for the market's first grant")
 
 
 class Downloader:
@@ -37,7 +38,7 @@ class Downloader:
         self.trouble = ""
         self._host, self._budget_bytes, self._rng, self._on_change = host, budget_bytes, rng, on_change
         self._receipts, self._fronts = receipts, fronts
-        self._assigned: list[Offer] = []
+        self._assignment = NO_ASSIGNMENT
         self._borrowed: list[Offer] = []
         self._wanted: dict[str, Offer] = {}  # The borrowed and then the assigned, as far as the budget goes.
         self._origins: list[str] = []
@@ -54,8 +55,8 @@ class Downloader:
         return Holdings(list(self._host.shelf.slices), loading, self.loaded_bytes)
 
     def follow(self, assignment: Assignment) -> None:
-        self._assigned = assignment.slices
-        self._plan(assignment.origins)
+        self._assignment = assignment
+        self._plan()
 
     async def borrow(self, offers: list[Offer]) -> None:
         """Until the next call, these come before the assigned slices. Returns when they are here, or failed.
@@ -65,18 +66,19 @@ class Downloader:
         if sum(offer.size_bytes for offer in set(offers)) > self._budget_bytes:
             return
         self._borrowed = offers
-        self._plan(self._origins)
+        self._plan()
         failures, shelf = self._failures.copy(), self._host.shelf
         while missing := [each.hash for each in offers if each.hash not in shelf.slices]:
             if any(name not in self._wanted or self._failures[name] > failures[name] for name in missing):
                 return
             await self._host.sleep(BORROWING_POLL_S)
 
-    def _plan(self, origins: list[str]) -> None:
+    def _plan(self) -> None:
+        """A resting device is assigned no origin, so it borrows through fronts."""
         before = self._wanted.keys(), self._origins
-        self._wanted, self._origins = {}, origins
+        self._wanted, self._origins = {}, self._assignment.origins or self._front_sources()
         free_bytes = self._budget_bytes
-        for offer in [*self._borrowed, *self._assigned]:
+        for offer in [*self._borrowed, *self._assignment.slices]:
             if (
                 offer.size_bytes <= free_bytes
                 and offer.hash not in self._wanted
@@ -91,6 +93,9 @@ class Downloader:
         if self.loading and (self.loading.hash not in self._wanted or (self._pausing and is_news)):
             self._interrupt()
         self._stirred.set()
+
+    def _front_sources(self) -> list[str]:
+        return [f"{front}/slices" for front in self._fronts()]
 
     def suspect_damage(self) -> None:
         """A result was refused. If a slice is the cause, it is fetched again."""
@@ -131,7 +136,7 @@ class Downloader:
     def _spares(self) -> list[str]:
         """In the order in which they go."""
         spares = (slice_hash for slice_hash in self._host.shelf.slices if slice_hash not in self._wanted)
-        assigned, needed = {offer.hash for offer in self._assigned}, self._receipts.needed_slices()
+        assigned, needed = {offer.hash for offer in self._assignment.slices}, self._receipts.needed_slices()
         return sorted(spares, key=lambda name: (name in assigned, name in needed))
 
     def _make_room(self, size_bytes: int) -> bool:
@@ -199,8 +204,8 @@ class Downloader:
         Another origin comes last, so one coordinator's death never makes it pause.
         """
         sources = [origin := self._rng.choice(self._origins)]
-        if fronts := self._fronts():
-            sources += [f"{front}/slices" for front in self._rng.choices(fronts, k=2)]
+        if fronts := self._front_sources():
+            sources += self._rng.choices(fronts, k=2)
         if self._detours:
             self._detours -= 1
             sources.reverse()

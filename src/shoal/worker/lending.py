@@ -16,10 +16,10 @@ from msgspec.structs import replace
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.worker import control
+from shoal.worker.attestation import fetch_attestation
 from shoal.worker.backend import Compute
 from shoal.worker.control import DRAIN_S
 from shoal.worker.core import Worker
-from shoal.worker.deed import fetch_deed
 from shoal.worker.disk_shelf import DiskShelf
 from shoal.worker.display import Display
 from shoal.worker.downlink import Downlink
@@ -28,10 +28,10 @@ from shoal.worker.identity import Identity
 from shoal.worker.machine import Machine, Uplink
 from shoal.worker.memory import load_memory, save_memory
 from shoal.worker.memory_shelf import MemoryShelf
+from shoal.worker.receipt_store import CLAIMABLE_S, ReceiptStore
 from shoal.worker.receipts import Receipts
 from shoal.worker.rest import Rest
-from shoal.worker.stranded import rescue_stranded
-from shoal.worker.strongbox import Strongbox
+from shoal.worker.stranded import borrow_for_stranded, rescue_stranded
 from shoal.worker.traffic import Caps, Traffic, on_the_wire
 from shoal.worker.upgrading import command_line
 
@@ -95,7 +95,7 @@ class Lending:
             memory.fronts = []
         memory.urls, self._machine.earlier_fronts = terms.urls, memory.fronts
         self.receipts, self.receipts_are_kept = Receipts(), False
-        self._strongbox = Strongbox(terms.folder, identity.id, self.receipts)
+        self._receipt_store = ReceiptStore(terms.folder, identity.id, self.receipts)
         self._writer = ThreadPoolExecutor(1)
         self._display = Display(self._shelf, self.receipts)
         self._stopping, self._hurried = asyncio.Event(), asyncio.Event()
@@ -118,7 +118,7 @@ class Lending:
         finally:
             self._machine.close()
             self._writer.shutdown()
-            self.receipts_are_kept = self._strongbox.close(time.time())
+            self.receipts_are_kept = self._receipt_store.close(time.time())
             save_memory(self._memory, self._terms.folder)
 
     def _count(self, payload_bytes: int) -> None:
@@ -153,7 +153,20 @@ class Lending:
                     if self.receipts.needed_slices():
                         await self._fill_shelf()
                     worker = self._new_worker()
-                    await _race(worker.run(), worker.drain(rests=True), asyncio.sleep(CLAIM_FOR_S))
+                    await _race(worker.run(), self._settle_at_rest(worker))
+
+    async def _settle_at_rest(self, worker: Worker) -> None:
+        await _race(worker.drain(rests=True), asyncio.sleep(CLAIM_FOR_S))
+        if self.receipts.stranded and self._may_download_at_rest():
+            await borrow_for_stranded(self.receipts, worker.downloads, self._machine.find_slice)
+            self.receipts.retry_stranded()
+            await _race(worker.drain(rests=True), asyncio.sleep(CLAIM_FOR_S))
+
+    def _may_download_at_rest(self) -> bool:
+        """Slices are large, so a cap is passed only for receipts that have waited half of their time."""
+        is_capped = self._traffic.is_day_spent or self._traffic.is_month_spent
+        oldest_at = min(each.saved_at for each in self.receipts.stranded)
+        return not is_capped or time.time() - oldest_at > CLAIMABLE_S / 2
 
     async def _serve(self) -> None:
         await _race(self._fill_shelf(), self._end_is_due())
@@ -213,16 +226,18 @@ class Lending:
         await self._enrol(url)
 
     async def _enrol(self, url: str) -> None:
-        """It asks each time, since the cluster may be a new one. Without the store, the last deed does."""
+        """It asks each time, since the cluster may be a new one. Without the store, it keeps the last."""
         if self._identity.secret is None:
             return
         credentials = self._credentials
         try:
-            credentials.deed = await fetch_deed(self._session, url, self._identity) or credentials.deed
+            credentials.attestation = (
+                await fetch_attestation(self._session, url, self._identity) or credentials.attestation
+            )
         except OSError:
-            if credentials.deed is None:
+            if credentials.attestation is None:
                 raise
-        if credentials.deed is None:
+        if credentials.attestation is None:
             raise BadInput(advice_to_move(self._terms))
 
     async def _obey(self) -> None:
@@ -264,7 +279,7 @@ class Lending:
     async def _guard_receipts(self) -> None:
         while True:
             await asyncio.shield(
-                asyncio.wrap_future(self._writer.submit(self._strongbox.review(time.time())))
+                asyncio.wrap_future(self._writer.submit(self._receipt_store.review(time.time())))
             )
             await asyncio.sleep(REVIEW_RECEIPTS_EVERY_S)
 

@@ -39,7 +39,7 @@ class Line:
         self.leases: dict[int, str] = {}
         self.heartbeat_s = FIRST_HEARTBEAT_S
         self.unanswered_heartbeats = self.calls = 0
-        self.welcomed = self.replaceable = False
+        self.welcomed = self.unneeded = False
         self.refusal: messages.Refusal | None = None
         self.closed = asyncio.Event()
         self.caught_up = asyncio.Event()  # The dispatcher has read all that was sent before.
@@ -191,8 +191,8 @@ class Line:
 
     def _on_control(self, message: messages.ToDevice) -> None:
         match message:
-            case messages.Renewal(fates, replaceable):
-                self.replaceable = replaceable
+            case messages.Renewal(fates, unneeded):
+                self.unneeded = unneeded
                 self.unanswered_heartbeats = self._unread_claim_bytes = 0
                 if self._awaits_more:
                     self._unread_claim_bytes = frames.PART_BYTES

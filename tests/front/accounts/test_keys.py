@@ -9,7 +9,7 @@ import pytest
 from click.testing import CliRunner
 
 from shoal.cli.main import main
-from shoal.cluster.secrets import admin_key
+from shoal.config.secrets import admin_key
 from shoal.front.accounts.keys import Account, Accounts
 from shoal.front.accounts.quotas import Bill, Quotas
 from shoal.front.errors import ApiError

@@ -6,15 +6,15 @@ from collections import Counter
 
 import pytest
 
-from shoal.cluster.local import plan_coordinator
-from shoal.cluster.process.siblings import Siblings
-from shoal.cluster.shared_counts import SharedCounts
+from shoal.deploy.local import plan_coordinator
 from shoal.front.accounts.keys import Account
 from shoal.front.accounts.quotas import Bill, Quotas
 from shoal.front.errors import ApiError
 from shoal.front.status.totals import Totals
 from shoal.front.traffic import Traffic
 from shoal.front.weights import MAX_ACCOUNT_BYTES, Weight
+from shoal.process.shared_counts import SharedCounts
+from shoal.process.siblings import Siblings
 
 FRONTS = 3
 
@@ -70,7 +70,7 @@ def test_they_decide_as_one_front_would(fronts, seed):
 def test_large_replies_and_choices_count_at_every_front(fronts):
     ada, large = Account("ada", chats=4), Weight(0, MAX_ACCOUNT_BYTES)
     fronts[0].enter(ada, "a", 1)
-    with fronts[0].holding(ada, "a", large), fronts[0].lanes(ada, 16):
+    with fronts[0].holding(ada, "a", large), fronts[0].slots(ada, 16):
         assert verdict(fronts[1].enter, ada, "b", 1)[0] == "too_many_chats"
         assert verdict(fronts[1].holding(ada, "b", large).__enter__)[0] == "rate_limit_exceeded"
     fronts[1].enter(ada, "b", 1)

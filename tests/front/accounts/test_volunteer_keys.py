@@ -10,13 +10,13 @@ from click.testing import CliRunner
 
 from shoal.cli.main import main
 from shoal.cluster.bans import Bans
-from shoal.cluster.secrets import admin_key
+from shoal.config.secrets import admin_key
 from shoal.front.accounts import keys as accounts
 from shoal.front.accounts.shares import ACCOUNT_PREFIX, ShareTerms
 from shoal.ledger.writer import CreditWriter
 from shoal.store import keys as suspension
 from shoal.store.base import update
-from shoal.worker.deed import move_id
+from shoal.worker.attestation import move_id
 from shoal.worker.identity import FILE_NAME, Identity, load_identity, save_identity
 from tests.browser.phone import open_phone, shows
 from tests.front.scripted import chat, earn

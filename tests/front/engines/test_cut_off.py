@@ -8,8 +8,8 @@ from collections.abc import AsyncIterator
 import msgspec
 import pytest
 
-from shoal.cluster.settings import Address
 from shoal.cluster.state import MEMBERS_PREFIX, CoordinatorRecord, overwrite
+from shoal.config.settings import Address
 from shoal.wire.chat_messages import Queued, Waiting
 from shoal.wire.cluster_map import Coordinator, Process
 from tests.front.scripted import Rig, Stream, chat, until

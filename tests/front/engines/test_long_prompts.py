@@ -1,4 +1,4 @@
-"""Prompts of real length: what fits, the line at the door, where they go, and what the status says."""
+"""Prompts of real length: what fits, the waiting queue, where they go, and what the status says."""
 
 import asyncio
 import threading
@@ -6,8 +6,8 @@ from collections import Counter
 
 import pytest
 
-from shoal.cluster.local import SHOAL
-from shoal.front.engines import bulletins
+from shoal.deploy.local import SHOAL
+from shoal.front.engines import gossip
 from shoal.front.engines.choice import EngineLoad, Wish, choose, mirror_of, rank
 from shoal.front.requests import prompts
 from shoal.model.toy import toy_words
@@ -221,7 +221,7 @@ async def test_documents_spread_evenly_and_their_next_turns_follow_through_any_f
     responses += [await rig.post(chat(document(seed), stream=True)) for seed in range(6, 12)]
     streams = [await rig.next_stream() for _ in responses]
     assert list(Counter(stream.engine.name for stream in streams).values()) == [4, 4, 4]
-    await asyncio.sleep(4 * bulletins.GATHER_S)
+    await asyncio.sleep(4 * gossip.GATHER_S)
     rig.script(automatic=True)
     for seed in range(12):
         more = [{"role": "assistant", "content": "yes"}, {"role": "user", "content": "why"}]

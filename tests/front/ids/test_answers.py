@@ -8,7 +8,7 @@ import time
 import msgspec
 import pytest
 
-from shoal.front.engines import bulletins
+from shoal.front.engines import gossip
 from shoal.front.ids import answers
 from shoal.front.ids.answers import ANSWER_KEPT_S, Answers
 from shoal.front.ids.records import Binding
@@ -101,7 +101,7 @@ async def answer_as_its_front_is_lost(rig: Rig, monkeypatch):
     monkeypatch.setattr(answers, "WAIT_S", 0.0)
     monkeypatch.setattr(answers, "WAIT_S_PER_BYTE", 0.0)
     monkeypatch.setattr(answers, "HEIR_WAIT_S", PATIENCE_S)
-    monkeypatch.setattr(bulletins, "WINDOW_KEPT_S", 600.0)
+    monkeypatch.setattr(gossip, "WINDOW_KEPT_S", 600.0)
     is_back, write = asyncio.Event(), Answers._write
 
     async def write_later(self, unsaved):
@@ -109,8 +109,8 @@ async def answer_as_its_front_is_lost(rig: Rig, monkeypatch):
         await write(self, unsaved)
 
     monkeypatch.setattr(Answers, "_write", write_later)
-    rig.fronts[1]._bulletins.on_bequest = rig.heirs[1]
-    windows = rig.fronts[0]._bulletins._windows
+    rig.fronts[1]._gossip.on_bequest = rig.heirs[1]
+    windows = rig.fronts[0]._gossip._windows
     windows.clear()
     await until(lambda: windows)
     first = await rig.ask(chat(), "id")
@@ -130,10 +130,8 @@ async def test_an_answer_outlives_a_front_that_dies_before_the_store_is_back(rig
 async def test_so_does_an_answer_in_parts_which_go_one_at_a_time(rig: Rig, monkeypatch):
     monkeypatch.setattr(answers, "WHOLE_BYTES", 0)
     monkeypatch.setattr(answers, "PART_BYTES", 32)
-    bequests, tell, at_once = rig.fronts[0]._bulletins._bequests, rig.fronts[0]._bulletins._tell, set()
-    monkeypatch.setattr(
-        rig.fronts[0]._bulletins, "_tell", lambda news: (at_once.add(len(bequests)), tell(news))
-    )
+    bequests, tell, at_once = rig.fronts[0]._gossip._bequests, rig.fronts[0]._gossip._tell, set()
+    monkeypatch.setattr(rig.fronts[0]._gossip, "_tell", lambda news: (at_once.add(len(bequests)), tell(news)))
     first, on_second_disk = await answer_as_its_front_is_lost(rig, monkeypatch)
     assert await rig.ask(chat(), "id", front=1) == first
     assert len(on_second_disk) > 2 and max(at_once) == 1
@@ -200,23 +198,33 @@ async def test_if_an_heir_falls_silent_the_next_gets_the_whole_answer(rig: Rig, 
 
 
 async def test_each_front_is_asked_in_turn_through_its_own_engine(rig: Rig, monkeypatch):
-    monkeypatch.setattr(bulletins, "WINDOW_KEPT_S", 600.0)
-    news, sent = bulletins.Bulletins("own", rig.fronts[0]._engines), []
+    monkeypatch.setattr(gossip, "WINDOW_KEPT_S", 600.0)
+    news, sent = gossip.Gossip("own", rig.fronts[0]._engines), []
     for engine in rig.fronts[0]._engines.reached:
         monkeypatch.setattr(engine, "send", lambda message, engine=engine: sent.append(engine.coordinator))
-    monkeypatch.setattr(rig.fronts[0]._bulletins, "tick", lambda window, now_s: None)
+    monkeypatch.setattr(rig.fronts[0]._gossip, "tick", lambda window, now_s: None)
     for name in "c0", "c1", "c2":
-        heard = bulletins._News(name, window=Traffic().window())
+        heard = gossip._News(name, window=Traffic().window())
         news._hear(msgspec.msgpack.encode(heard))
     assert [await heir(b"", 0.0) for heir in news.heirs()] == [False] * 3
     assert sent == ["c2", "c1", "c0"]
 
 
+async def test_a_front_of_0_2_1_hears_a_new_revision_under_the_name_that_it_knows(rig: Rig, monkeypatch):
+    engines, sent = rig.fronts[0]._engines, []
+    for engine in engines.reached:
+        monkeypatch.setattr(engine, "send", lambda message: sent.extend(msgspec.structs.astuple(message)))
+    for index in 0, 1:
+        gossip.Gossip(rig.roles[0].settings.process_name("front", index), engines).tell_of_jobs(b"")
+    heard = [(each["front"], each["revision"]) for each in map(msgspec.msgpack.decode, sent)]
+    assert heard == [("c0", gossip.REVISION), ("c0/front-1", gossip.REVISION)]
+
+
 async def test_a_reply_ends_though_the_other_front_never_confirms(rig: Rig, monkeypatch):
     monkeypatch.setattr(answers, "WAIT_S", 0.0)
     monkeypatch.setattr(Answers, "_write", lambda self, unsaved: asyncio.Event().wait())
-    rig.fronts[1]._bulletins.on_bequest = lambda unsaved, confirm: None
-    await until(lambda: rig.fronts[0]._bulletins.others_windows)
+    rig.fronts[1]._gossip.on_bequest = lambda unsaved, confirm: None
+    await until(lambda: rig.fronts[0]._gossip.others_windows)
     assert (await rig.ask(chat(), "id"))[0] == 200
 
 

@@ -273,7 +273,7 @@ async def test_with_a_slice_uncovered_only_a_request_that_cannot_wait_is_refused
     assert (await rig.ask(chat()))[0] == 200
 
 
-async def test_an_id_that_was_refused_at_the_door_outlives_its_version(rig: Rig):
+async def test_an_id_that_was_refused_admission_outlives_its_version(rig: Rig):
     rig.script(busy_for_s=1000)
     assert (await rig.ask(chat(), "id"))[0] == 429
     rig.script(busy_for_s=None)

@@ -6,8 +6,9 @@ import json
 import msgspec
 import pytest
 
+from shoal.api.request import parse_request
 from shoal.front.requests import admission
-from shoal.model.text.body import Defaults, parse_request
+from shoal.model.text.body import Defaults
 from shoal.model.text.options import Options
 from shoal.model.text.request import samples_as_before
 from tests.front.scripted import Rig, chat
@@ -82,12 +83,12 @@ async def test_an_older_id_is_computed_again_only_if_nothing_has_changed_for_it(
     ("more", "revision"),
     [
         ({"logprobs": True}, 2),
-        ({"messages": calling("{}"), "ignore_eos": True}, 5),
+        ({"messages": calling("{}"), "ignore_eos": True}, 6),
         ({"messages": [HELLO, BEGUN | {"reasoning_content": None}], "continue_final_message": True}, 2),
-        ({"tools": TOOLS}, 5),
-        ({"response_format": {"type": "json_object"}}, 5),
-        ({"tools": TOOLS, "tool_choice": "none"}, 5),
-        ({"messages": calling("{}")}, 5),
+        ({"tools": TOOLS}, 6),
+        ({"response_format": {"type": "json_object"}}, 6),
+        ({"tools": TOOLS, "tool_choice": "none"}, 6),
+        ({"messages": calling("{}")}, 6),
     ],
 )
 @pytest.mark.parametrize("bound", [2, 3, 4])

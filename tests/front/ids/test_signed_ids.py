@@ -2,11 +2,11 @@
 
 import pytest
 
+from shoal.api.request import parse_request
 from shoal.front.ids.answers import ANSWER_KEPT_S
 from shoal.front.ids.sealing import Sealing
 from shoal.front.ids.signed import SignedId, new_nonce
 from shoal.front.requests import versions
-from shoal.model.text.body import parse_request
 from shoal.store import mark
 from tests.front.accounts.test_keys import bearer
 from tests.front.engines.test_upgrades import add_old_coordinator

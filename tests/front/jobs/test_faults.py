@@ -1,6 +1,7 @@
 """Jobs on real clusters, while coordinators are killed, paused and restored."""
 
 import asyncio
+import contextlib
 import shutil
 import signal
 
@@ -22,6 +23,17 @@ LINES = [{"custom_id": str(seed), "body": chat_body(seed, 20)} for seed in range
 
 def patient(client):
     return client.with_options(max_retries=30, timeout=15)
+
+
+@contextlib.contextmanager
+def paused_workers(cluster):
+    for worker in cluster.workers:
+        cluster.signal(worker, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for worker in cluster.workers:
+            cluster.signal(worker, signal.SIGCONT)
 
 
 async def check_job(client, model_dir, id, seed):
@@ -58,7 +70,8 @@ async def test_jobs_outlive_the_coordinator_that_accepted_them(up):
             cluster.signal(cluster.coordinators[seed], fault)
 
             id = events[0]["response"]["id"]
-            assert (await other.responses.retrieve(id)).status in ("queued", "in_progress")
+            with paused_workers(cluster):  # Or the job could end while this waits for the store's election.
+                assert (await other.responses.retrieve(id)).status in ("queued", "in_progress")
             while "response" not in events[-1]:
                 try:
                     async for event in await other.responses.retrieve(

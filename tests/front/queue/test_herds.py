@@ -8,13 +8,13 @@ from collections import Counter
 
 import pytest
 
-from shoal.cluster.public import port as public_port
 from shoal.front import http
 from shoal.front.accounts.keys import Accounts
 from shoal.front.ids import records
 from shoal.front.queue import deadlines, line
 from shoal.front.requests import completions
 from shoal.front.requests.exchange import Exchange
+from shoal.ingress import port as public_port
 from shoal.store.base import Record, StoreAway
 from tests.front.queue.test_silent_line import move_line, stop_line
 from tests.front.requests.test_deadlines import connect, receive

@@ -6,10 +6,10 @@ import time
 import pytest
 
 from shoal.client import EARLY_HEADER, PATIENCE_S, Attempt, Client
-from shoal.cluster.public.fair_queue import FairQueue
 from shoal.front.requests import exchange
 from shoal.front.requests.events import KEEP_ALIVE_TICKS
 from shoal.front.server import TICK_S
+from shoal.ingress.fair_queue import FairQueue
 from tests.front.scripted import Rig, chat, until
 
 

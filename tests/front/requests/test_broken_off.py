@@ -8,7 +8,7 @@ import pytest
 import uvloop
 from aiohttp.test_utils import RawTestServer
 
-from shoal.cluster.site.certificates import make_authority, make_certificate
+from shoal.deploy.certificates import make_authority, make_certificate
 from shoal.front.requests import events
 from tests.front.scripted import PATIENCE_S
 

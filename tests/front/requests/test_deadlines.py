@@ -10,9 +10,9 @@ from types import SimpleNamespace
 import pytest
 
 from shoal import chores
-from shoal.cluster.public import arrival
 from shoal.front.engines.chat import RemoteChat
 from shoal.front.requests.exchange import MAX_EARLY_S, allowed_s
+from shoal.ingress import arrival
 from tests.front.scripted import PATIENCE_S, Rig, chat, events, until
 
 BODY = json.dumps(chat()).encode()

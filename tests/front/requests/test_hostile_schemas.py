@@ -44,7 +44,7 @@ def hostile(rng):
 async def test_no_schema_stops_a_role_or_another_chat(tmp_path):
     async def send(options, is_owed):
         body = chat_body(SEED, max_tokens=48) | options
-        async with lanes, session.post(f"{cluster.url}/v1/chat/completions", json=body) as response:
+        async with slots, session.post(f"{cluster.url}/v1/chat/completions", json=body) as response:
             answer = await response.json()
         assert response.status == 200 or (not is_owed and answer["error"]["code"] == "bad_input"), (
             answer,
@@ -53,7 +53,7 @@ async def test_no_schema_stops_a_role_or_another_chat(tmp_path):
         return response.status
 
     with Cluster(tmp_path, "--workers", 2, cores=2) as cluster:
-        roles, lanes = (
+        roles, slots = (
             roles_of(cluster.coordinators[0], "front", "engine", "dispatcher"),
             asyncio.Semaphore(6),
         )

@@ -7,8 +7,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from shoal.cluster.public import arrival
 from shoal.front.requests import events
+from shoal.ingress import arrival
 from tests.front.scripted import Rig, chat, until
 
 LIMIT_S, STEPS = 0.01, 30

@@ -15,7 +15,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from shoal.client import Client, RequestFailed, SecondAnswer
-from shoal.cluster.local import SHOAL
+from shoal.deploy.local import SHOAL
 from shoal.front import errors, server
 from shoal.front.engines.chat import RemoteChat
 from shoal.front.engines.choice import EngineLoad, Wish, choose, mirror_of, rank

@@ -8,8 +8,8 @@ from operator import attrgetter
 
 import pytest
 
-from shoal.cluster.process.event_log import EventLog
 from shoal.front.requests import senders, trace
+from shoal.process.event_log import EventLog
 from shoal.wire.chat_messages import Started, Waiting
 from tests.front.jobs.clients import job, jsonl, line, once, results, sdk, submit
 from tests.front.scripted import Rig, chat, until

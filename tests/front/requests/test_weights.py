@@ -11,6 +11,7 @@ from functools import partial
 import pytest
 from aiohttp import web
 
+from shoal.api import completion
 from shoal.front.accounts import quotas
 from shoal.front.accounts.keys import Account
 from shoal.front.engines.chat import RemoteChat
@@ -18,7 +19,6 @@ from shoal.front.errors import ApiError
 from shoal.front.ids.sealing import Seal
 from shoal.front.requests import admission, events, prompts, replies, senders
 from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
-from shoal.model.text import completion
 from tests.front.scripted import PATIENCE_S, chat, until
 
 SCORED = {"logprobs": True, "top_logprobs": 20, "ignore_eos": True}
@@ -96,7 +96,7 @@ async def test_only_the_choices_that_run_have_a_chat(rig, monkeypatch, stream):
     monkeypatch.setattr(admission, "RemoteChat", make)
     async with await rig.post(chat(n=128, stream=stream)) as response:
         assert response.status == 200 and b'"error"' not in await response.read()
-    assert len(counts) == 128 and max(counts) <= 2 * replies.MAX_LANES
+    assert len(counts) == 128 and max(counts) <= 2 * replies.MAX_PARALLEL_CHOICES
 
 
 async def test_attempts_that_end_together_seal_and_save_their_answer_once(rig, monkeypatch):
@@ -171,14 +171,14 @@ def test_volunteers_share_one_accounts_room():
 
 async def test_an_accounts_long_prompts_hold_up_anothers_for_only_one_turn(monkeypatch):
     monkeypatch.setattr(prompts, "THREADS", 1)
-    lane, may_end, order = prompts._Lane(), threading.Event(), []
+    queue, may_end, order = prompts._SerialQueue(), threading.Event(), []
 
     def work(account):
         order.append(account)
         may_end.wait(PATIENCE_S)
 
     def send(account, size_bytes):
-        return asyncio.create_task(lane.run(partial(work, account), account, size_bytes))
+        return asyncio.create_task(queue.run(partial(work, account), account, size_bytes))
 
     sent = [send("heavy", prompts.MAX_QUEUED_BYTES // 16) for _ in range(16)]
     with pytest.raises(ApiError):

@@ -13,7 +13,7 @@ import aiohttp
 import pytest
 import tomli_w
 
-from shoal.cluster.local import SHOAL
+from shoal.deploy.local import SHOAL
 from shoal.model.toy import make_toy
 from tests.clusters import Cluster, chat_body, eventually, status_when
 

@@ -3,7 +3,7 @@ import pytest
 from msgspec.structs import replace
 
 from shoal.cluster.bans import Bans
-from shoal.cluster.secrets import admin_key
+from shoal.config.secrets import admin_key
 from shoal.front.status.device_list import DeviceList, Query
 from shoal.wire.bearer import bearer
 from shoal.wire.listing_messages import DETAILS, SORTS, ListedDevice

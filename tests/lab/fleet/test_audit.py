@@ -7,10 +7,14 @@ import msgspec
 import pytest
 
 from shoal.errors import BadInput
+from shoal.lab.bench import observer
+from shoal.lab.bench.verdict import judge
+from shoal.lab.fields import PROMISE_FIELDS
 from shoal.lab.fleet.records import DownloadRecord, Earnings, Second, ShardRecord, Verdicts
 from shoal.lab.fleet.summary import Serving, summarize
 from shoal.lab.fleet.tally import Tally
 from shoal.lab.fleet.tap import Dues, Tap
+from shoal.lab.scenario import Expect
 from shoal.model.experts.work import BOTH, HEADER, PROOFS, SUMS
 from shoal.wire import frames
 from shoal.wire.messages import Fates, Leases, Refusal, Renewal, ToDevice, Welcome
@@ -137,6 +141,23 @@ def test_the_ledger_is_held_against_each_device(
 ) -> None:
     fields = report(balances, None, {"accounts": {"a": account}})
     assert (fields["credits_lost"], fields["credits_doubled"]) == (lost, doubled)
+
+
+async def test_credit_is_unchecked_and_not_lost_if_the_ledger_breaks_off(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def fetch(url: str, timeout_s: float, after: str) -> dict[str, object] | None:
+        return None if after else {"credits": {"a": 10}, "next": "a"}
+
+    monkeypatch.setattr(observer, "fetch", fetch)
+    monkeypatch.setattr(observer, "LEDGER_PATIENCE_S", 0.01)
+    records = [ShardRecord([Second()] * 10, dict.fromkeys("ab", Earnings(10, 10)), Verdicts(), [], {}, {}, 0)]
+    balances, versions = await observer.read_ledger(["front"]), [Serving(-5, frozenset("x"))]
+    fields = dict.fromkeys(PROMISE_FIELDS, 0)
+    fields |= summarize(make_scenario(group(count=2)), records, balances, versions, {})
+    status, lines = judge(fields, Expect())
+    assert status == 2 and lines[0].startswith("promise unchecked: credits_lost")
+    assert judge(fields | {"wrong_answers": 1}, Expect())[0] == 3
 
 
 def test_verdicts_of_all_shards_count() -> None:

@@ -22,7 +22,7 @@ from shoal.lab.fleet.summary import Serving, summarize
 from shoal.lab.fleet.world import World
 from shoal.model.experts.work import BOTH, PROOFS, SUMS
 from shoal.wire.credentials import device_id
-from shoal.wire.messages import Fates, Leases
+from shoal.wire.messages import Fates, Leases, Refusal
 from shoal.worker.receipts import MAX_KEPT_BYTES
 from tests.lab.fleet.scenarios import group, make_scenario
 from tests.lab.fleet.stage import Stage, until
@@ -110,6 +110,34 @@ async def test_the_end_of_a_lease_does_not_pass_a_call_that_waits_to_be_computed
         peer.say(Leases([]))
         await until(lambda: peer.results)
     assert peer.results == [(call, *stage.right_answer())]
+
+
+@pytest.mark.parametrize("end", ["none", "refusal", "hanging up"])
+async def test_a_call_passes_many_fates_and_an_end_does_not(
+    stage: Stage, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, end: str
+) -> None:
+    unsettled, compute = [], EmulatedDevice.compute
+
+    def note_and_compute(device: EmulatedDevice, *arguments: Any) -> None:
+        unsettled.append(device.worker.unsettled)
+        compute(device, *arguments)
+
+    monkeypatch.setattr(EmulatedDevice, "compute", note_and_compute)
+    async with running(stage, tmp_path, rtt_ms=[20, 20]) as (_, (device,)):
+        peer = await stage.peer(0)
+        await peer.lease(stage.first_slice)
+        calls = [peer.call() for _ in range(100)]
+        await until(lambda: len(peer.results) == len(calls))
+        peer.say(Fates(used=calls))
+        if end == "refusal":
+            peer.say(Refusal("it stops", 1000))
+        elif end == "hanging up":
+            peer.connection.close()
+        else:
+            peer.call()
+        await until(lambda: device.book.account.acknowledged == len(calls))
+        assert device.worker.unsettled == (end == "none")
+    assert unsettled[-1] >= len(calls) and not any(each.claims for each in stage.peers)
 
 
 @pytest.mark.parametrize(

@@ -4,8 +4,8 @@ from functools import partialmethod
 
 import pytest
 
-from shoal.cluster.engine_plan import plan_engines
-from shoal.cluster.settings import Settings
+from shoal.config.engine_plan import plan_engines
+from shoal.config.settings import Settings
 from shoal.engine.version import Version
 from shoal.errors import BadInput
 from shoal.model.experts.expert import WrongArithmetic

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 from shoal.dispatch.devices.health import COUNTING, NEXT, TAKING_CALLS, Conduct, Event, Patience, State
 from shoal.dispatch.devices.leases import LeaseSet
+from shoal.dispatch.devices.need import Need
 from shoal.dispatch.devices.pace import Pace
 from shoal.dispatch.devices.shelf import Marks, Shelf, marks_of
 from shoal.dispatch.rules import Rules
@@ -31,14 +32,14 @@ class ConnectedDevice:
         rules: Rules,
         now: float,
     ) -> None:
-        self.id, self.key = device_id(hello.key, hello.deed), hello.key
+        self.id, self.key = device_id(hello.key, hello.attestation), hello.key
         self.budget_bytes, self.name, self.owner = hello.budget_bytes, hello.name or "", hello.owner or ""
         self.connection, self.domain, self.leases = connection, domain, leases
         self.shelf, self.release, self.arithmetic = Shelf(hello.holdings), hello.release, hello.arithmetic
         self.address = ""  # As we observe it. It is only for the operator.
         self.connected = True
         self.leaving = self.rests = False
-        self.is_replaceable = False  # As its last renewal said.
+        self.need = Need(now)  # As its last renewal said.
 
         self.grant: Grant | None = None
         self.grant_order: tuple[int, int] | None = None  # None until a market has confirmed the grant.
@@ -56,7 +57,7 @@ class ConnectedDevice:
         self.pace, self.conduct = Pace(seats, seat, rules), Conduct(rules)
         self.state, self.state_since = State.SERVING, now
         self.ping: tuple[int, float] | None = None  # The nonce that it owes, and since when.
-        self.sounding: tuple[int, float] | None = None  # A ping that judges the path, and not the device.
+        self.path_ping: tuple[int, float] | None = None  # A ping that judges the path, and not the device.
         self._seats, self._patience, self._rules = seats, patience, rules
 
         self.owed: dict[int, Call] = {}  # By id.
@@ -77,8 +78,8 @@ class ConnectedDevice:
             self.say(messages.Ping(self.ping[0]))
 
     def sound(self, now: float) -> None:
-        self.sounding = random.getrandbits(48), now
-        self.say(messages.Ping(self.sounding[0]))
+        self.path_ping = random.getrandbits(48), now
+        self.say(messages.Ping(self.path_ping[0]))
 
     def on_heard(self, now: float) -> None:
         self._seats.heard_at[self.seat] = now

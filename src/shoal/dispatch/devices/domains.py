@@ -4,8 +4,8 @@ from ipaddress import ip_network
 from pathlib import Path
 
 from shoal.addresses import Address
-from shoal.cluster.forwarding import Forwarding
 from shoal.dispatch.devices.prefix_table import PrefixTable
+from shoal.ingress.forwarding import Forwarding
 
 __all__ = ["Address", "Domains"]
 

@@ -11,7 +11,7 @@ from shoal.errors import BadInput
 from shoal.version import __version__
 from shoal.wire import messages
 from shoal.wire.connection import Connection
-from shoal.wire.credentials import deed_name, device_id, id_of_secret, is_signed, seal_deed
+from shoal.wire.credentials import attestation_name, device_id, id_of_secret, is_signed, seal_attestation
 
 BANNED_RETRY_S = 10.0
 
@@ -41,7 +41,7 @@ class Venue(NamedTuple):
     """What a device's proof of identity is good for."""
 
     url: str  # Where devices dial this dispatcher.
-    cluster_secret: bytes  # It seals the deeds.
+    cluster_secret: bytes  # It seals the attestations.
     fronts: Callable[[], Collection[str]] = tuple  # The URLs of those that may relay to it.
     cluster: str = ""  # Its name, which stays for as long as its tickets are honoured.
     banned_devices: Callable[[], Collection[str]] = tuple
@@ -71,9 +71,9 @@ class Handshake:
             raise BadInput("the connection is relayed by a front that is not this cluster's")
         if not is_signed(self._hello.key, self._venue.url, self._challenge, signature):
             raise BadInput(f"the signature is not this key's, for this challenge, at {self._venue.url}")
-        if (device := device_id(self._hello.key, self._hello.deed)) in self._venue.banned_devices():
+        if (device := device_id(self._hello.key, self._hello.attestation)) in self._venue.banned_devices():
             raise banned(device, self._hello)
-        if deed_name(device, self._hello.key) in self._venue.banned_devices():
+        if attestation_name(device, self._hello.key) in self._venue.banned_devices():
             raise rebound(device)
         hello, self._hello = self._hello, None  # It may be large, and the session outlives it.
         return hello
@@ -89,8 +89,8 @@ class Handshake:
             refusal = messages.Refusal(reason, messages.TOO_OLD_RETRY_S, upgrade_to=__version__)
             raise TurnedAway(id_of_secret(greeting.secret.encode()), "too old", refusal)
         hello = msgspec.json.decode(frame, type=messages.Hello)
-        if hello.deed:
-            genuine = seal_deed(self._venue.cluster_secret, hello.deed.device, hello.key)
-            if not hmac.compare_digest(hello.deed.seal, genuine.seal):
-                raise BadInput("the deed to this id was not sealed by this cluster")
+        if hello.attestation:
+            genuine = seal_attestation(self._venue.cluster_secret, hello.attestation.device, hello.key)
+            if not hmac.compare_digest(hello.attestation.seal, genuine.seal):
+                raise BadInput("the attestation of this id was not sealed by this cluster")
         return hello

@@ -108,8 +108,8 @@ class Results:
         if is_late:  # If it only stalled, the next pong clears it.
             device.send_ping(now)
 
-    def on_sounding(self, device: ConnectedDevice, took_s: float) -> None:
-        self._caller.lag.on_sounding(device.seat, took_s - self._tables.seats.quickest_s.item(device.seat))
+    def on_path_pong(self, device: ConnectedDevice, took_s: float) -> None:
+        self._caller.lag.on_path_pong(device.seat, took_s - self._tables.seats.quickest_s.item(device.seat))
 
     def on_decline(self, device: ConnectedDevice, call_id: int, now: float) -> bool:
         """Returns False if no such call is owed."""

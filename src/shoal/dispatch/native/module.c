@@ -70,8 +70,8 @@ static PyObject *bind_tables(PyObject *Py_UNUSED(module), PyObject *tables) {
 #define READ_ARRAY(type, name, count, owner) l->name = hold(&l->views, owner, #name, sizeof(type), count);
 
 static PyObject *bind_pool(PyObject *Py_UNUSED(module), PyObject *args) {
-    PyObject *pool, *lineup, *layer, *rules;
-    if (!PyArg_ParseTuple(args, "OOOO", &pool, &lineup, &layer, &rules)) return NULL;
+    PyObject *pool, *ranking, *layer, *rules;
+    if (!PyArg_ParseTuple(args, "OOOO", &pool, &ranking, &layer, &rules)) return NULL;
     Pool *l = PyMem_Calloc(1, sizeof *l);
     if (!l) return PyErr_NoMemory();
     POOL_SIZES(READ_SIZE) POOL_REALS(READ_REAL)

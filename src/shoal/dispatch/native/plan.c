@@ -16,7 +16,7 @@ static inline bool joins_freely(const Plan *p, Size holder) {
 static inline double finish_s(const Plan *p, Size holder, int pieces) {
     if (joins_freely(p, holder)) return 0;
     const double before_s = sent_from(p, holder, pieces) - p->now;
-    const double passed_on_s = p->l->queue_weight * (before_s - pieces * SEAT(expert_s, holder));
+    const double passed_on_s = p->queue_weight * (before_s - pieces * SEAT(expert_s, holder));
     return before_s + passed_on_s + SEAT(sum_s, holder) + SEAT(trip_s, holder) + SEAT(handicap_s, holder);
 }
 
@@ -36,9 +36,17 @@ static void give(Plan *p, Size holder, Item item) {
     SEAT(planned, holder) += pieces;
 }
 
+static inline int job_rows(const Tables *t, int64_t row) {
+    const Size head = t->rows.head[row];
+    return head >= 0 && head < t->rows.size ? Py_MAX(t->rows.job_rows[head], 1) : 1;
+}
+
 static bool cover_row(Plan *p, Item item) {
     const Pool *l = p->l;
-    const double call_cost_s = l->call_cost_rows * l->reply_s, longest_s = l->longest_queue_units * l->unit_s;
+    /* A job waits only for its slowest row, so a wait counts for less the more rows it has. */
+    const double rows = job_rows(p->t, item.row), longest_s = l->longest_queue_units * l->unit_s;
+    const double call_cost_s = rows * l->call_cost_rows * l->reply_s;
+    p->queue_weight = l->queue_weight / rows;
     double earliest_s[MAX_PICKS], latest_s = INFINITY, deadline_s = INFINITY;
     Size earliest[MAX_PICKS], found = 0;
     int pieces[MAX_PICKS]; /* That share the pick's slice. */

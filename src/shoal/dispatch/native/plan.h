@@ -1,4 +1,4 @@
-/* What the scans of plan.c and deal.c share. A holder is named by its place in the lineup. */
+/* What the scans of plan.c and deal.c share. A holder is named by its place in the ranking. */
 #include "tables.h"
 
 /* Some of a row's picks for one holder, and how its seat stood before. */
@@ -21,7 +21,8 @@ typedef struct {
     Size farthest; /* No later holder has a share. */
     Share *shares;
     Candidate *candidates;
-    const uint16_t *slices; /* Of the row that is being placed. */
+    const uint16_t *slices; /* Of the row that is being placed, */
+    double queue_weight;    /* and what a queue weighs for it. */
 } Plan;
 
 #define SEAT(column, holder) (p->t->seats.column[p->l->seats[holder]])

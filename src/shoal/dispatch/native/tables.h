@@ -1,5 +1,5 @@
 /* The kernels' view of arrays that Python owns. Their classes say what each means, and _kernels.pyi what
- * each kernel does. Throughout, `t` is the tables, and `l` a pool with its lineup. */
+ * each kernel does. Throughout, `t` is the tables, and `l` a pool with its ranking. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <math.h>
@@ -44,21 +44,21 @@ typedef struct {
 
 /* X(owner, name), and X(type, name, values, owner) */
 #define POOL_SIZES(X)                                                                                     \
-    X(pool, number) X(lineup, holder_count) X(layer, slice_count) X(layer, experts) X(layer, top_k)        \
+    X(pool, number) X(ranking, holder_count) X(layer, slice_count) X(layer, experts) X(layer, top_k)        \
     X(layer, input_bytes) X(layer, floor) X(layer, max_pieces) X(layer, max_proofs)                        \
     X(pool, most_proofs) X(rules, most_passed_over)
 #define POOL_REALS(X)                                                                                     \
-    X(lineup, unit_s) X(lineup, reply_s) X(lineup, batch_s) X(rules, deadline_stretch)                     \
+    X(ranking, unit_s) X(ranking, reply_s) X(ranking, batch_s) X(rules, deadline_stretch)                     \
     X(rules, queue_weight) X(rules, longest_queue_units) X(rules, call_cost_rows) X(rules, least_unit_s)   \
     X(rules, short_batch_units) X(rules, short_batch_trips) X(rules, linger_batches) X(rules, rank_units)  \
     X(rules, repeated_expert_cost) X(rules, least_slack_s) X(pool, proof_growth)
 #define POOL_ARRAYS(X)                                                                                    \
-    X(int32_t, seats, holders, lineup) X(double, idle_s, holders, lineup) X(double, ranks, holders, lineup) \
-    X(int32_t, provers, holders, lineup) X(bool, holds, holders * slices, lineup)                          \
-    X(bool, uncovered, slices, lineup) X(bool, unserved, slices, lineup) X(double, booked, 2, pool)        \
-    X(double, lowest_rank, slices, lineup) X(double, slice_pieces_per_s, slices, lineup)                   \
+    X(int32_t, seats, holders, ranking) X(double, idle_s, holders, ranking) X(double, ranks, holders, ranking) \
+    X(int32_t, provers, holders, ranking) X(bool, holds, holders * slices, ranking)                          \
+    X(bool, uncovered, slices, ranking) X(bool, unserved, slices, ranking) X(double, booked, 2, pool)        \
+    X(double, lowest_rank, slices, ranking) X(double, slice_pieces_per_s, slices, ranking)                   \
     X(int64_t, asked, slices, pool) X(int64_t, queued, slices, pool) X(double, served_at, slices, pool)    \
-    X(double, piece_s, holders, lineup)                                                                    \
+    X(double, piece_s, holders, ranking)                                                                    \
     X(double, emptied_at, slices, pool) X(uint16_t, slice_of, l->experts, layer)
 
 #define ARRAY(type, name, ...) type *name;

@@ -14,23 +14,23 @@ log = logging.getLogger(__name__)
 
 def read_health(pools: list[Pool], busy: float, queue_s: float) -> list[CellHealth]:
     """A device that serves several of the pools gives each a share of its time."""
-    served = np.bincount(np.concatenate([pool.lineup.seats for pool in pools] or [np.zeros(0, np.int32)]))
-    return [_health(pool, served[pool.lineup.seats], busy, queue_s) for pool in pools]
+    served = np.bincount(np.concatenate([pool.ranking.seats for pool in pools] or [np.zeros(0, np.int32)]))
+    return [_health(pool, served[pool.ranking.seats], busy, queue_s) for pool in pools]
 
 
 def _health(pool: Pool, served: Ints, busy: float, queue_s: float) -> CellHealth:
-    layer, lineup = pool.layer, pool.lineup
-    pieces_per_s = float((lineup.each_per_s / served).sum()) or 1.0
-    brought = layer.top_k * lineup.next_door_share  # Those proofs come with their sums.
+    layer, ranking = pool.layer, pool.ranking
+    pieces_per_s = float((ranking.each_per_s / served).sum()) or 1.0
+    brought = layer.top_k * ranking.next_door_share  # Those proofs come with their sums.
     row_pieces = layer.top_k - brought + (pool.sum_pieces or layer.proofs_a_sum + brought)
     waiting_pieces = (pool.waiting_replies + pool.waiting_prompts) * row_pieces + int(pool.queued.sum())
     return CellHealth(
         cell=pool.key[0],
-        strength=lineup.strength,
-        reply_s=lineup.reply_s,
-        unit_s=lineup.unit_s,
+        strength=ranking.strength,
+        reply_s=ranking.reply_s,
+        unit_s=ranking.unit_s,
         rows_per_s=pieces_per_s / row_pieces,
-        backlog_s=waiting_pieces / lineup.pieces_per_s,
+        backlog_s=waiting_pieces / ranking.pieces_per_s,
         fullness=min(float(pool.booked_per_s.sum()) / pieces_per_s, 1.0),
         busy=busy,
         queue_s=queue_s,
@@ -39,11 +39,11 @@ def _health(pool: Pool, served: Ints, busy: float, queue_s: float) -> CellHealth
 
 def waits_s(pool: Pool, now: float) -> Floats:
     """For each slice, how long its proofs wait, or rows that find none of its holders idle."""
-    proofs_s = np.maximum(pool.queued / pool.lineup.slice_pieces_per_s, now - pool.served_at) * (
+    proofs_s = np.maximum(pool.queued / pool.ranking.slice_pieces_per_s, now - pool.served_at) * (
         pool.queued > 0
     )
     # At the pace at which rows really leave, which one busy slice can hold far below the pool's capacity.
-    rows_s = (pool.waiting_replies + pool.waiting_prompts) / max(pool.rows_per_s, 1 / pool.lineup.unit_s)
+    rows_s = (pool.waiting_replies + pool.waiting_prompts) / max(pool.rows_per_s, 1 / pool.ranking.unit_s)
     return np.asarray(np.maximum(proofs_s, pool.scarcity * rows_s))
 
 
@@ -72,8 +72,8 @@ def _log_jam(pool: Pool, waited_s: float) -> None:
         "and %.0f%% of their time is booked. %d rows wait, and %d proofs of slice %s",
         pool.key[0],
         waited_s,
-        sum(holder.device.state in TAKING_CALLS for holder in pool.lineup.holders),
-        len(pool.lineup.holders),
+        sum(holder.device.state in TAKING_CALLS for holder in pool.ranking.holders),
+        len(pool.ranking.holders),
         100 * read_health([pool], 0.0, 0.0)[0].fullness,
         pool.waiting_replies,
         pool.queued.max(),

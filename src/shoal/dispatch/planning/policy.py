@@ -60,7 +60,7 @@ class Policy:
         # long prompt's proofs would stay at its back, with devices idle.
         standing_share = 0.0 if pool.waiting_prompts else self.rules.standing_share
         batches = _kernels.deal(self.tables.bound, pool.bound, rows, standing_share, now)
-        self.dealt.extend([(pool.lineup.holders[place], items) for place, items in batches])
+        self.dealt.extend([(pool.ranking.holders[place], items) for place, items in batches])
 
     def send_dealt(self, now: float) -> None:
         """One batch. Its holder may have stopped or left since the deal."""
@@ -76,7 +76,7 @@ class Policy:
         slots = items["row"].copy()
         if call.wants == PROOFS:
             picks = items["picks"] & rows.unproved[slots]
-            if self.pool.lineup.lacks_holders:  # Then not for credit alone: a sum's device can claim that.
+            if self.pool.ranking.lacks_holders:  # Then not for credit alone: a sum's device can claim that.
                 picks &= rows.unchecked[slots]
             holds_up_a_token = picks & rows.unchecked[slots] * rows.is_reply[rows.head[slots]]
             self._queue_proofs(slots, picks ^ holds_up_a_token)
@@ -107,7 +107,7 @@ class Policy:
 
     def _hedge_proofs(self, slots: Ints, picks: Words, hedged: Call, now: float) -> None:
         """In a second batch they would double their check, and every first token waits for such checks."""
-        rows, lineup = self.tables.rows, self.pool.lineup
+        rows, ranking = self.tables.rows, self.pool.ranking
         at, pick = np.nonzero(each_pick(picks, rows.width))
         slots, bits = slots[at], np.uint64(1) << pick.astype(np.uint64)
         slices = rows.slices[slots, pick]
@@ -118,12 +118,12 @@ class Policy:
                 self._queue_proofs(slots[its], bits[its])
             else:
                 items = pack_items(slots[its], bits[its])
-                self.caller.send(lineup.holders[place], PROOFS, items, BATCH, now, hedged)
+                self.caller.send(ranking.holders[place], PROOFS, items, BATCH, now, hedged)
 
     def _send_sums(
         self, calls: list[tuple[int, bytes]], purpose: Purpose, now: float, hedged: Call | None = None
     ) -> None:
-        holders = self.pool.lineup.holders
+        holders = self.pool.ranking.holders
         for place, items in calls:
             holder = holders[place]
             self.caller.send(holder, self.wants_of(holder), items, purpose, now, hedged)

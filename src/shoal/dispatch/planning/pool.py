@@ -9,7 +9,7 @@ from shoal.dispatch import _kernels
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.tickets import Tickets
 from shoal.dispatch.planning.layer import PoolKey, ServedLayer
-from shoal.dispatch.planning.lineup import Lineup, Members
+from shoal.dispatch.planning.ranking import Members, Ranking
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Seats
 from shoal.wire.frames import pack_lease_ids
@@ -43,7 +43,7 @@ class Holder:
 
     @property
     def is_replaceable(self) -> bool:
-        return self.slices <= self.pool.lineup.well_held
+        return self.slices <= self.pool.ranking.well_held
 
 
 class Pool:
@@ -98,7 +98,7 @@ class Pool:
 
     def remove(self, holder: Holder) -> None:
         del self._holders[holder]
-        self.lineup.holds[self.lineup.seats == holder.seat] = False
+        self.ranking.holds[self.ranking.seats == holder.seat] = False
         self.has_changed = True
 
     def __contains__(self, holder: Holder) -> bool:
@@ -112,28 +112,28 @@ class Pool:
             self._members = Members(np.fromiter(holders, object, len(holders)), seats, holds, holds.sum(1))
             self.has_changed = False
         demand = self.asked_per_s + self.asked_per_s.mean() / slices + 1
-        lineup = self.lineup = Lineup(self._members, self._seats, self.layer, rules, demand, strain)
+        ranking = self.ranking = Ranking(self._members, self._seats, self.layer, rules, demand, strain)
         self._note_rates(now)
         if self.waiting_prompts:
-            lineup.keep_nearest_for_replies(now)
+            ranking.keep_nearest_for_replies(now)
         sums_per_s = self.booked_per_s[0] + self.primarys_sums_per_s
-        lineup.rank_provers(inf if self.waiting_prompts else rules.kept_for_sums * sums_per_s, now)
+        ranking.rank_provers(inf if self.waiting_prompts else rules.kept_for_sums * sums_per_s, now)
         if self.compact_from < inf:
-            fullness = (sums_per_s + self.booked_per_s[1]) / lineup.pieces_per_s
+            fullness = (sums_per_s + self.booked_per_s[1]) / ranking.pieces_per_s
             self.proof_growth = float(
                 np.interp(fullness, rules.growing_fullness, (1.0, rules.full_proof_growth))
             )
-        self.bound = _kernels.bind_pool(self, lineup, self.layer, rules.when_crowded(crowding))
+        self.bound = _kernels.bind_pool(self, ranking, self.layer, rules.when_crowded(crowding))
 
     def _note_rates(self, now: float) -> None:
         seats, seat, elapsed_s = (
             self._seats,
-            self.lineup.seats,
+            self.ranking.seats,
             max(now - self.arranged_at, self._rules.tick_s),
         )
-        weight = 1 - exp(-elapsed_s / (self._rules.memory_units * self.lineup.unit_s))
+        weight = 1 - exp(-elapsed_s / (self._rules.memory_units * self.ranking.unit_s))
         idle = (np.maximum(seats.cpu_at, seats.uplink_at)[seat] < now) & (seats.handicap_s[seat] == 0)
-        self.scarcity += weight * (self.lineup.slices_without(idle) - self.scarcity)
+        self.scarcity += weight * (self.ranking.slices_without(idle) - self.scarcity)
         self.asked_per_s += weight * (self.asked / elapsed_s - self.asked_per_s)
         self.booked_per_s += weight * (self.booked / elapsed_s - self.booked_per_s)
         self.rows_per_s += weight * (self.rows_sent / elapsed_s - self.rows_per_s)

@@ -28,10 +28,10 @@ class Trials:
         pool, seats = self._pool, self._tables.seats
         self._rows += pool.rows_per_s * self._rules.review_s
         if self._rows >= self._rules.rows_a_trial:
-            seat = pool.lineup.seats
+            seat = pool.ranking.seats
             idle = np.flatnonzero((seats.called_at[seat] < idle_since) & (seats.handicap_s[seat] == 0))
             if len(idle):
-                self.press(pool.lineup.holders[idle[seats.quickest_s[seat[idle]].argmin()]])
+                self.press(pool.ranking.holders[idle[seats.quickest_s[seat[idle]].argmin()]])
                 self._rows = 0.0
         self.waiting = OrderedDict.fromkeys(holder for holder in self.waiting if holder in self._pool)
 

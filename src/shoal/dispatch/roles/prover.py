@@ -80,7 +80,7 @@ class Prover:
     def review(self, now: float) -> None:
         """The primary may have a holder that is missing here."""
         for head, (pool, _, _) in list(self.orders.items()):
-            if pool.lineup.lacks_holders or not self._planner.policy_of(pool):
+            if pool.ranking.lacks_holders or not self._planner.policy_of(pool):
                 self._hand_back(head)
         if not self.orders and now > self._asked_at + self._rules.round_s:
             self.primary = None

@@ -4,7 +4,6 @@ from collections.abc import Mapping
 from math import inf
 from typing import NamedTuple
 
-from shoal.cluster.process.limp import GRADES
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.outbox import Link
 from shoal.dispatch.planning.planner import Planner
@@ -13,6 +12,7 @@ from shoal.dispatch.roles.prover import Prover
 from shoal.dispatch.roles.split import Split
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Tables
+from shoal.process.limp import GRADES
 from shoal.wire.proof_messages import Booked, FromProver, Prove, ToProver
 from shoal.wire.row_messages import Health
 

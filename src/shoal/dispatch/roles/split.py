@@ -53,7 +53,7 @@ class Split:
         """Two processes use more than one would, so the same limit can begin a split and end it."""
         rules, theirs = self._rules, self._theirs
         pools = [pool for pool in pools if pool.key[0] == self.cell]
-        strength = max((pool.lineup.strength for pool in pools), default=0)
+        strength = max((pool.ranking.strength for pool in pools), default=0)
         if now > self._heard_at + rules.split_patience_s:
             self.end("its standby is silent")
             return

@@ -1,1 +1,1 @@
-"""Drafters: they guess a chat's next tokens from its own text alone."""
+"""Drafters for speculative decoding: they guess a chat's next tokens from its own text alone."""

@@ -75,7 +75,7 @@ class ModuleDrafter:
             chain.offer(chain.guesses)
 
     def drop(self, chat: Chat) -> None:
-        """Its tape is cut, as at the end of every stride."""
+        """Its tape is cut, as at the end of every decode."""
         self.leads.pop(chat, None)
         if chain := self._chains.pop(chat, None):
             chain.live = False

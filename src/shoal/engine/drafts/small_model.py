@@ -102,8 +102,8 @@ class Reader:
         cached = self._cached
         del cached[common_length(cached, text[:-logits]) :]
         self._cache.reserve(len(text))
-        while len(text) - len(cached) > Rules.pass_tokens + logits:
-            tokens = text[len(cached) : len(cached) + Rules.pass_tokens]
+        while len(text) - len(cached) > Rules.chunk_tokens + logits:
+            tokens = text[len(cached) : len(cached) + Rules.chunk_tokens]
             yield Read(self._cache, len(cached), tokens, 0)
             cached += tokens
         tokens = text[len(cached) :]

@@ -84,7 +84,7 @@ class Mirrors:
         copying = self._copyings.get(sequence.key)
         if copying is None or copying.link not in heirs or copying.kv_tokens is None:
             return False
-        if sequence.known - copying.kv_tokens > self._rules.pass_tokens:
+        if sequence.known - copying.kv_tokens > self._rules.chunk_tokens:
             return False
         copying.ended = True
         self._send_copy(copying)

@@ -96,7 +96,7 @@ class Prefixes:
             if self._readers.get(claim) is sequence:
                 del self._readers[claim]
 
-    def is_being_read(self, sequence: Sequence) -> bool:
+    def is_being_prefilled(self, sequence: Sequence) -> bool:
         """Whether another is computing enough of what this one lacks next. That one is then awaited."""
         page = (sequence.settled + 1) // PAGE_TOKENS
         start, end = page * PAGE_TOKENS, (page + 1) * PAGE_TOKENS

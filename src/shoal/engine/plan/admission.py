@@ -14,15 +14,15 @@ from shoal.engine.kv.pages import Pages
 from shoal.engine.plan.budget import Budget
 from shoal.engine.plan.headroom import Headroom
 from shoal.engine.plan.passes import Passes
-from shoal.engine.plan.queue import Queue
+from shoal.engine.plan.waiting_queue import WaitingQueue
 from shoal.engine.rules import Rules
 from shoal.wire.chat_messages import Queued
 
 
 class Queues(NamedTuple):
-    short: Queue
-    long: Queue
-    batch: Queue
+    short: WaitingQueue
+    long: WaitingQueue
+    batch: WaitingQueue
 
 
 class Admission:
@@ -83,7 +83,7 @@ class Admission:
     def enter(self, chat: Chat, now: float) -> None:
         """Lets it in, or gives it a place. Either way its listeners are told."""
         chat.turn = self._turn(chat, now)
-        is_moving = chat.is_under_way and chat.unread_tokens <= self._rules.pass_tokens
+        is_moving = chat.is_under_way and chat.uncomputed_tokens <= self._rules.chunk_tokens
         if is_moving and not chat.request.is_batch and self._let_in(chat, now):
             return
         self._kept.pop(chat.request.key, None)
@@ -115,9 +115,9 @@ class Admission:
     def wait_s(self, chat: Chat) -> float:
         queue = self._queue(chat)
         if chat.status is Status.AWAITS_PREFIX:
-            return self._time_s(queue, chat.unread_tokens)
-        reading_s = self._time_s(queue, queue.tokens_ahead(chat.turn.due) - chat.new_tokens)
-        return max(reading_s, self._memory_waits_s(queue)[queue.place(chat)])
+            return self._time_s(queue, chat.uncomputed_tokens)
+        prefill_s = self._time_s(queue, queue.tokens_ahead(chat.turn.due) - chat.new_tokens)
+        return max(prefill_s, self._memory_waits_s(queue)[queue.place(chat)])
 
     def admit(self, now: float) -> None:
         self.due_at, moved = math.inf, self._passes.moved
@@ -149,7 +149,7 @@ class Admission:
                     self._tell(chat, max(self._time_s(queue, ahead), memory_s), now)
                     # This keeps its prefix from being let go. If more is known by now, it may be short.
                     self._reuse(chat, now)
-                    if chat.unread_tokens < chat.new_tokens:
+                    if chat.uncomputed_tokens < chat.new_tokens:
                         queue.leave(chat)
                         self._join(chat, now)
         for chat in self._sharing:
@@ -160,26 +160,28 @@ class Admission:
     def retire(self, versions: set[str]) -> None:
         self._queues = {version: queues for version, queues in self._queues.items() if version in versions}
 
-    def _fill(self, queue: Queue, now: float) -> bool:
+    def _fill(self, queue: WaitingQueue, now: float) -> bool:
         """Starts passes while the budget allows. Returns whether any is held."""
         rules, allowance = self._rules, self._budget.allowances[queue.kind]
-        least_tokens = rules.pass_tokens * (2, 1, 0)[queue.kind]  # These never wait for the budget.
+        least_tokens = rules.chunk_tokens * (2, 1, 0)[queue.kind]  # These never wait for the budget.
         while queue.waiting or queue.unfed:
             opens_at = allowance.opens_at(queue.flying_tokens)
             if opens_at > now and queue.flying_tokens >= least_tokens:
                 self.due_at = min(self.due_at, opens_at)
                 return True
-            if not (chat := self._next_to_read(queue, now)):
+            if not (chat := self._next_to_prefill(queue, now)):
                 break
             fed = self._passes.read(chat)
             queue.on_fed(chat, fed)
             allowance.spend(fed, now)
         return False
 
-    def _next_to_read(self, queue: Queue, now: float) -> Chat | None:
+    def _next_to_prefill(self, queue: WaitingQueue, now: float) -> Chat | None:
         """A long prompt that waits for the trunk is not passed, since that would not be any quicker."""
-        can_read = self._passes.can_read
-        first = next((chat for chat in queue.unfed if queue.kind is not Kind.SHORT or can_read(chat)), None)
+        can_prefill = self._passes.can_prefill
+        first = next(
+            (chat for chat in queue.unfed if queue.kind is not Kind.SHORT or can_prefill(chat)), None
+        )
         while (
             queue.waiting and not queue.lacks_memory and not (first and first.turn <= queue.waiting[0].turn)
         ):
@@ -195,7 +197,7 @@ class Admission:
                 queue.lacks_memory = True
                 break
             self._reuse(chat, now)
-            if self._pages.prefixes.is_being_read(chat.sequence):
+            if self._pages.prefixes.is_being_prefilled(chat.sequence):
                 queue.leave(chat)
                 self._await_prefix(chat)
             elif self._let_in(chat, now):
@@ -206,7 +208,7 @@ class Admission:
                 return chat
             else:
                 queue.lacks_memory, chat.status = True, Status.NEEDS_MEMORY
-        return first if first and can_read(first) else None
+        return first if first and can_prefill(first) else None
 
     def _reuse(self, chat: Chat, now: float) -> None:
         """Scores that others have made are passed on as they come, or all would leave in one turn."""
@@ -215,7 +217,7 @@ class Admission:
         if chat.tape.released > released:
             chat.tell()
 
-    def _is_starving(self, long: Queue) -> bool:
+    def _is_starving(self, long: WaitingQueue) -> bool:
         """Whether short chats must stop taking the memory that the first long one waits for."""
         if not long.waiting:
             return False
@@ -223,7 +225,7 @@ class Admission:
         is_passed = long.passed_tokens * self._rules.long_share > self._tokens_to_promise(first)
         return is_passed or first.is_under_way
 
-    def _must_yield(self, long: Queue, short: Queue) -> bool:
+    def _must_yield(self, long: WaitingQueue, short: WaitingQueue) -> bool:
         """The same the other way round. A chat with few new tokens may need the most memory of all."""
         if not (short.waiting and short.waiting[0].status is Status.NEEDS_MEMORY):
             return False
@@ -244,7 +246,7 @@ class Admission:
             self._running.add(chat)
         chat.cached_tokens = min(sequence.settled, len(sequence.given))
         if chat.is_under_way:
-            self.recomputed_tokens += chat.unread_tokens - 1
+            self.recomputed_tokens += chat.uncomputed_tokens - 1
         chat.say_started()
         self._passes.begin(chat, now)
         self._queue(chat).recount(chat)
@@ -263,7 +265,7 @@ class Admission:
 
     def _join(self, chat: Chat, now: float) -> None:
         """The queue that suits what it still lacks, unless another chat is reading that."""
-        if self._pages.prefixes.is_being_read(chat.sequence):
+        if self._pages.prefixes.is_being_prefilled(chat.sequence):
             self._await_prefix(chat)
             return
         if chat.turn.kind is not self._kind(chat):
@@ -279,7 +281,7 @@ class Admission:
     def _turn(self, chat: Chat, now: float) -> Turn:
         kind, request = self._kind(chat), chat.request
         if chat.version.id not in self._queues:
-            self._queues[chat.version.id] = Queues(*map(Queue, Kind))
+            self._queues[chat.version.id] = Queues(*map(WaitingQueue, Kind))
         if chat.is_under_way:
             return Turn(kind, 0.0, now)
         if (kept := self._kept.get(request.key)) and kept[1].kind is kind:
@@ -288,18 +290,18 @@ class Admission:
         due, party_due = queue.next_dues(request, self._tokens_to_promise(chat) - chat.sequence.settled)
         return Turn(kind, min(due, queue.due_of_later(since)) if request.waited_s else due, since, party_due)
 
-    def _queue(self, chat: Chat) -> Queue:
+    def _queue(self, chat: Chat) -> WaitingQueue:
         return self._queues[chat.version.id][chat.turn.kind]
 
     def _kind(self, chat: Chat) -> Kind:
         if chat.request.is_batch:
             return Kind.BATCH
-        return Kind.LONG if chat.unread_tokens > self._rules.short_prompt_tokens else Kind.SHORT
+        return Kind.LONG if chat.uncomputed_tokens > self._rules.short_prompt_tokens else Kind.SHORT
 
-    def _chats_queues(self) -> list[Queue]:
+    def _chats_queues(self) -> list[WaitingQueue]:
         return [queue for short, long, _ in self._queues.values() for queue in (short, long)]
 
-    def _every_queue(self) -> list[Queue]:
+    def _every_queue(self) -> list[WaitingQueue]:
         return [queue for queues in self._queues.values() for queue in queues]
 
     def _try_again(self) -> None:
@@ -308,13 +310,14 @@ class Admission:
             queue.lacks_memory = False
 
     def _tokens_to_promise(self, chat: Chat) -> int:
-        return min(chat.most_tokens, chat.sequence.known + self._rules.promised_tokens)
+        """Tokens that a constraint holds are lost when a chat waits again, so it must get beyond them."""
+        return min(chat.most_tokens, max(chat.sequence.known, chat.made) + self._rules.promised_tokens)
 
-    def _time_s(self, queue: Queue, tokens: int) -> float:
+    def _time_s(self, queue: WaitingQueue, tokens: int) -> float:
         tokens_per_s = self._budget.fleet.tokens_per_s
         return tokens * max(queue.token_s, 1 / tokens_per_s if tokens_per_s else 0.0)
 
-    def _memory_waits_s(self, queue: Queue) -> list[float]:
+    def _memory_waits_s(self, queue: WaitingQueue) -> list[float]:
         """For each place in it. While memory is short, a chat is taken to start as another ends."""
         waits_s = [0.0] * len(queue.waiting)
         if not (queue.waiting and queue.waiting[0].status is Status.NEEDS_MEMORY):

@@ -19,7 +19,7 @@ import numpy as np
 
 from shoal.engine.chat import Kind
 from shoal.engine.remote.gauge import FleetUnits
-from shoal.engine.rules import FELT_S, PAUSE_STRIDES, Rules
+from shoal.engine.rules import FELT_S, PAUSE_DECODES, Rules
 from shoal.wire.chat_messages import Load
 
 
@@ -28,7 +28,7 @@ class Usage(NamedTuple):
     replies: int = 0  # Those of them whose prompts are read.
     reply_jobs: int = 0  # So far,
     reply_jobs_s: float = 0.0  # and their time, away and inside.
-    idle_stride_s: float = 0.0
+    idle_decode_s: float = 0.0
     busy: float = 0.0  # The share of its processors' time that the engine uses.
 
 
@@ -52,7 +52,7 @@ class Allowance:
         self._spent_tokens += tokens
         if self.tokens_per_s:
             # It may save up for two passes, or for the time that a timer may be late.
-            most_saved = max(2 * self._rules.pass_tokens, self._rules.prompt_budget_s * self.tokens_per_s)
+            most_saved = max(2 * self._rules.chunk_tokens, self._rules.prefill_budget_s * self.tokens_per_s)
             owed = self._owed_tokens - (now - self._spent_at) * self.tokens_per_s
             self._owed_tokens, self._spent_at = min(max(owed, -most_saved), 0.0) + tokens, now
 
@@ -88,7 +88,7 @@ class Budget:
     def review(self, fleet: FleetUnits, usage: Usage, others: Collection[Load], elapsed_s: float) -> None:
         self._held_reviews = 0 if self._was_free else self._held_reviews + 1
         self.fleet, self._was_free = fleet, False
-        elapsed_s = max(elapsed_s, self._rules.prompt_budget_s)
+        elapsed_s = max(elapsed_s, self._rules.prefill_budget_s)
         self._note_replies(usage, elapsed_s)
         self._allow_drafts(max(fleet.load, usage.busy), elapsed_s)
         if fleet.unit_s and fleet.tokens_per_s:
@@ -100,9 +100,9 @@ class Budget:
         last, self._usage, layers = self._usage, usage, self.fleet.layers
         jobs, jobs_s = usage.reply_jobs - last.reply_jobs, usage.reply_jobs_s - last.reply_jobs_s
         self._replies_per_s = jobs / layers / elapsed_s if layers else 0.0
-        if jobs and usage.idle_stride_s:
-            idle_stride_s = max(usage.idle_stride_s, self._rules.least_idle_stride_s)
-            slowdown = min(layers * jobs_s / jobs / idle_stride_s, PAUSE_STRIDES)
+        if jobs and usage.idle_decode_s:
+            idle_decode_s = max(usage.idle_decode_s, self._rules.least_idle_decode_s)
+            slowdown = min(layers * jobs_s / jobs / idle_decode_s, PAUSE_DECODES)
             self.slowdown += (slowdown - self.slowdown) / 2
         elif usage.replies:  # They stand still, as for a slice, and so tell nothing of the load.
             self.slowdown += (1 - self.slowdown) * elapsed_s / (elapsed_s + 2 * FELT_S)
@@ -135,8 +135,8 @@ class Budget:
 
     def _allow_tokens(self, spare: dict[Kind, float], elapsed_s: float) -> None:
         rules, fleet = self._rules, self.fleet
-        flight_s = (fleet.layers + 2) * rules.flight_units * fleet.unit_s
-        least_per_s = max(rules.long_of_replies * self._replies_per_s, rules.pass_tokens / flight_s)
+        flight_s = (fleet.layers * rules.flight_units + rules.check_units) * fleet.unit_s
+        least_per_s = max(rules.long_of_replies * self._replies_per_s, rules.chunk_tokens / flight_s)
         # Replies may be slow whatever prompts do. So a queue that lasts gets more, while devices have room.
         lasting = np.interp(self._held_s, rules.long_waits_s[1:], (0.0, rules.lasting_of_replies))
         room = np.interp(fleet.devices_load, (rules.long_ceilings[0], 1.0), (1.0, 0.0))

@@ -2,7 +2,7 @@
 
 A first token waits as long as nearly any check takes. Later ones leave at one steady pace, a little slower
 than they are made, so a buffer builds up through the reply, and hides slow spells. The pace slows further
-only while too many tokens are late. A stride is the time of one pass, and a burst the tokens that it yields.
+only while too many tokens are late. A decode is one pass of a reply, and a burst the tokens that it yields.
 
 Once a reply's last token is checked, the buffer has nothing left to hide, and empties quickly.
 """
@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.engine.chat import Chat
-from shoal.engine.rules import LEAST_SAMPLES, MOST_SAMPLES, PAUSE_STRIDES, Rules
+from shoal.engine.rules import LEAST_SAMPLES, MOST_SAMPLES, PAUSE_DECODES, Rules
 
 
 class Recent:
@@ -50,28 +50,28 @@ def quantile(ordered: NDArray[np.float64], share: float) -> float:
 class Cadence:
     def __init__(self, rules: Rules) -> None:
         self.lags = Recent()  # From a token's sampling to its last check.
-        self.strides = Recent()
+        self.decodes = Recent()
         self.unpaced_gaps = Recent()  # Between the checks of a chat's tokens.
-        self.stride_s = 0.0  # The median of the latest.
+        self.decode_s = 0.0  # The median of the latest.
         self.delay_s = self.first_delay_s = 0.0  # The longest hold, and a first token's, without drafts.
         self.mean_burst = 1.0
         self._rules = rules
         self._bursts = 0
-        self._steady_stride_s = 0.0
+        self._steady_decode_s = 0.0
         self._stretch = 0.0  # Of the pace. Below 0, it is credit from a time when no token was late.
         self._gaps = self._late_gaps = 0
 
-    def add_stride(self, chat: Chat, stride_s: float, burst: int, now: float) -> float:
+    def add_decode(self, chat: Chat, decode_s: float, burst: int, now: float) -> float:
         """Returns how long it counts as. Passes that one freeze held up must not raise each other's limit."""
-        stride_s = min(stride_s, PAUSE_STRIDES * chat.timing.usual_stride_s or stride_s)
-        self.strides.add(stride_s, now)
-        chat.timing.last_gap_s = stride_s / burst
+        decode_s = min(decode_s, PAUSE_DECODES * chat.timing.usual_decode_s or decode_s)
+        self.decodes.add(decode_s, now)
+        chat.timing.last_gap_s = decode_s / burst
         burst = min(burst, self._rules.most_drafts + 1)
         weight = 1 / LEAST_SAMPLES
         chat.timing.mean_burst += max(weight, 1 / (self._bursts + 1)) * (burst - chat.timing.mean_burst)
         self._bursts += 1
         self.mean_burst += max(1 / MOST_SAMPLES, 1 / self._bursts) * (burst - self.mean_burst)
-        return stride_s
+        return decode_s
 
     def add_gap(self, chat: Chat, was_held: bool, now: float) -> None:
         self._gaps += 1
@@ -80,22 +80,22 @@ class Cadence:
 
     def review(self, now: float) -> None:
         rules = self._rules
-        for recent in self.lags, self.strides, self.unpaced_gaps:
-            recent.drop_before(now - MOST_SAMPLES / 4 * self.stride_s)
-        lags_s, strides_s = self.lags.sorted(), self.strides.sorted()
-        self.stride_s = self.strides.median_since(now - 2 * self.stride_s)
+        for recent in self.lags, self.decodes, self.unpaced_gaps:
+            recent.drop_before(now - MOST_SAMPLES / 4 * self.decode_s)
+        lags_s, decodes_s = self.lags.sorted(), self.decodes.sorted()
+        self.decode_s = self.decodes.median_since(now - 2 * self.decode_s)
         # A fault's pause is no jitter.
-        mean_s = float(strides_s.clip(max=2 * quantile(strides_s, 0.5)).mean())
-        lag_s = min(quantile(lags_s, rules.checked_quantile), 3 * quantile(lags_s, 0.5) + self.stride_s)
+        mean_s = float(decodes_s.clip(max=2 * quantile(decodes_s, 0.5)).mean())
+        lag_s = min(quantile(lags_s, rules.checked_quantile), 3 * quantile(lags_s, 0.5) + self.decode_s)
         self.first_delay_s = min(lag_s, rules.longest_first_delay_s)
         # Tokens that need not wait for a check are not held for the buffer's sake.
-        buffer_s = rules.buffer_strides * self.stride_s if lag_s else 0.0
+        buffer_s = rules.buffer_decodes * self.decode_s if lag_s else 0.0
         self.delay_s = min(lag_s + buffer_s, 2 * rules.longest_first_delay_s)
         # The buffer hides a short spell, so the pace follows only a long or a large change.
         steady_s = (
-            mean_s + rules.pace_memory * (self._steady_stride_s - mean_s) if self._steady_stride_s else mean_s
+            mean_s + rules.pace_memory * (self._steady_decode_s - mean_s) if self._steady_decode_s else mean_s
         )
-        self._steady_stride_s = min(max(steady_s, mean_s / rules.pace_range), mean_s * rules.pace_range)
+        self._steady_decode_s = min(max(steady_s, mean_s / rules.pace_range), mean_s * rules.pace_range)
         self._review_stretch()
 
     def _review_stretch(self) -> None:
@@ -113,18 +113,18 @@ class Cadence:
             return -math.inf
         last_at = chat.timing.released_at
         usual_gap_s = min(
-            self.stride_s / chat.timing.mean_burst, chat.timing.last_gap_s, rules.longest_first_delay_s
+            self.decode_s / chat.timing.mean_burst, chat.timing.last_gap_s, rules.longest_first_delay_s
         )
         haste = rules.ending_haste if is_complete else 2
         soonest = -math.inf if last_at == math.inf else last_at + usual_gap_s / haste
         if is_complete:
             return soonest
         burstiness = min(chat.timing.mean_burst - 1, 1)
-        burst_s = burstiness * min(self.stride_s, rules.longest_stride_s)
+        burst_s = burstiness * min(self.decode_s, rules.longest_decode_s)
         if last_at == math.inf:
-            delay_s = self.first_delay_s + rules.first_burst_strides * burst_s
+            delay_s = self.first_delay_s + rules.first_burst_decodes * burst_s
         else:
-            delay_s = self.delay_s + rules.burst_strides * burst_s
+            delay_s = self.delay_s + rules.burst_decodes * burst_s
         sampled_at = tape.sampled_at[tape.released - tape.prompt_tokens]
         return max(soonest, min(sampled_at + delay_s, last_at + self._pace_s(chat)))
 
@@ -133,4 +133,4 @@ class Cadence:
         rules, own_gain = self._rules, chat.timing.mean_burst - 1
         gain = min(max(self.mean_burst - 1, own_gain / rules.pace_range), own_gain * rules.pace_range)
         stretch = rules.least_stretch + max(self._stretch, 0.0) + min(gain, 1) * rules.burst_stretch
-        return self._steady_stride_s * (1 + stretch) / (1 + gain)
+        return self._steady_decode_s * (1 + stretch) / (1 + gain)

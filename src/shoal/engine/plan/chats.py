@@ -11,7 +11,7 @@ from shoal.engine.kv.pages import Pages
 from shoal.engine.kv.sequence import Sequence
 from shoal.engine.link import Link
 from shoal.engine.plan.cadence import quantile
-from shoal.engine.plan.outlet import Outlet
+from shoal.engine.plan.output import OutputStreamer
 from shoal.engine.plan.pace import Pace
 from shoal.engine.plan.scheduler import Scheduler
 from shoal.engine.remote.gauge import FleetUnits
@@ -35,7 +35,7 @@ class Chats:
         self._copies = Copies(self.pages, self.versions)
         self.scheduler = scheduler = Scheduler(rules, routes, self.pages, drafter, self.interactive, self)
         self.admission, self._cadence = scheduler.admission, scheduler.cadence
-        self.outlet = Outlet(self._cadence, self._end)
+        self.output = OutputStreamer(self._cadence, self._end)
         self.pace = Pace(rules)
         self._rules, self._wake = rules, wake
         self._listening: dict[Recipient, Chat] = {}
@@ -129,12 +129,14 @@ class Chats:
 
     def even_out(self, others: Mapping[Link, Load], elapsed_s: float, now: float) -> None:
         """Those move that have just had a token, since a move costs the reader a whole pass."""
-        moves = self.pace.review(self._cadence.stride_s, self.admission.running, others.values(), elapsed_s)
+        moves = self.pace.review(self._cadence.decode_s, self.admission.running, others.values(), elapsed_s)
         if not moves:
             return
         heirs = {
             link for link, load in others.items() if load.room and not (load.is_slow or load.lacks_memory)
         }
+        if self.pace.is_leaving:
+            heirs = {link for link in heirs if not others[link].limps}
         replies = [
             chat for chat in self.by_key.values() if chat.timing.released_at <= now and not chat.sampled_all
         ]
@@ -161,14 +163,14 @@ class Chats:
             "waiting_chats": len(self.interactive) - self.admission.running,
             "batch_chats": len(self.by_key) - len(self.interactive),
             "refusals_total": self._refusals,
-            "door_wait_seconds": self.admission.longest_wait_s,
+            "queue_wait_seconds": self.admission.longest_wait_s,
             "fleet_load": budget.fleet.load,
             "window_tokens": long.most_flying_tokens,
             "window_share": long.tokens_per_s / (budget.fleet.tokens_per_s or math.inf),
             "reply_slowdown": budget.slowdown,
             "kv_bytes": self.pages.used_bytes,
             "kv_promised_bytes": self.pages.promised_bytes,
-            "tokens_total": self.outlet.released_tokens,
+            "tokens_total": self.output.released_tokens,
             "work_tokens_total": self.scheduler.passes.work_tokens,
             "recomputed_tokens_total": self.admission.recomputed_tokens,
             "rollbacks_total": self.scheduler.passes.rollbacks,
@@ -179,15 +181,15 @@ class Chats:
             "drafts_kept_total": self.scheduler.drafting.kept_drafts,
             "drafts_a_pass": budget.drafts_a_pass,
             "draft_bar": min(self.scheduler.drafting.bar, 1.0),
-            "stride_seconds": self._cadence.stride_s,
-            "stride_lateness": self.pace.lateness,
+            "decode_pass_seconds": self._cadence.decode_s,
+            "decode_lateness": self.pace.lateness,
             "release_delay_seconds": self._cadence.delay_s,
             "unpaced_gap_p50_seconds": quantile(unpaced_gaps_s, 0.5),
             "unpaced_gap_p99_seconds": quantile(unpaced_gaps_s, 0.99),
         }
 
     def on_checked(self, chat: Chat, now: float) -> None:
-        self.outlet.release(chat, now)
+        self.output.release(chat, now)
 
     def on_outgrown(self, chat: Chat, now: float) -> None:
         """It waits at the head of the queue for more. Its KV stays, unless running chats need the room."""
@@ -196,7 +198,7 @@ class Chats:
 
     def on_grammar_failed(self, chat: Chat, now: float) -> None:
         last = chat.passes[0]
-        self.outlet.release_all(chat, now)  # They may hold a stop string, which would end the reply first.
+        self.output.release_all(chat, now)  # They may hold a stop string, which would end the reply first.
         chat.untold_taken_back += max(last.end + 1 - chat.tape.checked, 0)
         cause = last.is_engines_fault, last.refusal
         chat.say(lambda stream: Failed(stream, "grammar", 0.0, *cause, chat.take_untold()))
@@ -256,7 +258,7 @@ class Chats:
         self.interactive.discard(chat)
         for listener in chat.listeners:
             del self._listening[listener]
-        self.outlet.stop(chat)
+        self.output.stop(chat)
         self.admission.leave(chat, now)
         self.mirrors.end(chat.sequence)
         if chat.sequence.settled:

@@ -2,7 +2,7 @@
 
 Rows slow every pass by about the share of it that is spent in queues, whatever is scarce. So a draft pays if
 its chance exceeds that share of what a row yields now. The bar is higher still if a draft slows its own pass
-by more. The budget limits how many drafts a pass has, however sure they are.
+by more, or the fleet is loaded. The budget limits how many drafts a pass has, however sure they are.
 
 A drafter whose guesses turn out worse than it says is believed less. Guesses that come late follow as a job
 of their own.
@@ -12,6 +12,8 @@ import logging
 import math
 from collections.abc import Sequence, Sized
 from typing import NamedTuple
+
+import numpy as np
 
 from shoal.engine.chat import Chat, GuessRecord
 from shoal.engine.drafter import Drafter, Guess, Offer
@@ -43,11 +45,12 @@ class Slope:
 
 class Conditions(NamedTuple):
     drafts_a_pass: float  # That the budget allows.
-    of_idle: float  # A stride, over an idle fleet's.
-    burst: float  # The tokens that a stride yields.
+    of_idle: float  # A decode, over an idle fleet's.
+    burst: float  # The tokens that a decode yields.
     row_share: float  # The trunk's time for a lone row, over the devices',
     batch_share: float  # and its time for a batch.
     jobs_load: float  # Of those that pay by the job: dispatchers, or the engine.
+    fleet_load: float = 0.0
 
 
 class Drafting:
@@ -59,7 +62,7 @@ class Drafting:
         self._record = GuessRecord()
         self._drafts_a_pass = float(rules.most_drafts)
         self._most_chats = math.inf
-        self._slowing = Slope()  # The share by which each draft lengthens a stride.
+        self._slowing = Slope()  # The share by which each draft lengthens a decode.
 
     @property
     def is_wanted(self) -> bool:
@@ -68,15 +71,18 @@ class Drafting:
     def review(self, seen: Conditions) -> None:
         rules, self._drafts_a_pass = self._rules, seen.drafts_a_pass
         queueing = (1 - 1 / seen.of_idle) * seen.burst / (1 + self._slowing.mean_x)
-        self.bar = max(rules.least_bar, queueing, self._slowing.value) if seen.drafts_a_pass else math.inf
+        load = seen.fleet_load if len(self._chats) > rules.few_chats else 0.0
+        least_bar = float(np.interp(load, rules.bar_loads, (rules.least_bar, rules.loaded_bar)))
+        self.bar = max(least_bar, queueing, self._slowing.value) if seen.drafts_a_pass else math.inf
         # Where a pass is mostly computing, other chats fill its batches better than guesses, and for free.
         self._most_chats = rules.computing_chats if seen.batch_share > rules.computing_share else math.inf
         # A chain in one job waits for its slowest row at every layer, even if its first draft is wrong.
         is_light = seen.row_share < rules.split_trunk_share
-        has_room = seen.jobs_load < rules.split_load and seen.of_idle < rules.split_slowdown
+        split_load = seen.jobs_load if self.splits_chains else seen.jobs_load * rules.split_growth
+        has_room = split_load < rules.split_load and seen.of_idle < rules.split_slowdown
         self.splits_chains = is_light and has_room
 
-    def add_stride(self, chat: Chat, of_usual: float) -> None:
+    def add_decode(self, chat: Chat, of_usual: float) -> None:
         self._slowing.add(chat.drafts.count, min(of_usual, self._rules.most_drafts + 1))
         chat.drafts.count = 0
 

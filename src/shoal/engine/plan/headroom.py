@@ -7,7 +7,7 @@ from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.rules import REMEMBERED_S, USUAL_OVER_LUCKY, Rules
 
 
-class Strides(NamedTuple):
+class DecodeTimes(NamedTuple):
     """What replies' passes have lately taken."""
 
     median_s: float
@@ -19,38 +19,38 @@ class Strides(NamedTuple):
 class Headroom:
     def __init__(self, rules: Rules) -> None:
         self.most_chats = math.inf
-        self.gap_s = self.idle_stride_s = 0.0
-        self.of_idle = 1.0  # A stride, over an idle fleet's. A few chats are not taken to crowd any.
+        self.gap_s = self.idle_decode_s = 0.0
+        self.of_idle = 1.0  # A decode, over an idle fleet's. A few chats are not taken to crowd any.
         self.is_overloaded = False  # There has been no room for too long to call it a hiccup.
         self._rules = rules
         self._crowded_s = 0.0
         self._mean_chats = 0.0
-        self._quickest_s = math.inf  # The shortest stride. It is forgotten only while there are few chats.
+        self._quickest_s = math.inf  # The shortest decode. It is forgotten only while there are few chats.
         self._ends = 0.0
 
     def review(
-        self, gauge: FleetUnits, strides: Strides, chats: int, starting: int, elapsed_s: float
+        self, gauge: FleetUnits, decodes: DecodeTimes, chats: int, starting: int, elapsed_s: float
     ) -> None:
         """The gap is taken to grow in proportion to the chats, once it is halfway to being wrecked.
 
         `starting` are those that wait for nothing but room.
         """
-        rules, stride_s = self._rules, strides.median_s
+        rules, decode_s = self._rules, decodes.median_s
         self._ends *= math.exp(-elapsed_s / REMEMBERED_S)
-        if not stride_s:
+        if not decode_s:
             self._mean_chats = chats
             return
-        self._mean_chats += (chats - self._mean_chats) * min(elapsed_s / (4 * stride_s), 1)
+        self._mean_chats += (chats - self._mean_chats) * min(elapsed_s / (4 * decode_s), 1)
         # Dispatchers know nothing of the trunk's time, nor of the way to them.
-        self._quickest_s = min(self._quickest_s, stride_s)
+        self._quickest_s = min(self._quickest_s, decode_s)
         if chats <= rules.few_chats:
-            self._quickest_s += (stride_s - self._quickest_s) * min(elapsed_s / REMEMBERED_S, 1)
-        # An engine that has only known a loaded fleet has no idle stride, but some of its rows were lucky.
-        lucky_s = gauge.layers * (USUAL_OVER_LUCKY * strides.lucky_row_s + strides.batch_s)
-        self.idle_stride_s = idle_gap_s = max(gauge.layers * gauge.row_s, min(self._quickest_s, lucky_s))
-        self.of_idle = stride_s / idle_gap_s if chats > rules.few_chats and idle_gap_s else 1.0
+            self._quickest_s += (decode_s - self._quickest_s) * min(elapsed_s / REMEMBERED_S, 1)
+        # An engine that has only known a loaded fleet has no idle decode, but some of its rows were lucky.
+        lucky_s = gauge.layers * (USUAL_OVER_LUCKY * decodes.lucky_row_s + decodes.batch_s)
+        self.idle_decode_s = idle_gap_s = max(gauge.layers * gauge.row_s, min(self._quickest_s, lucky_s))
+        self.of_idle = decode_s / idle_gap_s if chats > rules.few_chats and idle_gap_s else 1.0
         wrecked_s = max(rules.most_idle_gaps * idle_gap_s, rules.readable_gap_s)
-        self.gap_s = gap_s = stride_s / strides.burst
+        self.gap_s = gap_s = decode_s / decodes.burst
         if gap_s < wrecked_s / 2:
             self.most_chats = math.inf
         else:

@@ -22,6 +22,8 @@ from shoal.engine.run.batch import Batch
 from shoal.model.text.sampler import Pick
 from shoal.model.trunk.forward import PAGE_TOKENS
 
+DICTATED_A_PASS = 16
+
 
 class Events(Protocol):
     def on_checked(self, chat: Chat, now: float) -> None:
@@ -55,16 +57,16 @@ class Passes:
     def begin(self, chat: Chat, now: float) -> None:
         """A chat is let in. Admission feeds its prompt, unless that is little enough to go as a reply."""
         settled = chat.sequence.settled
-        chat.fed, chat.said_read, chat.new_tokens = settled, settled, chat.unread_tokens
-        is_reply = chat.new_tokens <= (self._rules.pass_tokens if chat.is_under_way else 1)
-        chat.read_until = settled if is_reply else min(chat.sequence.known, chat.most_tokens - 1)
-        chat.feed_until = chat.read_until
+        chat.fed, chat.said_read, chat.new_tokens = settled, settled, chat.uncomputed_tokens
+        is_reply = chat.new_tokens <= (self._rules.chunk_tokens if chat.is_under_way else 1)
+        chat.prefill_until = settled if is_reply else min(chat.sequence.known, chat.most_tokens - 1)
+        chat.feed_until = chat.prefill_until
         chat.timing.mean_burst = self._cadence.mean_burst
         if not chat.request.is_batch:
             self._drafting.open(chat)
         self._reply(chat, now)
 
-    def can_read(self, chat: Chat) -> bool:
+    def can_prefill(self, chat: Chat) -> bool:
         """Not while two of its passes still wait for the trunk."""
         return len(chat.passes) < 2 or chat.passes[-2].layer > 0
 
@@ -72,7 +74,7 @@ class Passes:
         """Starts the prompt's next pass, if it has one. Returns its tokens."""
         if chat.fed >= chat.feed_until:
             return 0
-        start, end = chat.fed, min(chat.fed + self._rules.pass_tokens, chat.feed_until)
+        start, end = chat.fed, min(chat.fed + self._rules.chunk_tokens, chat.feed_until)
         # A scored prompt's tokens go on the tape like drafts that are always right.
         chat.tape.tokens += chat.sequence.given[chat.tape.drafted : end + 1]
         self._start_pass(chat, end)
@@ -145,11 +147,20 @@ class Passes:
             chat.feed_until = tape.sampled
             self.moved.add(chat)
             return
-        chat.timing.stride_start = now, tape.sampled
-        chat.timing.usual_stride_s = self._cadence.stride_s
-        if self._drafting.is_wanted:
+        chat.timing.decode_start = now, tape.sampled
+        chat.timing.usual_decode_s = self._cadence.decode_s
+        if chat.sampler.doubts.dictation:
+            self._draft_dictated(chat)
+        elif self._drafting.is_wanted:
             self._drafting.ask(chat, partial(self._take_guesses, chat, tape.sampled), self._module, now)
         self._start_chain(chat)
+
+    def _draft_dictated(self, chat: Chat) -> None:
+        """A mended answer is known, so one pass takes several of its tokens."""
+        tape = chat.tape
+        known = chat.sampler.dictated(tape.sampled)[: min(DICTATED_A_PASS, chat.most_tokens - tape.sampled)]
+        if tape.sampled == tape.drafted and self._pages.promise(chat.sequence, tape.sampled + len(known)):
+            tape.tokens += known[:-1]
 
     def _take_guesses(self, chat: Chat, position: int, guesses: Sequence[Guess]) -> None:
         tape = chat.tape
@@ -202,7 +213,7 @@ class Passes:
             if rejected:
                 self.jobs.keep(pass_, rejected)
             if pass_.is_reply:
-                self._end_stride(chat, now)
+                self._end_decode(chat, now)
         elif pass_.following:
             self._let_follow(pass_.following, pass_.layer)
         if lead and picks:
@@ -210,12 +221,12 @@ class Passes:
         self._reply(chat, now)
         self._finish(pass_, now)
 
-    def _end_stride(self, chat: Chat, now: float) -> None:
+    def _end_decode(self, chat: Chat, now: float) -> None:
         """The newest real token and its drafts have yielded all that they will."""
-        began_at, sampled = chat.timing.stride_start
-        stride_s = self._cadence.add_stride(chat, now - began_at, chat.tape.sampled - sampled, now)
-        if usual_s := self._cadence.stride_s:
-            self._drafting.add_stride(chat, stride_s / usual_s)
+        began_at, sampled = chat.timing.decode_start
+        decode_s = self._cadence.add_decode(chat, now - began_at, chat.tape.sampled - sampled, now)
+        if usual_s := self._cadence.decode_s:
+            self._drafting.add_decode(chat, decode_s / usual_s)
 
     def _let_follow(self, following: Pass, layer: int) -> None:
         """The pass before it has left this layer."""
@@ -236,7 +247,7 @@ class Passes:
             if passes[0].failed and (taken := passes[0].taken_back):
                 chat.sampler.doubts.take_back(taken)
                 chat.untold_taken_back += taken.wasted + 1  # The token before them is read again too.
-                chat.made, chat.wasted = taken.position, chat.wasted + passes[0].end - taken.position
+                chat.made, chat.wasted = taken.position, chat.wasted + passes.popleft().end - taken.position
                 self._cut_back(chat, taken.position - 1, taken.position)
                 self.moved.add(chat)
             elif passes[0].failed:
@@ -250,7 +261,7 @@ class Passes:
         self.work_tokens += sequence.settled - was_settled
         if was_settled < chat.feed_until:
             self.moved.add(chat)
-        if was_settled < chat.read_until or was_settled // PAGE_TOKENS < sequence.settled // PAGE_TOKENS:
+        if was_settled < chat.prefill_until or was_settled // PAGE_TOKENS < sequence.settled // PAGE_TOKENS:
             self._pages.prefixes.publish(sequence)
         self._reply(chat, now)
         if tape.checked > was_checked:
@@ -279,4 +290,4 @@ class Passes:
         chat.drafts.chances.clear()
         self._module.drop(chat)
         chat.tape.truncate(tokens)
-        chat.feed_until = max(chat.read_until, min(chat.feed_until, chat.tape.sampled))
+        chat.feed_until = max(chat.prefill_until, min(chat.feed_until, chat.tape.sampled))

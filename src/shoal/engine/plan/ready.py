@@ -43,7 +43,7 @@ class Ready:
         self._waits = Counter[int]()  # By layer: the batches that its ready replies have waited, in all.
         self._serial = itertools.count()
         self.costs = {True: Cost(), False: Cost()}  # By urgency.
-        self._budget_s = rules.prompt_budget_s
+        self._budget_s = rules.prefill_budget_s
 
     def trunk_share(self, row_s: float) -> float:
         """What the trunk takes for a lone row, whose weight is three, over what idle devices do."""
@@ -66,7 +66,7 @@ class Ready:
                     self.add(pass_)
         return self._look_at
 
-    def plan_replies(self, chats: Iterable[Chat]) -> Batch | None:
+    def plan_decode(self, chats: Iterable[Chat]) -> Batch | None:
         """All that are ready, of one version, and of one layer if that is wide. One may be out at a time."""
         passes, self.replies = self.replies, []
         if not passes:
@@ -89,7 +89,7 @@ class Ready:
         self.replies = [pass_ for pass_ in passes if pass_.layer != layer]
         return [pass_ for pass_ in passes if pass_.layer == layer]
 
-    def plan_prompts(self) -> Batch | None:
+    def plan_prefill(self) -> Batch | None:
         """In their turn, as many as fit the budget, and at least one."""
         passes: list[Pass] = []
         left_s, unit_s = self._budget_s, self.costs[False].unit_s

@@ -21,7 +21,7 @@ from shoal.engine.plan.admission import Admission
 from shoal.engine.plan.budget import Budget, Usage
 from shoal.engine.plan.cadence import Cadence
 from shoal.engine.plan.drafting import Conditions, Drafting
-from shoal.engine.plan.headroom import Strides
+from shoal.engine.plan.headroom import DecodeTimes
 from shoal.engine.plan.passes import Events, Passes
 from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.remote.routes import Routes
@@ -52,12 +52,12 @@ class Scheduler:
     def schedule(self, is_urgent: bool, now: float) -> Batch | None:
         """A batch of replies, which is urgent, or of prompts. One of each kind may be out at a time."""
         if is_urgent:
-            return self.ready.plan_replies(self._chats)
+            return self.ready.plan_decode(self._chats)
         if self.admission.due_at <= now or self.passes.moved:
             self.admission.admit(now)
-        return self.ready.plan_prompts() if self.ready.prompts else None
+        return self.ready.plan_prefill() if self.ready.prompts else None
 
-    def prompts_due_at(self) -> float:
+    def prefill_due_at(self) -> float:
         return -math.inf if self.ready.prompts or self.passes.moved else self.admission.due_at
 
     def review(
@@ -67,14 +67,14 @@ class Scheduler:
         cadence, admission, jobs = self.cadence, self.admission, self.jobs
         cadence.review(now)
         batch_s = self.ready.costs[True].batch_s
-        strides = Strides(cadence.stride_s, cadence.mean_burst, jobs.quickest_s, batch_s)
-        admission.headroom.review(gauge, strides, admission.running, admission.starting, elapsed_s)
+        decodes = DecodeTimes(cadence.decode_s, cadence.mean_burst, jobs.quickest_s, batch_s)
+        admission.headroom.review(gauge, decodes, admission.running, admission.starting, elapsed_s)
         usage = Usage(
             chats=len(self._chats),
             replies=sum(chat.is_under_way for chat in self._chats),
             reply_jobs=jobs.reply_jobs,
             reply_jobs_s=jobs.away_s + jobs.inside_s,
-            idle_stride_s=admission.headroom.idle_stride_s,
+            idle_decode_s=admission.headroom.idle_decode_s,
             busy=busy,
         )
         self.budget.review(gauge, usage, others, elapsed_s)
@@ -85,6 +85,7 @@ class Scheduler:
             self.ready.trunk_share(gauge.row_s),
             batch_s / (gauge.row_s or math.inf),
             max(gauge.dispatchers_load, gauge.busy, busy),
+            gauge.load,
         )
         self.drafting.review(seen)
         admission.review(elapsed_s, now)

@@ -11,12 +11,12 @@ from aiohttp import web
 from shoal.cluster import bans, orders
 from shoal.cluster.admin_keys import REPLACED, is_replaced
 from shoal.cluster.bans import Bans, read_bans
-from shoal.cluster.process.event_log import events
 from shoal.front.accounts.keys import Account, Accounts, Limits
 from shoal.front.accounts.shares import ShareTerms
 from shoal.front.accounts.usage import UNUSED, Usage
 from shoal.front.errors import ApiError
 from shoal.front.http import bearer_key, json_response, read_json
+from shoal.process.event_log import events
 from shoal.store.base import Store, upsert
 
 log = logging.getLogger(__name__)

@@ -5,17 +5,18 @@ import contextlib
 import re
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
+from functools import partial
 
 import msgspec
 from aiohttp import web
 
 from shoal.addresses import Address, block_of
 from shoal.cluster.bans import Bans
-from shoal.cluster.public.fair_queue import has_room
-from shoal.cluster.public.strangers import Visit
 from shoal.errors import BadInput
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response
+from shoal.ingress.fair_queue import has_room
+from shoal.ingress.strangers import Visit
 from shoal.ledger.balances import Balances, DeviceCredit, Offender
 from shoal.store.base import Store, StoreAway
 
@@ -30,7 +31,8 @@ _DEVICE_ID = re.compile(r"[0-9a-f]{24}")
 
 class Credits:
     def __init__(self, store: Store, bans: Callable[[], Bans] = Bans) -> None:
-        self._balances = Balances(store, CPU_SHARE, lambda device, label: bans().shown(device, label))
+        self._new_balances = partial(Balances, store, shown=lambda device, label: bans().shown(device, label))
+        self._balances = self._new_balances(CPU_SHARE)
         self._readers = defaultdict[str, list[Address | None]](list)
 
     def routes(self) -> list[web.RouteDef]:
@@ -45,8 +47,9 @@ class Credits:
             return await self._balances.of(device)
 
     async def offenders(self, days: int) -> list[Offender]:
+        """The operator does not wait for the public's share."""
         async with self._reading("offenders", None):
-            return await self._balances.offenders(days)
+            return await self._new_balances().offenders(days)
 
     @contextlib.asynccontextmanager
     async def _reading(self, route: str, request: web.Request | None) -> AsyncIterator[None]:

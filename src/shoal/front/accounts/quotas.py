@@ -10,12 +10,12 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 
-from shoal.cluster.shared_counts import Counts, SharedCounts
 from shoal.front import errors
 from shoal.front.accounts.keys import ANONYMOUS, Account
 from shoal.front.accounts.shares import party_of
 from shoal.front.errors import ApiError
 from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
+from shoal.process.shared_counts import Counts, SharedCounts
 
 LOADS_AT_ONCE, READS_AT_ONCE = 2, 64
 CACHED_KNOWN_S = 2.0  # How long a request may wait to hear whether earlier ones have really overdrawn.
@@ -57,7 +57,7 @@ class _Debt:
         return max(self._counts.values(self._unused), default=0.0)
 
 
-class Lanes:
+class ChoiceSlots:
     """Those of one request. The first is the chat that the request itself counts as."""
 
     def __init__(self, count_chats: Callable[[int], object], count: int) -> None:
@@ -150,15 +150,17 @@ class Quotas:
         return int(self._held.total(f"chats {account.name}")) - twice
 
     @contextlib.contextmanager
-    def lanes(self, account: Account, wanted: int) -> Iterator[Lanes]:
+    def slots(self, account: Account, wanted: int) -> Iterator[ChoiceSlots]:
         """How many of a request's choices may run at once. Each counts as a chat."""
         free = account.chats - self._chats(account) if account.chats and wanted > 1 else wanted
-        lanes = Lanes(partial(self._held.add, f"chats {account.name}"), 1 + max(min(wanted - 1, free), 0))
+        slots = ChoiceSlots(
+            partial(self._held.add, f"chats {account.name}"), 1 + max(min(wanted - 1, free), 0)
+        )
         try:
-            yield lanes
+            yield slots
         finally:
-            while lanes.count > 1:
-                lanes.close_one()
+            while slots.count > 1:
+                slots.close_one()
 
     @contextlib.contextmanager
     def holding(self, account: Account, key: str, weight: Weight) -> Iterator[None]:

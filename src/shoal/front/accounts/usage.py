@@ -58,14 +58,14 @@ class Usage:
                 await self.write()
 
     async def write(self) -> None:
-        async def lane(accounts: Iterator[str]) -> None:
+        async def write_each(accounts: Iterator[str]) -> None:
             with contextlib.suppress(StoreAway):
                 for account in accounts:
                     await self._write_batches(account)
 
         async with self._writing:
             accounts = iter(list(self._batches))
-            await asyncio.gather(*(lane(accounts) for _ in range(WRITES_AT_ONCE)))
+            await asyncio.gather(*(write_each(accounts) for _ in range(WRITES_AT_ONCE)))
 
     async def _write_batches(self, account: str) -> None:
         self._open.pop(account, None)

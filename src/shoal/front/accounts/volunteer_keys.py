@@ -6,16 +6,16 @@ URL, so a cluster that names another's never sees it.
 
 from aiohttp import web
 
-from shoal.cluster.public.strangers import Visit
-from shoal.cluster.role import Role
 from shoal.errors import BadInput
 from shoal.front.accounts.credits import Credits
 from shoal.front.accounts.keys import Accounts
 from shoal.front.accounts.shares import ShareTerms
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response, read_json
-from shoal.ledger import deeds
+from shoal.ingress.strangers import Visit
+from shoal.ledger import attestations
 from shoal.ledger.labels import likeness, tidy
+from shoal.process.role import Role
 from shoal.store.base import Store
 from shoal.wire.credentials import asks_for_key, device_id
 from shoal.wire.messages import KeyRequest
@@ -41,7 +41,7 @@ class VolunteerKeys:
         asked = await read_json(request, KeyRequest, MAX_BODY_BYTES)
         if not asks_for_key(self._url, device, asked):
             raise BadInput(f"the signature is not this key's, for {self._url}")
-        if device != device_id(asked.key) and await deeds.key_of(self._store, device) != asked.key:
+        if device != device_id(asked.key) and await attestations.key_of(self._store, device) != asked.key:
             raise BadInput("this key does not hold that id. For an id from 0.1, run `shoal identity move`")
         if device in bans.devices or bans.has_address(Visit.of(request).address):
             raise ApiError(403, "banned", "The operator has banned this device or its address.")

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from shoal.chores import Chores
 from shoal.front import errors
-from shoal.front.engines.bulletins import Bulletins
+from shoal.front.engines.gossip import Gossip
 from shoal.front.engines.homes import Marks
 from shoal.front.engines.links import STRANDED_S, Engines, RemoteEngine
 from shoal.front.engines.losses import Losses
@@ -35,7 +35,7 @@ OnPiece = Callable[[str, Scored | None], None]
 
 class ChatSurroundings(NamedTuple):
     engines: Engines
-    bulletins: Bulletins
+    gossip: Gossip
     traffic: Traffic
     chores: Chores
 
@@ -143,7 +143,7 @@ class RemoteChat:
         """It stays unplaced if it has to wait for an engine, and raises if that is hopeless."""
         if now_s < self._losses.rests_until_s:
             return
-        wish = self._around.bulletins.wish(self._marks)
+        wish = self._around.gossip.wish(self._marks)
         if (picked := self.placement.pick(self._length, wish)) is None:
             self._refuse_if_hopeless(now_s)
             return
@@ -159,7 +159,7 @@ class RemoteChat:
         self._stream = _Stream(engine, start.stream, start.max_tokens, len(self.tokens) - len(start.reply))
         self.status, self.placement.copies = Status.SENT, [engine.name, start.mirror]
         self._losses.on_moved(now_s)
-        self._around.bulletins.place(self._marks, engine.name, start.mirror)
+        self._around.gossip.place(self._marks, engine.name, start.mirror)
         engine.start(start, wish.new_tokens(engine), self)
 
     def _refuse_if_hopeless(self, now_s: float) -> None:
@@ -212,7 +212,7 @@ class RemoteChat:
         if mirror := self.placement.mirror_for(stream.engine, self._length):
             copies[1] = mirror
             stream.engine.send(Mirror(stream.number, mirror))
-            self._around.bulletins.place(self._marks, stream.engine.name, mirror)
+            self._around.gossip.place(self._marks, stream.engine.name, mirror)
 
     # From its engine's link:
 

@@ -9,10 +9,10 @@ import time
 
 import msgspec
 
-from shoal.cluster.role import Role
 from shoal.cluster.state import MEMBERS_PREFIX, CoordinatorRecord
 from shoal.front import errors
 from shoal.front.engines.links import Engines
+from shoal.process.role import Role
 from shoal.store.base import Store, StoreAway, scan_all
 
 LOOK_S = 0.5

@@ -10,10 +10,10 @@ from typing import Protocol
 from shoal.front.engines.choice import EngineLoad, rank
 from shoal.model.format import Model
 from shoal.wire.chat_messages import (
-    Bulletin,
     Changes,
     Failed,
     FromEngine,
+    GossipMessage,
     Load,
     Mirror,
     Queued,
@@ -43,7 +43,7 @@ class StreamListener(Protocol):
 
 
 class RemoteEngine(EngineLoad):
-    def __init__(self, process: Process, security: Security, on_bulletin: Callable[[bytes], None]) -> None:
+    def __init__(self, process: Process, security: Security, on_gossip: Callable[[bytes], None]) -> None:
         super().__init__(process.name, process.coordinator)
         self.work_tokens = 0  # Since this front began to watch it.
         self.contexts: dict[str, int] = {}  # By version, also while it restarts and loads them again.
@@ -51,7 +51,7 @@ class RemoteEngine(EngineLoad):
         self.is_stranded = False  # It has for long been behind.
         self.has_long_lacked = False  # A layer of the serving version, which it might have but for a link.
         self._behind_s = self._lacking_s = math.inf  # Since when.
-        self._on_bulletin = on_bulletin
+        self._on_gossip = on_gossip
         self._is_unmapped = False
         self._numbers = itertools.count()
         self._listeners: dict[int, StreamListener] = {}
@@ -89,7 +89,7 @@ class RemoteEngine(EngineLoad):
         if self._forget(stream):
             self.send(Stop(stream))
 
-    def send(self, message: Start | Stop | Mirror | Bulletin) -> None:
+    def send(self, message: Start | Stop | Mirror | GossipMessage) -> None:
         if self._dialer.link:
             self._dialer.link.send(message)
 
@@ -124,8 +124,8 @@ class RemoteEngine(EngineLoad):
             self._on_load(message.applied_to(self.load))
         elif isinstance(message, Load):
             self._on_load(message)
-        elif isinstance(message, Bulletin):
-            self._on_bulletin(message.data)
+        elif isinstance(message, GossipMessage):
+            self._on_gossip(message.data)
         elif listener := self._listeners.get(message.stream):
             if isinstance(message, Waiting):
                 listener.on_waiting(message.slice_name)
@@ -151,7 +151,7 @@ class RemoteEngine(EngineLoad):
 
 class Engines:
     def __init__(self, coordinator: str, security: Security) -> None:
-        self.on_bulletin: Callable[[bytes], None] = lambda data: None
+        self.on_gossip: Callable[[bytes], None] = lambda data: None
         self._coordinator = coordinator
         self._security = security
         self._engines: dict[Process, RemoteEngine] = {}
@@ -163,7 +163,7 @@ class Engines:
             self._engines.pop(process).close()
         for process in cluster_map.engines:
             if process not in self._engines:
-                self._engines[process] = RemoteEngine(process, self._security, self.on_bulletin)
+                self._engines[process] = RemoteEngine(process, self._security, self.on_gossip)
 
     def tick(self, now_s: float) -> None:
         said = [engine.load.lacking_layers for engine in self.reached]

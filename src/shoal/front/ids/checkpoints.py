@@ -14,6 +14,7 @@ import msgspec
 
 from shoal.front.cache import Cache
 from shoal.front.ids.sealing import Seal
+from shoal.store import cadence
 from shoal.store.base import Store, StoreAway, scan_all
 
 PREFIX = "progress/"
@@ -90,7 +91,8 @@ class Checkpoints:
     async def write_forever(self) -> None:
         pause_s = PERIOD_S
         while True:
-            await asyncio.sleep(pause_s)
+            await asyncio.sleep(pause_s - PERIOD_S / 4)
+            await cadence.next_tick(PERIOD_S / 4)
             with contextlib.suppress(StoreAway):
                 pause_s = max(PERIOD_S, await self.write() / BYTES_PER_S)
 

@@ -7,6 +7,7 @@ import weakref
 from collections.abc import AsyncIterator, Iterator
 from functools import partial
 
+from shoal.api.response import format_of
 from shoal.front.errors import ApiError
 from shoal.front.http import as_api_error
 from shoal.front.jobs import objects
@@ -17,7 +18,6 @@ from shoal.front.jobs.records import BatchJob, Ticket
 from shoal.front.jobs.requester import Reply, Requester
 from shoal.front.jobs.storage import PART_BYTES, Storage, not_found
 from shoal.model.text.body import Kind
-from shoal.model.text.response import format_of
 from shoal.store.base import StoreAway
 
 MAX_RUNNING_LINES = 256  # Of one account, if its limit on chats is no lower.

@@ -12,7 +12,6 @@ from aiohttp import BodyPartReader, web
 from msgspec.structs import replace
 
 from shoal.client import MAX_DEADLINE_S
-from shoal.cluster.public.fair_queue import has_room
 from shoal.front.accounts.keys import Account
 from shoal.front.accounts.shares import party_of
 from shoal.front.cache import Cache
@@ -22,6 +21,7 @@ from shoal.front.jobs import objects
 from shoal.front.jobs.lines import MAX_FILE_BYTES, Line, Splitter, check_format
 from shoal.front.jobs.records import BatchJob, Content, File, Name, key_of, keys_of, new_id
 from shoal.front.jobs.storage import PART_BYTES, Storage, even_if_cancelled, not_found
+from shoal.ingress.fair_queue import has_room
 from shoal.model.text.fields import RequestError, convert
 from shoal.store.base import StoreAway
 

@@ -7,14 +7,14 @@ from collections.abc import Iterator, Mapping
 import msgspec
 from msgspec.structs import replace
 
+from shoal.api.completion import Heading
+from shoal.api.request import parse_request
+from shoal.api.response import Response
 from shoal.front.errors import ApiError
 from shoal.front.jobs.lines import Entry
 from shoal.front.jobs.records import BatchJob, File, ResponseJob
 from shoal.front.requests.trace import TIMING_HEADER
-from shoal.model.text.body import parse_request
-from shoal.model.text.completion import Heading
 from shoal.model.text.fields import Json, RequestError
-from shoal.model.text.response import Response
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
 
 # Of the event that ends a failed or cancelled response. Nobody knows how far each of its streams had come.

@@ -9,8 +9,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from shoal.api.completion import Heading
+from shoal.api.request import parse_request
 from shoal.client import MAX_DEADLINE_S
-from shoal.cluster.role import Role
 from shoal.front import errors
 from shoal.front.accounts.keys import Account, Accounts
 from shoal.front.accounts.quotas import Quotas
@@ -20,9 +21,9 @@ from shoal.front.jobs.records import ResponseJob, Ticket
 from shoal.front.requests.attempt import Attempt, Listener
 from shoal.front.requests.replies import Replies
 from shoal.front.requests.trace import Trace
-from shoal.model.text.body import Kind, Request, parse_request
-from shoal.model.text.completion import Heading
+from shoal.model.text.body import Kind, Request
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
+from shoal.process.role import Role
 
 CHATS_POLL_S = 0.1
 

@@ -13,6 +13,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from shoal.allowance import Allowance
+from shoal.api.request import parse_request
 from shoal.front.accounts.keys import Account
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response
@@ -26,7 +27,6 @@ from shoal.front.jobs.streams import Streams
 from shoal.front.requests.completions import JobView
 from shoal.front.requests.exchange import Exchange
 from shoal.front.requests.trace import Trace
-from shoal.model.text.body import parse_request
 from shoal.model.text.fields import RequestError
 
 KEPT_S = 2 * 86_400  # From its acceptance, so for at least a day after its end.

@@ -10,12 +10,12 @@ from typing import TypeVar
 
 import msgspec
 
-from shoal.cluster.public.fair_queue import has_room
 from shoal.front.errors import ApiError
 from shoal.front.jobs.attempts import Progress
 from shoal.front.jobs.records import Job, Kind, Name, Ticket
 from shoal.front.jobs.roster import News, Roster
 from shoal.front.jobs.storage import Storage
+from shoal.ingress.fair_queue import has_room
 from shoal.store.base import StoreAway
 
 log = logging.getLogger(__name__)

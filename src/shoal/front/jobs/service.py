@@ -6,9 +6,8 @@ from functools import partial
 
 from aiohttp import web
 
-from shoal.cluster.role import Role
 from shoal.front.accounts.keys import Account, Accounts
-from shoal.front.engines.bulletins import Bulletins
+from shoal.front.engines.gossip import Gossip
 from shoal.front.http import SITES, bearer_key
 from shoal.front.jobs.batch_runs import BatchRuns
 from shoal.front.jobs.batches import Batches
@@ -17,6 +16,7 @@ from shoal.front.jobs.requester import Requester
 from shoal.front.jobs.responses import Responses
 from shoal.front.jobs.runner import Runner
 from shoal.front.jobs.storage import Storage
+from shoal.process.role import Role
 from shoal.store.base import Store
 
 STOPPING = "it is stopping"
@@ -30,14 +30,14 @@ class Jobs:
         role: Role,
         store: Store,
         accounts: Accounts,
-        bulletins: Bulletins,
+        gossip: Gossip,
         requester: Requester,
         obstacle: Callable[[], str | None],
     ) -> None:
         self._accounts, self._requester = accounts, requester
         self.storage = storage = Storage(store, role.secrets.derive_all("jobs"))
-        self.runner = runner = Runner(role.name, storage, bulletins.tell_of_jobs, obstacle)
-        bulletins.on_jobs = runner.hear
+        self.runner = runner = Runner(role.name, storage, gossip.tell_of_jobs, obstacle)
+        gossip.on_jobs = runner.hear
         room = Room(storage)
         self.responses = Responses(storage, runner, requester, role.secret("seeds"))
         self._files = Files(storage, room)

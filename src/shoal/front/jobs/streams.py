@@ -9,7 +9,6 @@ from typing import NamedTuple
 
 from aiohttp import web
 
-from shoal.cluster.public.fair_queue import has_room
 from shoal.front import errors
 from shoal.front.errors import ApiError
 from shoal.front.http import as_api_error
@@ -18,6 +17,7 @@ from shoal.front.jobs.objects import ResponseEvents, timing
 from shoal.front.jobs.records import ResponseJob
 from shoal.front.jobs.runner import Runner
 from shoal.front.requests.events import EventStream
+from shoal.ingress.fair_queue import has_room
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
 
 MAX_STREAMS = 20_000  # An account may have as many as it leaves free.

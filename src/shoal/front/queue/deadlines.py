@@ -7,8 +7,8 @@ import contextlib
 from collections import Counter
 from collections.abc import Iterator
 
-from shoal.cluster.public.fair_queue import has_room
 from shoal.front import errors
+from shoal.ingress.fair_queue import has_room
 
 SPAN_S, ENDS_A_SPAN = 0.25, 1000  # One party may have half of them, and the next half of the rest.
 

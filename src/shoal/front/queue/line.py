@@ -14,10 +14,10 @@ from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from shoal.cluster.public.fair_queue import FairQueue, has_room
-from shoal.cluster.public.pacer import Pacer
 from shoal.front import errors
 from shoal.front.errors import ApiError
+from shoal.ingress.fair_queue import FairQueue, has_room
+from shoal.ingress.pacer import Pacer
 
 SLOTS = 64
 SLOT_S = 1.0  # One that is held for longer is freed, so that slow prompts or a silent store stop nobody else.

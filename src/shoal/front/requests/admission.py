@@ -14,7 +14,8 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from shoal.cluster.role import Role
+from shoal.api.completion import Heading
+from shoal.api.request import parse_as_before
 from shoal.front import errors
 from shoal.front.accounts.keys import owner_of
 from shoal.front.accounts.quotas import Bill, Quotas
@@ -32,13 +33,13 @@ from shoal.front.requests.prompts import Prompt, Prompts
 from shoal.front.requests.versions import Versions
 from shoal.front.weights import Weight, weigh, weigh_stored
 from shoal.model.format import Model
-from shoal.model.text.body import REVISION, Defaults, Request, parse_as_before
-from shoal.model.text.completion import Heading
+from shoal.model.text.body import REVISION, Defaults, Request
 from shoal.model.text.fields import RequestError
 from shoal.model.text.options import Options
 from shoal.model.text.request import Resolved, choices, is_as_before, lowest_revision
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
 from shoal.model.trunk.sampling import FIRST_DIGEST
+from shoal.process.role import Role
 from shoal.wire.chat_messages import Start
 
 MIN_WAIT_S = 5.0  # With a shorter deadline, a request can't hope for an uncovered slice to be held.

@@ -4,6 +4,7 @@ import enum
 import math
 from collections.abc import Container
 
+from shoal.api.completion import Heading
 from shoal.front import errors
 from shoal.front.accounts.keys import Account
 from shoal.front.engines.chat import OnPiece, RemoteChat, Status
@@ -13,7 +14,6 @@ from shoal.front.ids.signed import SignedId, new_nonce
 from shoal.front.requests.trace import Trace
 from shoal.front.weights import Weight
 from shoal.model.text.body import Request
-from shoal.model.text.completion import Heading
 from shoal.model.text.fields import RequestError
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
 

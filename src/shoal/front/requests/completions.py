@@ -8,9 +8,8 @@ from functools import partial
 
 from aiohttp import web
 
+from shoal.api.request import parse_as_before, parse_request
 from shoal.client import EARLY_HEADER
-from shoal.cluster.public.strangers import Visit
-from shoal.cluster.role import Role
 from shoal.front import errors
 from shoal.front.accounts.keys import Account, Accounts
 from shoal.front.accounts.quotas import Quotas
@@ -27,8 +26,10 @@ from shoal.front.requests.exchange import Exchange, Stage
 from shoal.front.requests.replies import Replies
 from shoal.front.requests.senders import StreamSender, WholeSender
 from shoal.front.requests.trace import Trace
-from shoal.model.text.body import Kind, Request, parse_as_before, parse_request
+from shoal.ingress.strangers import Visit
+from shoal.model.text.body import Kind, Request
 from shoal.model.text.fields import RequestError
+from shoal.process.role import Role
 from shoal.tracebacks import drop_locals
 
 MAX_OPEN_REQUESTS = 20_000
@@ -62,7 +63,7 @@ class Completions:
         self.draining = False
         self.accept_job: Callable[[Exchange, Account, bytes], Awaitable[JobView]]
         self._role, self._accounts, self._replies = role, accounts, replies
-        self._bulletins, self._traffic = around.bulletins, around.traffic
+        self._gossip, self._traffic = around.gossip, around.traffic
         self._quotas, self._line, self._deadlines = quotas, line, Deadlines()
 
     def routes(self) -> list[web.RouteDef]:
@@ -170,11 +171,11 @@ class Completions:
     async def _run_unnamed(self, attempt: Attempt, sender: Listener) -> None:
         version = (self._role.map and self._role.map.serving) or ""
         looks = likeness(attempt.account.name, version, attempt.request.kind, attempt.body)
-        if orphan := self._bulletins.adopt(looks):
+        if orphan := self._gossip.adopt(looks):
             attempt.request_id = orphan.request_id
         try:
             await self._replies.run(attempt, sender)
         except asyncio.CancelledError:
             if attempt.request_id:
-                self._bulletins.abandon(Orphan(looks, attempt.request_id))
+                self._gossip.abandon(Orphan(looks, attempt.request_id))
             raise

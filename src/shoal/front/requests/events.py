@@ -16,8 +16,8 @@ import msgspec
 from aiohttp import HttpVersion11, web
 from aiohttp.http import StreamWriter
 
-from shoal.cluster.public.arrival import taken_bytes
-from shoal.cluster.public.port import UNREAD_S
+from shoal.ingress.arrival import taken_bytes
+from shoal.ingress.port import UNREAD_S
 from shoal.model.text.fields import Json
 from shoal.patience import patience
 

@@ -12,8 +12,8 @@ from typing import TypeVar
 
 from aiohttp import web
 
+from shoal.api.response import Format, Response
 from shoal.client import DEFAULT_DEADLINE_S, EARLY_HEADER, MAX_DEADLINE_S
-from shoal.cluster.public.strangers import Visit
 from shoal.front import errors
 from shoal.front.errors import ApiError
 from shoal.front.http import bearer_key, json_response
@@ -22,8 +22,8 @@ from shoal.front.queue.line import Line, Place
 from shoal.front.requests.attempt import Attempt
 from shoal.front.requests.events import EventStream, OpenResponse
 from shoal.front.requests.trace import TIMING_HEADER, Trace
+from shoal.ingress.strangers import Visit
 from shoal.model.text.fields import Json
-from shoal.model.text.response import Format, Response
 
 # The error has to reach the client before the deadline, and a busy front's timers are late by a turn.
 EARLY_SHARE, MIN_EARLY_S, MAX_EARLY_S = 0.1, 0.25, 1.0

@@ -60,7 +60,7 @@ def _refuse_hopeless(request: Request, vocabulary: Vocabulary, context: int) -> 
                 raise TooLong(context, "the prompt has more", request.prompt_param)
 
 
-class _Lane:
+class _SerialQueue:
     """Accounts take turns: each has only so many prompts in the threads' queue as there are threads."""
 
     def __init__(self) -> None:
@@ -84,7 +84,7 @@ class Prompts:
     def __init__(self, library: Library, engines: Engines) -> None:
         self._library, self._engines = library, engines
         self._versions: Cache[Vocabulary] = Cache(math.inf, CACHED_VERSIONS)
-        self._ordinary, self._slow = _Lane(), _Lane()
+        self._ordinary, self._slow = _SerialQueue(), _SerialQueue()
         self._grammars = Grammars()
 
     async def load(self, version: str) -> Vocabulary:
@@ -105,5 +105,5 @@ class Prompts:
         )
         if size_bytes <= INLINE_BYTES:
             return work()
-        lane = self._ordinary if size_bytes <= ORDINARY_BYTES else self._slow
-        return await lane.run(work, party_of(account) or account, size_bytes)
+        queue = self._ordinary if size_bytes <= ORDINARY_BYTES else self._slow
+        return await queue.run(work, party_of(account) or account, size_bytes)

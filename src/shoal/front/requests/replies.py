@@ -11,9 +11,8 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from shoal.cluster.role import Role
 from shoal.front import errors
-from shoal.front.accounts.quotas import Bill, Lanes, Quotas
+from shoal.front.accounts.quotas import Bill, ChoiceSlots, Quotas
 from shoal.front.engines.chat import ChatSurroundings, RemoteChat, Status
 from shoal.front.engines.isolation import Isolation
 from shoal.front.errors import ApiError
@@ -24,9 +23,10 @@ from shoal.front.requests.admission import Admission, Plan
 from shoal.front.requests.attempt import Attempt, Listener, Step, quota_key
 from shoal.model.format import Model
 from shoal.model.text.transcript import ChoiceAnswer
+from shoal.process.role import Role
 from shoal.tracebacks import drop_locals
 
-MAX_LANES = 16  # How many of one request's choices run at once.
+MAX_PARALLEL_CHOICES = 16  # How many of one request's choices run at once.
 ENGINE_ANSWER_S = 2.0  # How long a request's status waits to hear whether an engine takes the chat.
 SAVE_S = 0.25  # The least that the store gets for an answer, and what the disk is left before the deadline.
 CUT_OFF_STALL_S = 5.0
@@ -59,15 +59,15 @@ class _Choices:
         self._attempt.running.remove(chat)
         return chat
 
-    async def run(self, lanes: Lanes) -> None:
+    async def run(self, slots: ChoiceSlots) -> None:
         waiting = iter(range(self._plan.choices))
-        if lanes.count == 1:
-            await self._run_lane(waiting, lanes)
+        if slots.count == 1:
+            await self._run_slot(waiting, slots)
             return
         try:
             async with asyncio.TaskGroup() as group:
-                for _ in range(lanes.count):
-                    group.create_task(self._run_lane(waiting, lanes))
+                for _ in range(slots.count):
+                    group.create_task(self._run_slot(waiting, slots))
         except ExceptionGroup as failures:
             for other in failures.exceptions[1:]:
                 drop_locals(other)
@@ -80,7 +80,7 @@ class _Choices:
         for index in list(self._chats):
             self._close(index)
 
-    async def _run_lane(self, waiting: Iterator[int], lanes: Lanes) -> None:
+    async def _run_slot(self, waiting: Iterator[int], slots: ChoiceSlots) -> None:
         answers, refusals = self.answers, self._refusals
         for index in waiting:
             await self._run_choice(index)
@@ -90,7 +90,7 @@ class _Choices:
                 break
             if len(answers) < self._plan.choices:
                 self._listener.end(index, answers[index])
-        lanes.close_one()
+        slots.close_one()
 
     async def _run_choice(self, index: int) -> None:
         attempt, chat = self._attempt, self._open(index)
@@ -221,9 +221,9 @@ class Replies:
         attempt.heading, attempt.weight, attempt.step = plan.heading, plan.weight, Step.READER
         if first.status is Status.ENDED and not first.tokens:
             await first.answer()  # So that its failure has a status of its own.
-        with self._quotas.lanes(attempt.account, min(plan.choices, MAX_LANES)) as lanes:
+        with self._quotas.slots(attempt.account, min(plan.choices, MAX_PARALLEL_CHOICES)) as slots:
             await listener.open(plan.heading)
-            await choices.run(lanes)
+            await choices.run(slots)
         attempt.version, attempt.step = None, Step.SAVING
         answers = [choices.answers[index] for index in range(plan.choices)]
         most_s = max(attempt.ends_s - time.monotonic() - SAVE_S, SAVE_S)

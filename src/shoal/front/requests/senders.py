@@ -5,14 +5,14 @@ from functools import partial
 
 from aiohttp import web
 
+from shoal.api.completion import Completion, Heading
+from shoal.api.response import Format, format_of
 from shoal.front.engines.chat import OnPiece
 from shoal.front.http import json_response
 from shoal.front.requests.attempt import Attempt, Listener
 from shoal.front.requests.events import EventStream, PaddedJson
 from shoal.front.requests.exchange import Exchange
-from shoal.model.text.completion import Completion, Heading
 from shoal.model.text.markup import NO_MARKUP
-from shoal.model.text.response import Format, format_of
 from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
 
 SILENT_S = 45.0  # How long a whole reply's headers wait. nginx gives up on silence after 60 s.

@@ -6,7 +6,7 @@ Timings stay out of a reply's body, which must be the same in every retry.
 import logging
 import time
 
-from shoal.cluster.process.event_log import events
+from shoal.process.event_log import events
 
 log = logging.getLogger(__name__)
 

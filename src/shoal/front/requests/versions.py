@@ -6,13 +6,14 @@ import time
 
 import msgspec
 
-from shoal.cluster.role import MAP_TRUSTED_S, Role
+from shoal.cluster.stores import is_embedded
 from shoal.front import errors
 from shoal.front.engines.chat import ChatSurroundings
 from shoal.front.engines.old_versions import OldVersions
 from shoal.front.ids.records import OLDEST_REVISION, patiently
 from shoal.model.text.body import REVISION, Request
-from shoal.store import mark
+from shoal.process.role import MAP_TRUSTED_S, Role
+from shoal.store import mark, tally
 from shoal.store.base import Store, StoreAway
 
 WATCH_S = 1.0
@@ -21,7 +22,7 @@ WATCH_S = 1.0
 class Versions:
     def __init__(self, role: Role, around: ChatSurroundings) -> None:
         self.old = OldVersions(role.settings.old_version_s)
-        self._role, self._engines, self._bulletins = role, around.engines, around.bulletins
+        self._role, self._engines, self._gossip = role, around.engines, around.gossip
         self._is_store_upgraded = False  # Then 0.2.1 never serves it again.
 
     async def serving(self, request: Request) -> str:
@@ -39,7 +40,7 @@ class Versions:
         """The old version that ran this conversation's last turn, unless it is time to move."""
 
         def ran_last_turn(version: str) -> bool:
-            return self._bulletins.ran_last_turn(account, version, request)
+            return self._gossip.ran_last_turn(account, version, request)
 
         old = next(filter(ran_last_turn, self.usable_old(now_s)), None)
         if not old or request.pinned_version or ran_last_turn(serving):
@@ -89,8 +90,10 @@ class Versions:
         while True:
             if not self._is_store_upgraded:
                 with contextlib.suppress(StoreAway):
-                    found = await mark.read(store)
-                    self._is_store_upgraded = bool(found and found.is_upgraded)
+                    if (found := await mark.read(store)) and found.is_upgraded:
+                        if not is_embedded(self._role.settings):
+                            await tally.close_old_fronts(store, found.beats)
+                        self._is_store_upgraded = True
             await asyncio.sleep(WATCH_S)
 
     def _is_map_trusted(self, now_s: float) -> bool:

@@ -64,7 +64,7 @@ class DeviceList:
                 kept.offences, kept.offence = new.offences + known.offences, new.offence or known.offence
 
     def in_parts(self, size: int) -> Iterator[list[ListedDevice]]:
-        """With every banned id, even if no dispatcher remembers it. A deed's name has a slash."""
+        """With every banned id, even if no dispatcher remembers it. An attestation's name has a slash."""
         for id in self._bans.devices:
             if "/" not in id:
                 self._devices.setdefault(id, ListedDevice(id, "")).state = "banned"

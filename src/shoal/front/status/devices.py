@@ -15,7 +15,6 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import asdict
 
-from shoal.cluster.role import Role
 from shoal.errors import BadInput
 from shoal.front import errors
 from shoal.front.accounts.admin import AdminRoutes
@@ -23,11 +22,12 @@ from shoal.front.accounts.credits import Credits
 from shoal.front.http import json_response
 from shoal.front.status.device_list import DeviceList, Query
 from shoal.ledger.balances import HISTORY_DAYS
+from shoal.process.role import Role
 from shoal.wire.cluster_map import Process
 from shoal.wire.listing_messages import DETAILS, DevicePage, ListDevices, ListedDevice
 from shoal.wire.peers import Dialer, Link
 
-PATH = "/v1/devices"
+PATH, OFFENDERS_PATH = "/v1/devices", "/v1/offenders"
 SILENT_S = 2.0  # A dispatcher that sends no page for so long is named, and not waited for.
 SHORT_LIST = 1000  # For no more devices, details are fetched once it is known which are shown.
 DEVICES_A_TURN = 1000  # Of the loop.
@@ -53,7 +53,7 @@ class DeviceRoutes:
         self._role, self._admin, self._credits = role, admin, credits
 
     def routes(self) -> list[web.RouteDef]:
-        return [web.get(PATH, self._list, allow_head=False), web.get("/v1/offenders", self._offenders)]
+        return [web.get(PATH, self._list, allow_head=False), web.get(OFFENDERS_PATH, self._offenders)]
 
     async def _offenders(self, request: web.Request) -> web.Response:
         await self._admin.check(request)

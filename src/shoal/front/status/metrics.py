@@ -11,7 +11,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Histo
 from prometheus_client.registry import Collector
 
 from shoal.front.status.figures import Figures
-from shoal.front.status.meanings import OF_CHATS, OF_CLUSTER, OF_PROCESSES
+from shoal.front.status.metric_help import OF_CHATS, OF_CLUSTER, OF_PROCESSES
 from shoal.front.traffic import Histogram, Traffic
 
 

@@ -25,7 +25,7 @@ def _chats(figures: Figures) -> str:
 
 def _times(figures: Figures) -> str:
     times = {
-        "First token": (figures.first_token_p50_s, figures.first_token_p99_s),
+        "Time to first token": (figures.first_token_p50_s, figures.first_token_p99_s),
         "Gap between tokens": (figures.gap_p50_s, figures.gap_p99_s),
     }
     return " ".join(

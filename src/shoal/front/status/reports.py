@@ -9,7 +9,6 @@ import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
-from shoal.cluster.role import Role
 from shoal.front import errors
 from shoal.front.accounts.admin import AdminRoutes
 from shoal.front.accounts.keys import Accounts
@@ -23,6 +22,7 @@ from shoal.front.status.metrics import Sample
 from shoal.front.status.overview import survey
 from shoal.front.status.totals import Totals
 from shoal.front.traffic import GAP_BOUNDS_S
+from shoal.process.role import Role
 from shoal.store.base import StoreAway
 from shoal.wire.messages import Directory
 
@@ -55,7 +55,7 @@ class ReadRoutes:
         obstacle: Callable[[], str | None],
     ) -> None:
         self._role, self._accounts, self._prompts, self._completions = role, accounts, prompts, completions
-        self._engines, self._bulletins, self._traffic, _ = around
+        self._engines, self._gossip, self._traffic, _ = around
         self._admin, self._obstacle = admin, obstacle
         self._statuses: Cache[bytes] = Cache(STATUS_FRESH_S)
         self._totals = Totals(self._traffic, role.counts)
@@ -84,7 +84,7 @@ class ReadRoutes:
         ]
 
     def _overview(self) -> Figures:
-        windows = [self._traffic.window(), *self._bulletins.others_windows]
+        windows = [self._traffic.window(), *self._gossip.others_windows]
         return survey(self._engines.reached, windows, self._role.uncovered)
 
     async def _served_models(self, request: web.Request) -> list[dict[str, object]]:
@@ -136,7 +136,7 @@ class ReadRoutes:
         status: dict[str, Any] = {}
         with contextlib.suppress(StoreAway):
             status = msgspec.json.decode(await self._statuses.get(self._role.status))
-        self._totals.refresh(*(name for each in self._bulletins.others_windows for name in each.outcomes))
+        self._totals.refresh(*(name for each in self._gossip.others_windows for name in each.outcomes))
         text = generate_latest(Sample(await self._role.metrics(), status, self._totals, self._overview()))
         return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_LATEST})
 

@@ -1,7 +1,7 @@
 """What all of a coordinator's fronts have served together, since a reader may reach any of them. No I/O."""
 
-from shoal.cluster.shared_counts import SharedCounts
 from shoal.front.traffic import Histogram, Traffic
+from shoal.process.shared_counts import SharedCounts
 
 
 class Totals(Traffic):

@@ -6,9 +6,9 @@ First tokens come up to 1 s sooner (journal/convoys.md), but the p99 gap was twi
 
 from functools import partial
 
-from shoal.cluster.role import run_role
 from shoal.engine import service
 from shoal.engine.rules import Rules
+from shoal.process.role import run_role
 
 if __name__ == "__main__":
     run_role("engine", partial(service.main, rules=Rules(paced=False)))

@@ -6,9 +6,9 @@ Run it to tell what choosing holders is worth from what hedging is.
 
 from functools import partial
 
-from shoal.cluster.role import run_role
 from shoal.dispatch import service
 from shoal.lab.baselines.random_dispatch import RandomPolicy
+from shoal.process.role import run_role
 
 if __name__ == "__main__":
     run_role("dispatcher", partial(service.main, make_policy=RandomPolicy))

@@ -12,12 +12,12 @@ from functools import partial
 
 import numpy as np
 
-from shoal.cluster.role import run_role
-from shoal.cluster.steward import service as steward
 from shoal.market.catalogue import Offering
 from shoal.market.devices import Device
 from shoal.market.market import Market
 from shoal.market.rules import Rules
+from shoal.process.role import run_role
+from shoal.steward import service as steward
 
 
 class NaiveMarket(Market):

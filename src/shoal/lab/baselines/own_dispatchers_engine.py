@@ -6,9 +6,9 @@ against 0.30 (journal/dispatchers.md). Try it where that hop is slow and coordin
 
 from msgspec.structs import replace
 
-from shoal.cluster.role import run_role
 from shoal.engine import service
 from shoal.engine.rules import Rules
+from shoal.process.role import run_role
 from shoal.wire.cluster_map import Cell, ClusterMap
 
 

@@ -5,9 +5,9 @@ It goes with `own_dispatchers_engine`, which says what the pair gains and loses 
 
 from collections.abc import Sequence
 
-from shoal.cluster import placement
-from shoal.cluster.role import run_role
-from shoal.cluster.steward import service as steward
+from shoal.process.role import run_role
+from shoal.steward import placement
+from shoal.steward import service as steward
 from shoal.wire.cluster_map import Cell, Process
 
 

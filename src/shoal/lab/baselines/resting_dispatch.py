@@ -7,9 +7,9 @@ counts more, and a dispatcher that falls behind batches by itself. Use it where 
 import time
 from functools import partial
 
-from shoal.cluster.role import run_role
 from shoal.dispatch import clock, service
 from shoal.dispatch.ticker import Ticker
+from shoal.process.role import run_role
 
 TURN_S = 0.0006
 

@@ -6,10 +6,10 @@ more, and an engine that falls behind batches by itself. Use it where other role
 
 import time
 
-from shoal.cluster.role import run_role
 from shoal.engine.drafts.lookup import LookupDrafter
 from shoal.engine.rules import TIMER_S, Rules
 from shoal.engine.service import EngineService
+from shoal.process.role import run_role
 
 
 class RestingService(EngineService):

@@ -6,8 +6,8 @@ Run it to measure a drafter, or on a fleet that is short of CPU and shows a loss
 
 from functools import partial
 
-from shoal.cluster.role import run_role
 from shoal.engine import service
+from shoal.process.role import run_role
 
 if __name__ == "__main__":
     run_role("engine", partial(service.main, drafter=lambda role: None))

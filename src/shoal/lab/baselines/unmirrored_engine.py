@@ -6,9 +6,9 @@ It saves the mirrors' memory and traffic, but a killed coordinator paused chats 
 
 from functools import partial
 
-from shoal.cluster.role import run_role
 from shoal.engine import service
 from shoal.engine.rules import Rules
+from shoal.process.role import run_role
 
 if __name__ == "__main__":
     run_role("engine", partial(service.main, rules=Rules(mirrored=False)))

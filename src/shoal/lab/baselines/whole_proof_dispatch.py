@@ -6,11 +6,11 @@ The product already does so for devices next door. Try it where devices lack com
 
 from functools import partial
 
-from shoal.cluster.role import run_role
 from shoal.dispatch import service
 from shoal.dispatch.planning.policy import Policy
 from shoal.dispatch.planning.pool import Holder
 from shoal.model.experts.work import BOTH
+from shoal.process.role import run_role
 
 
 class WholeProofPolicy(Policy):

@@ -10,7 +10,7 @@ from typing import Annotated, Any, NamedTuple
 
 import msgspec
 
-from shoal.cluster.secrets import MIN_SECRET_CHARS
+from shoal.config.secrets import MIN_SECRET_CHARS
 from shoal.errors import BadInput
 from shoal.texts import read_text
 

@@ -5,9 +5,9 @@ import logging
 import shutil
 from pathlib import Path
 
-from shoal.cluster.local import plan_cluster, wait_for_status
-from shoal.cluster.settings import Settings
+from shoal.config.settings import Settings
 from shoal.cores import usable_cores
+from shoal.deploy.local import plan_cluster, wait_for_status
 from shoal.errors import BadInput
 from shoal.lab.bench import parts
 from shoal.lab.bench.gauges import watch_metrics

@@ -119,7 +119,10 @@ def _fleet_fields(scenario: Scenario, folders: Sequence[Path], versions: list[Se
         or not ledgers
     ):
         raise BadInput("a fleet part's record is missing, or it did not get as far as reading the ledger")
-    balances = {device: pieces for ledger in ledgers for device, pieces in ledger.balances.items()}
+    read = [ledger.balances for ledger in ledgers if ledger.balances is not None]
+    balances = {device: pieces for part in read for device, pieces in part.items()}
     urls = {url for record in records for second in record.seconds for url in second.intake_bytes}
     coordinators = {url: ledgers[0].dispatchers[urlsplit(url).netloc] for url in urls}
-    return summarize(scenario, records, balances, versions, coordinators)
+    return summarize(
+        scenario, records, balances if len(read) == len(ledgers) else None, versions, coordinators
+    )

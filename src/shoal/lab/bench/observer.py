@@ -69,8 +69,8 @@ async def probe_front(index: int, url: str, clock: Clock, journal: Journal) -> N
             journal.add(Unreachable(index, reached_s, clock.now_s()))
 
 
-async def read_ledger(urls: Sequence[str]) -> dict[str, int]:
-    """Every balance. What a cluster will not show, long after its faults have healed, counts as lost."""
+async def read_ledger(urls: Sequence[str]) -> dict[str, int] | None:
+    """Every balance, or None if the cluster will not show them all."""
     balances: dict[str, int] = {}
     after: str | None = ""
     front = random.randrange(len(urls))  # Every fleet part reads at about the same time.
@@ -87,4 +87,5 @@ async def read_ledger(urls: Sequence[str]) -> dict[str, int]:
                     limit.reschedule(asyncio.get_running_loop().time() + LEDGER_PATIENCE_S)
     except TimeoutError:
         log.warning("no front showed the ledger for %g s", LEDGER_PATIENCE_S)
+        return None
     return balances

@@ -7,10 +7,10 @@ import os
 import time
 from pathlib import Path
 
-from shoal.cluster.local import plan_cluster, wait_for_status, wait_until_ready
-from shoal.cluster.secrets import new_secret
-from shoal.cluster.settings import Settings
+from shoal.config.secrets import new_secret
+from shoal.config.settings import Settings
 from shoal.cores import core_numbers, usable_cores
+from shoal.deploy.local import plan_cluster, wait_for_status, wait_until_ready
 from shoal.errors import BadInput
 from shoal.lab.bench import parts
 from shoal.lab.bench.gauges import watch_metrics

@@ -11,9 +11,8 @@ from typing import Any
 
 import aiohttp
 
-from shoal.cluster.publishing import publish
-from shoal.cluster.secrets import Secrets
-from shoal.cluster.settings import Settings
+from shoal.config.secrets import Secrets
+from shoal.config.settings import Settings
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.lab.bench.models import largest_slice_bytes, publish_events, slices_by_version
@@ -32,6 +31,7 @@ from shoal.lab.load.sessions import LoadPlan, play_shard
 from shoal.lab.scenario import CoordinatorEvent, Scenario
 from shoal.memory import usable_memory_bytes
 from shoal.model.format import Model
+from shoal.origin.publishing import publish
 
 log = logging.getLogger(__name__)
 
@@ -134,9 +134,8 @@ async def settle_fleet(run: Run, fleet: Fleet) -> None:
     own = {device for record in read_records([run.out]) for device in record.accounts}
     # Other parts' devices may still be claiming. Credit for a device that nobody runs stays in.
     others = {profile.id for profile in draw_roster(run.scenario)} - own
-    balances = {
-        device: pieces for device, pieces in (await read_ledger(run.urls)).items() if device not in others
-    }
+    if balances := await read_ledger(run.urls):
+        balances = {device: pieces for device, pieces in balances.items() if device not in others}
     dispatchers = {
         f"{settings.public_host}:{settings.public_port('dispatcher', index)}": settings.name
         for settings in run.plan

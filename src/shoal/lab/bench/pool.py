@@ -12,7 +12,7 @@ from concurrent.futures import ProcessPoolExecutor
 from multiprocessing.connection import Connection
 from typing import Any, TypeVar
 
-from shoal.cluster.supervisor import ENVIRONMENT
+from shoal.process.supervisor import ENVIRONMENT
 
 T = TypeVar("T")
 

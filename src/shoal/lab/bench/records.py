@@ -15,7 +15,7 @@ from shoal.lab.scenario import Scenario
 class LedgerRecord(msgspec.Struct):
     """What a fleet part read from the cluster once its devices had settled."""
 
-    balances: dict[str, int]
+    balances: dict[str, int] | None  # None if it could not read them all.
     dispatchers: dict[str, str]  # The coordinator's name, by `host:port`.
 
 

@@ -9,8 +9,8 @@ import subprocess
 from collections.abc import AsyncIterator, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 
-from shoal.cluster.local import LocalCoordinator
-from shoal.cluster.settings import Settings
+from shoal.config.settings import Settings
+from shoal.deploy.local import LocalCoordinator
 from shoal.lab.bench.journal import Healed, Journal, Struck
 from shoal.lab.bench.observer import POLL_S, newest_status
 from shoal.lab.bench.switchboard import Switchboard

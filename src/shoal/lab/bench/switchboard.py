@@ -13,7 +13,7 @@ from pathlib import Path
 
 import psutil
 
-from shoal.cluster.local import LocalCoordinator
+from shoal.deploy.local import LocalCoordinator
 
 CHUNK_BYTES = 1 << 18
 SORT_EVERY_S = 0.1

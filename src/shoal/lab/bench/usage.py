@@ -11,11 +11,11 @@ from typing import Any
 
 import psutil
 
-from shoal.cluster.settings import Settings
-from shoal.cluster.supervisor import MODULES
+from shoal.config.settings import Settings
 from shoal.lab.bench.journal import Journal, Usage
 from shoal.lab.clock import Clock
 from shoal.lab.scenario import Scenario
+from shoal.process.supervisor import MODULES
 
 MEMORY_STEP_S = 10
 

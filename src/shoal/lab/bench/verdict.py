@@ -5,14 +5,21 @@ from typing import Any
 from shoal.lab.fields import PROMISE_FIELDS
 from shoal.lab.scenario import Expect
 
-ALL_MET, LIMIT_MISSED, PROMISE_BROKEN = 0, 1, 3
+ALL_MET, LIMIT_MISSED, UNCHECKED, PROMISE_BROKEN = range(4)
 
 
 def judge(report: dict[str, Any], expect: Expect) -> tuple[int, list[str]]:
     """The exit status, and a line for each thing that is wrong."""
     broken = [f"promise broken: {field} is {report[field]}" for field in PROMISE_FIELDS if report[field]]
     missed = missed_limits(report, expect)
-    return PROMISE_BROKEN if broken else LIMIT_MISSED if missed else ALL_MET, broken + missed
+    unchecked = [
+        f"promise unchecked: {field} is unknown, since the ledger could not be read"
+        for field in PROMISE_FIELDS
+        if report[field] is None
+    ]
+    by_status = {PROMISE_BROKEN: broken, UNCHECKED: unchecked, LIMIT_MISSED: missed}
+    worst = max((status for status, lines in by_status.items() if lines), default=ALL_MET)
+    return worst, broken + unchecked + missed
 
 
 def missed_limits(report: dict[str, Any], expect: Expect) -> list[str]:

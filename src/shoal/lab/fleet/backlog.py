@@ -13,6 +13,8 @@ from time import monotonic
 GATHERING_S = 0.002  # Calls cost less back to back.
 LEAST_TRIP_S = 2 * GATHERING_S  # A nearer device's calls can't wait.
 TURN_S = 0.0002  # Of computing, between two looks at the sockets.
+# All busy devices learn a second's fates at the same moment. They settle them in parts, within so long.
+FATES_A_PART, SETTLING_S = 16, 0.8
 
 
 class Backlog:

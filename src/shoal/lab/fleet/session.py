@@ -5,7 +5,7 @@ from __future__ import annotations
 from time import monotonic
 from typing import TYPE_CHECKING
 
-from shoal.lab.fleet.backlog import LEAST_TRIP_S
+from shoal.lab.fleet.backlog import FATES_A_PART, LEAST_TRIP_S, SETTLING_S
 from shoal.lab.fleet.tap import Tap, TappedCall
 from shoal.lab.fleet.world import World
 from shoal.wire import frames, messages, sockets
@@ -33,6 +33,7 @@ class EmulatedConnection:
         "_timers",
         "_unread",
         "_unsent",
+        "_unsettled",
         "_url",
         "_worker",
         "holding",
@@ -46,6 +47,7 @@ class EmulatedConnection:
         self._timers, self._tally, self._charges = world.timers, world.tally, world.charges
         self._backlog, self._rtt_s = world.backlog, device.profile.rtt_s
         self._dated: list[tuple[bytes, float]] = []  # Its calls in the backlog. No later frame passes them.
+        self._unsettled: list[messages.Fates] = []  # Parts in the backlog. Only an end waits for them.
         self._socket_open = True
         self._has_queued = False  # A call or a claim.
         self._unread: list[tuple[bytes, TappedCall | None]] = []
@@ -84,8 +86,14 @@ class EmulatedConnection:
         if frame[0] == frames.CALL:
             call = self.tap.on_call(frame, now)
         else:
-            leased = self.tap.leases.hashes
-            self.tap.on_control(messages.decode_to_device(frame), now)
+            leased, message = self.tap.leases.hashes, messages.decode_to_device(frame)
+            if isinstance(message, messages.Fates) and len(message.used) > FATES_A_PART:
+                self._put_off(message.used, now)
+                message.used = []
+                frame = messages.encode(message)
+            elif isinstance(message, messages.Refusal):
+                self._settle_all(now)
+            self.tap.on_control(message, now)
             if self.tap.leases.hashes is not leased:
                 self.note_holding()
         if self._device.absences:
@@ -94,8 +102,22 @@ class EmulatedConnection:
             self._deliver(frame, call, now)
         self._timers.fire()
 
+    def _put_off(self, used: list[int], now: float) -> None:
+        for start in range(0, len(used), FATES_A_PART):
+            self._unsettled.append(messages.Fates(used[start : start + FATES_A_PART]))
+            self._backlog.add(self._settle_part, now + SETTLING_S)
+
+    def _settle_part(self) -> None:
+        if self._unsettled:
+            self.on_frame(messages.encode(self._unsettled.pop()))
+
+    def _settle_all(self, now: float) -> None:
+        while self._unsettled:
+            self._take(messages.encode(self._unsettled.pop()), now)
+
     def on_close(self) -> None:
         self._catch_up()
+        self._settle_all(monotonic())
         self._socket_open = False
         self.note_holding()
         if not self._device.absences:

@@ -30,12 +30,12 @@ class EmulatedCalls(NamedTuple):
 def summarize(
     scenario: Scenario,
     records: list[ShardRecord],
-    balances: Mapping[str, int],
+    balances: Mapping[str, int] | None,
     versions: list[Serving],
     coordinators: Mapping[str, str],
 ) -> dict[str, Any]:
-    """`balances` are the ledger's, by device id, read after the fleet has finished. `coordinators`
-    names the coordinator of each dispatcher's `device_url`.
+    """`balances` are the ledger's, by device id, read after the fleet has finished, or None if that failed.
+    `coordinators` names the coordinator of each dispatcher's `device_url`.
 
     Besides the report's fields, the result has `corrupt_results_used` (a broken promise if above 0),
     `pieces_used` and `calls` (in the timed part), `unsettled_devices`, `sum_calls` (an `EmulatedCalls`)
@@ -79,8 +79,10 @@ def _verdicts(records: list[ShardRecord]) -> dict[str, int]:
     }
 
 
-def _credit(records: list[ShardRecord], balances: Mapping[str, int]) -> dict[str, int]:
+def _credit(records: list[ShardRecord], balances: Mapping[str, int] | None) -> dict[str, int | None]:
     """Device by device, so that one's loss cannot hide another's gain."""
+    if balances is None:
+        return {"credits_lost": None, "credits_doubled": None}
     books = {device: book for record in records for device, book in record.accounts.items()}
     sent = Counter({device: book.sent for device, book in books.items()})
     owed = Counter(

@@ -7,11 +7,12 @@ from pathlib import Path
 
 import msgspec
 
+from shoal.api.request import parse_request
 from shoal.lab.load.records import Conversation, Findings, Stream, Turn
 from shoal.model.experts import expert
 from shoal.model.format import Model
 from shoal.model.reference import Reference
-from shoal.model.text.request import Request, parse_request
+from shoal.model.text.request import Request
 from shoal.model.toy import toy_words
 from shoal.model.trunk.forward import fastest_kernels
 

@@ -5,7 +5,6 @@ import random
 from collections.abc import Callable
 from functools import partial
 
-from shoal.cluster.rollout import Rollout
 from shoal.lab import recovery
 from shoal.lab import scenario as events
 from shoal.lab.scenario import Scenario
@@ -18,6 +17,7 @@ from shoal.market.catalogue import Offering
 from shoal.market.market import Market
 from shoal.market.roster import LARGE_FLEET
 from shoal.model.picks import Picks
+from shoal.steward.rollout import Rollout
 
 STEP_S = 0.5
 BUSY_ROUNDS_A_STEP, SHORT_ROUNDS_A_STEP = 25, 50  # A large fleet's are short.

@@ -34,6 +34,16 @@ class Constraint(msgspec.Struct, frozen=True):
     key_order: list[str]
     dialect: Dialect
     markup: Markup
+    stops: list[str] = []  # After a whole value, these end the model's own answer.
+
+    @property
+    def opening(self) -> str:
+        """Of a call that is required: up to its name, or to its arguments if only one tool may be called."""
+        if self.content or self.markup.calls_anywhere or not self.tools:
+            return ""
+        dialect, (name, *others) = self.dialect, self.tools
+        named = name + (":" if dialect.style == "numbered" else dialect.before_arguments.rstrip())
+        return dialect.openers[0] + dialect.first + dialect.before_name + ("" if others else named)
 
     def pack(self) -> str:
         return msgspec.json.encode(self).decode()

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import re
 
 import msgspec
 
@@ -19,6 +20,8 @@ MAX_SHOWN_SCHEMA = 20_000  # Characters. A larger one could crowd the conversati
 MAX_SHOWN_LIMITS = 64  # Fields of one schema.
 
 _VERBOSITY = {"low": "Keep your answer short.", "high": "Give a long and detailed answer."}
+_LIMITED_NUMBER = re.compile(r"must be (?:an integer|a decimal number|one of \[-?[0-9])")
+_KEEP_NUMBERS = "Never change a number that the user gives, even if it does not fit."
 _PROBE = "probe_instructions"
 _EXAMPLE = "NAME", '{"PARAMETER": "VALUE"}'
 _NO_CALLS = "No tool can be called now. Answer the user in plain words."  # Or it claims to have acted.
@@ -63,6 +66,11 @@ def encode_conversation(
     at = systems[-1] if systems and dialect is BARE else 0
     if instructions or closing:
         messages = _with_instructions(messages, at, instructions + closing, text, variables)
+    if extras.schema is not None and not extras.may_call and messages[-1]["role"] == "user":
+        asked = _paragraphs(
+            [messages[-1]["content"], outline(extras.schema)], text
+        )  # It is heeded best here.
+        messages = [*messages[:-1], messages[-1] | {"content": asked}]
     if extras.continues:
         return encode_continued(text, messages, variables)
     return text.encode_chat(messages, **variables)
@@ -98,6 +106,8 @@ def _about_schemas(extras: Extras) -> list[str]:
         if extras.schema != {"type": "object"} and len(shown) <= MAX_SHOWN_SCHEMA:
             told.append(f"Answer with JSON that meets this schema: {shown}")
         told += [_limits(extras.schema), "" if extras.may_call else outline(extras.schema)]
+    if any(map(_LIMITED_NUMBER.search, told)):  # Or the model itself rounds a number to fit.
+        told.append(_KEEP_NUMBERS)
     return list(filter(None, told))
 
 

@@ -1,24 +1,24 @@
 """Some tokens are told only by those that follow. Nobody sees them until then, and they may be taken back.
 
-Where no tool may be called, a `<` may begin XML or a call. Under a schema, the model may look ahead beyond
-its grammar (see `facts`), and what it then writes again is held until it has said the same. So is a
-short string with limits, from an unlucky draw on: if it breaks them, that draw goes.
+Where no tool may be called, a `<` may begin XML or a call. Under a schema, the model may finish its answer
+outside its grammar, and the mended answer is then dictated (see `facts`). A short string with limits is held
+from an unlucky draw on: if it breaks them, that draw goes.
 
-A reply may be taken over after any token, and `max_tokens` may keep any that are held. So what is learned by
-taking tokens back may steer only the one token that replaces them. Of those that follow, it may only refuse.
+A reply may be taken over after any token that has a digest. So what is learned by taking tokens back steers
+only the one token that replaces them, or else a whole `Dictation`, in which only the last token has a digest.
 """
 
 import bisect
 import itertools
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import regex
 
 from shoal.model.text.constraints import Constraint
-from shoal.model.text.facts import SHORT_STRING, Place, refusal_for
+from shoal.model.text.facts import SHORT_STRING
 from shoal.model.text.grammar import Allowed, Vocabulary
 from shoal.model.text.markup import Splitter
-from shoal.model.text.meant import Rewrite
 from shoal.model.text.options import Options
 
 MOST_TOKENS = 48  # Of what may be a call.
@@ -43,11 +43,24 @@ _CALL = rb"""<tool[ _-]?calls? %s | (?<=(?:\A|</think>)\s*)(?:
 )""" % (_CALLED, _CALLED, _CALLED)
 
 
+class Dictation(NamedTuple):
+    """The rest of a reply, with its end. It is held until the grammar has taken all of it."""
+
+    position: int
+    tokens: list[int]
+    tools: list[str]  # One for each of the reply's calls.
+    digest: bytes  # Of all the logits of the model's own answer.
+
+    @property
+    def positions(self) -> range:
+        return range(self.position, self.position + len(self.tokens))
+
+
 class TakeBack(Exception):
     """The token at this position, and all after it, go. The new one may not begin with `start`."""
 
-    def __init__(self, position: int, start: bytes, wasted: int, rewrite: Rewrite | None = None) -> None:
-        self.position, self.start, self.wasted, self.rewrite = position, start, wasted, rewrite
+    def __init__(self, position: int, start: bytes, wasted: int, dictation: Dictation | None = None) -> None:
+        self.position, self.start, self.wasted, self.dictation = position, start, wasted, dictation
         self.kept = 0  # So many tokens were out of doubt by then, and may have been shown.
 
 
@@ -84,10 +97,10 @@ class Doubts:
         self._ruled_out: dict[int, list[TakeBack]] = {}
         self._wasted: dict[int, int] = {}
         # Replies whose last token left the grammar. Some may rest on wrong drafts or lies, and never match.
-        self._departures: tuple[tuple[list[int], Place], ...] = ()
+        self._departures: tuple[list[int], ...] = ()
         # Likewise those whose last token was an unlucky draw in a string, with that string so far.
         self._unlucky: dict[tuple[int, ...], bytes] = {}
-        self.rewrites: dict[int, Rewrite] = {}  # By position. One goes once all its tokens are kept.
+        self.dictation: Dictation | None = None
 
     def kept(self, tokens: Sequence[int], length: int) -> int:
         """How many of the first `length` tokens will stay, whatever follows."""
@@ -95,14 +108,11 @@ class Doubts:
             return length
         if self._open_call:
             return self._kept(self._tail(tokens, length))
+        if self.dictation:
+            return min(length, self.dictation.position)
         departure = self.departure(tokens, length)
-        kept = departure[0] if departure else length
+        kept = length if departure is None else departure
         kept = self.first_unlucky(tokens, kept) or kept
-        for at, rewrite in self.rewrites.items():
-            if at >= kept or not rewrite.is_settled(self.spell(tokens[at:kept])):
-                kept = min(kept, at)
-                break
-        self.rewrites = {at: rewrite for at, rewrite in self.rewrites.items() if at >= kept}
         for reply in list(self._unlucky):  # A pick may add or remove one meanwhile.
             if self._reply_start + len(reply) <= kept:
                 self._unlucky.pop(reply, None)
@@ -128,15 +138,15 @@ class Doubts:
                     positions.append(end - 1)
         return min(positions, default=None)
 
-    def depart(self, reply: list[int], place: Place) -> None:
-        self._departures += ((reply, place),)
+    def depart(self, reply: list[int]) -> None:
+        self._departures += (reply,)
 
-    def departure(self, tokens: Sequence[int], length: int) -> tuple[int, Place] | None:
-        """The position from which the first `length` tokens are a look ahead."""
-        for reply, place in self._departures:
+    def departure(self, tokens: Sequence[int], length: int) -> int | None:
+        """The position from which the first `length` tokens are outside the grammar."""
+        for reply in self._departures:
             end = self._reply_start + len(reply)
             if end <= length and list(tokens[self._reply_start : end]) == reply:
-                return end - 1, place
+                return end - 1
         return None
 
     def spell(self, tokens: Sequence[int]) -> bytes:
@@ -144,9 +154,7 @@ class Doubts:
         return b"".join(self._vocabulary.spell(token) or b"\n" for token in tokens)
 
     def take_back(self, taken: TakeBack) -> None:
-        self._departures = ()
-        before = {at: rewrite for at, rewrite in self.rewrites.items() if at < taken.position}
-        self.rewrites = before | ({taken.position: taken.rewrite} if taken.rewrite else {})
+        self._departures, self.dictation = (), taken.dictation
         position, earlier, self.shown = taken.position, self._ruled_out, max(self.shown, taken.kept)
         wasted = taken.wasted + sum(count for at, count in self._wasted.items() if at >= position)
         self._wasted = {at: count for at, count in self._wasted.items() if at < position} | {position: wasted}
@@ -170,16 +178,6 @@ class Doubts:
             tail = self._tail(tokens, position)  # It has no other tag in mind, so the `<` goes too.
             if (found := self._open_call.search(tail.text, partial=True)) and found[0]:
                 self._try(tail.taking_back(found.start()), tail)
-
-    def check_rewrites(self, tokens: Sequence[int], position: int, token: int, likeliest: int) -> None:
-        """A value that only an unlikely draw changes is the temperature's doing. It settles the rewrite."""
-        for at, rewrite in self.rewrites.items():
-            text = self.spell(tokens[at:position])
-            lost = rewrite.loss(text + self.spell([token])) if at < position else None
-            if lost and rewrite.loss(text + self.spell([likeliest])):
-                earlier = (self.spell(tokens[at:end]) for end in range(position, at, -1))
-                if not any(map(rewrite.is_settled, earlier)):  # Then `kept` may have dropped it already.
-                    raise refusal_for(rewrite.meant.fields, lost)
 
     def check(self, tokens: Sequence[int], position: int, token: int) -> None:
         """The model is to write this token."""

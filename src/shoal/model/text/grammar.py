@@ -27,9 +27,9 @@ PATIENCE_S = 30.0  # For a process that neither answers nor runs into its limits
 Allowed = NDArray[np.bool_]
 
 _TAIL_TOKENS = 8
+_LONGEST_DICTATED = 40  # Bytes of one token.
 _BLANK_TOKENS = 3  # In a row: a line break, indentation and a space. More would be padding.
 _FIRST_KEY = re.compile(r'\{\s*"\Z')
-_NUMBER_START = re.compile(rb" ?(?:-?[0-9]+|-)")
 _OPEN_ESCAPE = re.compile(r"(?<!\\)(?:\\\\)*\\\Z")
 _UP_TO_UNESCAPED = re.compile(rb'((?:[^"\\\n\r\t]|\\["\\/bfnrtu])*)([\n\r\t]|\\(?=[^"\\/bfnrtu]))([^"\\]*)')
 _ESCAPED = {b"\n": rb"\n", b"\r": rb"\r", b"\t": rb"\t", b"\\": rb"\\"}
@@ -122,29 +122,20 @@ class Vocabulary:
                 count += 1
         return count
 
-    def can_escape(self, allowed: Allowed, reply: list[int], refused: int) -> bool:
-        """Whether a string may have this token's characters in JSON's spelling."""
-        tail = self.text.show(reply[-_TAIL_TOKENS:])
-        return bool((allowed & self._escaping(tail, self.text.spell(refused))).any())
+    def tokens_of(self, text: bytes) -> list[int]:
+        """The longest that fits, each time. A tokenizer might normalize the text, or add a space."""
+        tokens, at = [], 0
+        while at < len(text):
+            starts = (text[at:end] for end in range(at + _LONGEST_DICTATED, at, -1))
+            spelling = next(start for start in starts if start in self._by_spelling)
+            tokens.append(self._by_spelling[spelling])
+            at += len(spelling)
+        return tokens
 
     @cached_property
-    def number_starts(self) -> Allowed:
-        spellings = map(self.spell, range(len(self._first_bytes)))
-        return np.array([bool(_NUMBER_START.fullmatch(spelling)) for spelling in spellings])
-
-    @cached_property
-    def list_starts(self) -> Allowed:
-        return self.starting([b"["])
-
-    @cached_property
-    def beyond_tag(self) -> Allowed:
-        """The tokens that could end a tag and begin the value after it."""
-        rests = (self.spell(token).partition(b">")[2] for token in range(len(self._first_bytes)))
-        return np.array([rest not in (b"", b"\n") for rest in rests])
-
-    @cached_property
-    def single_bytes(self) -> Allowed:
-        return np.array([len(self.spell(token)) == 1 for token in range(len(self._first_bytes))])
+    def _by_spelling(self) -> dict[bytes, int]:
+        tokens = range(self.model.manifest.architecture.vocab)
+        return {self.spell(token): token for token in tokens if token not in self._grammar_ends}
 
     def _escaping(self, tail: str, wanted: bytes) -> Allowed:
         """In a string: the longest token that begins to spell a raw line break, tab or backslash as JSON."""

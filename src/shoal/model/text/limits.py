@@ -4,15 +4,15 @@ import contextlib
 import json
 import re
 from collections import deque
-from collections.abc import Iterable, Iterator, Set
-from typing import NamedTuple
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple, get_args
 
 from msgspec import UNSET
 
 from shoal.model.text.cursor import Path
 from shoal.model.text.fields import Json
 from shoal.model.text.parsing.rules import Rules, TooIntricate
-from shoal.model.text.parsing.schemas import Document, Keywords, Schema, kind_of
+from shoal.model.text.parsing.schemas import Document, Keywords, Kind, Schema, constants, kind_of, kinds
 from shoal.model.text.parsing.strings import FORMATS
 
 _CHARACTERS_A_WORD = 14  # English has about 6, and a model overshoots.
@@ -30,20 +30,28 @@ _DIGIT_CODE = re.compile(r"\^(?:\\d|\[0-9\])\{([0-9]+)\}\$")
 _CLOCKS = r"^\d{2}:\d{2}$", r"^\d\d:\d\d$", r"^([01]\d|2[0-3]):[0-5]\d$"
 _COLOUR = re.compile(r"\^#\[(?:0-9|a-f|A-F){3}\]\{6\}\$")
 _KIND_NAMES = {"string": "a string", "array": "a list", "object": "an object"}
+_ONLY_JSON = "Write only JSON, and no other text."
+_FORMS = {
+    "object": "Answer only with a JSON object, and no other text.",
+    "array": "Answer only with a JSON list, in this form: [...]",
+    "string": "Answer only with the string itself, with no object around it.",
+    "boolean": "Answer with one word: true or false.",
+    **dict.fromkeys(("integer", "number"), "Answer only with the number itself, with no object around it."),
+}
 _LONGEST_LIMIT = 300  # Characters. An enum or a pattern may have far more.
+_LONGEST_NAME = 200
+
+
+class ValueRefused(Exception):
+    """Its message names the field and its limits, and quotes no value."""
 
 
 class Keys(NamedTuple):
     """Of an object, whichever of its choices is taken."""
 
     listed: set[str]
-    required: set[str]
+    required: dict[str, int]  # Each with its place among them.
     invites_others: bool  # As a map does.
-    closed: list[set[str]]  # Those of each choice that allows no others.
-
-    def has_place_beside(self, given: Set[str | None]) -> bool:
-        taken = self.listed & given
-        return self.invites_others or not (taken == self.listed or taken in self.closed)
 
 
 class Fields(Document):
@@ -67,13 +75,43 @@ class Fields(Document):
 
     def keys(self, path: Path) -> Keys:
         parts = self.at(path)
-        required = {key for part in parts for key in part.required}
+        required = {key: at for part in parts for at, key in enumerate(part.required)}
         listed = {key for part in parts for key, schema in part.properties.items() if schema is not False}
-        closed = [set(part.properties) for part in parts if part.additionalProperties is False]
         is_map = any(
             part.patternProperties or part.additionalProperties not in (UNSET, False) for part in parts
         )
-        return Keys(listed | required, required, is_map or not (listed or closed), closed)
+        return Keys(listed | required.keys(), required, is_map)
+
+    def kinds(self, path: Path) -> set[Kind]:
+        """The types that this value may have, whichever choices are taken."""
+        outer = self.at(path[:-1])
+        schemas = [each for part in outer for each in _within(part, path[-1])] if path else [self.root]
+        found: set[Kind] = set()
+        with contextlib.suppress(TooIntricate):
+            for case in (case for each in schemas if each is not UNSET for case in self.cases([each])):
+                listed = constants(case)
+                found.update(kinds(case) if listed is None else map(kind_of, listed.values()))
+        return found or set(get_args(Kind))
+
+    def refusal(self, path: Path, limits: str = "") -> ValueRefused:
+        """Without `limits`, it gives the schema's: those of this value, or of the nearest one around it."""
+        levels = self.along(path)
+        for depth, parts in enumerate(levels):
+            if listed := enum_limits(parts, (list, dict)):
+                return self._refusal(path[:depth], listed)
+        if limits:
+            return self._refusal(path, limits)
+        for depth, parts in reversed(list(enumerate(levels))):
+            if limits := list_limits(parts) or key_limits(parts) or kind_limits(parts):
+                return self._refusal(path[:depth], limits)
+        return self._refusal(path, "valid JSON")
+
+    def _refusal(self, path: Path, limits: str) -> ValueRefused:
+        name = "".join(f"[{step}]" if isinstance(step, int) else f".{step}" for step in path)
+        name = name.removeprefix(".")[-_LONGEST_NAME:].encode(errors="replace").decode()
+        field = f"'{name}'" if path else "the arguments" if self.tool else "the answer"
+        call = f" in its call of '{self.tool}'" if self.tool else ""
+        return ValueRefused(f"what the model wrote for {field}{call} breaks the schema: it must be {limits}")
 
     def sentences(self) -> Iterator[str]:
         """One for each limited field. A small model heeds them better than the schema's keywords."""
@@ -110,17 +148,16 @@ class Fields(Document):
 
 
 def outline(schema: Json) -> str:
-    """Of an object that needs all its keys. Shown this, a small model no longer begins with a bare value."""
+    """Without it, a small model begins with prose or a bare value, or puts an object around a list."""
     fields, required = schema.get("properties"), schema.get("required")
-    if not (fields and isinstance(fields, dict) and isinstance(required, list)):
-        return ""
-    form = ", ".join(f"{_to_json(key)}: ..." for key in fields)
-    is_whole = (
-        schema.get("type") == "object"
-        and len(form) <= _LONGEST_LIMIT
-        and all(key in required for key in fields)
-    )
-    return f"Answer in this form: {{{form}}}" if is_whole else ""
+    kinds = sorted(Fields(schema).kinds([]))
+    if fields and isinstance(fields, dict) and isinstance(required, list) and kinds == ["object"]:
+        form = ", ".join(f"{_to_json(key)}: ..." for key in fields)
+        if len(form) <= _LONGEST_LIMIT and all(key in required for key in fields):
+            return f"Answer in this form: {{{form}}}"
+    if "object" in kinds and (fields or len(kinds) == 1):
+        return _FORMS["object"]
+    return _FORMS[kinds[-1]] if len(set(kinds) - {"integer"}) <= 1 and kinds != ["null"] else _ONLY_JSON
 
 
 def _within(part: Keywords, step: str | int) -> list[Schema]:
@@ -149,18 +186,6 @@ def enum_limits(parts: list[Keywords], kind: type | tuple[type, ...] = object) -
     """Of the enums that list a value of this kind."""
     enums = (part.enum for part in parts if any(isinstance(value, kind) for value in part.enum or []))
     return _joined(f"one of {_to_json(enum)}" for enum in enums)
-
-
-def enum_words(parts: list[Keywords]) -> list[str]:
-    """Empty if other strings may do too."""
-    if any(part.enum is None and "string" in _types(part) and not _has_parts(part) for part in parts):
-        return []
-    return [value for part in parts for value in part.enum or [] if isinstance(value, str)]
-
-
-def is_scalar(parts: list[Keywords]) -> bool:
-    kinds = {kind for part in parts for kind in [*_types(part), *map(kind_of, part.enum or [])]}
-    return bool(kinds) and kinds.isdisjoint(("array", "object"))
 
 
 def string_limits(parts: list[Keywords]) -> str:

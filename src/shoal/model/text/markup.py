@@ -22,7 +22,7 @@ _CALL_HEADS = {
     "numbered": re.compile(rf"functions\.([^\s<]+):[0-9]+\s*{re.escape(KIMI_ARGUMENTS)}"),
     "xml": re.compile(f"{FUNCTION}([^>]+)>"),
 }
-# In JSON, the arguments may come first. If they don't suit the tool that is then named, they come again.
+# In JSON, the arguments may come first. In answers of before revision 6, they may then come again.
 _EARLY_ARGUMENTS = re.compile(r'\{\s*"arguments"\s*:\s*(?=\{)')
 _LATE_NAME = re.compile(r'\s*,\s*"name"\s*:\s*"([^"]+)"\s*(?:(\})|,\s*"arguments"\s*:(?=[\s{]))')
 _NO_CALL = re.compile(r"\s*[^\s{[<]")  # After an opener.
@@ -58,7 +58,6 @@ class Splitter:
     def __init__(self, markup: Markup) -> None:
         self.calls = 0
         self.content_span = 0, 0  # Where in the text the content so far stands.
-        self.drafts: dict[int, str] = {}  # By a call's number from 1: arguments that it then wrote again.
         self.parameters: ParameterReader | None = None  # Of the last call, in the style "xml".
         self._fed = 0
         self._markup = markup
@@ -182,8 +181,6 @@ class Splitter:
             yield self._begin_call(tail)
             if tail[2]:
                 self._held = self._early + self._held
-            else:
-                self.drafts[self.calls] = self._early
 
     def _take_object(self, then: _State) -> str:
         end = next((at + 1 for at, character in enumerate(self._held) if self._closes(character)), None)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from shoal.errors import BadInput
 from shoal.model.format import Model
-from shoal.model.text.body import REVISION, Defaults, Extras, Request, parse_request
+from shoal.model.text.body import REVISION, Defaults, Extras, Request
 from shoal.model.text.constraints import Constraint, Shape, key_order
 from shoal.model.text.continuing import thought_of
 from shoal.model.text.conversation import encode_conversation
@@ -23,12 +23,12 @@ from shoal.model.text.template import variables_taken
 from shoal.model.text.thinking import EFFORT_BUDGETS, ThinkingBudget
 from shoal.model.text.tokenizer import Text
 
-__all__ = ["MAX_BODY_BYTES", "Request", "RequestError", "Resolved", "parse_request", "resolve"]
+__all__ = ["MAX_BODY_BYTES", "Request", "RequestError", "Resolved", "resolve"]
 
 THINKING_TOKENS = (
     32_768  # The least default length of a reply that may think. DeepSeek-R1 is measured with it.
 )
-_REVISION_OF_GRAMMARS = 5  # The last that changed how schemas and tools are shown or enforced.
+_REVISION_OF_GRAMMARS = 6  # The last that changed how schemas and tools are shown or enforced.
 _TAIL_TOKENS = 16  # Enough to hold a mark, spelled byte by byte, and the white space after it.
 
 
@@ -84,7 +84,9 @@ def resolve(
         )
     if content or _watches_calls(request):
         is_parallel, dialect = bool(extras.tools and extras.tools.is_parallel), dialect_of(text.chat_template)
-        constraint = Constraint(content, tools, is_parallel, order, dialect, markup)
+        # A plain prompt is a document, which goes on after its answer.
+        stops = request.stop + ([] if request.messages else ["\n\n"]) if content else []
+        constraint = Constraint(content, tools, is_parallel, order, dialect, markup, stops)
         options = replace(options, grammar=constraint.pack(), uncalled=_uncalled(request))
     characters = 0
     if not request.messages and (extras.echo or options.logprobs is not None):

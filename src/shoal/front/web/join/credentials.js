@@ -24,14 +24,14 @@ export async function openCredentials({ key, secret }) {
   return {
     id,
     key: toHex(publicKey),
-    fetchDeed: async () => (secret ? fetchDeed(id, toHex(publicKey), secret) : undefined),
+    fetchAttestation: async () => (secret ? fetchAttestation(id, toHex(publicKey), secret) : undefined),
     sign: async (url, relay, nonce) => ({ ed25519: await sign("shoal device", nonce, url, relay), relay }),
     askForKey: async (url, nonce) => ({ key: toHex(publicKey), nonce, ed25519: await sign("shoal api key", nonce, url, id) }),
   };
 }
 
 /** The secret goes only to this page's own coordinator, whose code holds it anyway. */
-async function fetchDeed(id, key, secret) {
+async function fetchAttestation(id, key, secret) {
   const url = `${OWN_URL}/v1/deeds/${id}/${key}`;
   let response = await fetch(url);
   if (response.status === NOT_FOUND) response = await fetch(url, { method: "POST", body: secret });

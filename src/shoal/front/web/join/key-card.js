@@ -13,7 +13,7 @@ let offered; // The credentials that the card is about.
 async function getKey(credentials, path) {
   byId("get-key").disabled = true;
   try {
-    await credentials.fetchDeed();
+    await credentials.fetchAttestation();
     const { url, nonce } = await getJson(path);
     const body = JSON.stringify(await credentials.askForKey(url, nonce));
     const given = await getJson(url + path, { method: "POST", body });

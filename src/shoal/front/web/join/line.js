@@ -36,7 +36,7 @@ export class Line {
   calls = 0;
   reached = false;
   welcomed = false;
-  replaceable = false;
+  unneeded = false;
   refusal = null;
   #socket;
   #volunteer;
@@ -191,7 +191,7 @@ export class Line {
   async #onControl(message) {
     switch (message.type) {
       case "renewal":
-        this.replaceable = Boolean(message.replaceable);
+        this.unneeded = Boolean(message.unneeded);
         this.unansweredHeartbeats = this.#extraHeartbeats = 0;
         this.#unreadClaimBytes = this.#onMore ? PART_BYTES : 0;
         this.#catchingUp.shift()?.();

@@ -7,7 +7,7 @@ import { monthBytes, seesMobileData } from "./rest.js";
 import { ANOTHER_TAB, lend, someTabLends } from "./session.js";
 import { recall, remember } from "./settings.js";
 import { removeSlices, showStorage } from "./storage-card.js";
-import { loadUnsettled } from "./strongbox.js";
+import { loadUnsettled } from "./receipt-store.js";
 import { sentence, setText, showLending, showNotice, showState, showStatus, size } from "./view.js";
 
 const form = byId("choices");

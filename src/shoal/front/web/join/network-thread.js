@@ -2,9 +2,8 @@
 
 import { sleep } from "../page.js";
 import { openCredentials } from "./credentials.js";
-import { Need } from "./need.js";
 import { choice } from "./random.js";
-import { loadUnsettled, saveUnsettled } from "./strongbox.js";
+import { loadUnsettled, saveUnsettled } from "./receipt-store.js";
 import { answer, startThread, tell } from "./threads.js";
 import { traffic } from "./traffic.js";
 import { Volunteer } from "./volunteer.js";
@@ -24,7 +23,7 @@ const ASLEEP_MS = 10_000; // After a pause this long, a connection that looks op
 const queued = []; // Results come in the order of the calls.
 let volunteer;
 let device;
-let kept = new Set(); // The receipts in the strongbox.
+let kept = new Set(); // The receipts in the receipt store.
 let keptForeign = new Set(); // And those of other clusters.
 let keeping = false;
 let unreported = false;
@@ -32,7 +31,6 @@ let stock = { slices: [], loading: null, trouble: "", trafficBytes: 0 };
 let ready = false;
 let tickedAt = Date.now();
 let reportedAt = 0;
-const need = new Need();
 
 const computer = startThread("compute-thread.js", {
   stock: onStock,
@@ -126,7 +124,6 @@ function tick() {
   reportHoldings();
   const { welcomedLines, receipts, assignment, trouble, refusal, leaving } = volunteer;
   const leasing = welcomedLines.filter((line) => line.leases.size);
-  need.note(leasing.length > 0 && leasing.every((line) => line.replaceable), receipts.creditedPieces);
   tell(self, "status", {
     ready,
     leaving,
@@ -135,7 +132,7 @@ function tick() {
     turnedAway: trouble === refusal,
     connected: welcomedLines.length > 0,
     leased: new Set(welcomedLines.flatMap((line) => [...line.leases.values()])),
-    isNeeded: need.isNeeded,
+    isNeeded: leasing.length === 0 || !leasing.every((line) => line.unneeded),
     trafficBytes: traffic.bytes + stock.trafficBytes,
     idleReason: assignment.idle_reason,
     credited: receipts.creditedPieces,

@@ -38,7 +38,7 @@ export class Volunteer {
   #cutClaims = 0; // Large ones in a row whose connection ended first.
   #closed = false;
   #credentials;
-  #deed;
+  #attestation;
   #introduction;
   #host;
 
@@ -104,7 +104,7 @@ export class Volunteer {
     this.trouble = "";
     const holdings = { type: "holdings", ...this.#host.holdings() };
     const knows = { protocol: PROTOCOL, arithmetic: ARITHMETIC };
-    line.say("hello", { ...knows, key: this.#credentials.key, deed: this.#deed, ...this.#introduction, holdings });
+    line.say("hello", { ...knows, key: this.#credentials.key, deed: this.#attestation, ...this.#introduction, holdings });
     if (this.leaving) line.say("goodbye", { rests: this.rests });
     this.#beat(line);
   }
@@ -132,9 +132,9 @@ export class Volunteer {
       const coordinator = choice([OWN_URL, ...this.#fronts]);
       const { dispatchers, coordinators } = await getJson(`${coordinator}/v1/directory`);
       this.#fronts = coordinators;
-      this.#deed = await this.#credentials.fetchDeed().catch((error) => {
-        if (error instanceof IdTaken || !this.#deed) throw error;
-        return this.#deed; // The store is away, and devices are admitted without it.
+      this.#attestation = await this.#credentials.fetchAttestation().catch((error) => {
+        if (error instanceof IdTaken || !this.#attestation) throw error;
+        return this.#attestation; // The store is away, and devices are admitted without it.
       });
       if (dispatchers.length) this.#dial(choice(dispatchers));
     } catch (error) {

@@ -24,14 +24,6 @@ class Punctuation(NamedTuple):
     closing: str = "CLOSE_OBJECT"
 
 
-class Draft(NamedTuple):
-    """An object with any members. The one that follows it can't leave out the optional keys that it has."""
-
-    optional: list[str]  # For each optional member, one with its key and any value but null.
-    other: str  # Any other member.
-    between: str
-
-
 class ObjectRule:
     """Keys for which no bit is left may repeat."""
 
@@ -43,7 +35,7 @@ class ObjectRule:
         self._steps: list[str] = []
         self._used_bits = 0
 
-    def define(self, order: Sequence[str], draft: Draft | None = None) -> str | None:
+    def define(self, order: Sequence[str]) -> str | None:
         """`order` has the keys whose order the prompt gives."""
         required, optional, others, _, (least, most) = self._members
         opening, comma, closing = self._marks
@@ -55,12 +47,6 @@ class ObjectRule:
         least, most = max(least - len(required), 0), None if most is None else most - len(required)
         counter = self._take(max(least, most or 0).bit_length()) if least or most else ""
         has_required = self._add_required(order)
-        drafted = range(0)  # The bits of the optional keys in the draft. Their own come just after.
-        if draft and most is None:
-            room = max(TRACKED_KEYS - self._used_bits - len(optional), 0)
-            drafted = range(self._used_bits, self._used_bits + min(len(optional), room))
-            has_required += [f"or(bit_clear({bit}), bit_set({bit + len(drafted)}))" for bit in drafted]
-            self._take(len(drafted))
         has_spare = (
             None if most == 0 else self._add_spare(has_required, [f"lt({counter}, {most})"] if most else [])
         )
@@ -82,19 +68,7 @@ class ObjectRule:
             define_after(self._after_spare, 1)
             self._rules.define(f"{self._member}::_", " | ".join(self._steps))
             ways.append(f"{opening} {self._member}::0")
-        whole = self._rules.rule(" | ".join(ways))
-        return self._after_draft(draft, drafted, whole) if draft else whole
-
-    def _after_draft(self, draft: Draft, bits: range, whole: str) -> str:
-        member, after = self._rules.new_name(), self._rules.new_name()
-        changes = [*(f"set_bit({bit})" for bit in bits), *["_"] * (len(draft.optional) - len(bits) + 1)]
-        steps = zip([*draft.optional, draft.other], changes, strict=True)
-        self._rules.define(f"{member}::_", " | ".join(f"{step} {after}::{change}" for step, change in steps))
-        closed = f"CLOSE_OBJECT {draft.between}"
-        ways = [f"COMMA {member}::_", f"{closed} {whole} %if eq(_, 0)"]
-        ways += [f"{closed} OPEN_OBJECT {self._member}::_ %if ne(_, 0)"] if bits else []
-        self._rules.define(f"{after}::_", " | ".join(ways))
-        return self._rules.rule(f"OPEN_OBJECT ({member}::0 | {closed} {whole})")
+        return self._rules.rule(" | ".join(ways))
 
     def _add_required(self, order: Sequence[str]) -> list[str]:
         """Returns the conditions under which all have been written."""

@@ -157,17 +157,10 @@ class _ReplyGrammar:
         return self._parameters(name, _ANY_OBJECT)
 
     def _arguments_first(self, arguments: dict[str, str]) -> Iterator[str]:
-        """Arguments never narrow the choice of a name, or a slip in them could call another tool."""
-        opening, again = self._spaced('{"arguments":'), self._spaced(', "arguments":')
-        unchecked, may_keep_keys = self._json(_ANY_OBJECT), self._rules.has_steps_to_spare
+        opening = self._spaced('{"arguments":')
         for name, rule in arguments.items():
-            named, shape = self._spaced(f', "name": "{name}"'), self._constraint.tools[name]
+            named = self._spaced(f', "name": "{name}"')
             yield f"{opening} {rule} {named}"
-            if len(arguments) == 1:
-                yield f"{opening} {rule} {named} {again} {rule}"
-                continue
-            twice = may_keep_keys and self._values(shape).after_draft(shape.schema, f"{named} {again}")
-            yield f"{opening} {twice or f'{unchecked} {named} {again} {rule}'}"
 
     def _json(self, shape: Shape) -> str:
         if rule := self._values(shape).meeting([shape.schema]):

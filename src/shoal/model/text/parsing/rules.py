@@ -52,10 +52,6 @@ class Rules:
         if self._steps > MAX_STEPS:
             raise TooIntricate("it is too large")
 
-    @property
-    def has_steps_to_spare(self) -> bool:
-        return self._steps < MAX_STEPS // 6
-
     def new_name(self) -> str:
         self._names += 1
         return f"r{self._names}"

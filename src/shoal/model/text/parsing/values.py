@@ -12,7 +12,7 @@ from msgspec import UNSET
 
 from shoal.model.text.parsing.multiples import common_step, multiples, step_in_grammar
 from shoal.model.text.parsing.numbers import Bound, Range, number
-from shoal.model.text.parsing.objects import Draft, Members, ObjectRule, Punctuation
+from shoal.model.text.parsing.objects import Members, ObjectRule, Punctuation
 from shoal.model.text.parsing.rules import NO_TEXT, Rules, Unsupported, repeated
 from shoal.model.text.parsing.schemas import Case, Document, Keywords, Kind, Schema, constants, kind_of, kinds
 from shoal.model.text.parsing.strings import Strings
@@ -21,7 +21,6 @@ MAX_DEPTH = 100  # Of values in values. A recursive schema counts each of its pa
 MAX_KEYS = 2500  # That one object lists. A mask takes quadratic time.
 MAX_KEY_PATTERNS = 3  # With more, a key may match only one.
 _LONGEST = 2**20  # No context holds more tokens.
-_NOT_NULL = {"type": ["boolean", "number", "string", "array", "object"]}
 _INTEGER_FORMATS = {  # OpenAPI's.
     **{f"int{n}": Keywords(minimum=-(2 ** (n - 1)), maximum=2 ** (n - 1) - 1) for n in (8, 16, 32, 64)},
     **{f"uint{n}": Keywords(minimum=0, maximum=2**n - 1) for n in (8, 16, 32, 64)},
@@ -66,12 +65,6 @@ class Values:
             self._rules.define(name, " | ".join(dict.fromkeys(found)) or self._rules.terminal(NO_TEXT))
             self._known[key] = schemas, name if found else None
         return self._known[key][1]
-
-    def after_draft(self, schema: Schema, between: str) -> str | None:
-        """Any object, `between`, and one that meets the schema, with the optional keys that the first had."""
-        cases = self._document.cases([schema])
-        is_plain = len(cases) == 1 and constants(cases[0]) is None and kinds(cases[0]) == ["object"]
-        return self._object(cases[0], between) if is_plain else None
 
     def of_case(self, case: Case) -> Iterator[str | None]:
         self._document.check_choices(case)
@@ -181,12 +174,12 @@ class Values:
             rest = self._rules.rule(f"{'COMMA' if at else ''} {item} {rest}") + "?" * (at >= least)
         return self._rules.rule(f"OPEN_ARRAY {rest} CLOSE_ARRAY")
 
-    def _object(self, case: Case, after_draft: str = "") -> str | None:
+    def _object(self, case: Case) -> str | None:
         required = dict.fromkeys(key for each in case for key in each.required)
         names = dict.fromkeys([*(key for each in case for key in each.properties), *required])
         if len(names) > MAX_KEYS:
             self._document.forgo(f"an object lists more than {MAX_KEYS} keys")
-            return self._object([], after_draft)
+            return self._object([])
         patterns = {
             pattern: terminal
             for each in case
@@ -219,11 +212,7 @@ class Values:
             invites_others=bool(patterns) or any(each.additionalProperties is not UNSET for each in case),
             counts=counts([(each.minProperties, each.maxProperties) for each in case]),
         )
-        optional = [keys[name] for name in listed if name not in required]
-        draft = self._draft(optional, after_draft) if after_draft else None
-        return ObjectRule(self._rules, members, self._document.forgo, self.punctuation).define(
-            self._order, draft
-        )
+        return ObjectRule(self._rules, members, self._document.forgo, self.punctuation).define(self._order)
 
     def _value(self, name: str | None, schemas: Sequence[Schema]) -> str | None:
         """Of this key, or else of any that is not listed."""
@@ -231,12 +220,6 @@ class Values:
 
     def _member(self, key: str, name: str | None, value: str) -> str:
         return f"{key} COLON {value}"
-
-    def _draft(self, keys: list[str], between: str) -> Draft:
-        any_key, not_null = self._strings.of_length(), self.meeting([_NOT_NULL])
-        other_key = self._rules.both([any_key, f"~{self._rules.either(keys)}"]) if keys else any_key
-        other = self._rules.rule(f'{other_key} COLON {not_null} | {any_key} COLON "null"')
-        return Draft([f"{key} COLON {not_null}" for key in keys], other, between)
 
     def _key_spelling(self, case: Case, name: str | None = None) -> str | None:
         """For this key, or else for any."""

@@ -1,0 +1,291 @@
+# Bugs
+
+Each page says who found the bug, how it showed, its cause, its fix and its test. [Known issues](../../docs/known-issues.md) lists those that are still open.
+
+## Schemas, tools and chat templates
+
+- [A continued message lost its thinking](continued-thoughts.md)
+- [An echoed token had the next character's offset](an-echo-had-the-next-offset.md)
+- [A schema changed the model's numbers](schemas-changed-numbers.md)
+- [Under bounds of 0 to 1, 1.6e-19 became 1.0](small-numbers-were-changed.md)
+- [A parser that crashed while refusing was started again](a-refusing-parser-was-forked-again.md)
+- [After a call, Granite could not answer in HTML or XML](markup-refused-after-calls.md)
+- [A number that the model had not ended was cut](unfinished-numbers-were-cut.md)
+- [A push garbled backslashes and line breaks, and some formats never ended](pushes-garbled-strings.md)
+- [An XML reply took back tokens that had been sent, and ended its engine](shown-tokens-were-taken-back.md)
+- [Keywords were ignored, and steps overflowed](keywords-and-steps.md)
+- [Calls came as content, out of thoughts, or without their options](calls-that-went-wrong.md)
+- [DeepSeek's prompts with tools differed from the published ones](deepseek-tool-prompts.md)
+- [`logprobs` listed more than the content](logprobs-listed-more-than-content.md)
+- [Parameters were dropped in silence, or refused for nothing](parameters-dropped-or-refused.md)
+- [Replies broke their schemas](replies-broke-their-schemas.md)
+- [Results of parallel calls were given to the wrong calls](results-given-to-the-wrong-calls.md)
+- [Valid schemas got "too intricate" in mid-reply](valid-schemas-called-too-intricate.md)
+- [1/1000 became 1, a listed number got 30 zeros, and XML lost an element](steps-lists-and-an-element.md)
+- [Tokens that were taken back were free](taken-back-tokens-were-free.md)
+- [7/2 became 0.75, and 007 became 12345](numbers-begun-with-the-wrong-digit.md)
+- [A reply that was cut within a fraction changed when it moved](a-cut-fraction-moved.md)
+- [Marks of 3/20 became 0.5, and a listed 20% became 0.02](steps-and-exponents-far-off.md)
+- [What a constraint cannot tell (open)](what-a-constraint-cannot-tell.md)
+- [Settings, templates and request values were taken and ignored](values-taken-and-ignored.md)
+- [Another field's bound cut a listed 150% to 1](a-bound-cut-a-listed-number.md)
+
+## Request ids and stored answers
+
+- [A front that had just started could call an old id gone](a-front-without-a-map-said-gone.md)
+- [A reply could go on from a token that had come without its digest](a-reply-went-on-without-its-digest.md)
+- [A retry was charged for its whole chat again](retry-charged-again.md)
+- [A version retired under a retry](version-retired-under-a-retry.md)
+- [An answer that ended while the store was away was on one disk (partly open)](unsaved-answer-on-one-disk.md)
+- [An id got 410 though it had never run](id-gone-though-it-never-ran.md)
+- [Finished answers were lost](finished-answers-lost.md)
+- [An answer's second copy was missing, or kept the answer out](second-copies-that-failed.md)
+- [A write that came late bound an id that had been freed](a-late-write-bound-a-freed-id.md)
+- [A new leader called the serving version gone](a-new-leader-called-versions-gone.md)
+- [Two overlapping refusals left an id bound](overlapping-refusals-left-an-id-bound.md)
+- [A late refusal left an id bound](a-late-refusal-left-an-id-bound.md)
+- [A retry waited for a prompt that it did not need](a-retry-waited-for-its-prompt.md)
+- [A replayed response listed other tools than the first](a-replay-listed-other-tools.md)
+
+## Deadlines, overload and limits at a front
+
+- [A herd made deadlines late, and blamed the store](herd-breaks-deadlines.md)
+- [Short deadlines were missed behind a herd's handshakes (partly open)](late-behind-a-herds-handshakes.md)
+- [A large reply that met its deadline lost its error](large-reply-lost-its-error.md)
+- [A herd of TLS handshakes was blamed on the store](handshakes-blamed-on-store.md)
+- [A silent store was blamed on a crowd](a-silent-store-was-blamed-on-a-crowd.md)
+- [A few requests passed for a herd](a-few-requests-passed-for-a-herd.md)
+- [A front kept finished chats](a-front-kept-finished-chats.md)
+- [A front shook hands with clients that had left](handshakes-for-the-departed.md)
+- [A slow disk and keyless uploads held a front's loop](what-held-a-fronts-loop.md)
+- [A request that was slow to arrive ended after its client's deadline](slow-arrival-misses-deadline.md)
+- [A scored prompt's cached prefix was charged again](scored-prefix-charged-again.md)
+- [A very large reply delayed the endings of others](large-reply-delays-endings.md)
+- [Accounts' use was lost while the store was away](use-lost-while-store-away.md)
+- [After a redial, a device's downloads counted for nothing](a-redial-brought-a-herd.md)
+- [Cached tokens kept an account's other requests out](cached-tokens-kept-requests-out.md)
+- [Choices that had ended counted as chats](ended-choices-count-as-chats.md)
+- [Costly schemas made a healthy front fail `/readyz`](costly-schemas-failed-readiness.md)
+- [Echoed choices passed the front's limits on memory](echoed-choices-fill-front.md)
+- [One address took more of a port than its share](uncharged-work-at-public-ports.md)
+- [One key passed its limits, or held up the others](token-limit-passed.md)
+- [Requests with a key were dropped in a burst](keyed-bursts-dropped.md)
+- [The default deadline cut a steady reply](default-deadline-cuts-replies.md)
+- [The line refused bursts that a front could serve](servable-bursts-refused.md)
+
+## Streams, errors and clients
+
+- ["No device holds the slice" was said when one did](slices-blamed-falsely.md)
+- [A draining front kept its clients](drain-keeps-pooled-clients.md)
+- [A hung disk held a finished reply](a-hung-disk-held-a-finished-reply.md)
+- [A proxy's refusal ended our client's failover, and `shoal chat` hid a cut](a-proxys-refusal-ended-the-failover.md)
+- [A reply that was cut looked whole](cut-replies-look-whole.md)
+- [A request that waited for the store got 500](shared-failure-gives-500.md)
+- [A store that lost just its last writes was taken in silence](the-last-writes-were-lost-unseen.md)
+- [Healthy streams were cut, or hung](streams-cut-without-error.md)
+- [A reply whose tokens were held got the final 422](held-tokens-were-no-progress.md)
+- [A stopping front left streams without an error](a-stop-left-streams-without-an-error.md)
+- [A front named causes that were not true](untrue-causes-at-a-front.md)
+- [Six lost engines were taken for proof](six-losses-were-taken-for-proof.md)
+- [A front could end just after an engine left the map](a-tick-after-an-unmapping.md)
+- [Innocent chats got the final 422](innocent-chats-get-422.md)
+- [One request's refusal hung another](a-refusal-hung-other-requests.md)
+- [Our client gave up on slow uploads and proxies](client-gives-up.md)
+- [Our clients showed part of a reply as the whole](clients-hide-missing-parts.md)
+- [Four slips between a front and its clients](four-slips-of-the-clients.md)
+- [A large stream was cut while it was being read](steady-reader-cut.md)
+- [A proxy's `Retry-After` kept the client from a healthy front](a-proxys-wait-held-every-front.md)
+
+## Engines
+
+- [An error in taking a dispatcher's frame hung its chat](a-failed-frame-hung-its-chat.md)
+- [A mirror that was still loading was given up for good](loading-mirror-given-up.md)
+- [A prompt lost its place in line with its engine](place-lost-with-engine.md)
+- [A prompt that moved counted as cached](a-moved-prompt-counted-as-cached.md)
+- [The status understated a layer's time for its first minute](a-layers-time-began-at-zero.md)
+- [A short reply got a final 400 for its length](short-replies-get-400.md)
+- [A template that did not match ended the drafter](template-ends-drafter.md)
+- [Abandoned prompts filled an engine](abandoned-prompts-filled-an-engine.md)
+- [An engine could send a dispatcher one job twice](job-sent-twice.md)
+- [An engine that reaches no dispatcher got chats](engine-without-dispatchers.md)
+- [Cached scored prompts made a front give up a healthy engine](cached-scores-stall-engine.md)
+- [An engine that was cut off kept its chats](a-cut-off-engine-kept-its-chats.md)
+- [Prompts stayed at their least pace after the fleet became slower](window-stays-at-floor.md)
+- [With full memory, long prompts starved running replies and short prompts](full-memory-starved-short-prompts.md)
+- [Short prompts passed long ones anew at every layer](long-prompts-passed-at-every-layer.md)
+
+## Dispatchers
+
+- [A busy dispatcher went unnamed in half of the statuses](busy-dispatcher-unnamed.md)
+- [A device got no leases after its bar ended](no-lease-after-a-bar.md)
+- [A device that redialled and fell silent stayed a holder](a-redial-left-a-ghost-holder.md)
+- [A dispatcher without a map refused its own cluster's relay](a-dispatcher-without-a-map-refused-its-relay.md)
+- [A doubt never ended once a device's link had changed](a-doubt-never-ended.md)
+- [A limping dispatcher made more work for itself](limping-dispatcher.md)
+- [A restarted standby issued no leases for 3 s](standby-without-leases.md)
+
+## Publishing, rollouts and the market
+
+- [A coordinator that missed a restore made all delete the serving model](a-stale-map-deleted-the-model.md)
+- [A fleet with room left a slice uncovered, and rollouts never ended](a-fleet-with-room-left-a-slice-uncovered.md)
+- [A manifest that had all arrived was never fetched](a-whole-partial-manifest.md)
+- [A publish ended with its origin](publish-ended-with-origin.md)
+- [A publish ignored the proxy, and a proxy's password was sent in Latin-1](publish-ignored-the-proxy.md)
+- [A publish gave its key to a proxy, and failed behind one](a-publish-gave-its-key-to-a-proxy.md)
+- [A publish opened gaps in a thin fleet of several cells](a-publish-opened-gaps.md)
+- [A publish said that it was replaced, though nobody else published](publish-said-replaced.md)
+- [A version could retire while its restarted engine loaded it](version-retires-while-engine-loads.md)
+- [Anybody could replace the model](publishing-without-the-admin-key.md)
+- [Devices that never computed held a slice's place](a-stranger-held-a-place-by-starting-again.md)
+- [Eight full disks stopped all downloads](eight-full-disks-stopped-all-downloads.md)
+- [Every slow spell started a wave of downloads](slow-spells-start-downloads.md)
+- [Idle devices cut the market off from a dispatcher](idle-devices-cut-the-market-off.md)
+- [Imports deleted the user's files](imports-deleted-users-files.md)
+- [A rollout waited for a still fleet](a-rollout-waited-for-a-still-fleet.md)
+- [A waiting rollout closed fronts that could serve](a-rollout-stranded-working-fronts.md)
+- [Publishes that never ended, and a `shoal up` that waited for one](publishes-that-never-ended.md)
+
+## Workers and the join page
+
+- [A cut-off coordinator's dispatcher kept workers idle](a-cut-off-dispatcher-kept-workers-idle.md)
+- [A device's private key was lost](lost-private-keys.md)
+- [A full disk or a paused terminal ended a worker, or stuck it](workers-that-ended-or-stuck.md)
+- [A new owner was lost, and an emptied name stayed public](labels-that-did-not-change.md)
+- [A silent origin or proxy held up each download, or all for good](a-silent-origin-held-up-downloads.md)
+- [`--install-service` reported success for a service that could never lend](a-service-that-could-never-lend.md)
+- [Through Squid, a worker never reached a cluster without TLS](no-tunnel-without-tls.md)
+- [Start and Stop during an outage dropped the warning of unconfirmed credit](a-start-dropped-the-warning.md)
+- [A worker deleted its owner's files](worker-deleted-foreign-files.md)
+- [A worker did not take a quota for a full disk](a-quota-was-no-full-disk.md)
+- [A worker took up to twice its budget in memory](worker-passed-its-budget.md)
+- [One bad source stopped all of a device's downloads](downloads-that-never-ended.md)
+- [Some workers never served](workers-that-never-served.md)
+- [The pages failed behind a proxy, and said too little](pages-behind-a-proxy.md)
+- [The worker's commands said what was untrue](worker-commands-that-misreported.md)
+- [Workers ignored their cell's new dispatchers](workers-ignore-new-dispatchers.md)
+
+## Credit and receipts
+
+- [A declined call could be paid once, and now always is](declined-call-paid.md)
+- [A device showed more credit than the ledger had](more-credit-than-the-ledger.md)
+- [A worker lost the receipts of unsettled work](lost-receipts.md)
+- [Lending to another cluster deleted the first one's receipts](another-clusters-receipts.md)
+- [A flipped bit in a stored receipt barred an honest worker](a-flipped-bit-in-a-receipt.md)
+- [A worker that was killed together with its dispatcher lost work](killed-with-its-dispatcher.md)
+- [A tab that was reloaded while its dispatcher hung lost work](reloaded-while-its-dispatcher-hung.md)
+- [A claim that took over 90 s to send was never paid](a-slow-claim-was-never-paid.md)
+- [An idle worker uploaded old claims for ever](claims-deferred-for-ever.md)
+- [Credit moved to a later day](credit-moved-to-a-later-day.md)
+- [Honest workers were barred after the secret was replaced](barred-after-a-rotation.md)
+- [Identities that computed nothing filled the ledger](idle-identities-filled-the-ledger.md)
+- [Replacing the secret forfeited unsettled work](work-forfeited-by-a-rotation.md)
+
+## The store
+
+- [A 0.2.0 member that was short of disk let a stale log lead](an-old-member-short-of-disk.md)
+- [A clock that was a year ahead stranded a member](a-clock-ahead-stranded-a-member.md)
+- [A corrupt member voted again](a-corrupt-member-voted-again.md)
+- [A member that crashed during `force-start` suspended every key again](a-forced-start-had-two-names.md)
+- [A running coordinator wrote into the empty store that it refused](strays-spoiled-an-empty-store.md)
+- [Revoked keys worked for a moment after a forced start](keys-worked-just-after-a-forced-start.md)
+- [The advice after a move that was given up did not start the store](advice-that-did-not-start-the-store.md)
+- [A repair that root ran locked the coordinator out](root-locked-the-store.md)
+- [A publish or a backup took the store's room](the-stores-room-was-taken.md)
+- [`shoal store status` called a shut store serving, and named no way back for a replaced member](status-called-a-shut-store-serving.md)
+- [A replaced member let a stale log lead](a-replaced-member-let-a-stale-log-lead.md)
+- [A replaced member that returned empty let a stale log lead](a-replaced-member-returned-empty.md)
+- [A silent member behind NAT paused writes for 45 s](silent-member-behind-nat.md)
+- [A stale log led the store](a-stale-log-led.md)
+- [A store that went back in time was taken in silence](a-store-went-back-in-silence.md)
+- [An empty store was founded by accident](an-empty-store-was-founded.md)
+- [Damage in SQLite was believed](sqlite-damage-was-believed.md)
+- [The first start on a large SQLite store could never end under systemd](checksums-outlasted-the-start-limit.md)
+- [Growing to three dropped the live store](growth-dropped-the-live-store.md)
+- [New addresses stopped a healthy store](new-addresses-stopped-the-store.md)
+- [Repairs left the store down](repairs-left-the-store-down.md)
+- [`store_away` came without the wait of 5 s](store-away-without-waiting.md)
+- [Three hosts had a store of two members](three-hosts-had-two-members.md)
+- [A primary took no new connection, and calls waited for one](a-primary-took-no-new-connection.md)
+- [A primary whose disk hung stopped the store's writes](a-hung-disk-kept-its-primary.md)
+
+## Backups and restores
+
+- [A backup could drop a day's figures](a-backup-dropped-a-days-figures.md)
+- [A copy of the store could not be restored from a read-only disk](a-copy-on-a-read-only-disk.md)
+- [A drill was taken for a real restore, and a real one for a drill](what-a-restore-still-gets-wrong.md)
+- [A coordinator that was long away took a real restore for a drill](a-long-absence-made-a-restore-a-drill.md)
+- [Two drills at different places stopped the cluster](two-drills-stopped-the-cluster.md)
+- [Drills on both sides of an upgrade stopped the cluster](a-drill-across-an-upgrade.md)
+- [A backup failed, and left its file](a-failed-backup-left-its-file.md)
+- [A restore that outlasted a forced start ended with holes](a-restore-ended-with-holes.md)
+- [The docs did not say that a restore forgets an identity's move](a-restore-forgets-a-move.md)
+- [A forced start between two calls of a restore left half a store that served](a-forced-start-between-two-calls-of-a-restore.md)
+- [New terms for volunteers kept `reinstate --all` from their accounts](new-terms-lost-a-suspension.md)
+- [A store without terms made a folder forget that they were ended](a-detour-forgot-ended-terms.md)
+- [A second restore served nothing](a-second-restore-served-nothing.md)
+- [A restore undid a rebind back to the earlier key](a-restore-undid-a-second-rebind.md)
+- [A folder from a restore drill made all delete the serving model](a-drills-map-deleted-the-model.md)
+- [A folder from a restore drill stopped the whole cluster](a-drills-folder-stopped-the-cluster.md)
+- [A ledger that was slow to copy was never backed up](a-slow-backup-never-ends.md)
+- [A paused restore wrote over a store in use](a-paused-restore-wrote-over-a-store-in-use.md)
+- [A restore drill fenced the live market](a-restore-drill-fenced-the-live-market.md)
+- [A restore from before the last publish served nothing, unseen](a-restore-served-nothing-unseen.md)
+- [A restore undid a later publish, `rebind` or `volunteers --off`](a-restore-undid-later-orders.md)
+- [Backups and copies that were not whole](backups-that-were-not-whole.md)
+- [`reinstate --all` revived a withheld key](reinstating-all-revived-a-withheld-key.md)
+- [What the operator had ended came back](what-was-ended-came-back.md)
+- [A restore undid a last ban, or an `--off` that new terms had followed](a-restore-undid-a-last-ban-or-ended-keys.md)
+- [A restore into three members was slow](a-slow-restore.md)
+
+## Leaders, coordinators and bans
+
+- [A ban of `::ffff:192.0.2.5` banned nobody](a-mapped-address-banned-nobody.md)
+- [A coordinator that could not serve said that it could](health-that-was-not-true.md)
+- [A copy of a coordinator's folder led the live dispatchers](a-copied-folder-led-the-live-dispatchers.md)
+- [A copy of the leader's folder fought the live market](a-copy-of-the-leader-fought-the-market.md)
+- [A stolen identity from 0.1 outlasted `shoal store rebind`](stolen-identity-outlasts-rebind.md)
+- [Callers behind proxies escaped bans and keys](callers-behind-proxies.md)
+- [Bans that could not be saved were not saved again](bans-were-not-saved-again.md)
+- [One engine's crash became a lasting outage](a-crash-became-an-outage.md)
+- [A leader that reached only the store kept the lead](a-cut-off-leader-kept-the-lead.md)
+- [The lead went to a cut-off coordinator, or round for ever](the-lead-moved-for-the-worse.md)
+- [Two cuts moved no lead](cuts-that-move-no-lead.md)
+
+## Secrets, certificates and set-up
+
+- [`shoal init` gave a new host a removed member's name](init-gave-away-a-members-name.md)
+- [A further host lacked the settings that all must share](a-further-host-lacked-shared-settings.md)
+- [`shoal up` spread an old secret over the latest](up-spread-an-old-secret.md)
+- [A renewal after half a new authority locked users out](half-a-new-authority.md)
+- [`shoal init` after half a rotation left two secrets or authorities](init-after-half-a-rotation.md)
+- [A replaced secret came back from an old copy of the site](a-replaced-secret-came-back.md)
+- [Under `store_uri`, a replaced secret was let in](a-replaced-secret-was-let-in.md)
+- [Under `store_uri`, 10 s of silence let a stray secret in](silence-let-a-stray-secret-in.md)
+- [A role that crashed came back with a certificate that the others had refused](a-crashed-role-took-a-wrong-certificate.md)
+- [A running coordinator gave up its good certificate for one that nobody trusts](foreign-certificate.md)
+- [A store member took another host's certificate](a-member-took-another-hosts-certificate.md)
+- [A coordinator whose `name` was edited broke every rotation of certificates](a-renamed-coordinator-broke-a-rotation.md)
+- [Passwords and keys showed in errors and logs](secrets-in-errors-and-logs.md)
+- [A wrong secret was taken, and spread](a-wrong-secret-was-taken.md)
+- [An old backup took the secret of a trial](an-old-backup-took-a-trials-secret.md)
+- [`shoal init` replaced a site's authority](init-replaced-the-authority.md)
+- [`shoal up` overwrote handwritten settings](up-overwrote-handwritten-settings.md)
+- [An old MongoDB, differing slice stores, NaN and an unread ledger went unreported](mistakes-that-went-unreported.md)
+
+## Upgrades
+
+- [A suspended front of 0.2.1 gave a second answer](a-suspended-old-front-answered-again.md)
+- [In mid-upgrade, an old front gave up a new front's id](an-old-front-gives-up-a-new-id.md)
+- [An old engine ran the new release's parsers](an-old-engine-ran-new-parsers.md)
+- [The upgrade loop stopped at its first host under `store_uri`](the-upgrade-loop-stopped-under-store-uri.md)
+- [A rolling upgrade gave wrong replies, false errors and hangs](upgrades-mix-releases.md)
+- [A front that had just started took the old release for gone](unheard-release-taken-for-gone.md)
+- [An old id lost its answer to a stricter parser](old-ids-read-otherwise.md)
+- [After an upgrade, a stored call was replayed as thinking](stored-call-replayed-as-thinking.md)
+- [An id was freed after an older front had answered it](an-id-was-freed-behind-an-older-front.md)
+
+## Tests and benchmarks
+
+- [Tests that failed by chance](tests-that-failed-by-chance.md)
+- [Tests that were loosened or dropped](loosened-tests.md)
+- [The bench's way to the devices read below zero (partly open)](a-way-that-took-less-than-no-time.md)

@@ -1,1 +1,0 @@
-"""What every role's process has around its own work. `role.py` puts these together."""

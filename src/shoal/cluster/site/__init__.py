@@ -1,1 +1,0 @@
-"""The operator's folder of settings, secrets and certificates."""

@@ -1,0 +1,1 @@
+"""What one coordinator is started with: its settings, secrets, certificates and ports."""

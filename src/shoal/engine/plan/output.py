@@ -1,0 +1,60 @@
+"""Hands checked tokens to their listeners, each at its time."""
+
+import heapq
+import itertools
+import math
+from collections.abc import Callable
+
+from shoal.engine.chat import Chat
+from shoal.engine.plan.cadence import Cadence
+
+
+class OutputStreamer:
+    def __init__(self, cadence: Cadence, on_end: Callable[[Chat, float], None]) -> None:
+        self.released_tokens = 0
+        self.due_at = math.inf
+        self._cadence, self._on_end = cadence, on_end
+        self._alarms: list[tuple[float, int, Chat]] = []  # A heap.
+        self._serial = itertools.count()
+
+    def release_due(self, now: float) -> None:
+        while self._alarms and self._alarms[0][0] <= now:
+            due_at, _, chat = heapq.heappop(self._alarms)
+            if chat.timing.release_at == due_at:
+                self._release_one(chat, True, now)
+                self.release(chat, now)
+        self.due_at = self._alarms[0][0] if self._alarms else math.inf
+
+    def release(self, chat: Chat, now: float) -> None:
+        """More of its tokens may be checked. The chat ends with its last."""
+        tape = chat.tape
+        is_complete = tape.checked == tape.sampled and chat.sampled_all
+        unpaced = tape.checked if chat.request.is_batch else min(len(chat.sequence.given), tape.checked)
+        if tape.released < unpaced:  # Nobody reads along with batch work, or with a prompt's scores.
+            tape.released = unpaced
+            chat.tell()
+        while tape.released < tape.checked:
+            due_at = self._cadence.release_at(chat, is_complete)
+            if due_at > now:
+                if due_at < chat.timing.release_at:
+                    chat.timing.release_at = due_at
+                    heapq.heappush(self._alarms, (due_at, next(self._serial), chat))
+                    self.due_at = self._alarms[0][0]
+                return
+            self._release_one(chat, False, now)
+        if is_complete:
+            self._on_end(chat, now)
+
+    def release_all(self, chat: Chat, now: float) -> None:
+        while chat.tape.released < chat.tape.checked:
+            self._release_one(chat, False, now)
+
+    def stop(self, chat: Chat) -> None:
+        chat.timing.release_at = math.inf
+
+    def _release_one(self, chat: Chat, was_held: bool, now: float) -> None:
+        self._cadence.add_gap(chat, was_held, now)
+        chat.tape.released += 1
+        chat.timing.released_at, chat.timing.release_at = now, math.inf
+        self.released_tokens += 1
+        chat.tell()

@@ -1,0 +1,160 @@
+"""One queue for admission, and the prompts that it has let in.
+
+Accounts share it by tokens, and each account's chats keep their order. A prompt is due when its account would
+have been served that much, were all served side by side. The first to be due is read, even if one that is
+due later has begun.
+
+A party of accounts has the share of one, and its owners divide that by the same rule, on a clock of their
+own. When a chat passes others of its party, they become due later by its tokens, so no outsider pays for it.
+"""
+
+import math
+from bisect import bisect_left, insort
+from collections import defaultdict
+from collections.abc import Iterator
+from operator import attrgetter
+
+from shoal.engine.chat import Chat, Kind, Status
+from shoal.engine.rules import REMEMBERED_S
+from shoal.wire.chat_messages import Start
+
+_turn_of = attrgetter("turn")
+
+
+def _unfed_tokens(chat: Chat) -> int:
+    return max(chat.feed_until - chat.fed, 0) if chat.status is Status.RUNNING else chat.new_tokens
+
+
+class Clock:
+    """It counts the tokens that each of its sharers would have been served."""
+
+    def __init__(self) -> None:
+        self.tokens = 0.0  # It never goes back.
+        self.last_dues: dict[str, float] = {}  # By sharer.
+
+    def free_at(self, sharer: str) -> float:
+        return max(self.tokens, self.last_dues.get(sharer, 0.0))
+
+
+class WaitingQueue:
+    def __init__(self, kind: Kind) -> None:
+        self.kind = kind
+        self.waiting: list[Chat] = []  # By their turns.
+        self.unfed: list[Chat] = []  # The same for those that were let in, until their last pass has started.
+        self.flying_tokens = 0  # Fed, and not yet settled.
+        self.passed_tokens = 0  # Of the other queue, let in while its first has lacked memory.
+        self.lacks_memory = False
+        self._flying: dict[Chat, int] = {}
+        self._clock = Clock()  # Of parties, and of accounts that are in none.
+        self._party_clocks = defaultdict[str, Clock](Clock)  # Of each party's owners.
+        self._fed_tokens = 0.0
+        self._busy_s = 0.0
+        self._stood_s = 0.0  # With work to feed, and none fed.
+        self._has_fed = False  # Since the last review.
+
+    @property
+    def token_s(self) -> float:
+        """How long the queue has lately taken for each token."""
+        return self._busy_s / (self._fed_tokens + 1)
+
+    def next_dues(self, request: Start, tokens: int) -> tuple[float, float]:
+        """On the queue's clock, and on its party's."""
+        start = self._clock.free_at(request.in_line_as)
+        if not request.party:
+            return start + tokens, 0.0
+        party_due = self._party_clocks[request.party].free_at(request.in_party_as) + tokens
+        chats = self._chats_of(request.party)
+        if passed := [chat for chat in chats if chat.turn.party_due > party_due]:
+            # It starts where they would have, or a party whose first chat kept changing would never be due.
+            start = min(self._clock.tokens, *(chat.turn.due - _unfed_tokens(chat) for chat in passed))
+            start = max([start, *(chat.turn.due for chat in chats if chat.turn.party_due <= party_due)])
+        return start + tokens, party_due
+
+    def due_of_later(self, since: float) -> float:
+        """That of the first chat in line that came after this time."""
+        return next((chat.turn.due for chat in self.waiting if chat.turn.since > since), math.inf)
+
+    def join(self, chat: Chat) -> None:
+        account = chat.request.in_line_as
+        self._clock.last_dues[account] = max(chat.turn.due, self._clock.free_at(account))
+        if chat.request.party:
+            self._charge_owner(chat)
+        chat.new_tokens = chat.uncomputed_tokens
+        insort(self.waiting, chat, key=_turn_of)
+
+    def leave(self, chat: Chat) -> None:
+        del self.waiting[self.place(chat)]
+
+    def place(self, chat: Chat) -> int:
+        return self.waiting.index(chat, bisect_left(self.waiting, chat.turn, key=_turn_of))
+
+    def tokens_ahead(self, due: float) -> int:
+        """Those that would be fed before a chat that joined with this."""
+        ahead = sum(chat.feed_until - chat.fed for chat in self.unfed if chat.turn.due <= due)
+        return ahead + sum(chat.new_tokens for chat in self.waiting if chat.turn.due <= due)
+
+    def with_tokens_ahead(self) -> Iterator[tuple[Chat, int]]:
+        ahead = sum(chat.feed_until - chat.fed for chat in self.unfed)
+        for chat in self.waiting.copy():
+            yield chat, ahead
+            ahead += chat.new_tokens
+
+    def recount(self, chat: Chat) -> None:
+        """A chat that it has let in has been fed, has settled, has been cut back, or has stopped."""
+        is_prefilling = chat.status is Status.RUNNING and chat.sequence.settled < chat.feed_until
+        flying = min(chat.fed, chat.feed_until) - chat.sequence.settled if is_prefilling else 0
+        self.flying_tokens += flying - self._flying.pop(chat, 0)
+        if flying:
+            self._flying[chat] = flying
+        is_unfed = is_prefilling and chat.fed < chat.feed_until
+        if is_unfed and chat not in self.unfed:
+            insort(self.unfed, chat, key=_turn_of)
+        elif not is_unfed and chat in self.unfed:
+            self.unfed.remove(chat)
+
+    def on_fed(self, chat: Chat, tokens: int) -> None:
+        self._fed_tokens += tokens
+        self._has_fed = True
+        unfed_tokens = max(chat.feed_until - chat.fed, 0)
+        self._clock.tokens = max(self._clock.tokens, chat.turn.due - unfed_tokens)
+        if clock := self._party_clocks.get(chat.request.party):
+            clock.tokens = max(clock.tokens, chat.turn.party_due - unfed_tokens)
+        self.recount(chat)
+
+    def review(self, elapsed_s: float, window_tokens: float) -> None:
+        """A queue that uses half of its window could read twice as fast, so it counts as half busy."""
+        has_work = bool(self.waiting or self.unfed)
+        if has_work and not self._has_fed:
+            # A wait for memory or for a holder says nothing of the pace until it is over.
+            self._stood_s = min(self._stood_s + elapsed_s, REMEMBERED_S)
+        else:
+            stood_s = self._stood_s * self._has_fed
+            left = math.exp(-(elapsed_s + stood_s) / REMEMBERED_S)
+            busy = 1.0 if has_work else min(self.flying_tokens / (window_tokens + 1), 1.0)
+            self._fed_tokens *= left
+            self._busy_s = (
+                left * self._busy_s + busy * elapsed_s + REMEMBERED_S * -math.expm1(-stood_s / REMEMBERED_S)
+            )
+            self._stood_s, self._has_fed = 0.0, False
+        # No account is charged for chats that have left. An owner is, or it could delay the others for free.
+        self._clock.last_dues = {chat.request.in_line_as: chat.turn.due for chat in self.unfed + self.waiting}
+        for party, clock in self._party_clocks.items():
+            forgiven = clock.tokens if party in self._clock.last_dues else math.inf
+            clock.last_dues = {owner: due for owner, due in clock.last_dues.items() if due > forgiven}
+
+    def _charge_owner(self, chat: Chat) -> None:
+        party, owner = chat.request.party, chat.request.in_party_as
+        clock = self._party_clocks[party]
+        tokens = chat.turn.party_due - clock.free_at(owner)
+        if tokens <= 0:  # It has been in line with this turn before.
+            return
+        clock.last_dues[owner] = chat.turn.party_due
+        for other in self._chats_of(party):
+            if other.turn.party_due > chat.turn.party_due:
+                other.turn = other.turn._replace(due=other.turn.due + tokens)
+                self._clock.last_dues[party] = max(other.turn.due, self._clock.last_dues[party])
+        self.waiting.sort(key=_turn_of)
+        self.unfed.sort(key=_turn_of)
+
+    def _chats_of(self, party: str) -> list[Chat]:
+        return [chat for chat in self.unfed + self.waiting if chat.request.party == party]

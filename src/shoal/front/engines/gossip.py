@@ -1,0 +1,150 @@
+"""What fronts tell each other: where prompts went, what clients saw, which hung up, unsaved answers, jobs.
+
+Any engine passes it on. Losing any of it costs only time, or an answer's second copy.
+"""
+
+import asyncio
+import contextlib
+import time
+import uuid
+from collections.abc import Callable, Iterator
+from functools import partial
+
+import msgspec
+
+from shoal.front.engines.choice import Wish
+from shoal.front.engines.homes import Homes, Marks, Placed, previous_turn
+from shoal.front.engines.links import Engines
+from shoal.front.ids.answers import Heir
+from shoal.front.ids.orphans import Orphan, Orphans
+from shoal.front.traffic import RecentTraffic
+from shoal.model.text.body import REVISION, Request
+from shoal.wire.chat_messages import GossipMessage
+
+GATHER_S = 0.05  # Less than a turn takes, so the next turn finds its engine through any front.
+WINDOW_KEPT_S = 3.0
+
+
+class _Bequest(msgspec.Struct):
+    id: bytes
+    heir: str
+    unsaved: bytes
+
+
+class _News(msgspec.Struct, omit_defaults=True):
+    front: str
+    placed: list[Placed] = []
+    window: RecentTraffic | None = None
+    orphaned: Orphan | None = None
+    adopted: Orphan | None = None
+    revision: int | None = None
+    bequest: _Bequest | None = None
+    inherited: bytes = b""  # The id of a bequest that is safe with its heir.
+    jobs: bytes = b""
+
+
+def _coordinator(front: str) -> str:
+    return front.partition("/")[0]
+
+
+class Gossip:
+    def __init__(self, front: str, engines: Engines) -> None:
+        # The first front goes by its coordinator's name. Only so does 0.2.1 hear that it was upgraded.
+        self._front, self._engines = front.removesuffix("/front-0"), engines
+        self._homes, self._orphans = Homes(), Orphans()
+        self._untold: list[Placed] = []
+        self._windows: dict[str, tuple[float, RecentTraffic]] = {}  # Each with its expiry.
+        self._bequests: dict[bytes, asyncio.Event] = {}
+        # It gets an answer, and what to call once that is safe.
+        self.on_bequest: Callable[[bytes, Callable[[], None]], None] = lambda unsaved, confirm: None
+        self.on_jobs: Callable[[bytes], None] = lambda news: None
+        engines.on_gossip = self._hear
+
+    @property
+    def others_windows(self) -> list[RecentTraffic]:
+        return [window for expiry_s, window in self._windows.values() if expiry_s > time.monotonic()]
+
+    def wish(self, marks: Marks) -> Wish:
+        home, held_tokens = self._homes.of_conversation(marks), self._homes.held_tokens(marks)
+        return Wish(marks.tokens, home, held_tokens, marks.previous_turn is not None)
+
+    def ran_last_turn(self, account: str, version: str, request: Request) -> bool:
+        return self._homes.knows(previous_turn([account, version], request))
+
+    def place(self, marks: Marks, engine: str, mirror: str | None) -> None:
+        placed = Placed(marks.turn, marks.prefixes, engine, mirror)
+        self._homes.note(placed, time.monotonic())
+        if not self._untold:
+            asyncio.get_running_loop().call_later(GATHER_S, self._tell_places)
+        self._untold.append(placed)
+
+    def abandon(self, orphan: Orphan) -> None:
+        self._orphans.add(orphan, time.monotonic())
+        self._tell(_News(self._front, orphaned=orphan))
+
+    def adopt(self, likeness: bytes) -> Orphan | None:
+        if orphan := self._orphans.find(likeness):
+            self._orphans.remove(orphan)
+            self._tell(_News(self._front, adopted=orphan))
+        return orphan
+
+    def heirs(self) -> Iterator[Heir]:
+        """A front of each other coordinator. The next is always the one that was heard last."""
+        left = set(self._windows)
+        name = self._front  # Siblings share a disk, and a fate.
+        while left := {each for each in left if _coordinator(each) != _coordinator(name)}:
+            name = max(left, key=lambda each: self._windows[each][0])
+            if self._windows[name][0] < time.monotonic():
+                return
+            yield partial(self._bequeath, name)
+
+    async def _bequeath(self, heir: str, unsaved: bytes, patience_s: float) -> bool:
+        bequest = _Bequest(uuid.uuid4().bytes, heir, unsaved)
+        inherited = self._bequests[bequest.id] = asyncio.Event()
+        try:
+            self._tell(_News(self._front, bequest=bequest))
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(patience_s):
+                    await inherited.wait()
+        finally:
+            del self._bequests[bequest.id]
+        return inherited.is_set()
+
+    def tick(self, window: RecentTraffic, now_s: float) -> None:
+        self._homes.expire(now_s)
+        self._orphans.expire(now_s)
+        self._tell(_News(self._front, window=window))
+
+    def tell_of_jobs(self, news: bytes) -> None:
+        self._tell(_News(self._front, jobs=news))
+
+    def _tell_places(self) -> None:
+        placed, self._untold = self._untold, []
+        self._tell(_News(self._front, placed))
+
+    def _tell(self, news: _News) -> None:
+        """A bequest goes by its heir's own engine, so that no third coordinator's freeze can lose it."""
+        if ranked := self._engines.ranked(self._front.encode()):
+            news.revision, heir = REVISION, news.bequest and _coordinator(news.bequest.heir)
+            engine = next((each for each in ranked if each.coordinator == heir), ranked[0])
+            engine.send(GossipMessage(msgspec.msgpack.encode(news)))
+
+    def _hear(self, data: bytes) -> None:
+        news, now_s = msgspec.msgpack.decode(data, type=_News), time.monotonic()
+        if news.front == self._front:
+            return
+        for placed in news.placed:
+            self._homes.note(placed, now_s)
+        if news.orphaned:
+            self._orphans.add(news.orphaned, now_s)
+        if news.adopted:
+            self._orphans.remove(news.adopted)
+        if (bequest := news.bequest) and bequest.heir == self._front:
+            confirmation = _News(self._front, inherited=bequest.id)
+            self.on_bequest(bequest.unsaved, lambda: self._tell(confirmation))
+        if inherited := self._bequests.get(news.inherited):
+            inherited.set()
+        if news.jobs:
+            self.on_jobs(news.jobs)
+        if news.window:
+            self._windows[news.front] = now_s + WINDOW_KEPT_S, news.window

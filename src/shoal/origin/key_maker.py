@@ -1,0 +1,151 @@
+"""Gets a slice's check keys, so that each is made once in a cluster and copied by the others.
+
+Every slice ranks the coordinators in an order of its own. Whoever needs its keys asks them in that order, and
+the first that can makes them. Nothing is agreed or stored: where views differ, a key is only made twice.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import logging
+import math
+import mmap
+import random
+import time
+from collections.abc import Callable, Collection, Mapping
+from http import HTTPStatus
+
+import aiohttp
+from aiohttp import web
+
+from shoal.errors import BadInput
+from shoal.model.experts.proof import Checker
+from shoal.model.experts.slices import Slice, view_tensors
+from shoal.model.format import Damaged, SliceInfo, read_verified
+from shoal.model.slice_store import SliceStore
+from shoal.origin.library_writer import LibraryWriter
+from shoal.process.role import Role
+
+log = logging.getLogger(__name__)
+
+PARALLEL_SLICES = 4  # Each is in memory whole.
+POLL_S = 2.0  # A peer that waits for keys hears within this time that they are still being made.
+SILENT_S = 30.0  # For so long, a peer that let a request time out is not asked.
+
+
+class KeyMaker:
+    def __init__(
+        self,
+        role: Role,
+        writer: LibraryWriter,
+        session: aiohttp.ClientSession,
+        peers: Callable[[], Mapping[str, str]],
+    ) -> None:
+        """`peers` gives the other origins' addresses, by their coordinators' names."""
+        self.failed: set[str] = set()  # Slices whose keys could not be made at the last try here.
+        self._role, self._library, self._writer = role, role.library, writer
+        self._session, self._peers = session, peers
+        self._making: dict[str, asyncio.Task[Exception | None]] = {}
+        self._turns = asyncio.Semaphore(PARALLEL_SLICES)
+        self._silent_at: dict[str, float] = {}
+
+    def routes(self) -> list[web.RouteDef]:
+        """For peers alone: whoever has the keys can lie unnoticed."""
+        return [web.post("/keys/{slice:[0-9a-f]{64}}/of/{version:[0-9a-f]{64}}", self._make_for_peer)]
+
+    def in_order(self, slices: Collection[str]) -> list[str]:
+        """Its own share comes first, so that no coordinator idles while it waits for a busy one."""
+        own_name = self._role.settings.name
+        names = [own_name, *self._peers()]
+        shuffled = random.sample(list(slices), len(slices))
+        return sorted(shuffled, key=lambda each: _ranked(names, each)[0] != own_name)
+
+    async def obtain(self, version: str, info: SliceInfo) -> None:
+        """If no coordinator can make them, this raises what stopped this one."""
+        if await self._writer.verify_keys(info.hash):
+            return
+        own_name, failure = self._role.settings.name, None
+        peers = self._peers() if self._role.settings.slice_store else {}
+        for name in _ranked([own_name, *peers], info.hash):
+            if name != own_name:
+                if await self._ask("POST", peers[name], info.hash, f"/of/{version}"):
+                    return
+            elif not (failure := await asyncio.shield(self._start(version, info))):
+                return
+        assert failure
+        raise failure
+
+    async def _make_for_peer(self, request: web.Request) -> web.StreamResponse:
+        name, version = request.match_info["slice"], request.match_info["version"]
+        manifest = self._library.manifest(version)
+        if manifest is None or (info := manifest.slices_by_hash().get(name)) is None:
+            raise web.HTTPNotFound
+        await asyncio.wait([making := self._start(version, info)], timeout=POLL_S)
+        if not making.done():
+            return web.Response(status=HTTPStatus.ACCEPTED)
+        if making.result():
+            raise web.HTTPServiceUnavailable
+        return web.FileResponse(self._library.keys_dir / name)
+
+    def _start(self, version: str, info: SliceInfo) -> asyncio.Task[Exception | None]:
+        if info.hash not in self._making:
+            self._making[info.hash] = asyncio.create_task(self._try(version, info))
+        return self._making[info.hash]
+
+    async def _try(self, version: str, info: SliceInfo) -> Exception | None:
+        """A failure is returned, since all who waited for it may have gone."""
+        try:
+            async with self._turns:
+                if not await self._writer.verify_keys(info.hash) and not await self._copy(info.hash):
+                    await asyncio.to_thread(self._make, version, info, await self._read(info))
+        except (BadInput, OSError) as error:
+            self.failed.add(info.hash)
+            return error.with_traceback(None)  # Its frames hold the slice.
+        finally:
+            del self._making[info.hash]
+        self.failed.discard(info.hash)
+        return None
+
+    async def _copy(self, slice_hash: str) -> bool:
+        for url in self._peers().values():
+            if await self._ask("GET", url, slice_hash):
+                return True
+        return False
+
+    async def _ask(self, method: str, url: str, slice_hash: str, suffix: str = "") -> bool:
+        """Whether this peer gave the keys. Their seal shows that they are whole, and this slice's."""
+        if time.monotonic() - self._silent_at.get(url, -math.inf) < SILENT_S:
+            return False
+        status, body = int(HTTPStatus.ACCEPTED), b""
+        with contextlib.suppress(aiohttp.ClientError):
+            try:
+                while status == HTTPStatus.ACCEPTED:
+                    async with self._session.request(method, f"{url}/keys/{slice_hash}{suffix}") as got:
+                        status, body = got.status, await got.read()
+            except TimeoutError:
+                self._silent_at[url] = time.monotonic()
+        if (keys := self._library.unseal(slice_hash, body)) is not None:
+            await asyncio.to_thread(self._library.save_keys, slice_hash, keys)
+        return keys is not None
+
+    async def _read(self, info: SliceInfo) -> bytes | mmap.mmap:
+        path, store_url = self._library.files / info.hash, self._role.settings.slice_store
+        if store_url and not await self._writer.verify(info.hash):
+            return await SliceStore(store_url).read(info)
+        try:
+            return await asyncio.to_thread(read_verified, path)
+        except Damaged:
+            self._library.doubt(path)
+            raise
+
+    def _make(self, version: str, info: SliceInfo, data: bytes | mmap.mmap) -> None:
+        architecture = self._library.model(version).manifest.architecture
+        shape, loaded = (architecture.hidden, architecture.intermediate), Slice(view_tensors(data))
+        if loaded.layout != (info.layer, info.first_expert, info.experts, *shape):
+            raise BadInput(f"the file {info.hash} is not {info.name}, as the manifest says")
+        self._library.save_keys(info.hash, Checker(self._role.secret("check"), *shape).make_keys(loaded))
+        log.debug("made the keys of %s", info.hash)
+
+
+def _ranked(names: list[str], slice_hash: str) -> list[str]:
+    return sorted(names, key=lambda name: hashlib.sha256(f"{name} {slice_hash}".encode()).digest())

@@ -1,0 +1,67 @@
+"""Coordinators pass on the check keys of retired slices, which nobody can make again.
+
+Without them, one that is new or was away would defer every late claim for that work.
+"""
+
+import asyncio
+import contextlib
+import os
+import time
+from typing import Annotated
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from shoal.cluster.library import Library
+from shoal.origin.library_writer import DAY_S
+
+Ages = dict[Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")], float]  # Clocks may differ.
+
+
+class RetiredKeys:
+    def __init__(self, library: Library, session: aiohttp.ClientSession) -> None:
+        self._library, self._session = library, session
+        self._held: set[str] = set()  # Seen to be whole here.
+
+    def routes(self) -> list[web.RouteDef]:
+        """For peers alone: whoever has the keys can lie unnoticed."""
+        return [web.get("/keys", self._list), web.get("/keys/{slice:[0-9a-f]{64}}", self._send)]
+
+    async def fetch_from(self, url: str) -> None:
+        """Takes what this library lacks. Each copy expires when the peer's does."""
+        async with self._session.get(f"{url}/keys", raise_for_status=True) as listing:
+            ages = msgspec.json.decode(await listing.read(), type=Ages)
+        for name, age_s in ages.items():
+            if age_s < DAY_S and await asyncio.to_thread(self._lacks, name):
+                async with self._session.get(f"{url}/keys/{name}") as got:
+                    keys = self._library.unseal(name, await got.read())
+                if keys is not None:
+                    await asyncio.to_thread(self._save, name, keys, age_s)
+
+    def _lacks(self, name: str) -> bool:
+        if name in self._held and (self._library.keys_dir / name).exists():
+            return False
+        if self._library.keys(name) is None:
+            return not (self._library.files / name).exists()  # The replicator makes those itself.
+        self._held.add(name)
+        return False
+
+    def _save(self, name: str, keys: bytes, age_s: float) -> None:
+        self._library.save_keys(name, keys)
+        retired_s = time.time() - max(age_s, 0)
+        os.utime(self._library.keys_dir / name, (retired_s, retired_s))
+
+    def _ages(self) -> Ages:
+        ages = {}
+        for path in self._library.keys_dir.iterdir():
+            if not path.suffix and not (self._library.files / path.name).exists():
+                with contextlib.suppress(FileNotFoundError):
+                    ages[path.name] = time.time() - path.stat().st_mtime
+        return ages
+
+    async def _list(self, request: web.Request) -> web.Response:
+        return web.json_response(await asyncio.to_thread(self._ages))
+
+    async def _send(self, request: web.Request) -> web.FileResponse:
+        return web.FileResponse(self._library.keys_dir / request.match_info["slice"])

@@ -1,0 +1,234 @@
+"""Runs a coordinator's roles as children, restarts those that crash or hang, and stops them in order."""
+
+import asyncio
+import contextlib
+import fcntl
+import logging
+import os
+import resource
+import signal
+import socket
+import sys
+import time
+from collections.abc import Iterable, Iterator
+from importlib.util import find_spec
+from pathlib import Path
+from typing import IO
+
+from shoal.cluster.library import Library
+from shoal.cluster.stores import open_store, take_bootstrap, tidy_embedded
+from shoal.config import secrets, tls
+from shoal.config.ports import check_free
+from shoal.config.settings import Kind, Settings, load_settings
+from shoal.cores import check_pinnable
+from shoal.errors import BadInput
+from shoal.process import certificates, handover
+from shoal.process.liveness import until_hung
+from shoal.process.logs import start_logging
+from shoal.process.siblings import Siblings
+from shoal.store.replicas.mongod import find_mongod
+from shoal.watchdog import pulse_to_systemd
+
+log = logging.getLogger(__name__)
+
+MODULES: dict[Kind, str] = {
+    "store": "shoal.process.store_role",
+    "steward": "shoal.steward",
+    "origin": "shoal.origin",
+    "dispatcher": "shoal.dispatch",
+    "engine": "shoal.engine",
+    "front": "shoal.front",
+}
+# Dispatchers commit their last credit while the store is still up.
+STOP_ORDER: tuple[tuple[Kind, ...], ...] = (("engine", "dispatcher", "origin", "steward"), ("store",))
+STOP_GRACE_S = 20.0
+LAST_ERRORS_S = 10.0  # After `drain_s`, for a front that is still telling its clients.
+ORPHANS_PATIENCE_S = 60.0
+FIRST_BACKOFF_S, MAX_BACKOFF_S = 0.1, 10.0
+HEALTHY_AFTER_S = 30.0
+MAX_OPEN_FILES = 1 << 20
+
+ENVIRONMENT = {
+    # Otherwise glibc returns each frame's buffer to the kernel, and faults it in again for the next.
+    "MALLOC_MMAP_THRESHOLD_": str(4 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
+    # The cores are already divided among the processes.
+    "OPENBLAS_NUM_THREADS": "1",
+    "OMP_NUM_THREADS": "1",
+    "TOKENIZERS_PARALLELISM": "false",
+}
+# A dispatcher often waits for memory, and each miss costs less in a huge page.
+DEFAULTS_BY_KIND = {"dispatcher": {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}}
+
+
+class Child:
+    def __init__(
+        self, config: Path, settings: Settings, kind: Kind, index: int, briefing: bytes, siblings: Siblings
+    ) -> None:
+        self.kind, self._index, self._briefing, self._siblings = kind, index, briefing, siblings
+        self._name = settings.process_name(kind, index)
+        self._command = [
+            sys.executable,
+            "-m",
+            settings.modules.get(kind, MODULES[kind]),
+            str(config),
+            str(index),
+        ]
+        self._process: asyncio.subprocess.Process | None = None
+        self._stopping = False
+        self._keeper = asyncio.create_task(self._keep_running())
+
+    async def stop(self, grace_s: float) -> None:
+        self._stopping = True
+        if self._process is None or self._process.returncode is not None:
+            self._keeper.cancel()
+            return
+        self._process.terminate()
+        try:
+            async with asyncio.timeout(grace_s):
+                await self._process.wait()
+        except TimeoutError:
+            log.warning("%s did not stop within %g s", self._name, grace_s)
+        finally:
+            if self._process.returncode is None:
+                self._process.kill()
+                await self._process.wait()
+
+    async def _keep_running(self) -> None:
+        backoff_s = FIRST_BACKOFF_S
+        while True:
+            started = time.monotonic()
+            try:
+                outcome = await self._run_once()
+            except OSError as error:
+                outcome = f"could not start: {error}"
+            if self._stopping:
+                return
+            if time.monotonic() - started > HEALTHY_AFTER_S:
+                backoff_s = FIRST_BACKOFF_S
+            log.error("%s %s; starting it again in %g s", self._name, outcome, backoff_s)
+            await asyncio.sleep(backoff_s)
+            backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+
+    async def _run_once(self) -> str:
+        """The role is briefed over its standard input, sends its pulse there, and exits when that closes."""
+        ours, theirs = socket.socketpair()
+        lending = self._siblings.lending(self._index) if self.kind == "front" else contextlib.nullcontext()
+        with ours, theirs, lending as lent:
+            ours.sendall(self._briefing)
+            self._process = await asyncio.create_subprocess_exec(
+                *self._command,
+                stdin=theirs.fileno(),
+                pass_fds=lent or (),
+                env={
+                    **DEFAULTS_BY_KIND.get(self.kind, {}),
+                    **os.environ,
+                    **ENVIRONMENT,
+                    **(lent.environment if lent else {}),
+                },
+            )
+            monitor = asyncio.create_task(self._kill_when_hung(self._process, ours))
+            try:
+                return f"exited with status {await self._process.wait()}"
+            finally:
+                monitor.cancel()
+
+    async def _kill_when_hung(self, process: asyncio.subprocess.Process, line: socket.socket) -> None:
+        log.error("%s %s, so it is killed", self._name, await until_hung(process.pid, line))
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+
+
+def supervise(config: Path, bootstrap: bool) -> None:
+    """Run a coordinator until SIGTERM or Ctrl-C. What can be refused is refused before any role starts."""
+    settings = load_settings(config)
+    secret = secrets.read_secrets(settings.secret_file)
+    tls.peer_security(settings)
+    tls.public_tls(settings)
+    check_pinnable(settings.pinned_cores)
+    if settings.count("dispatcher") and not find_spec("shoal.dispatch._kernels"):
+        raise BadInput("a coordinator needs Shoal's C kernels: install a C compiler, and then Shoal again")
+    if settings.count("store"):
+        find_mongod()
+    if settings.store_uri:
+        open_store(settings)  # It reads the URI, and dials nothing.
+    with own_folder(settings.dir):
+        check_free(settings.listen, [settings.port] * settings.count("front") + list(settings.ports))
+        start_logging(f"{settings.name}/supervisor", settings.log_level)
+        _raise_file_limit()
+        os.umask(0o077)  # The data includes the check keys and the answers.
+        secrets.refuse_outdated(settings, secret)
+        take_bootstrap(settings, bootstrap)
+        # The disk may have changed while nothing ran, so the origin checks each version again.
+        first_check_secret = secret.unrotated().derive("check")
+        library = Library(settings.library_dir, first_check_secret)
+        library.upgrade_seals()
+        for version in library.ready_versions():
+            library.unmark(version)
+        tidy_embedded(settings)
+        with certificates.copied(settings) as (for_roles, copies):
+            asyncio.run(_run(config.absolute(), settings, handover.pack(for_roles, secret), copies))
+        tidy_embedded(settings)
+
+
+async def _run(config: Path, settings: Settings, briefing: bytes, copies: list[certificates.Copy]) -> None:
+    asked_to_stop = asyncio.Event()
+    for number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(number, asked_to_stop.set)
+    siblings = Siblings(settings)
+    children = [
+        Child(config, settings, kind, index, briefing, siblings)
+        for kind in MODULES
+        for index in range(settings.count(kind))
+    ]
+    pulse = asyncio.create_task(pulse_to_systemd())
+    renewals = asyncio.create_task(certificates.follow_forever(copies))
+    log.info("started %d processes; the API is at %s", len(children), settings.url)
+    await asked_to_stop.wait()
+
+    async def stop(kinds: Iterable[Kind], grace_s: float) -> None:
+        await asyncio.gather(*(child.stop(grace_s) for child in children if child.kind in kinds))
+
+    log.info("finishing open replies, for up to %g s; a second signal cuts them off", settings.drain_s)
+    asked_to_stop.clear()
+    draining = asyncio.create_task(stop(["front"], settings.drain_s + LAST_ERRORS_S))
+    impatience = asyncio.create_task(asked_to_stop.wait())
+    await asyncio.wait([draining, impatience], return_when=asyncio.FIRST_COMPLETED)
+    draining.cancel()
+    for kinds in STOP_ORDER:
+        await stop(kinds, STOP_GRACE_S)
+    pulse.cancel()
+    renewals.cancel()
+    log.info("stopped")
+
+
+@contextlib.contextmanager
+def own_folder(folder: Path) -> Iterator[IO[str]]:
+    """Gives a lock that children can inherit. Those of an owner that was killed are waited for."""
+    try:
+        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        owner, lock = (folder / "owner.lock").open("a"), (folder / "lock").open("a")
+    except OSError as error:
+        raise BadInput(f"cannot use the folder {folder}: {error.strerror}") from None
+    with owner, lock:
+        if not (_take(owner, 0) and _take(lock, ORPHANS_PATIENCE_S)):
+            raise BadInput(f"{folder} is in use: Shoal is already running on it")
+        yield lock
+
+
+def _take(lock: IO[str], patience_s: float) -> bool:
+    deadline_s = time.monotonic() + patience_s
+    while True:
+        with contextlib.suppress(BlockingIOError):
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return True
+        if time.monotonic() >= deadline_s:
+            return False
+        time.sleep(0.05)
+
+
+def _raise_file_limit() -> None:
+    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(
+        resource.RLIMIT_NOFILE, (MAX_OPEN_FILES if hard == resource.RLIM_INFINITY else hard, hard)
+    )

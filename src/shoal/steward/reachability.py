@@ -1,0 +1,36 @@
+"""Whether this coordinator could reach the others' dispatchers, as its market would have to if it led."""
+
+import time
+
+from shoal.cluster.state import State
+from shoal.wire.cluster_map import Process
+from shoal.wire.market_messages import Report
+from shoal.wire.peers import Dialer, Security
+
+CUT_AFTER_S = 6.0  # Longer than it takes the state to list a dead dispatcher as unfit.
+
+
+class Reachability:
+    """An idle link to one dispatcher of each. It is the last, which too narrow a range of ports cuts."""
+
+    def __init__(self, own: str, security: Security) -> None:
+        self._own, self._security = own, security
+        self._dialers: dict[Process, Dialer] = {}
+        self._heard_s: dict[Process, float] = {}  # Or when it was first dialled.
+
+    def cut_from(self, state: State | None) -> set[str]:
+        """Asked at each heartbeat, which also keeps the links in step with the state."""
+        fit = [each for each in state.map.dispatchers if each.name not in state.unfit] if state else []
+        wanted = set({each.coordinator: each for each in fit if each.coordinator != self._own}.values())
+        now_s = time.monotonic()
+        for process in self._dialers.keys() - wanted:
+            self._dialers.pop(process).close()
+        for process in wanted - self._dialers.keys():
+            self._dialers[process] = Dialer(
+                process.host, process.port, self._security, Report, lambda *_: None
+            )
+        self._heard_s = {
+            process: now_s if dialer.link else self._heard_s.get(process, now_s)
+            for process, dialer in self._dialers.items()
+        }
+        return {each.coordinator for each, heard_s in self._heard_s.items() if now_s - heard_s > CUT_AFTER_S}

@@ -1,0 +1,233 @@
+"""The steward: its coordinator's member of the cluster. It beats, follows the map, and may lead."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from shoal.cluster import bans
+from shoal.cluster.state import SAVED_NAME, STATE_KEY, State, read_saved, round_s
+from shoal.config.settings import load_settings
+from shoal.durable import write_whole
+from shoal.errors import BadInput
+from shoal.market.catalogue import Offering
+from shoal.market.market import Market
+from shoal.market.service import MarketService
+from shoal.market.stand_in import StandIn
+from shoal.process.role import Role
+from shoal.steward.heartbeat import CoordinatorHeartbeat
+from shoal.steward.hub import Hub
+from shoal.steward.leader import Leader
+from shoal.steward.mark_sync import MarkSync
+from shoal.steward.planner import as_dialled
+from shoal.store import cadence
+from shoal.store.base import StoreAway
+from shoal.store.election import Election
+from shoal.wire.cluster_map import ClusterMap
+
+log = logging.getLogger(__name__)
+
+TICK_S = 0.1
+STAND_IN_AFTER_S = 2.0  # Time to reach the store or the leader, after a start.
+CUT_AFTER_S = 10.0  # The same while the store answers. A leader that had died would be replaced by then.
+LAST_VISIT_S = 2.0
+LEADERLESS_WARNING = "neither the store nor the leader answers, so devices keep what they have"
+CUT_WARNING = "the store answers but the leader does not, so devices get leases here for what they have"
+
+
+class Steward:
+    def __init__(self, role: Role, market_factory: Callable[..., Market]) -> None:
+        self._role, self._market_factory = role, market_factory
+        self._store = role.open_store()
+        self._election = Election(self._store, role.settings.name)
+        self._hub = Hub(role, self._hear_rumour, self._status)
+        self._heartbeat = CoordinatorHeartbeat(role, self._store, self._hub)
+        self._leader: Leader | None = None
+        self._store_answers = False
+        self._saved, self._state = role.settings.dir / SAVED_NAME, read_saved(role.settings.dir)
+        self._saved_bans, self._bans = role.settings.dir / "bans", b""
+        self._bans_are_saved = True
+        with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
+            bans.read_bans(saved := self._saved_bans.read_bytes())
+            self._adopt_bans(saved)
+        epoch = self._state.map.epoch if self._state else 0
+        self._mark_sync = MarkSync(self._store, role.settings, epoch)
+        role.report_metrics(self._metrics)
+
+    async def run(self) -> None:
+        with contextlib.closing(await self._hub.serve()):
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._election.run(self._heir, cadence.rest))
+                tasks.create_task(self._visit_store())
+                tasks.create_task(self._mark_sync.run())
+                tasks.create_task(self._spread_news())
+                tasks.create_task(self._lead_when_elected())
+                tasks.create_task(self._stand_in_when_leaderless())
+
+    async def _visit_store(self) -> None:
+        try:
+            while True:
+                try:
+                    await self._heartbeat.beat(self._state)
+                    if not await self._follow_store():
+                        continue
+                except StoreAway as error:
+                    if self._store_answers:
+                        log.warning("the store is away, so the map stands still: %s", error)
+                    self._store_answers = False
+                await cadence.rest(round_s(self._state))
+        finally:  # So that the folder has every order from before a clean stop, for a restore.
+            with contextlib.suppress(StoreAway, TimeoutError):
+                async with asyncio.timeout(LAST_VISIT_S):
+                    await self._follow_store()
+
+    async def _follow_store(self) -> bool:
+        """False if the store was new to this folder, and must be read again."""
+        known, asked_at = self._state, time.monotonic()
+        if (records := await self._mark_sync.read([STATE_KEY, bans.KEY], self._bans)) is None:
+            return False
+        record, banned = records
+        if not self._store_answers:
+            log.info("the store answers")
+        self._store_answers = True
+        if record and self._state is known:  # Otherwise something newer came during the read.
+            self._adopt_stored(msgspec.msgpack.decode(record.value, type=State))
+        self._adopt_bans(banned.value if banned else b"")
+        self._announce()
+        self._hub.confirm(asked_at)
+        return True
+
+    def _hear_rumour(self, state: State) -> None:
+        """A peer's word counts only without the store's."""
+        if not self._store_answers and (self._state is None or state.supersedes(self._state)):
+            self._adopt(msgspec.structs.replace(state, is_hearsay=True))
+
+    def _adopt_stored(self, state: State) -> None:
+        self._adopt(msgspec.structs.replace(state, begun=self._mark_sync.begun))
+
+    def _adopt(self, state: State) -> None:
+        if state == self._state:
+            return
+        self._state = state
+        _save(self._saved, msgspec.msgpack.encode(state))
+
+    def _adopt_bans(self, stored: bytes) -> None:
+        if stored != self._bans:
+            self._bans = stored
+            self._hub.announce_bans(stored)
+            self._bans_are_saved = _save(self._saved_bans, stored)
+        elif not self._bans_are_saved:
+            self._bans_are_saved = _save(self._saved_bans, stored, logging.DEBUG)
+
+    def _announce(self) -> None:
+        if self._state:
+            self._mark_sync.coordinators = self._state.members
+            self._hub.announce(self._state, self._role.library.ready_versions())
+
+    async def _spread_news(self) -> None:
+        while True:
+            self._hub.dial_peers(self._state)
+            self._announce()
+            if (leader := self._sure_leader()) and (uncovered := leader.uncovered()) is not None:
+                self._hub.announce_uncovered(uncovered)
+            await asyncio.sleep(TICK_S)
+
+    async def _lead_when_elected(self) -> None:
+        while True:
+            if (epoch := self._election.epoch) is not None:
+                log.info("leading, in epoch %d", epoch)
+                await self._lead(epoch)
+                log.info("no longer leading epoch %d", epoch)
+            await asyncio.sleep(TICK_S)
+
+    async def _lead(self, epoch: int) -> None:
+        """A term outlasts an outage of the store, with the market idle, unless another takes over."""
+        election, role = self._election, self._role
+        market = MarketService(epoch, role.security, lambda: election.epoch == epoch, self._market_factory)
+        self._leader = Leader(role, self._store, epoch, market, self._adopt_stored)
+        async with asyncio.TaskGroup() as tasks:
+            term = tasks.create_task(self._leader.run())
+            while election.epoch == epoch or (
+                election.epoch is None and election.leader == role.settings.name
+            ):
+                await asyncio.sleep(TICK_S)
+            self._leader = None
+            term.cancel()
+
+    async def _stand_in_when_leaderless(self) -> None:
+        while True:
+            if not (silence := self._silence()):
+                await asyncio.sleep(TICK_S)
+                continue
+            _, is_cut = silence
+            due_at = time.monotonic() + (CUT_AFTER_S if is_cut else STAND_IN_AFTER_S)
+            while self._silence() == silence and time.monotonic() < due_at:
+                await asyncio.sleep(TICK_S)
+            if self._silence() == silence:
+                log.warning(CUT_WARNING if is_cut else LEADERLESS_WARNING)
+            while self._silence() == silence and (state := self._state):
+                with contextlib.closing(self._stand_in(state.map, is_cut)):
+                    while self._silence() == silence and self._state is state:
+                        await asyncio.sleep(TICK_S)
+
+    def _silence(self) -> tuple[int, bool] | None:
+        """While it neither leads nor hears the leader: that one's epoch, and whether the store answers."""
+        if self._state is None or self._leader or self._hub.hears_leader:
+            return None
+        return self._state.map.epoch, self._store_answers
+
+    def _stand_in(self, cluster_map: ClusterMap, is_cut: bool) -> StandIn:
+        """A leader that has restarted serves all dispatchers, since the other stewards leave them to it."""
+        role = self._role
+        dispatchers = [
+            process
+            for process in as_dialled(cluster_map, role.settings).dispatchers
+            if role.settings.name in (process.coordinator, cluster_map.leader)
+        ]
+        manifests = {
+            name: manifest for name in cluster_map.versions if (manifest := role.library.manifest(name))
+        }
+        return StandIn(cluster_map, Offering.of(cluster_map, manifests), dispatchers, role.security, is_cut)
+
+    def _sure_leader(self) -> Leader | None:
+        return self._leader if self._leader and self._election.epoch == self._leader.epoch else None
+
+    def _heir(self) -> str | None:
+        leader = self._sure_leader()
+        return leader.heir if leader else None
+
+    def _status(self) -> dict[str, Any] | None:
+        leader = self._sure_leader()
+        return leader.status() if leader else None
+
+    def _metrics(self) -> dict[str, float]:
+        state = self._state
+        return {
+            "leading": float(self._election.epoch is not None),
+            "store_answers": float(self._store_answers),
+            "epoch": state.map.epoch if state else 0,
+            "map_serial": state.map.serial if state else 0,
+            "coordinators": len(state.members) if state else 0,
+        }
+
+
+def _save(path: Path, value: bytes, level: int = logging.ERROR) -> bool:
+    """For a start while the store is away."""
+    try:
+        write_whole(path, value)
+    except OSError as error:
+        log.log(level, "cannot save %s: %s", path, error)
+        return False
+    return True
+
+
+async def main(role: Role, market_factory: Callable[..., Market] = Market) -> None:
+    with contextlib.suppress(BadInput):  # No other process depends on it, so it need not wait for theirs.
+        cells_per_layer = load_settings(role.config).cells_per_layer
+        role.settings = msgspec.structs.replace(role.settings, cells_per_layer=cells_per_layer)
+    await Steward(role, market_factory).run()
