@@ -8,6 +8,7 @@ import pytest
 
 from shoal.config.ports import releasing_ports
 from tests.clusters import Cluster
+from tests.steady_clock import steady_time
 
 TOOLS_FROM_MAKE = Path(__file__).parent.parent / ".tools"
 
@@ -56,6 +57,12 @@ def pytest_fixture_setup(fixturedef, request):
 @pytest.fixture(autouse=True)
 def _released_ports():
     with releasing_ports():
+        yield
+
+
+@pytest.fixture
+def steady_clock():
+    with steady_time():
         yield
 
 

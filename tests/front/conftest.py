@@ -20,7 +20,7 @@ def settings():
 
 
 @pytest.fixture
-async def rig(tmp_path, two_versions, settings):
+async def rig(tmp_path, two_versions, settings, steady_clock):
     rig = Rig(tmp_path, two_versions)
     await rig.start(**{"drain_s": 8} | settings)
     yield rig

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import gc
 import socket
 import ssl
 import time
 from collections import Counter
 from ipaddress import ip_address
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import aiohttp
 import pytest
@@ -331,3 +333,27 @@ async def test_requests_and_hang_ups_of_many_addresses_are_spread_over_turns(ser
             await eventually(lambda turns=turns: turns.calls.total() >= len(herd))
         assert turns.most <= 2 * public_port.STEPS_A_TURN
         await eventually(lambda: len(served.met) == len(herd) + 1)
+
+
+@pytest.mark.parametrize("is_collection", [False, True])
+async def test_a_dear_read_ends_its_connection_unless_a_collection_made_it_dear(is_collection, steady_clock):
+    class Dear:
+        def __del__(self):
+            until_s = time.thread_time() + strangers.MAX_OWED_S
+            while time.thread_time() < until_s:
+                pass
+
+    def read(data):
+        garbage = [Dear()]
+        if is_collection:
+            garbage.append(garbage)
+        del garbage
+        gc.collect()
+
+    steps, transport = pacer.Pacer(100), Mock(get_extra_info=lambda name: None)
+    visit = Visit(Mock(data_received=read), ip_address(GREEDY), 0.0, steps)
+    visit.connection_made(transport)
+    visit.count_for(strangers.Stranger(steps))
+    visit.begin_request()
+    visit.data_received(b"a body")
+    assert transport.abort.called != is_collection

@@ -1,6 +1,7 @@
 """The service against scripted dispatchers, over real links."""
 
 import asyncio
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -139,3 +140,13 @@ async def test_no_download_is_ordered_while_a_dispatcher_has_more_holders_to_rep
         assert not service.status()["rebuilt"]
     assert await second.slots() == []
     assert await second.slots() == [(0, "a/0/1")]
+
+
+async def test_the_markets_own_pause_is_not_the_dispatchers_silence(cluster):
+    service, *dispatchers = cluster
+    for number, dispatcher in enumerate(dispatchers):
+        dispatcher.link.send(Report([volunteer(f"device{number}", 1)], [], []))
+    while service.status()["devices"] < 2:
+        await asyncio.sleep(0)
+    service._round(time.monotonic() + 60)
+    assert not service.status()["rebuilt"]

@@ -52,6 +52,16 @@ def test_a_delay_that_the_download_does_not_cause_does_not_stop_it():
     assert download(6e6, other_delay_s=lambda: 1.0)[0] >= LEAST_SHARE
 
 
+@pytest.mark.parametrize("stalled_chunks", [{0}, {0, 1}, {0, 40, 80}])
+def test_stalls_do_not_lower_the_rate_that_a_delayed_download_keeps(stalled_chunks):
+    link_bytes_per_s, chunk_bytes, now, throttle = 8e6, 1 << 16, 0.0, Throttle(0.0)
+    for chunk in range(1000):
+        throttle.note_delay(0.1)
+        throttle.receive(chunk_bytes, now)
+        now += chunk_bytes / min(link_bytes_per_s, throttle.bytes_per_s) + 1.5 * (chunk in stalled_chunks)
+    assert LEAST_SHARE * link_bytes_per_s / 2 < throttle.bytes_per_s < link_bytes_per_s
+
+
 def test_one_slow_dispatcher_slows_no_download():
     throttle = Throttle(0.0)
     for step in range(100):

@@ -1,9 +1,10 @@
 """TLS whose work is shown to a meter. The event loop does that work before any protocol hears of it."""
 
 import ssl
-import time
 from contextvars import ContextVar
 from typing import Any, Protocol, Self
+
+from shoal.ingress.own_cpu import own_cpu_s
 
 FIRST_FLIGHT_STEPS = 2  # The loop tries a handshake once with no bytes, and then with the whole hello.
 
@@ -34,20 +35,20 @@ class MeteredTls(ssl.SSLObject):
         # An ordinary client's second flight ends the handshake.
         if is_second_hello := self._steps > FIRST_FLIGHT_STEPS:
             self._meter.before_second_flight()
-        began_s = time.thread_time()
+        began_s = own_cpu_s()
         try:
             super().do_handshake()
             is_second_hello = False
         finally:
-            self._meter.on_flight(time.thread_time() - began_s, is_second_hello)
+            self._meter.on_flight(own_cpu_s() - began_s, is_second_hello)
 
     def read(self, most: int = 1024, buffer: Any = None, /) -> Any:
         if not self._meter.may_decrypt():
             raise ssl.SSLWantReadError(ssl.SSL_ERROR_WANT_READ, "it waits for its turn")
-        began_s, got = time.thread_time(), b""
+        began_s, got = own_cpu_s(), b""
         try:
             got = super().read(most, buffer)
             return got
         finally:
             size_bytes = got if isinstance(got, int) else len(got)
-            self._meter.on_decrypted(time.thread_time() - began_s, size_bytes)
+            self._meter.on_decrypted(own_cpu_s() - began_s, size_bytes)

@@ -16,6 +16,7 @@ from aiohttp import web
 
 from shoal.addresses import Address, block_of
 from shoal.ingress.arrival import sent_s, taken_bytes
+from shoal.ingress.own_cpu import own_cpu_s
 from shoal.ingress.pacer import BURST_S, Debtor, Pacer
 
 MOST_STRETCH = 8  # On a shared core a step holds the loop for longer than its CPU time. A pause is no step's.
@@ -80,13 +81,13 @@ class Stranger(Debtor):
                     yield from self.turn().__await__()
             except BaseException as error:
                 failure = error
-            began_s, began_cpu_s = time.monotonic(), time.thread_time()
+            began_s, began_cpu_s = time.monotonic(), own_cpu_s()
             try:
                 awaited = (steps.throw(failure) if failure else steps.send(None),)  # type: ignore[assignment]
             except StopIteration as stop:
                 return cast(T, stop.value)
             finally:
-                cpu_s, now_s = time.thread_time() - began_cpu_s, time.monotonic()
+                cpu_s, now_s = own_cpu_s() - began_cpu_s, time.monotonic()
                 if counts():
                     self.charge(min(now_s - began_s, MOST_STRETCH * cpu_s), now_s)
 
@@ -203,7 +204,7 @@ class Visit(asyncio.Protocol):
         self._decrypted_bytes += size_bytes
         if self.stranger:
             self.stranger.charge(cpu_s, time.monotonic())
-            # One dear read may only have met a collection.
+            # One dear read may be the machine's doing.
             wasted_s = min(cpu_s, DEAR_READ_S) - FAIR_CPU_S_PER_BYTE * size_bytes
             self._wasted_s = max(self._wasted_s + wasted_s, 0.0)
             if self._wasted_s > MAX_WASTED_S and self.stranger.owed_s > 0:
@@ -270,9 +271,9 @@ class Visit(asyncio.Protocol):
             return
         self.unfinished_bytes += len(data)
         stranger.hold(len(data))
-        began_s = time.thread_time()
+        began_s = own_cpu_s()
         self._inner.data_received(data)
-        stranger.charge(cpu_s := time.thread_time() - began_s, time.monotonic())
+        stranger.charge(cpu_s := own_cpu_s() - began_s, time.monotonic())
         if cpu_s > DEAR_READ_S and stranger.owed_s > MAX_OWED_S:
             self.drop()
 

@@ -53,7 +53,8 @@ class MarketService:
         self._links: dict[str, Link] = {}
         self._awaited: dict[str, float] = {}  # Dispatchers that have not reported yet, and until when.
         self._told_sure: dict[str, bool] = {}  # By dispatcher: whether it believes that we may decide.
-        self._quiet_until = 0.0
+        # Those waits are in time spent listening, since the market's own pause is nobody's silence.
+        self._quiet_until = self._listened_s = self._round_at = 0.0
         self._following = self._rebuilt = False
         self._serial = 0
         self._heard_s = 0.0  # The CPU time of reports since the last round.
@@ -104,9 +105,11 @@ class MarketService:
         return self._market.status() | {"rebuilt": self._rebuilt}
 
     def _round(self, now: float) -> None:
+        self._listened_s += min(now - self._round_at, 2 * ROUND_S)
+        self._round_at, listened_s = now, self._listened_s
         if not self._rebuilt and self._dialers:
-            waiting = any(name in self._links or now < until for name, until in self._awaited.items())
-            self._rebuilt = not waiting and now >= self._quiet_until
+            waiting = any(name in self._links or listened_s < until for name, until in self._awaited.items())
+            self._rebuilt = not waiting and listened_s >= self._quiet_until
         if len(self._links) < len(self._dialers):
             self._market.doubt_loads(now)
         self._serial += 1
@@ -121,7 +124,7 @@ class MarketService:
         for address in self._dialers.keys() - addresses:
             self._dialers.pop(address).close()
         for name, host, port in addresses - self._dialers.keys():
-            self._awaited[name] = time.monotonic() + UNREACHABLE_S
+            self._awaited[name] = self._listened_s + UNREACHABLE_S
             self._dialers[name, host, port] = Dialer(
                 host,
                 port,
@@ -153,4 +156,4 @@ class MarketService:
         # Devices at work come first. Newcomers are not waited for, since strangers can make any number.
         has_more_holders = report.is_partial and bool(report.devices and report.devices[-1].proven)
         if self._awaited.pop(name, None) or (has_more_holders and len(self._market.roster.devices) > known):
-            self._quiet_until = now + QUIET_S
+            self._quiet_until = self._listened_s + QUIET_S

@@ -11,6 +11,7 @@ from collections.abc import Callable
 
 TOLERATED_DELAY_S = 0.025
 REVIEW_S = 0.5
+STALL_S = 0.1  # A longer wait for bytes that are due says nothing of the link's rate.
 SLOWER, FASTER = 0.7, 1.05
 LEAST_SHARE = 0.25  # Of the download's best rate: a delay that it does not cause must not stop it.
 SERVING_S = 60.0  # Dispatchers call a device that holds a lease at least this often.
@@ -24,7 +25,7 @@ class Throttle:
     def __init__(self, now: float) -> None:
         self.bytes_per_s = math.inf
         self._best_bytes_per_s = 0.0
-        self._reviewed_at, self._received_bytes = now, 0
+        self._received_at, self._received_bytes, self._measured_s = now, 0, 0.0
         self._delay_s: float | None = None
 
     def note_delay(self, delay_s: float) -> None:
@@ -33,15 +34,17 @@ class Throttle:
 
     def receive(self, size_bytes: int, now: float) -> None:
         self._received_bytes += size_bytes
-        if now - self._reviewed_at < REVIEW_S:
+        self._measured_s += min(now - self._received_at, size_bytes / self.bytes_per_s + STALL_S)
+        self._received_at = now
+        if self._measured_s < REVIEW_S:
             return
-        rate = self._received_bytes / (now - self._reviewed_at)
+        rate = self._received_bytes / self._measured_s
         self._best_bytes_per_s = max(self._best_bytes_per_s, rate)
         if self._delay_s is not None and self._delay_s > TOLERATED_DELAY_S:
             self.bytes_per_s = max(SLOWER * rate, LEAST_SHARE * self._best_bytes_per_s)
         elif self._delay_s is not None:
             self.bytes_per_s *= FASTER
-        self._reviewed_at, self._received_bytes, self._delay_s = now, 0, None
+        self._measured_s, self._received_bytes, self._delay_s = 0.0, 0, None
 
 
 class Downlink:

@@ -31,7 +31,11 @@ class SlowBinds:
     def __init__(self, rig: Rig, each_s: float = 0.0) -> None:
         self.may_go, self.asked = asyncio.Event(), 0
         self._each_s, self._one = each_s, asyncio.Lock()
-        rig.store.put_if_absent = self._put
+        self._peek_on_disk = rig.store.peek
+        rig.store.put_if_absent, rig.store.peek = self._put, self._peek
+
+    async def _peek(self, key):
+        return None if key.startswith("request/") else await self._peek_on_disk(key)
 
     async def _put(self, key, value):
         if key.startswith("request/"):

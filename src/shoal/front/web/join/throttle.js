@@ -4,6 +4,7 @@ import { sleep } from "../page.js";
 
 const TOLERATED_DELAY_MS = 25;
 const REVIEW_MS = 500;
+const STALL_MS = 100; // A longer wait for bytes that are due says nothing of the link's rate.
 const SLOWER = 0.7;
 const FASTER = 1.05;
 const LEAST_SHARE = 0.25; // Of the download's best rate: a delay that it does not cause must not stop it.
@@ -14,7 +15,8 @@ export class Throttle {
   bytesPerS = Infinity;
   #bestBytesPerS = 0;
   #receivedBytes = 0;
-  #reviewedAt = 0;
+  #receivedAt = 0;
+  #measuredMs = 0;
   #dueAt = -Infinity;
   #delayMs = null;
 
@@ -28,24 +30,25 @@ export class Throttle {
     const now = performance.now();
     if (now > this.#dueAt + NEW_DOWNLOAD_AFTER_MS) this.#restart(now);
     this.#receivedBytes += sizeBytes;
-    if (now >= this.#reviewedAt + REVIEW_MS) this.#review(now);
+    this.#measuredMs += Math.min(now - this.#receivedAt, (1000 * sizeBytes) / this.bytesPerS + STALL_MS);
+    this.#receivedAt = now;
+    if (this.#measuredMs >= REVIEW_MS) this.#review();
     this.#dueAt = Math.max(this.#dueAt, now - CATCH_UP_MS) + (1000 * sizeBytes) / this.bytesPerS;
     if (this.#dueAt > now) await sleep(this.#dueAt - now);
   }
 
   #restart(now) {
     this.bytesPerS = Infinity;
-    this.#bestBytesPerS = this.#receivedBytes = 0;
-    this.#reviewedAt = now;
+    this.#bestBytesPerS = this.#receivedBytes = this.#measuredMs = 0;
+    this.#receivedAt = now;
   }
 
-  #review(now) {
-    const rate = (1000 * this.#receivedBytes) / (now - this.#reviewedAt);
+  #review() {
+    const rate = (1000 * this.#receivedBytes) / this.#measuredMs;
     this.#bestBytesPerS = Math.max(this.#bestBytesPerS, rate);
     if (this.#delayMs > TOLERATED_DELAY_MS) this.bytesPerS = Math.max(SLOWER * rate, LEAST_SHARE * this.#bestBytesPerS);
     else if (this.#delayMs !== null) this.bytesPerS *= FASTER;
-    this.#reviewedAt = now;
-    this.#receivedBytes = 0;
+    this.#receivedBytes = this.#measuredMs = 0;
     this.#delayMs = null;
   }
 }
