@@ -14,17 +14,24 @@ class _Read(NamedTuple, Generic[T]):
 
 
 class Cache(Generic[T]):
-    def __init__(self, keep_s: float, capacity: int = 1, *, ahead_s: float = 0.0) -> None:
-        """A value that is asked for in its last `ahead_s` is read again, and serves meanwhile."""
+    def __init__(
+        self, keep_s: float, capacity: int = 1, *, ahead_s: float = 0.0, is_strict: bool = False
+    ) -> None:
+        """A value that is asked for in its last `ahead_s` is read again, and serves meanwhile.
+
+        If it `is_strict`, nobody joins a read that began over `keep_s` ago, so slow reads may overlap.
+        """
         self._keep_s, self._ahead_s = keep_s, ahead_s
-        self._capacity = capacity
+        self._capacity, self._is_strict = capacity, is_strict
         self._reads: dict[Hashable, tuple[_Read[T], _Read[T] | None]] = {}  # The last, and a good one before.
 
     async def get(self, read: Callable[[], Coroutine[Any, Any, T]], key: Hashable = None) -> T:
         now_s = time.monotonic()
         last: _Read[T] | None
         last, before = self._reads.pop(key, (None, None))
-        if last and last.task.done() and last.task.exception():
+        if last and (
+            last.task.exception() if last.task.done() else self._is_strict and now_s >= last.expiry_s
+        ):
             last = None
         elif last and last.task.done() and now_s >= last.expiry_s - self._ahead_s:
             last, before = None, last

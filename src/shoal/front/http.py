@@ -1,7 +1,8 @@
-"""What all routes share: JSON, errors as OpenAI's objects, CORS and bounded bodies."""
+"""What all routes share: JSON, errors as OpenAI's objects, CORS, authority and bounded bodies."""
 
 import contextlib
 import logging
+from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 from typing import TypeVar
 
@@ -25,6 +26,7 @@ log = logging.getLogger(__name__)
 
 BODY_TIMEOUT_S = 30.0
 SITES = web.AppKey("sites", Sites)
+_AUTHORITY = web.RequestKey[Callable[[], Awaitable[object]]]("authority")
 
 T = TypeVar("T")
 
@@ -63,7 +65,22 @@ def bearer_key(request: web.Request) -> str:
     return key.strip() if scheme.lower() == "bearer" else ""
 
 
+async def authorize(request: web.Request, check: Callable[[str], Awaitable[T]]) -> T:
+    """`check` raises unless the request's key is good. It is kept for `confirm`."""
+    key = bearer_key(request)
+    found = await check(key)
+    request[_AUTHORITY] = lambda: check(key)
+    return found
+
+
+async def confirm(request: web.Request) -> None:
+    """Raises if the request's key has ended since `authorize`. It follows every long wait."""
+    if check := request.get(_AUTHORITY):
+        await check()
+
+
 async def read_body(request: web.Request, max_bytes: int = MAX_BODY_BYTES) -> bytes:
+    """A body counts only if the request's key is still good when it has come."""
     too_large = ApiError(413, "too_large", f"The body is larger than {max_bytes} bytes.")
     if (request.content_length or 0) > max_bytes:
         raise too_large
@@ -71,17 +88,20 @@ async def read_body(request: web.Request, max_bytes: int = MAX_BODY_BYTES) -> by
         raise BadInput("a compressed body is not supported")
     body = bytearray()
     is_whole = request.content.is_eof
+    was_whole = is_whole()
     try:
-        async with contextlib.nullcontext() if is_whole() else patience(BODY_TIMEOUT_S, is_whole):
+        async with contextlib.nullcontext() if was_whole else patience(BODY_TIMEOUT_S, is_whole):
             async for chunk in request.content.iter_any():
                 if len(body) + len(chunk) > max_bytes:
                     raise too_large
                 body += chunk
-        return bytes(body)
     except TimeoutError:
         raise ApiError(408, "slow_body", f"The body took over {BODY_TIMEOUT_S:g} s to arrive.") from None
     except (web.RequestPayloadError, HttpProcessingError):
         raise BadInput("the body does not match its Transfer-Encoding") from None
+    if not was_whole:
+        await confirm(request)
+    return bytes(body)
 
 
 async def read_json(request: web.Request, kind: type[T], max_bytes: int = MAX_BODY_BYTES) -> T:

@@ -56,7 +56,10 @@ class Relay:
         self._slices_of = lru_cache(8)(self._read_slices)
 
     def routes(self) -> list[web.RouteDef]:
-        return [web.get(f"/slices/{FILE}", self._send_slice), web.get("/relay/{address}", self._relay)]
+        return [
+            web.get(f"/slices/{FILE}", self._send_slice),
+            web.get("/relay/{address}", self._relay, allow_head=False),
+        ]
 
     async def _send_slice(self, request: web.Request) -> web.StreamResponse:
         name, versions = request.match_info["file"], self._role.map.versions if self._role.map else []

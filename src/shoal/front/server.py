@@ -13,7 +13,7 @@ from shoal.chores import Chores
 from shoal.cluster.stores import is_embedded
 from shoal.config.secrets import admin_key
 from shoal.errors import BadInput
-from shoal.front import http, pages
+from shoal.front import head, http, pages
 from shoal.front.accounts.admin import AdminRoutes
 from shoal.front.accounts.attestations import Attestations
 from shoal.front.accounts.credits import Credits
@@ -100,9 +100,11 @@ class Front:
         self._port = PublicPort(Forwarding(role.settings.trusted_proxies, None), self._has_key)
         self._port.should_accept, self._is_ready = self._should_accept, False
         self._port.refusal = self._refuse_unheard
-        app = web.Application(middlewares=[self._port.pace, http.openai_errors])
+        app = web.Application(middlewares=[self._port.pace, http.openai_errors, head.without_body])
         app[http.SITES] = self._sites = Sites(role.settings)
-        app.on_response_prepare.extend([http.add_common_headers, self._close_if_draining])
+        app.on_response_prepare.extend(
+            [head.stop_at_headers, http.add_common_headers, self._close_if_draining]
+        )
         self._replying = set(app.add_routes([*self._completions.routes(), *self._jobs.routes()]))
         admin = self._admin = AdminRoutes(store, accounts, self._usage, lambda: admin_key(role.settings))
         self._reports = ReadRoutes(role, around, accounts, admin, prompts, self._completions, self._obstacle)

@@ -22,10 +22,12 @@ from shoal.model.trunk.weights import load_draft_layer, load_ends, load_layer
 from shoal.origin.library_writer import CHUNK_BYTES, Interrupted, LibraryWriter
 from shoal.origin.replicator import Replicator
 from shoal.origin.slice_routes import FILE
+from shoal.patience import patience
 from shoal.process.role import Role
 from shoal.store.base import StoreAway
 
 VERSION = "{version:[0-9a-f]{64}}"
+COMMIT_BODY_S = 30.0
 
 
 class Uploads:
@@ -47,14 +49,16 @@ class Uploads:
     def _keys(self) -> list[str]:
         return [admin_key(self._settings), self.local_key]
 
-    async def _refuse_replaced(self, request: web.Request) -> None:
-        """Files need no such check, since only those of an offered version are taken."""
+    async def _authorize(self, request: web.Request) -> None:
+        """Again before each change that follows a body or a long check, since the key may end meanwhile."""
+        if not _has_key(request, self._keys()):
+            raise web.HTTPUnauthorized(text=REPLACED)
         if await is_replaced(self._store, request.headers["Authorization"].removeprefix("Bearer ")):
             raise web.HTTPUnauthorized(text=REPLACED)
 
     async def _offer(self, request: web.Request) -> web.Response:
         """Answers with the files that are missing, and how many bytes of each have arrived."""
-        await self._refuse_replaced(request)
+        await self._authorize(request)
         version, writer = request.match_info["version"], self._writer
         self._replicator.offer(version)
         if not await writer.verify(version):
@@ -62,6 +66,7 @@ class Uploads:
         manifest = self._manifest(request)
         manifest.check_servable()
         missing = [name for name in self._sent_files(manifest) if not await writer.verify(name)]
+        await self._authorize(request)
         await self._replicator.make_room(version, manifest)
         return web.json_response({name: writer.received_bytes(name) for name in missing})
 
@@ -71,13 +76,16 @@ class Uploads:
         if size_bytes is None or not offset.isdecimal() or len(offset) > 20:
             raise BadInput("the file is not in this version, or the offset is not a number of bytes")
         await self._writer.receive(name, int(offset), size_bytes, request.content.iter_chunked(CHUNK_BYTES))
+        await self._authorize(request)
         self._replicator.offer(request.match_info["version"])
         return web.Response()
 
     async def _commit(self, request: web.Request) -> web.Response:
-        await self._refuse_replaced(request)
+        async with patience(COMMIT_BODY_S):
+            body = await request.read()
+        await self._authorize(request)
         version, manifest = request.match_info["version"], self._manifest(request)
-        publication = _read_publication(await request.read(), manifest)
+        publication = _read_publication(body, manifest)
         for name in self._sent_files(manifest):
             if not await self._writer.verify(name):
                 raise Interrupted(f"the file {name} has not arrived")
@@ -92,6 +100,7 @@ class Uploads:
             await self._check_slice_store(SliceStore(self._settings.slice_store), version, manifest)
         else:
             await self._replicator.install(version)
+        await self._authorize(request)
         records = {
             PUBLICATIONS_PREFIX + version: msgspec.msgpack.encode(publication),
             WANTED_KEY: version.encode(),

@@ -15,7 +15,7 @@ from shoal.front.accounts.keys import Account, Accounts, Limits
 from shoal.front.accounts.shares import ShareTerms
 from shoal.front.accounts.usage import UNUSED, Usage
 from shoal.front.errors import ApiError
-from shoal.front.http import bearer_key, json_response, read_json
+from shoal.front.http import authorize, json_response, read_json
 from shoal.process.event_log import events
 from shoal.store.base import Store, upsert
 
@@ -53,7 +53,10 @@ class AdminRoutes:
         return key.isascii() and hmac.compare_digest(key, self._admin_key())
 
     async def check(self, request: web.Request) -> None:
-        if not self.may_know(key := bearer_key(request)):
+        await authorize(request, self._check_key)
+
+    async def _check_key(self, key: str) -> None:
+        if not self.may_know(key):
             raise ApiError(401, "invalid_admin_key", "This needs the cluster's admin key.")
         if await is_replaced(self._store, key):
             raise ApiError(401, "invalid_admin_key", REPLACED)

@@ -113,10 +113,12 @@ def _describe(stored: _Stored, terms: ShareTerms | None) -> dict[str, object]:
 class Accounts:
     def __init__(self, store: Store, needs_keys: bool, secret: bytes, bans: Callable[[], Bans]) -> None:
         self._store, self._bans = store, bans
-        self._terms: Cache[ShareTerms | None] = Cache(1.0)
+        self._terms: Cache[ShareTerms | None] = Cache(1.0, is_strict=True)
         self._needs_keys = needs_keys
         self._secret = secret
-        self._by_key: Cache[Account | None] = Cache(KEY_TRUSTED_S, MAX_CACHED_KEYS, ahead_s=KEY_TRUSTED_S / 2)
+        self._by_key: Cache[Account | None] = Cache(
+            KEY_TRUSTED_S, MAX_CACHED_KEYS, ahead_s=KEY_TRUSTED_S / 2, is_strict=True
+        )
 
     def may_know(self, key: str) -> bool:
         """False if `authenticate` would surely refuse it."""

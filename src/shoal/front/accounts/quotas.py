@@ -6,7 +6,7 @@ import hashlib
 import math
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 
@@ -15,9 +15,11 @@ from shoal.front.accounts.keys import ANONYMOUS, Account
 from shoal.front.accounts.shares import party_of
 from shoal.front.errors import ApiError
 from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
+from shoal.patience import patience
 from shoal.process.shared_counts import Counts, SharedCounts
 
 LOADS_AT_ONCE, READS_AT_ONCE = 2, 64
+MAX_OPEN_READS, READ_WAIT_S = 1024, 30.0
 CACHED_KNOWN_S = 2.0  # How long a request may wait to hear whether earlier ones have really overdrawn.
 SURE_POLL_S = 0.02
 
@@ -74,6 +76,11 @@ class ChoiceSlots:
 def _too_many_chats(account: Account) -> ApiError:
     message = f"The account '{account.name}' may run {account.chats} chats at once."
     return ApiError(429, "too_many_chats", message)
+
+
+def _too_many_bodies(account: Account) -> ApiError:
+    message = f"The account '{account.name}' has too many requests whose bodies have not arrived."
+    return ApiError(429, "rate_limit_exceeded", message)
 
 
 def _number(key: str) -> int:
@@ -186,9 +193,24 @@ class Quotas:
         """Held while an answer that may be large is read, since its size is known only afterwards."""
         return self._loading[account.name]
 
-    def reading(self, account: Account) -> contextlib.AbstractAsyncContextManager[None]:
-        """Held while a body is read that counts as no chat yet."""
-        return self._reading[account.name] if account.chats else contextlib.nullcontext()
+    @contextlib.asynccontextmanager
+    async def reading(self, account: Account) -> AsyncIterator[None]:
+        """Held while a body is read that counts as no chat yet. Its line is bounded in length and time."""
+        if not account.chats:
+            yield
+            return
+        name, turns = f"reads {account.name}", self._reading[account.name]
+        if self._held.total(name) >= MAX_OPEN_READS:
+            raise _too_many_bodies(account)
+        async with contextlib.AsyncExitStack() as stack:
+            self._held.add(name, 1)
+            stack.callback(self._held.add, name, -1)
+            try:
+                async with patience(READ_WAIT_S):
+                    await stack.enter_async_context(turns)
+            except TimeoutError:
+                raise _too_many_bodies(account) from None
+            yield
 
     def check_tokens(self, account: Account, now_s: float) -> None:
         """A request may overdraw the limit, since its length is not known yet. The next one then waits."""

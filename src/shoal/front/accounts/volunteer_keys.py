@@ -37,15 +37,16 @@ class VolunteerKeys:
         return json_response({"terms": terms, "nonce": nonce, "url": self._url})
 
     async def _give(self, request: web.Request) -> web.Response:
-        device, terms, bans = request.match_info["device"], await self._terms(), self._role.bans
-        asked = await read_json(request, KeyRequest, MAX_BODY_BYTES)
+        device, asked = request.match_info["device"], await read_json(request, KeyRequest, MAX_BODY_BYTES)
+        await self._terms()
         if not asks_for_key(self._url, device, asked):
             raise BadInput(f"the signature is not this key's, for {self._url}")
         if device != device_id(asked.key) and await attestations.key_of(self._store, device) != asked.key:
             raise BadInput("this key does not hold that id. For an id from 0.1, run `shoal identity move`")
+        credit = await self._credits.of(device, request)
+        terms, bans = await self._terms(), self._role.bans  # As they are after the wait for the ledger.
         if device in bans.devices or bans.has_address(Visit.of(request).address):
             raise ApiError(403, "banned", "The operator has banned this device or its address.")
-        credit = await self._credits.of(device, request)
         if (limits := terms.limits(credit.total)) is None:
             message = f"A key needs {terms.credit:,} credit, and this device has {credit.total:,}."
             raise ApiError(403, "too_little_credit", message)

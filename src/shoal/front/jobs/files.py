@@ -16,7 +16,7 @@ from shoal.front.accounts.keys import Account
 from shoal.front.accounts.shares import party_of
 from shoal.front.cache import Cache
 from shoal.front.errors import ApiError
-from shoal.front.http import BODY_TIMEOUT_S, json_response
+from shoal.front.http import BODY_TIMEOUT_S, confirm, json_response
 from shoal.front.jobs import objects
 from shoal.front.jobs.lines import MAX_FILE_BYTES, Line, Splitter, check_format
 from shoal.front.jobs.records import BatchJob, Content, File, Name, key_of, keys_of, new_id
@@ -30,6 +30,7 @@ MAX_STORED_BYTES = 2 << 30  # Of all files. An account may hold as much as it le
 LEAST_BYTES = 128 << 10  # That a file or a batch counts for, which bounds their number.
 USE_KEPT_S = 5.0
 MAX_UPLOADS = 64  # At once, shared in the same way.
+MAX_UPLOAD_S = 6 * 3600
 FIELD_BYTES, MAX_FIELDS = 8192, 8
 
 
@@ -103,7 +104,7 @@ class _Upload:
                 break
             if field.name == "file" and filename is None:
                 filename = (field.filename or "file")[:255].encode(errors="replace").decode()
-                await self._receive_content(field)
+                await self._receive_content(request, field)
                 continue
             name, value = field.name or "", (await _read(field, FIELD_BYTES)).decode()
             if name.startswith("expires_after["):
@@ -134,7 +135,7 @@ class _Upload:
     def _name_for(self, kept_s: int) -> Name:
         return Name.new(key_of("file", self._account, self._id), self._now_s + kept_s + MAX_DEADLINE_S)
 
-    async def _receive_content(self, field: BodyPartReader) -> None:
+    async def _receive_content(self, request: web.Request, field: BodyPartReader) -> None:
         while True:
             data = await _read(field, PART_BYTES - 4 * FIELD_BYTES)
             if self._content.size_bytes + len(data) > MAX_FILE_BYTES:
@@ -144,6 +145,7 @@ class _Upload:
                 check_format(lines[0])
             if not data:
                 return
+            await confirm(request)
             await self._room.check(self._account, LEAST_BYTES + self._content.size_bytes + len(data), self)
             self._content += await self._storage.put_parts(self._name, data)
 
@@ -201,13 +203,16 @@ class Files:
 
     async def _store(self, request: web.Request, upload: _Upload) -> File:
         try:
-            file = await upload.receive(request)
+            async with asyncio.timeout(MAX_UPLOAD_S):
+                file = await upload.receive(request)
+            await confirm(request)
         except Exception as failure:
             await upload.discard()
             if isinstance(failure, ApiError | RequestError | ConnectionError | StoreAway):
                 raise
             if isinstance(failure, TimeoutError):
-                raise ApiError(408, "slow_body", f"The file stalled for {BODY_TIMEOUT_S:g} s.") from None
+                message = f"The file stalled for {BODY_TIMEOUT_S:g} s, or took over {MAX_UPLOAD_S} s in all."
+                raise ApiError(408, "slow_body", message) from None
             # aiohttp has no one error for a broken form.
             raise RequestError(f"the body is no whole form: {str(failure)[:100]!a}") from None
         return await self._storage.create(file)

@@ -8,7 +8,7 @@ from aiohttp import web
 
 from shoal.front.accounts.keys import Account, Accounts
 from shoal.front.engines.gossip import Gossip
-from shoal.front.http import SITES, bearer_key
+from shoal.front.http import SITES, authorize
 from shoal.front.jobs.batch_runs import BatchRuns
 from shoal.front.jobs.batches import Batches
 from shoal.front.jobs.files import Files, Room
@@ -75,7 +75,7 @@ class Jobs:
     async def _handle(self, handler: Handler, request: web.Request) -> web.StreamResponse:
         if refusal := request.app[SITES].proxy_refusal(request.headers.items()):
             raise refusal
-        account = await self._accounts.authenticate(bearer_key(request))
+        account = await authorize(request, self._accounts.authenticate)
         if handler in (self._files.create, self._batches.create):
             self._requester.count_request(account)
         return await handler(request, account)

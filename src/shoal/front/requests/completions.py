@@ -15,7 +15,7 @@ from shoal.front.accounts.keys import Account, Accounts
 from shoal.front.accounts.quotas import Quotas
 from shoal.front.accounts.shares import party_of
 from shoal.front.engines.chat import ChatSurroundings
-from shoal.front.http import as_api_error, bearer_key, read_body
+from shoal.front.http import as_api_error, authorize, confirm, read_body
 from shoal.front.ids.orphans import Orphan, likeness
 from shoal.front.ids.signed import new_nonce
 from shoal.front.queue.deadlines import Deadlines
@@ -121,7 +121,7 @@ class Completions:
             self.open.remove(exchange)
 
     async def _answer(self, exchange: Exchange, kind: Kind) -> web.StreamResponse | JobView:
-        account = await self._accounts.authenticate(bearer_key(exchange.request))
+        account = await authorize(exchange.request, self._accounts.authenticate)
         exchange.trace.account = account.name
         party, exchange.stage = party_of(account.name) or account.name, Stage.LINE
         await self._line.arrivals.wait(party)
@@ -134,12 +134,14 @@ class Completions:
             if job_body := without_background(body):
                 self._quotas.count_request(account, time.monotonic())
                 await exchange.wait_in_line(party, len(body))
+                await confirm(exchange.request)
                 view, exchange.outcome = await self.accept_job(exchange, account, job_body), "accepted"
                 return view
         self._quotas.enter(account, key, time.monotonic())
         try:
             body = body or await read_body(exchange.request)
             await exchange.wait_in_line(party, len(body))
+            await confirm(exchange.request)
             parsed, refusal = _read(body, kind, may_be_retry=exchange.given_id is not None)
             if EARLY_HEADER in exchange.request.headers and not parsed.stream:
                 raise RequestError(f"{EARLY_HEADER} needs 'stream'", "stream")
