@@ -61,8 +61,8 @@ def _released_ports():
 
 
 @pytest.fixture
-def steady_clock():
-    with steady_time():
+def steady_clock(monkeypatch):
+    with steady_time(monkeypatch):
         yield
 
 

@@ -1,4 +1,4 @@
-"""A `time.monotonic` that stands still while this process is stopped, starved or collecting garbage.
+"""Clocks that stand still while this process is stopped, starved or collecting garbage.
 
 A test whose parties all run in one process can then set a short deadline, and no pause uses it up. All that
 the code itself spends still counts: sleeping, blocking and computing.
@@ -9,8 +9,7 @@ import gc
 import threading
 import time
 from time import monotonic as real_s
-
-import pytest
+from time import time as real_date_s
 
 from shoal.ingress import arrival
 
@@ -35,6 +34,11 @@ class SteadyClock:
                     self._pauses.append((now_s, pause_s))
             return now_s - self._paused_s
 
+    def date_s(self):
+        with self._lock:
+            self.now_s()
+            return real_date_s() - self._paused_s
+
     def paused_within_s(self, last_s):
         since_s = real_s() - last_s
         return sum(min(pause_s, ended_s - since_s) for ended_s, pause_s in self._pauses if ended_s > since_s)
@@ -49,7 +53,7 @@ class SteadyClock:
 
 
 @contextlib.contextmanager
-def steady_time():
+def steady_time(patch):
     clock, ended, read_kernel = SteadyClock(), threading.Event(), arrival._read
 
     def beat():
@@ -62,14 +66,14 @@ def steady_time():
         return heard_s + clock.paused_within_s(clock.now_s() - heard_s), round_trip_s
 
     beating = threading.Thread(target=beat, daemon=True)
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(time, "monotonic", clock.now_s)
-        patch.setattr(arrival, "_read", read_kernel_steadily)
-        gc.callbacks.append(clock.note_collection)
-        beating.start()
-        try:
-            yield
-        finally:
-            ended.set()
-            beating.join()
-            gc.callbacks.remove(clock.note_collection)
+    patch.setattr(time, "time", clock.date_s)
+    patch.setattr(time, "monotonic", clock.now_s)
+    patch.setattr(arrival, "_read", read_kernel_steadily)
+    gc.callbacks.append(clock.note_collection)
+    beating.start()
+    try:
+        yield
+    finally:
+        ended.set()
+        beating.join()
+        gc.callbacks.remove(clock.note_collection)
