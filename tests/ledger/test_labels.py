@@ -44,3 +44,28 @@ async def test_a_label_is_cleared_without_work_and_a_stranger_leaves_nothing():
     shown = await Balances(store).of("d")
     assert (shown.name, shown.owner) == ("", "ada")
     assert not any([b"stranger" in record.value async for _, record in scan_all(store, "credit/")])
+
+
+async def test_a_hello_without_labels_does_not_revive_those_of_an_earlier_visit():
+    store = MemoryStore()
+    passed, used = CreditWriter(store), CreditWriter(store)
+    passed.describe("d", "attic", "ada")
+    for writer, labels in (used, ("", "bob")), (passed, (None, None)):
+        writer.describe("d", *labels)
+        writer.credit("d", *writer.issue("d", 1), 1)
+        await writer.commit()
+    shown = await Balances(store).of("d")
+    assert (shown.name, shown.owner) == ("", "bob")
+
+
+async def test_passing_strangers_do_not_cost_a_connected_device_its_owner(monkeypatch):
+    monkeypatch.setattr("shoal.ledger.writer.MAX_WAITING_LABELS", 10)
+    store = MemoryStore()
+    writer = CreditWriter(store)
+    writer.connected = {"d"}
+    for device in "d", *map(str, range(100)):
+        writer.describe(device, None, "ada")
+        assert len(writer._waiting_labels) <= 11
+    writer.credit("d", *writer.issue("d", 1), 1)
+    await writer.commit()
+    assert (await Balances(store).of("d")).owner == "ada"

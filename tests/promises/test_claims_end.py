@@ -107,7 +107,7 @@ def test_an_honoured_ticket_is_paid_though_its_version_had_retired_before_the_ro
 
 
 def test_credit_that_a_stop_could_not_store_outlasts_a_rotation(tmp_path):
-    rig, path = Rig(), tmp_path / "unstored"
+    rig = Rig()
     device = rig.device()
     rig.warm_up()
     rig.finish(rig.chat())
@@ -116,17 +116,17 @@ def test_credit_that_a_stop_could_not_store_outlasts_a_rotation(tmp_path):
     rig.finish(rig.chat(seed=2))
     rig.run(2)
     assert 0 < rig.balances()[device.name] < device.right_pieces - rig.station.pieces("probes")
-    Unstored(path, rig.station.writer).keep()
+    Unstored(tmp_path, rig.station.writer).keep()
     earned = device.earned_pieces
     rig.ticket_secrets, rig.past_secrets, device.slots = [bytes(32)], rig.ticket_secrets, []
     for _ in range(2):  # As if the first start had been killed before it deleted the file.
         rig.restart("d0")
-        unstored = Unstored(path, rig.station.writer)
+        unstored = Unstored(tmp_path, rig.station.writer)
         rig.run(6)
         assert rig.balances()[device.name] == earned
     unstored.on_committed()
     unstored.keep()
-    assert not path.exists()
+    assert not list(tmp_path.iterdir())
 
 
 async def test_a_dispatcher_that_stops_while_the_store_is_away_keeps_that_credit():

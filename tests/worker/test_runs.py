@@ -6,6 +6,7 @@ import dataclasses
 import hashlib
 import json
 import math
+import os
 import re
 import shutil
 import signal
@@ -295,4 +296,28 @@ async def test_it_learns_of_coordinators_that_join_while_it_runs(up, tmp_path, m
         added.append(cluster.url)
         await eventually(lambda: load_memory(tmp_path, identity.id).fronts == added)
         lending.stop()
+        await run
+
+
+async def test_at_rest_it_claims_though_it_last_lent_to_another_cluster(up, tmp_path, monkeypatch):
+    cluster, identity = up("--workers", 0), load_identity(tmp_path)
+    monkeypatch.setattr("shoal.worker.lending.DRAIN_S", 0.0)
+    monkeypatch.setattr("shoal.worker.lending.FIRST_CLAIM_PAUSE_S", 0.2)
+    async with aiohttp.ClientSession() as session:
+        terms = Terms([cluster.url], tmp_path, 10**9)
+        first = Lending(terms, identity, compute, session)
+        first.receipts.settle = lambda *_: None
+        run = asyncio.create_task(first.run())
+        await serve_a_chat(cluster, lambda: "serving", 1)
+        first.stop()
+        await run
+        elsewhere = pages.Folders(tmp_path, identity.id).of("another cluster")
+        elsewhere.mkdir()
+        os.utime(elsewhere, (0, elsewhere.stat().st_mtime + 1))
+        control.write_pause(tmp_path, math.inf)
+        second = Lending(terms, identity, compute, session)
+        run = asyncio.create_task(second.run())
+        await eventually(lambda: second.receipts.credited_pieces and not second.receipts.count)
+        assert second.receipts.restored_pieces == sum(each.pieces for each in first.receipts.all)
+        second.stop()
         await run

@@ -82,7 +82,7 @@ class Dispatcher:
             tables, planner, results, patience, ticket_secrets[0], lease_s, rules
         )
         self._lease_manager, self._reports = lease_manager, Reports(lease_manager, planner, rules)
-        self.register = lease_manager.register
+        self.register, writer.connected = lease_manager.register, lease_manager.devices
         self._rounds = Rounds(tables.seats, lease_manager, planner, results, self._reports, patience, rules)
         self._roles = Roles(tables, planner, lease_manager.devices, keyring.name, rules)
 

@@ -148,7 +148,7 @@ async def main(
     earlier = [Keyring(secret, Library(settings.library_dir, secret).keys) for secret in honoured]
     keyring = Keyring(role.secret("check"), role.library.keys, earlier)
     writer = CreditWriter(role.open_store())
-    unstored = Unstored(settings.dir / f"unstored-credit-{role.index}", writer)
+    unstored = Unstored(settings.dir, writer, role.index, settings.count("dispatcher"))
     venue = Venue(
         url=settings.public_url("ws", role.public_port),
         cluster_secret=role.secret("cluster id"),

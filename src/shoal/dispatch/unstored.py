@@ -1,10 +1,13 @@
-"""Credit that a stopping dispatcher could not store waits on its disk for its next start.
+"""Credit that a stopping dispatcher could not store waits on its disk for the next start.
 
 Devices could claim that work, but not once the secret is replaced, for which all coordinators stop.
+A file's name has its dispatcher's number and its checksum, so no stop overwrites one that is still unread.
 """
 
 import contextlib
+import hashlib
 import logging
+import re
 from pathlib import Path
 
 import msgspec
@@ -15,27 +18,45 @@ from shoal.ledger.writer import CreditWriter
 
 log = logging.getLogger(__name__)
 
+_NAME = re.compile(r"unstored-credit-(?P<index>\d+)(-(?P<checksum>\w+))?")  # Up to 0.3.0 it had no checksum.
+
 
 class Unstored:
-    def __init__(self, path: Path, writer: CreditWriter) -> None:
-        self._path, self._writer, self._is_pending = path, writer, False
-        try:
-            writer.adopt(msgspec.msgpack.decode(path.read_bytes(), type=CreditBatch))
-            self._is_pending = True
-        except FileNotFoundError:
-            pass
-        except (OSError, msgspec.DecodeError) as error:
-            log.error("cannot read the credit in %s: %s", path, error)
+    def __init__(self, folder: Path, writer: CreditWriter, index: int = 0, dispatchers: int = 1) -> None:
+        """Those that run now share the files of all that ran before."""
+        self._folder, self._writer, self._index = folder, writer, index
+        self._adopted: set[Path] = set()
+        for path in folder.iterdir():
+            if (name := _NAME.fullmatch(path.name)) and int(name["index"]) % dispatchers == index:
+                self._adopt(path, name["checksum"])
 
     def on_committed(self) -> None:
-        if self._is_pending:
-            self._is_pending = False
+        while self._adopted:
             with contextlib.suppress(OSError):  # Storing it twice is harmless.
-                self._path.unlink()
+                self._adopted.pop().unlink()
 
     def keep(self) -> None:
         if (batch := self._writer.unstored()).runs:
+            data = encode(batch)
+            path = self._folder / f"unstored-credit-{self._index}-{_checksum(data)}"
             try:
-                write_private(self._path, encode(batch))
+                write_private(path, data)
             except OSError as error:
-                log.error("cannot keep credit in %s: %s", self._path, error)
+                log.error("cannot keep credit in %s: %s", path, error)
+                return
+            self._adopted.discard(path)
+        self.on_committed()
+
+    def _adopt(self, path: Path, checksum: str | None) -> None:
+        try:
+            data = path.read_bytes()
+            if checksum not in (None, _checksum(data)):
+                raise msgspec.DecodeError("it is damaged, so devices must claim that work")
+            self._writer.adopt(msgspec.msgpack.decode(data, type=CreditBatch))
+            self._adopted.add(path)
+        except (OSError, msgspec.DecodeError) as error:
+            log.error("cannot read the credit in %s: %s", path, error)
+
+
+def _checksum(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()[:16]

@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from shoal.ledger import intervals, records
 from shoal.ledger.dating import date_run
@@ -27,6 +27,7 @@ class CreditWriter:
 
     def __init__(self, store: Store, monotonic: Callable[[], float] = time.monotonic) -> None:
         self._store, self._monotonic = store, monotonic
+        self.connected: Collection[str] = ()  # The devices whose labels must go on waiting.
         self._committing = asyncio.Lock()
         self._batch = CreditBatch()
         self._changed = False
@@ -77,10 +78,12 @@ class CreditWriter:
 
         A part that is cleared is stored at once, and folding drops it if the device has never worked.
         """
-        if len(self._waiting_labels) >= MAX_WAITING_LABELS:
-            self._waiting_labels.clear()
+        if len(self._waiting_labels) >= MAX_WAITING_LABELS + len(self.connected):
+            waiting = self._waiting_labels
+            self._waiting_labels = {each: waiting[each] for each in self.connected if each in waiting}
         said_ns = time.time_ns()
-        records.relabel(self._waiting_labels, device, Label(name, owner, said_ns))
+        # Not laid over an earlier visit's: the device may have said other things elsewhere since.
+        self._waiting_labels[device] = Label(name, owner, said_ns)
         if device in self._batch.runs.get(self._run, ()):
             self._attach_label(device)
             self._changed = True

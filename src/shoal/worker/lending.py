@@ -148,7 +148,7 @@ class Lending:
         while True:
             await asyncio.sleep(pause_s)
             pause_s = min(2 * pause_s, LONGEST_CLAIM_PAUSE_S)
-            if self.receipts.count:
+            if self.receipts.count or self._receipt_store.has_unloaded():
                 with self._emptying_the_shelf():
                     if self.receipts.needed_slices():
                         await self._fill_shelf()
@@ -156,8 +156,15 @@ class Lending:
                     await _race(worker.run(), self._settle_at_rest(worker))
 
     async def _settle_at_rest(self, worker: Worker) -> None:
-        await _race(worker.drain(rests=True), asyncio.sleep(CLAIM_FOR_S))
-        if self.receipts.stranded and self._may_download_at_rest():
+        async def meet_and_drain() -> None:
+            await worker.drain(rests=True)
+            while not any(line.welcomed for line in worker.lines.values()):
+                await asyncio.sleep(REVIEW_RECEIPTS_EVERY_S)
+            await worker.drain(rests=True)  # The welcome may have brought in other receipts.
+
+        shelved_for = self.receipts.cluster
+        await _race(meet_and_drain(), asyncio.sleep(CLAIM_FOR_S))
+        if self.receipts.stranded and self.receipts.cluster == shelved_for and self._may_download_at_rest():
             await borrow_for_stranded(self.receipts, worker.downloads, self._machine.find_slice)
             self.receipts.retry_stranded()
             await _race(worker.drain(rests=True), asyncio.sleep(CLAIM_FOR_S))

@@ -53,6 +53,10 @@ class Folders:
         found = read_folder(max(changed_at, key=changed_at.__getitem__)) if changed_at else ()
         return next((receipt.cluster for _, held in found for receipt in held), "")
 
+    def has_pages_beside(self, cluster: str) -> bool:
+        found = self._root.glob(f"{self._device}-{_NAME}/{PAGES}")
+        return any(page.parent != self.of(cluster) for page in found)
+
     def sweep(self, changed_before: float, sparing: str) -> None:
         """Deletes the folders that are too old to be claimed, of any identity."""
         for folder, changed_at in self._changed_at(_NAME).items():

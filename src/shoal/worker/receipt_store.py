@@ -36,6 +36,10 @@ class ReceiptStore:
         receipts.cluster = self._folders.last_cluster()  # Most likely it is the next one too.
         self._load()
 
+    def has_unloaded(self) -> bool:
+        """Only a dispatcher's welcome tells whether they are this cluster's."""
+        return self._folders.has_pages_beside(self._receipts.cluster)
+
     def review(self, now: float) -> Callable[[], None]:
         """Returns what is to be done on the disk, which any thread may do before the next review."""
         receipts = self._receipts

@@ -1,0 +1,50 @@
+"""Credit that waits on a coordinator's disk reaches the ledger as it was, whatever the settings become."""
+
+import pytest
+
+from shoal.dispatch.unstored import Unstored
+from shoal.ledger.balances import Balances
+from shoal.ledger.records import encode
+from shoal.ledger.writer import CreditWriter
+from tests.store.fakes import MemoryStore
+
+
+def owing(pieces):
+    writer = CreditWriter(MemoryStore())
+    writer.credit("d", *writer.issue("d", pieces), pieces)
+    return writer
+
+
+async def paid_after_start(folder, dispatchers=1):
+    store = MemoryStore()
+    for index in range(dispatchers):
+        unstored = Unstored(folder, writer := CreditWriter(store), index, dispatchers)
+        await writer.commit()
+        unstored.on_committed()
+    return (await Balances(store).of("d")).total
+
+
+def test_no_flipped_bit_is_adopted(tmp_path):
+    Unstored(tmp_path, owing(1000)).keep()
+    [path] = tmp_path.iterdir()
+    sound = path.read_bytes()
+    for bit in range(8 * len(sound)):
+        path.write_bytes((int.from_bytes(sound) ^ 1 << bit).to_bytes(len(sound)))
+        Unstored(tmp_path, writer := CreditWriter(MemoryStore()))
+        assert not writer.unstored().runs
+
+
+@pytest.mark.parametrize("dispatchers", [1, 2, 5])
+async def test_any_number_of_dispatchers_stores_what_three_left(tmp_path, dispatchers):
+    for index in range(3):
+        Unstored(tmp_path, owing(10**index), index, 3).keep()
+    assert await paid_after_start(tmp_path, dispatchers) == 111
+    assert not list(tmp_path.iterdir())
+
+
+async def test_a_file_of_an_earlier_release_outlasts_more_stops_without_the_store(tmp_path):
+    (tmp_path / "unstored-credit-0").write_bytes(encode(owing(1).unstored()))
+    for writer in owing(10), CreditWriter(MemoryStore()):
+        Unstored(tmp_path, writer).keep()
+        assert len(list(tmp_path.iterdir())) == 1
+    assert await paid_after_start(tmp_path) == 11
