@@ -303,3 +303,72 @@ async def test_a_long_message_gets_time_to_arrive(fronts, page, characters, give
     await page.wait_for_function("() => window.sent")
     await page.clock.fast_forward(9000)
     assert await page.evaluate("() => sent.signal.aborted") == gives_up
+
+
+PLAIN_TEXTS = [
+    "2*3*4 = 24",
+    "(3*x**2) + (2*x**3) and (a)**(b)**(c)",
+    '"__init__.py", _private_ and ls *foo* **/*.py src/**',
+    "| a | b |\n|---|---|\n| || | Logical OR |",
+    "| a | b |\n|---|---|\n| `a | b` |",
+    "| a | b |\n|---|---|\n| 1 | 2 | 3 |",
+    r"C:\Users\me\.ssh and \\server\share",
+    "[2]: https://example.org/cited",
+    "&amp; is &#38;, ~~x and ~~y~~",
+    "https://example.org/a%20b%C3%A9",
+    "1990. a\n2005. b\n007) c",
+    "12\n+ 3\n- 5\n---\nx\n=",
+    "> 5\n>>> 1",
+    "# of items: 3\n\n***",
+]
+
+
+async def test_markup_that_could_be_plain_text_is_shown_as_written(fronts, page):
+    shown = []
+    for number, written in enumerate(PLAIN_TEXTS):
+        await fronts.say(page, str(number), reply(text(written)))
+        await ends_with(page, "digest")
+        shown.append((await page.locator(".answer").last.inner_text()).replace("Copy code", "").split())
+    assert shown == [written.split() for written in PLAIN_TEXTS]
+
+
+async def test_markup_hides_no_words(fronts, page):
+    written = '![](https://example.org/a) [b](https://example.org "a title")\n\n```total 12\ncode\n```'
+    await fronts.say(page, "hello", reply(text(written)))
+    for words in "https://example.org/a", "a title", "total 12":
+        await shows(page, ".answer", words)
+
+
+async def test_a_number_that_looks_like_a_lists_marker_lies_within_its_reply(fronts, page):
+    await fronts.say(page, "hello", reply(text("123456789.")))
+    await ends_with(page, "digest")
+    await expect(number := page.locator(".answer").get_by_text("123456789.")).to_be_in_viewport(ratio=1)
+    assert (await number.bounding_box())["x"] >= (await page.locator("article").bounding_box())["x"]
+
+
+async def test_a_message_on_screen_is_sent_unless_the_page_says_otherwise(fronts, page):
+    await fronts.say(page, "stopped", reply("place 1"))
+    await ends_with(page, "Place 1")
+    await page.press("#send", "Enter")
+    await ends_with(page, "Stopped")
+    await fronts.say(page, "too long", error(400, "context_length_exceeded"))
+    await ends_with(page, "Not answered")
+    await fronts.say(page, "last", reply(text("yes")))
+    await ends_with(page, "digest")
+    assert fronts.inputs[-1] == ["stopped", "last"]
+    await expect(page.locator(".note").nth(1)).to_contain_text("The model won't see this message")
+
+
+async def test_timings_are_not_shown_as_a_wait(fronts, page):
+    await page.evaluate("""() => {
+      window.notes = [];
+      const note = () => notes.push(document.querySelector(".note")?.textContent);
+      new MutationObserver(note).observe(document.body, { subtree: true, childList: true });
+    }""")
+    body = f": Server-Timing: key;dur=1\n\ndata: {json.dumps(reply(text('yes'))[-1])}\n\n"
+    await page.route(
+        "**/*stream=true*", lambda route: route.fulfill(body=body, content_type="text/event-stream")
+    )
+    await fronts.say(page, "hello", reply())
+    await ends_with(page, "digest")
+    assert "Server-Timing" not in str(await page.evaluate("() => notes"))

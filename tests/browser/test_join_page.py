@@ -492,3 +492,26 @@ async def test_it_shows_its_public_labels_which_the_operator_may_have_blanked(ph
     script.total, script.labels = 5, {"name": "", "owner": "<i>ada"}
     page = await join(phone, script.url, name="rude")
     await shows(page, "#labels", re.compile("no name and the owner “<i>ada”.*blanked"))
+
+
+async def test_a_tab_changes_only_the_choices_that_were_changed_in_it(phone, script):
+    first, second = await open_page(phone, script), await open_page(phone, script)
+    await first.get_by_text("5 GB", exact=True).tap()
+    await first.get_by_text("250 MB", exact=True).tap()
+    await first.fill("[name=owner]", "ada")
+    await first.tap("#start")
+    await script.welcome()
+    await first.close()
+    await second.fill("[name=name]", "attic")
+    await second.tap("#start")
+    hello = (await script.welcome()).hello
+    assert (hello.name, hello.owner, hello.budget_bytes) == ("attic", "ada", 250_000_000)
+    await shows(second, "#traffic", "of 5 GB")
+
+
+async def test_a_choice_outlasts_a_reload_before_any_start(phone, script):
+    page = await open_page(phone, script)
+    await page.get_by_text("5 GB", exact=True).tap()
+    await page.reload()
+    await page.tap("#start")
+    await shows(page, "#traffic", "of 5 GB")

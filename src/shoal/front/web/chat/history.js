@@ -138,3 +138,6 @@ export function deleteChat(chat) {
     chats.delete(chat);
   });
 }
+
+/** A message that was refused would have every later one refused too. */
+export const isLeftOut = ({ state, text }) => state === "failed" && !text;

@@ -1,8 +1,9 @@
 // A model's Markdown. Raw HTML stays text. An image becomes a link, since fetching it could carry the chat away.
 
 import MarkdownIt from "../vendor/markdown-it.js";
+import { literal } from "./literal.js";
 
-const markdown = new MarkdownIt({ html: false, linkify: true, breaks: true }).disable("image");
+const markdown = new MarkdownIt({ html: false, linkify: true, breaks: true }).disable("image").use(literal);
 markdown.validateLink = (url) => /^(https?:\/\/|mailto:)/i.test(url);
 markdown.linkify.set({ fuzzyLink: false }); // Else setup.py would be a site.
 
@@ -17,7 +18,10 @@ function withAttributes(attributesOf) {
 
 function withCopyButton(render) {
   const button = '<button class="small" name="copyCode">Copy code</button>';
-  return (...given) => `<div class="code" dir="ltr">${button}${render(...given)}</div>`;
+  return (tokens, index, ...rest) => {
+    const label = `<span class="muted">${markdown.utils.escapeHtml(tokens[index].info)}</span>`;
+    return `<div class="code" dir="ltr">${label}${button}${render(tokens, index, ...rest)}</div>`;
+  };
 }
 
 rules.link_open = withAttributes((given) => [...given, ["target", "_blank"], ["rel", "noreferrer"]]);

@@ -37,10 +37,10 @@ const fail = (turn, refusal) => history.endTurn(turn, { state: "failed", problem
 
 /** Whether the reply is still wanted. Stop does not abort this: only its answer names the job that must be stopped. */
 async function submit(turn) {
-  const earlier = (await history.turnsOf(turn.chat)).filter(({ index, text }) => index < turn.index && text);
+  const earlier = (await history.turnsOf(turn.chat)).filter((each) => each.index < turn.index && !history.isLeftOut(each));
   const input = earlier.flatMap(({ question, text }) => [
     { role: "user", content: question },
-    { role: "assistant", content: text },
+    ...(text ? [{ role: "assistant", content: text }] : []),
   ]);
   input.push({ role: "user", content: turn.question });
   const body = new Blob([JSON.stringify({ input, background: true })], { type: "application/json" });
@@ -55,7 +55,7 @@ async function stream(front, turn, signal, onChange) {
   const path = `/v1/responses/${turn.responseId}?stream=true&starting_after=${turn.after}`;
   let savedAt = -Infinity;
   for await (const line of readLines(front, path, { signal })) {
-    if (line.startsWith(": ")) onChange({ wait: describeWait(line.slice(2)) });
+    if (/^: (?!Server-Timing:)/.test(line)) onChange({ wait: describeWait(line.slice(2)) });
     if (line.startsWith("data: ")) {
       const event = JSON.parse(line.slice(6));
       if (event.type === "error") throw new Refusal(event.error);

@@ -1,6 +1,7 @@
 // Draws the list of chats, and one chat's turns.
 
 import { byId, element } from "../page.js";
+import { isLeftOut } from "./history.js";
 import { showMarkdown } from "./markdown.js";
 
 const NEAR_THE_END_PX = 60;
@@ -35,7 +36,8 @@ function noteOf(turn, wait) {
   if (turn.state === "completed") return [proof, "muted"];
   if (turn.state === "incomplete") return [`Cut off at its length limit · ${proof}`, "warn"];
   if (turn.state === "cancelled") return ["Stopped.", "warn"];
-  if (turn.state === "failed") return [`${turn.text ? "The reply is incomplete." : "Not answered."} ${turn.problem}`, "bad"];
+  if (isLeftOut(turn)) return [`Not answered. ${turn.problem} The model won't see this message unless you retry it.`, "bad"];
+  if (turn.state === "failed") return [`The reply is incomplete. ${turn.problem}`, "bad"];
   if (wait) return [wait, "warn"];
   if (turn.text || turn.thinking) return [turn.text ? "Writing…" : "Thinking…", "muted"];
   return [turn.responseId ? "Reading your message…" : "Sending…", "muted"];

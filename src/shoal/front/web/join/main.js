@@ -23,8 +23,17 @@ const setLending = (state) => remember("lending", state, "sessionStorage");
 
 let lostNotice = ""; // Of credit that the last run could not store.
 
+/** All tabs share one set of choices. `sparing` names a field that has just been changed in this one. */
+function showChoices(sparing) {
+  const choices = recall("choices");
+  if (!choices) return;
+  for (const field of FIELDS) if (field !== sparing) form.elements[field].value = choices[field];
+  if (sparing !== "mobile") form.elements.mobile.checked = Boolean(choices.mobile);
+}
+
 /** An empty field leaves the ledger's label alone, unless it was emptied. That is said at every start, as a label is. */
-function takeChoices() {
+function takeChoices(changed) {
+  showChoices(changed);
   const earlier = recall("choices");
   const choices = Object.fromEntries([...new FormData(form)].map(([field, text]) => [field, text.trim()]));
   const emptied = FIELDS.filter((field) => !choices[field] && (earlier?.[field] || earlier?.emptied?.includes(field)));
@@ -84,8 +93,15 @@ function forgetLastRun() {
 }
 
 async function start() {
-  const choices = takeChoices();
-  const limits = { capBytes: Number(form.elements.cap.value), onMobileData: form.elements.mobile.checked };
+  let choices = takeChoices();
+  const limits = {
+    get capBytes() {
+      return Number(form.elements.cap.value);
+    },
+    get onMobileData() {
+      return form.elements.mobile.checked;
+    },
+  };
   let [earlier, credited] = [0, 0]; // Since this tap: before the present spell, and with it.
   const stop = new AbortController();
   byId("stop").onclick = () => {
@@ -101,7 +117,7 @@ async function start() {
   askToPersist();
   try {
     const end = await lend(stop.signal, limits, {
-      onTurn: () => ({ ...choices, identity: heldIdentity() }),
+      onTurn: () => ({ ...(choices = takeChoices()), identity: heldIdentity() }),
       onSpell() {
         setLending(SERVING);
         noteSpell((earlier = credited));
@@ -146,6 +162,7 @@ function resumeWithLess() {
   showNotice("memory-notice", `The browser ended this tab, most likely for lack of memory. ${next}`);
   if (!less) return setLending(null);
   form.elements.budget.value = less;
+  takeChoices("budget");
   start();
 }
 
@@ -166,9 +183,9 @@ async function obstacle() {
 }
 
 async function open() {
-  const choices = recall("choices");
-  if (choices) for (const field of FIELDS) form.elements[field].value = choices[field];
-  form.elements.mobile.checked = Boolean(choices?.mobile);
+  showChoices();
+  form.onchange = ({ target }) => takeChoices(target.name);
+  addEventListener("storage", ({ key }) => key === "shoal.choices" && showChoices());
   byId("mobile").hidden = !seesMobileData();
   byId("blind").hidden = seesMobileData();
   await startIdentityCard(forgetIdentity);

@@ -1,0 +1,58 @@
+// A plugin that keeps Markdown from changing what a reply says. What could be plain text stays as it was written.
+
+// Each of these takes characters out of ordinary text, such as C:\.ssh, &amp; or > 5.
+const LOSSY_RULES = ["escape", "entity", "strikethrough", "autolink", "reference", "blockquote", "lheading", "hr"];
+
+/** Only two asterisks around whole words are emphasis. Any other run of marks is taken as text. */
+function plainMarks(state, silent) {
+  const { src, pos } = state;
+  if (!"*_".includes(src[pos])) return false;
+  const { length } = state.scanDelims(pos, true);
+  const [before, after] = [src[pos - 1] ?? " ", src[pos + length] ?? " "];
+  const opens = /\s/.test(before) && /[^\s/.]/.test(after);
+  const closes = /[^\s/]/.test(before) && /[\s.,:;!?)"'。，：]/.test(after) && state.delimiters.length > 0;
+  if (src[pos] === "*" && length === 2 && (opens || closes)) return false;
+  if (!silent) state.pending += src.slice(pos, pos + length);
+  state.pos += length;
+  return true;
+}
+
+/** A table would drop the cells beyond its header's, and take a bar in a cell's text for a border. */
+function isWholeTable(lines) {
+  const rows = lines.map((line) => line.trim().replace(/^\||\|$/g, "").split("|"));
+  const isWhole = (cell) => !cell.endsWith("\\") && cell.split("`").length % 2;
+  return rows.every((cells) => cells.length <= rows[1].length && cells.every((cell) => cell && isWhole(cell)));
+}
+
+function plainBlocks({ src, tokens, Token }) {
+  const lines = src.split("\n");
+  for (let at = 0; at < tokens.length; at++) {
+    const { type, map, markup } = tokens[at];
+    if (type === "heading_open") {
+      const title = tokens[at + 1];
+      const last = title.content && (lines[map[0]].match(/\s#+\s*$/)?.[0] ?? "");
+      title.content = `${markup === "#" || !title.content ? `${markup} ` : ""}${title.content}${last}`;
+    } else if (type === "table_open" && !isWholeTable(lines.slice(...map))) {
+      const size = tokens.slice(at).findIndex((token) => token.type === "table_close") + 1;
+      tokens.splice(at, size, Object.assign(new Token("code_block", "code", 0), { content: lines.slice(...map).join("\n") }));
+    }
+  }
+}
+
+export function literal(markdown) {
+  const { rules } = markdown.renderer;
+  const { escapeHtml } = markdown.utils;
+  markdown.disable(LOSSY_RULES);
+  markdown.normalizeLinkText = (url) => url;
+  markdown.inline.ruler.before("emphasis", "plain_marks", plainMarks);
+  markdown.core.ruler.after("block", "plain_blocks", plainBlocks);
+  // A browser would number the items itself, and hang the numbers in a margin that may be too narrow.
+  rules.list_item_open = (tokens, at) => `<li><span>${tokens[at].info}${tokens[at].markup} </span><div>`;
+  rules.list_item_close = () => "</div></li>";
+  rules.link_close = (tokens, at) => {
+    const opening = tokens.slice(0, at).findLastIndex(({ type }) => type === "link_open");
+    const hasText = tokens.slice(opening, at).some(({ content }) => content.trim());
+    const [url, title] = ["href", "title"].map((name) => escapeHtml(tokens[opening].attrGet(name) ?? ""));
+    return `${hasText ? "" : url}</a>${title && ` "${title}"`}`;
+  };
+}
