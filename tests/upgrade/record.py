@@ -3,7 +3,7 @@
     PYTHONPATH=RELEASE/src python tests/upgrade/record.py COORDINATORS FIRST_PORT OUT.tar.xz
 
 That release's backup of the store goes beside it, as OUT.backup.
-It imports nothing of Shoal, so that it runs against any release from 0.3.0 on.
+It imports nothing of Shoal, so that it runs against any release from 0.3.1 on.
 """
 
 import json
@@ -15,9 +15,12 @@ import time
 import urllib.request
 from pathlib import Path
 
+import openai
+
 # A replica set keeps its ports. Give each fixture its own 96, below the ones that other tests search.
 UP = "from shoal.config import ports; ports.SEARCHED_PORTS = range({0}, {0} + 96); import shoal.__main__"
 BODY = {"messages": [{"role": "user", "content": "the deep blue sea"}], "max_tokens": 8}
+CHATS = "/v1/chat/completions"
 LEFT_OUT = "log", "mongod.log", "journal", "slices", "files"
 
 
@@ -25,6 +28,22 @@ def call(url, body=None, **headers):
     data = None if body is None else json.dumps(body).encode()
     with urllib.request.urlopen(urllib.request.Request(url, data, headers), timeout=60) as response:
         return json.load(response)
+
+
+def run_jobs(url, key):
+    """The body of each path that shows a finished response, a finished batch or one of its files."""
+    client = openai.OpenAI(base_url=f"{url}/v1", api_key=key)
+    response = client.responses.create(model="shoal", input="the sea", max_output_tokens=16, background=True)
+    lines = [{"custom_id": f"line {n}", "method": "POST", "url": CHATS, "body": BODY} for n in range(2)]
+    data = "".join(f"{json.dumps(line)}\n" for line in lines).encode()
+    file = client.files.create(file=("lines.jsonl", data), purpose="batch")
+    batch = client.batches.create(input_file_id=file.id, endpoint=CHATS, completion_window="24h")
+    while {response.status, batch.status} != {"completed"}:
+        time.sleep(0.2)
+        response, batch = client.responses.retrieve(response.id), client.batches.retrieve(batch.id)
+    paths = [f"/responses/{response.id}", f"/batches/{batch.id}"]
+    paths += [f"/files/{id}{part}" for id in (file.id, batch.output_file_id) for part in ("", "/content")]
+    return {f"/v1{path}": client.get(path, cast_to=str) for path in paths}
 
 
 def use(folder):
@@ -36,9 +55,12 @@ def use(folder):
         "Idempotency-Key": "kept",
         "Content-Type": "application/json",
     }
-    reply = call(f"{url}/v1/chat/completions", BODY, **headers)
+    reply = call(f"{url}{CHATS}", BODY, **headers)
+    jobs = run_jobs(url, key)
     time.sleep(4)  # For the credit to be committed.
     return {
+        "at_s": time.time(),
+        "jobs": jobs,
         "body": BODY,
         "headers": headers,
         "reply": [

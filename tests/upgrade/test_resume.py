@@ -2,17 +2,19 @@
 
 The fixtures `0.1.0-*` are from commit 2974171, with protocol 1. `e50028a-*` have protocol 2,
 `0.2.0-*` are from commit faaec0d, `fd5caab-*` from the first shipped build of 0.2.1,
-and `8a0946a-*` from 0.2.1.
+`8a0946a-*` from 0.2.1, and `5d41ffb5-*` from 0.3.0. Those also have jobs and files.
 """
 
 import asyncio
 import contextlib
 import errno
 import json
+import os
 import shutil
 import socket
 import subprocess
 import tarfile
+import time
 import tomllib
 from pathlib import Path
 
@@ -29,12 +31,22 @@ ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 
 
 @pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
-async def archive(request):
+async def archive(request, tmp_path_factory, monkeypatch):
     """Every checkout has its ports, so suites on one machine take turns. A UDP port is the lock."""
+    with tarfile.open(request.param) as packed:
+        if at_s := json.load(packed.extractfile("./recorded.json")).get("at_s"):
+            set_programs_date(at_s, tmp_path_factory.mktemp("date"), monkeypatch)
     with socket.socket(type=socket.SOCK_DGRAM) as lock:
         port = min(first_ports(request.param))
         await eventually(lambda: takes(lock, port))
         yield request.param
+
+
+def set_programs_date(at_s, folder, monkeypatch):
+    """Jobs and files are kept only for days."""
+    script = f"import time; time.time = lambda real=time.time: real() - {time.time() - at_s}"
+    (folder / "sitecustomize.py").write_text(script)
+    monkeypatch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
 
 
 def first_ports(archive):
@@ -67,6 +79,13 @@ def unpack(archive, folder):
 async def read_credits(url):
     async with aiohttp.ClientSession() as session, session.get(f"{url}/v1/credits") as response:
         return (await response.json())["credits"]
+
+
+async def assert_jobs_are_whole(url, recorded):
+    async with aiohttp.ClientSession(headers=recorded["headers"], raise_for_status=True) as session:
+        for path, body in recorded.get("jobs", {}).items():
+            async with session.get(url + path) as response:
+                assert await response.text() == body
 
 
 async def until_replayed(url):
@@ -120,6 +139,7 @@ async def assert_goes_on(folder, recorded):
                 await chat(url, chat_body(1), recorded["headers"])
             assert list(await chat(url, recorded["body"], recorded["headers"])) == recorded["reply"]
             await until_replayed(url)
+            await assert_jobs_are_whole(url, recorded)
             assert await chat(url, chat_body(1)) == cluster.expected(chat_body(1))
         async with asyncio.timeout(PATIENCE_S):  # The same ids go on earning.
             while sum((now := await read_credits(cluster.url)).values()) == sum(credits.values()):
