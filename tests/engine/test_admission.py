@@ -151,7 +151,7 @@ def test_chats_are_refused_when_more_would_wreck_the_gap_and_taken_again_afterwa
     fleet = Fleet()
     fleet.rows_a_turn = 2
     fleet.finish(ask(fleet, 1, max_tokens=50))
-    wrecked_s = max(Rules().most_idle_gaps * fleet.metric("decode_pass_seconds"), Rules().readable_gap_s)
+    wrecked_s = max(Rules().most_idle_gaps * fleet.metric("stride_seconds"), Rules().readable_gap_s)
     replies = []
     for _ in range(150):
         replies.append(ask(fleet, 1, max_tokens=900))
@@ -160,7 +160,7 @@ def test_chats_are_refused_when_more_would_wreck_the_gap_and_taken_again_afterwa
     assert Rules().few_chats < fleet.metric("chats") - fleet.metric("waiting_chats") < len(replies) / 2
     assert min(reply.retry_after_s for reply in replies if reply.failure) > 0
     assert sum(reply.failure == "busy" for reply in replies[-50:]) > 25
-    assert 0.7 < fleet.metric("decode_pass_seconds") / wrecked_s < 1.3
+    assert 0.7 < fleet.metric("stride_seconds") / wrecked_s < 1.3
     for reply in accepted:
         reply.stop_on(fleet.engine, fleet.now)
     assert fleet.finish(ask(fleet, 1))

@@ -148,8 +148,9 @@ class Session:
                     lease_manager.reconcile(device, now)
                 device.leases.renew(now)
                 holders = lease_manager.holders[device].values()
-                device.need.review(bool(holders) and all(holder.is_replaceable for holder in holders), now)
-                device.say(messages.Renewal(device.take_fates(), unneeded=not device.need.is_needed))
+                is_replaceable = bool(holders) and all(holder.is_replaceable for holder in holders)
+                device.need.review(is_replaceable, now)
+                device.say(messages.Renewal(device.take_fates(), is_replaceable, not device.need.is_needed))
                 if lapsed:
                     lease_manager.reconcile(device, now)
             case messages.Pong(nonce):

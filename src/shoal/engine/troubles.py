@@ -18,17 +18,15 @@ class Troubles:
         if not running or metrics["work_tokens_total"] > last["work_tokens_total"]:
             self._moved_at = now
         self._moved_at = min(self._moved_at, now)
-        still_s, wait_s = now - self._moved_at, metrics["queue_wait_seconds"]
+        still_s, wait_s = now - self._moved_at, metrics["door_wait_seconds"]
         refusals = int(metrics["refusals_total"] - last["refusals_total"])
         troubles = {}
-        if still_s > max(JAM_S, 4 * metrics["decode_pass_seconds"]):
+        if still_s > max(JAM_S, 4 * metrics["stride_seconds"]):
             troubles["jam"] = f"{running} chats have not moved for {still_s:.0f} s"
         if wait_s > REMEMBERED_S:
             troubles["backlog"] = f"{metrics['waiting_chats']:.0f} chats wait, for up to {wait_s:.0f} s"
         if refusals:
-            troubles["overload"] = (
-                f"new chats are refused; a pass takes {metrics['decode_pass_seconds']:.2f} s"
-            )
+            troubles["overload"] = f"new chats are refused; a pass takes {metrics['stride_seconds']:.2f} s"
         return self._news(troubles, now)
 
     def _news(self, troubles: dict[str, str], now: float) -> list[str]:

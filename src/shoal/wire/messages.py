@@ -136,7 +136,8 @@ class Renewal(Control):
     """The leases last listed now run for another term."""
 
     fates: Fates | None = None
-    unneeded: bool = False  # The device does little here, and enough others serve each of its slices.
+    replaceable: bool = False  # Enough others serve each slice that the device serves here.
+    unneeded: bool = False  # It has been replaceable for a while, and has done little here.
 
 
 class Refusal(Control):

@@ -191,7 +191,7 @@ class Line:
 
     def _on_control(self, message: messages.ToDevice) -> None:
         match message:
-            case messages.Renewal(fates, unneeded):
+            case messages.Renewal(fates, unneeded=unneeded):
                 self.unneeded = unneeded
                 self.unanswered_heartbeats = self._unread_claim_bytes = 0
                 if self._awaits_more:
