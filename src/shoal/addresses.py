@@ -11,6 +11,7 @@ Address = IPv4Address | IPv6Address
 
 EVERY_ADDRESS = "::"  # Of IPv4 too.
 UNKNOWN = IPv6Address("100::")  # A caller whose proxy names no address. No host has this one (RFC 6666).
+MAX_HOPS = 16  # Of proxies. A caller can write any number before them.
 _MAY_HAVE_PORT = re.compile(r"[\w:]*::[\w:]*:[1-9]\d{0,3}")
 _LABEL = r"[A-Za-z0-9][A-Za-z0-9_-]{0,62}"
 _HOST_NAME = re.compile(rf"(?!.{{255}})({_LABEL}\.)*(?![0-9]+\.?\Z){_LABEL}\.?")
@@ -66,11 +67,11 @@ def is_loopback(host: str) -> bool:
 
 
 def forwarded_for(headers: Iterable[tuple[str, str]]) -> str:
-    """The hops that proxies name, with commas between. Only the first kind of header that is there counts."""
+    """The last hops that proxies name, with commas between. Only the first kind of header there counts."""
     found: dict[str, list[str]] = {"x-forwarded-for": [], "forwarded": [], "x-real-ip": []}
     for name, value in headers:
-        if name.lower() in found:
-            found[name.lower()] += value.split(",")
+        if (kind := name.lower()) in found:
+            found[kind] = (found[kind] + value.rsplit(",", MAX_HOPS))[-MAX_HOPS:]
     found["forwarded"] = [
         hop[1] if (hop := _FOR.fullmatch(each)) else "unknown" for each in found["forwarded"]
     ]

@@ -65,7 +65,7 @@ class Served:
         ticker = self.ticker = service.ticker
         on_close = partial(ticker.put, item=None)
         for_engines = await peers.serve(HERE, 0, SECURITY, ToDispatcher, ticker.put, on_close)
-        for_devices = await sockets.serve(HERE, 0, None, service.on_device)
+        for_devices = await sockets.serve(HERE, 0, None, service.on_socket)
         self._peer_port, self._port = (
             each.sockets[0].getsockname()[1] for each in (for_engines, for_devices)
         )

@@ -173,3 +173,21 @@ async def test_a_head_gets_no_body_and_changes_nothing(rig):
     assert b"Content-Length: %d\r\n" % len(jsonl([line("a")])) in heads["/v1/files/{id}/content"]
     assert b"text/event-stream" in heads["/v1/responses/{id}"]
     assert await stored() == before
+
+
+async def test_a_key_that_nobody_has_looked_up_frees_no_connection_from_its_address(rig):
+    front = rig.fronts[0]
+    key = await front._accounts.create(Account("eve"))
+    await front._accounts.revoke("eve")
+    async with connection(rig) as (reader, writer):
+        writer.write(head("POST", "/v1/chat/completions", key, "X-Deadline-Seconds: never"))
+        assert b" 400 " in await reader.readline()
+        assert [len(each.visits) for each in front._port._strangers.values()] == [1]
+
+
+async def test_large_bodies_follow_each_other_on_one_connection(rig):
+    key, body = await rig.fronts[0]._accounts.create(Account("ada")), b"{".ljust(900_000)
+    async with connection(rig) as (reader, writer):
+        for _ in range(5):
+            writer.write(head("POST", "/v1/chat/completions", key, f"Content-Length: {len(body)}") + body)
+            assert b" 400 " in await reader.readuntil(b"}}")

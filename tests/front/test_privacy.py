@@ -180,3 +180,9 @@ async def test_only_the_operator_learns_the_volunteers_networks(rig: Rig):
 async def test_another_sites_page_can_tell_that_its_stream_opened_early(rig: Rig):
     async with await rig.post(chat(stream=True), Origin="http://localhost:3000") as response:
         assert "X-Stream-Early" in response.headers["Access-Control-Expose-Headers"]
+
+
+@pytest.mark.parametrize("path", ["/v1/files", "/v1/batches"])
+async def test_without_a_key_nothing_is_listed(rig: Rig, path):
+    status, body = await rig.get(path)
+    assert status == 401 and "shoal keys create" in body["error"]["message"]

@@ -70,3 +70,9 @@ def test_a_host_name_of_the_callers_choosing_hides_no_address(line, host):
 )
 def test_every_legal_form_of_a_hop_is_read(hop):
     assert str(caller("Forwarded: " + hop.format("192.0.2.7"))) == "192.0.2.7"
+
+
+@pytest.mark.parametrize("name, hop", [("Forwarded", "for=192.0.2.1"), ("X-Forwarded-For", "192.0.2.1")])
+def test_only_the_last_hops_are_read(name, hop):
+    hops = forwarded_for([(name, "," * 8000)] * 3 + [(name, hop)]).split(",")
+    assert (len(hops), hops[-1]) == (16, "192.0.2.1")

@@ -357,3 +357,22 @@ async def test_a_dear_read_ends_its_connection_unless_a_collection_made_it_dear(
     visit.begin_request()
     visit.data_received(b"a body")
     assert transport.abort.called != is_collection
+
+
+async def test_only_a_proxys_forwarding_headers_are_read(served, monkeypatch):
+    read = []
+    monkeypatch.setattr(public_port, "forwarded_for", lambda headers: read.append(headers) or "")
+    assert (await served.get(GREEDY, Forwarded=",,,"), len(read)) == (200, 0)
+    assert (await served.get(PROXY, Forwarded=",,,"), len(read)) == (200, 1)
+
+
+@pytest.mark.parametrize("is_pipelined", [False, True])
+async def test_a_key_buys_no_room_for_unfinished_headers(served, is_pipelined):
+    keyed = b"GET / HTTP/1.1\r\nHost: a\r\nKey: k\r\n\r\n"
+    endless = b"GET / HTTP/1.1\r\n" + b"X: %b\r\n" % (b"x" * 8000) * 20
+    reader, writer = await asyncio.open_connection("127.0.0.1", served.port)
+    with contextlib.closing(writer):
+        writer.write(keyed + endless * is_pipelined)
+        assert b" 200 " in await reader.readuntil(b"\r\n\r\n")
+        writer.write(endless * (not is_pipelined))
+        await eventually(lambda: count_ended([reader]))

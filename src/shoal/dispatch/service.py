@@ -18,6 +18,7 @@ from shoal.dispatch.ban_enforcer import BanEnforcer
 from shoal.dispatch.devices.blocks import Block, Blocks
 from shoal.dispatch.devices.domains import Domains
 from shoal.dispatch.devices.handshake import Venue
+from shoal.dispatch.devices.hoard import Hoard
 from shoal.dispatch.dispatcher import Dispatcher
 from shoal.dispatch.duties import Duties
 from shoal.dispatch.judging.keyring import Keyring
@@ -29,6 +30,7 @@ from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
 from shoal.dispatch.ticker import Ticker
 from shoal.dispatch.unstored import Unstored
+from shoal.ingress.sites import Sites
 from shoal.ledger.writer import CreditWriter
 from shoal.model.experts import expert
 from shoal.process.event_log import events
@@ -57,11 +59,48 @@ def log_verdict(offender: Sighting, cause: str, barred_s: int | None, is_strange
 class DeviceListener:
     def __init__(self, session: Session, block: Block, ticker: Ticker) -> None:
         self.on_frame: Callable[[bytes | None], None] = partial(ticker.put, session)
-        self._block = block
+        self.session, self.block = session, block
 
     def on_close(self) -> None:
-        self._block.connections -= 1
+        self.block.connections -= 1
         self.on_frame(None)
+
+
+class DeviceMeter:
+    """Charges a device's address for what its socket does and holds."""
+
+    def __init__(self, socket: sockets.Socket, listener: DeviceListener, hoard: Hoard) -> None:
+        self.on_frame = listener.on_frame
+        self._socket, self._listener, self._hoard = socket, listener, hoard
+        self._socket_bytes = self._parts_bytes = 0
+        self._has_ended = False
+        listener.session.on_parts = self._on_parts
+        socket.report_to(self)
+
+    def pay_for_frame(self) -> bool:
+        return self._listener.session.pay(limits.SOCKET_FRAME_UNITS, clock.now())
+
+    def on_held(self, size_bytes: int) -> None:
+        self._socket_bytes = size_bytes
+        self._count()
+
+    def on_close(self) -> None:
+        self._has_ended = True
+        self._count()
+        self._listener.on_close()
+
+    def _on_parts(self, size_bytes: int) -> None:
+        self._parts_bytes = size_bytes
+        self._count()
+
+    def _count(self) -> None:
+        asked_bytes = limits.HELD_BYTES_A_CALL_BYTE * self._socket.largest_call_bytes
+        size_bytes = self._socket_bytes + self._parts_bytes - limits.ORDINARY_HELD_BYTES - asked_bytes
+        self._hoard.hold(self._end, self._listener.block, 0 if self._has_ended else max(size_bytes, 0))
+
+    def _end(self) -> None:
+        self._has_ended = True
+        self._socket.drop()
 
 
 class DispatcherService:
@@ -74,7 +113,7 @@ class DispatcherService:
             role.settings.trusted_proxies, role.settings.prefix_table, role.secret("relay"), role.settings.dir
         )
         self._max_connections = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - limits.SPARE_DESCRIPTORS
-        self._has_map = False
+        self._has_map, self._hoard = False, Hoard()
         dispatcher.register.on_verdict = log_verdict
         self._standbys: dict[tuple[int, Process], peers.Dialer] = {}
         self._ban_enforcer = BanEnforcer(lambda: role.bans)
@@ -99,6 +138,9 @@ class DispatcherService:
         return peers.Dialer(
             *address, FromProver, put, partial(put, item=Reached(cell)), partial(put, item=None)
         )
+
+    def on_socket(self, socket: sockets.Socket, peer: str, forwarded: str) -> DeviceMeter:
+        return DeviceMeter(socket, self.on_device(socket, peer, forwarded), self._hoard)
 
     def on_device(self, connection: Connection, peer: str, forwarded: str) -> DeviceListener:
         now, address = clock.now(), self._domains.observe(peer, forwarded)
@@ -179,7 +221,10 @@ async def main(
         ticker.put,
         lambda link: ticker.put(link, None),
     )
-    await sockets.serve(settings.listen, role.public_port, role.public_tls, service.on_device)
+    sites = Sites(settings, lambda: role.map)
+    await sockets.serve(
+        settings.listen, role.public_port, role.public_tls, service.on_socket, sites.page_refusal
+    )
     try:
         await asyncio.gather(
             service.commit_forever(unstored), dispatcher.limp.watch_forever(), ticker.failure

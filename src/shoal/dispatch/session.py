@@ -43,6 +43,7 @@ class Session:
         self._shared_chatter, self._renewed_at, self._held_heartbeats = shared_chatter, now, 0.0
         self._handshake = Handshake(venue, connection)
         self._parts = bytearray()  # The end of the next claim.
+        self.on_parts: Callable[[int], None] | None = None  # Hears their size.
 
     def on_frame(self, frame: bytes, now: float) -> None:
         device = self.device
@@ -93,7 +94,7 @@ class Session:
 
     def on_close(self, now: float) -> None:
         if not self.closed:
-            self.closed, self._parts = True, bytearray()
+            self.closed, self._parts, self.on_parts = True, bytearray(), None
             self._on_change(self)
         if self.device:
             self._lease_manager.remove(self.device, now)
@@ -118,12 +119,16 @@ class Session:
         if len(frame) <= frames.PART_BYTES:
             self._spend(1, now)
         self._parts += frame[1:]
+        if self.on_parts:
+            self.on_parts(len(self._parts))
         device.on_heard(now)
         device.say(messages.More())
 
     def _on_claim(self, device: ConnectedDevice, frame: bytes, now: float) -> None:
         """One that its address can't pay for may be of an honest herd, which is slowed and not refused."""
         frame, self._parts = frame + self._parts, bytearray()
+        if self.on_parts:
+            self.on_parts(0)
         claim, size_units = frames.unpack_claim(frame), len(frame) // limits.FRAME_BYTES_A_UNIT
         if not self._shared_chatter.spend(1 + size_units, now):
             self._spend(1, now)
@@ -189,11 +194,16 @@ class Session:
             device.send_ping(now)
         return True
 
-    def _spend(self, units: float, now: float) -> None:
+    def pay(self, units: float, now: float) -> bool:
         if not self._shared_chatter.spend(units, now):
             if not self._own_chatter.spend(units, now):
-                raise BadInput("too many messages that nobody asked for, from this device or its address")
+                return False
             self._held_heartbeats = self._held_heartbeats or limits.HELD_HEARTBEATS
+        return True
+
+    def _spend(self, units: float, now: float) -> None:
+        if not self.pay(units, now):
+            raise BadInput("too many messages that nobody asked for, from this device or its address")
 
     def _paid_for(self, frame: bytes, now: float) -> bytes:
         """A control message's size is paid for before it is read."""

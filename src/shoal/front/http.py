@@ -14,7 +14,7 @@ from aiohttp.typedefs import Handler
 from shoal.errors import BadInput
 from shoal.front import errors
 from shoal.front.errors import ApiError
-from shoal.front.sites import Sites
+from shoal.ingress.sites import Sites
 from shoal.model.format import Damaged
 from shoal.model.text.fields import MAX_BODY_BYTES, RequestError
 from shoal.patience import patience
@@ -71,6 +71,10 @@ async def authorize(request: web.Request, check: Callable[[str], Awaitable[T]]) 
     found = await check(key)
     request[_AUTHORITY] = lambda: check(key)
     return found
+
+
+def was_authorized(request: web.Request) -> bool:
+    return _AUTHORITY in request
 
 
 async def confirm(request: web.Request) -> None:
@@ -131,7 +135,12 @@ def as_api_error(failure: Exception) -> ApiError:
     return ApiError(500, "internal", "The front failed. Its log has the cause.")
 
 
-def _site_refusal(request: web.Request) -> ApiError | None:
+def refuse_proxied(request: web.Request) -> None:
+    if refusal := request.app[SITES].proxy_refusal(request.headers.items()):
+        raise ApiError(403, "origin_not_allowed", refusal)
+
+
+def _site_refusal(request: web.Request) -> str | None:
     return request.app[SITES].refusal(request.headers.get("Host", ""), request.headers.get("Origin"))
 
 
@@ -139,11 +148,9 @@ def _site_refusal(request: web.Request) -> ApiError | None:
 async def openai_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         if refusal := _site_refusal(request):
-            raise refusal
-        if request.method == "POST" and (
-            refusal := request.app[SITES].proxy_refusal(request.headers.items())
-        ):
-            raise refusal
+            raise ApiError(403, "origin_not_allowed", refusal)
+        if request.method == "POST":
+            refuse_proxied(request)
         if request.method == "OPTIONS":
             return web.Response(status=204, headers=_PREFLIGHT)
         return await handler(request)

@@ -38,13 +38,13 @@ from shoal.front.requests.admission import Admission
 from shoal.front.requests.completions import Completions
 from shoal.front.requests.prompts import Prompts
 from shoal.front.requests.replies import Replies
-from shoal.front.sites import Sites
 from shoal.front.status import devices
 from shoal.front.status.devices import DeviceRoutes
 from shoal.front.status.reports import ReadRoutes
 from shoal.front.traffic import Traffic
 from shoal.ingress.forwarding import Forwarding
 from shoal.ingress.port import IDLE_CONNECTION_S, PublicPort
+from shoal.ingress.sites import Sites
 from shoal.process.role import Role
 from shoal.store import cadence
 from shoal.store.base import StoreAway
@@ -99,9 +99,9 @@ class Front:
         self._accounts = accounts
         self._port = PublicPort(Forwarding(role.settings.trusted_proxies, None), self._has_key)
         self._port.should_accept, self._is_ready = self._should_accept, False
-        self._port.refusal = self._refuse_unheard
+        self._port.refusal, self._port.was_authorized = self._refuse_unheard, http.was_authorized
         app = web.Application(middlewares=[self._port.pace, http.openai_errors, head.without_body])
-        app[http.SITES] = self._sites = Sites(role.settings)
+        app[http.SITES] = Sites(role.settings, lambda: role.map)
         app.on_response_prepare.extend(
             [head.stop_at_headers, http.add_common_headers, self._close_if_draining]
         )
@@ -202,7 +202,6 @@ class Front:
     def _follow(self, cluster_map: ClusterMap) -> None:
         self._engines.follow(cluster_map)
         self._versions.old.follow(cluster_map, time.monotonic())
-        self._sites.follow(each.url for each in cluster_map.coordinators if each.url)
 
     async def _tick(self) -> None:
         await asyncio.sleep(TICK_S)

@@ -46,6 +46,8 @@ class PublicPort:
         """`has_key` must be cheap, and may err: a request that then gets 401 is charged after all."""
         self.should_accept: Callable[[], bool] = lambda: True
         self.refusal: Callable[[], bytes] | None = None  # A whole HTTP response. Without it, none is shed.
+        # For a key that `has_key` can't be sure of, and that a route may leave unchecked.
+        self.was_authorized: Callable[[web.Request], bool] = lambda request: True
         self._shedder = Shedder()
         self._forwarding, self._has_key = forwarding, has_key
         self._strangers: dict[Address, Stranger] = {}
@@ -68,13 +70,14 @@ class PublicPort:
         try:
             return await self._pace(request, handler, visit, has_key)
         finally:
-            visit.end_request(request.content.is_eof())
+            visit.end_request(request.content.is_eof)
 
     async def _pace(
         self, request: web.Request, handler: Handler, visit: Visit, has_key: bool
     ) -> web.StreamResponse:
-        forwarded = forwarded_for(request.headers.items())
-        visit.address = self._forwarding.observe(request.remote or "", forwarded)
+        visit.address = self._forwarding.observe(peer := request.remote or "", "")
+        if self._forwarding.is_proxy(visit.address):
+            visit.address = self._forwarding.observe(peer, forwarded_for(request.headers.items()))
         if has_key:
             visit.pay_for_opening(-visit.opening_cpu_s)
             visit.count_for(None)
@@ -85,6 +88,10 @@ class PublicPort:
                 stranger.charge(WRONG_KEY_CPU_S, time.monotonic())
                 Visit.of(request).count_for(stranger)
                 await stranger.turn()
+            elif visit.is_open and not self.was_authorized(request):
+                visit.count_for(self._stranger(visit.address))
+            if visit.has_surplus(request):
+                response.force_close()
             return response
         stranger, visit.opening_cpu_s = self._stranger(visit.address), 0.0
         if visit.stranger is not stranger:

@@ -29,6 +29,7 @@ FIRST_REQUEST_S = 30.0
 CHUNKS_AT_ONCE = 4  # Of all an address's downloads, on their way from the disk to a socket.
 MAX_UNFINISHED_BYTES = 16 << 20
 ORDINARY_REQUEST_BYTES = 8192  # What a request has beyond this counts for as long as its connection lasts.
+MAX_KEYED_HEAD_BYTES = 64 << 10  # Unfinished, on a connection that counts for no address.
 TURNS_TO_SHOW_A_KEY = 4  # Of the event loop. A request reaches its middleware two turns after it is read.
 
 T = TypeVar("T")
@@ -145,6 +146,9 @@ class Visit(asyncio.Protocol):
         self._is_answering = self._is_paused = False
         self._is_between = True  # The next bytes are a request's first.
         self._first_sent_s: float | None = None
+        self._request_bytes = 0  # Read since the end of its last request and of that one's body.
+        self._was_whole: Callable[[], bool] | None = None  # While that body is still coming.
+        self._dropping: asyncio.Task[None] | None = None
         self._wasted_s = 0.0  # In decrypting, since its last whole message.
         self._transport: asyncio.Transport | None = None
 
@@ -155,6 +159,10 @@ class Visit(asyncio.Protocol):
         return visit
 
     @property
+    def is_open(self) -> bool:
+        return self._transport is not None
+
+    @property
     def is_held(self) -> bool:
         return self._held is not None
 
@@ -163,10 +171,18 @@ class Visit(asyncio.Protocol):
         began_s = self._first_sent_s or self._last_sent_s()
         self.asked_s = self.asked_s + max(began_s - self._opened_s, 0.0) if self.is_new else began_s
         self.is_new, self._is_answering, self._is_between, self._first_sent_s = False, True, False, None
+        if self._dropping:
+            self._dropping.cancel()
+            self._dropping = None
 
-    def end_request(self, is_whole: bool) -> None:
+    def has_surplus(self, request: web.Request) -> bool:
+        """Whether far more than its body has come, which may be the unfinished headers of the next."""
+        return self._request_bytes - request.content.total_bytes > MAX_KEYED_HEAD_BYTES
+
+    def end_request(self, is_whole: Callable[[], bool]) -> None:
         """The rest of a body that came too late must not pass for the start of the next request."""
-        self._is_answering, self._is_between = False, is_whole
+        self._is_answering, self._is_between = False, is_whole()
+        self._request_bytes, self._was_whole = 0, None if self._is_between else is_whole
 
     def count_for(self, stranger: Stranger | None) -> None:
         self.advance(self.unfinished_bytes)
@@ -266,8 +282,12 @@ class Visit(asyncio.Protocol):
         self._pass_on(data)
 
     def _pass_on(self, data: bytes) -> None:
+        if not self._was_whole or self._was_whole():
+            self._request_bytes, self._was_whole = self._request_bytes + len(data), None
         if (stranger := self.stranger) is None:
             self._inner.data_received(data)
+            if self._request_bytes > MAX_KEYED_HEAD_BYTES and not (self._is_answering or self._dropping):
+                self._dropping = asyncio.create_task(self._drop_unless_request_begins())
             return
         self.unfinished_bytes += len(data)
         stranger.hold(len(data))
@@ -276,6 +296,11 @@ class Visit(asyncio.Protocol):
         stranger.charge(cpu_s := own_cpu_s() - began_s, time.monotonic())
         if cpu_s > DEAR_READ_S and stranger.owed_s > MAX_OWED_S:
             self.drop()
+
+    async def _drop_unless_request_begins(self) -> None:
+        for _ in range(4 * TURNS_TO_SHOW_A_KEY):
+            await asyncio.sleep(0)
+        self.drop()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)

@@ -14,6 +14,7 @@ from shoal.cluster.state import ORIGIN_LIMIT_METRIC, Follow
 from shoal.cluster.stores import spare_bytes
 from shoal.ingress.forwarding import Forwarding
 from shoal.ingress.port import IDLE_CONNECTION_S, PublicPort
+from shoal.ingress.sites import Sites
 from shoal.origin import expiry, local_key
 from shoal.origin.library_writer import LibraryWriter
 from shoal.origin.replicator import Replicator
@@ -28,12 +29,15 @@ SHUTDOWN_S = 0.5  # Transfers resume elsewhere.
 
 def _file_server(role: Role, may_send: Callable[[str], bool] | None, guard: Middleware) -> web.Application:
     """With `may_send` it is for the public."""
+    sites = Sites(role.settings, lambda: role.map)
 
     async def send(request: web.Request) -> web.StreamResponse:
         name = request.match_info["file"]
         path = role.library.files / name
         if may_send is None:
             return send_file(path, allowed=True)
+        if refusal := sites.refusal(request.headers.get("Host", ""), request.headers.get("Origin")):
+            raise web.HTTPForbidden(text=refusal)
         return send_to_stranger(request, path, may_send(name), role.bans)
 
     async def allow(request: web.Request) -> web.Response:

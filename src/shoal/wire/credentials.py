@@ -5,6 +5,7 @@ import hmac
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from yarl import URL
 
 from shoal.version import ARITHMETIC_REVISION, __version__
 from shoal.wire.messages import (
@@ -42,7 +43,7 @@ class Credentials:
         return Signature(self._key.sign(_statement(url, relay, challenge)).hex(), relay)
 
     def ask_for_key(self, url: str, device: str, nonce: str) -> KeyRequest:
-        """Send it to `url` alone, since whoever has it can get the key."""
+        """`url` must be the volunteer's own choice. Send it there alone: whoever has it can get the key."""
         return KeyRequest(self.public_key, nonce, self._key.sign(_key_statement(url, device, nonce)).hex())
 
 
@@ -61,6 +62,11 @@ def id_of_secret(secret: bytes) -> str:
 
 def is_signed(public_key: str, url: str, challenge: Challenge, signature: Signature) -> bool:
     return _holds(public_key, signature.ed25519, _statement(url, signature.relay, challenge))
+
+
+def site_of(url: str) -> str:
+    """A URL's scheme, host and port, as a browser spells them."""
+    return str(URL(url).origin())
 
 
 def asks_for_key(url: str, device: str, asked: KeyRequest) -> bool:

@@ -6,17 +6,20 @@ import socket
 import ssl
 import sys
 from collections.abc import Callable, Mapping
+from http import HTTPStatus
+from typing import Any, Protocol
 
 import picows
 from picows import WSCloseCode, WSFrame, WSMsgType, WSTransport
 
 from shoal.addresses import EVERY_ADDRESS, forwarded_for
 from shoal.wire.connection import Connection, Listener
-from shoal.wire.frames import MAX_FRAME_BYTES
+from shoal.wire.frames import CALL, MAX_FRAME_BYTES
 
 log = logging.getLogger(__name__)
 
 MAX_FRAGMENTS = 1024
+SMALL_FRAGMENT_BYTES = 1024  # The price of a message's size covers larger ones.
 MAX_UNSENT_BYTES = 4 * MAX_FRAME_BYTES
 MAX_SOCKET_PINGS_PER_MESSAGE = 100
 READ_BUFFER_BYTES = 4096
@@ -27,6 +30,36 @@ WAITING_CONNECTIONS = 4096
 _BINARY = WSMsgType.BINARY
 
 
+class Meter(Protocol):
+    """Hears of what a connection costs besides its whole messages."""
+
+    def pay_for_frame(self) -> bool:
+        """For a ping, a pong or a small fragment. False ends the connection."""
+
+    def on_held(self, size_bytes: int) -> None:
+        """Its read buffer and its fragments now take about so much."""
+
+
+class _WatchedBuffer(asyncio.BufferedProtocol):
+    """picows tells nothing of a frame before its end. Its buffer doubles when full, and never shrinks."""
+
+    def __init__(self, inner: Any, on_grown: Callable[[int], None]) -> None:
+        self._inner, self._on_grown, self._most_free_bytes = inner, on_grown, 0
+        for name in "buffer_updated", "eof_received", "pause_writing", "resume_writing":
+            setattr(self, name, getattr(inner, name))
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._inner.connection_lost(exc)
+        vars(self).clear()  # Or a cycle would keep the buffer until the next collection.
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        free: memoryview = self._inner.get_buffer(sizehint)
+        if len(free) > self._most_free_bytes:
+            self._most_free_bytes = len(free)
+            self._on_grown(2 * len(free))
+        return free
+
+
 class Socket(picows.WSListener):
     """A `Connection`. picows delivers frames, so fragmented messages are put together here."""
 
@@ -34,9 +67,28 @@ class Socket(picows.WSListener):
         self.upgraded = False
         self._attach = attach
         self._fragments: list[bytes] = []
-        self._fragment_bytes = self._socket_pings = 0
+        self._fragment_bytes = self._buffer_bytes = self._socket_pings = 0
+        self._meter: Meter | None = None
+        self.largest_call_bytes = 0
+
+    def report_to(self, meter: Meter) -> None:
+        self._meter, transport = meter, self._transport.underlying_transport
+        transport.set_protocol(_WatchedBuffer(transport.get_protocol(), self._on_buffer_grown))
+
+    def _on_buffer_grown(self, size_bytes: int) -> None:
+        self._buffer_bytes = size_bytes
+        self._report_held()
+
+    def _report_held(self) -> None:
+        if self._meter:
+            self._meter.on_held(self._buffer_bytes + self._fragment_bytes)
+
+    def _is_paid(self) -> bool:
+        return not self._meter or self._meter.pay_for_frame()
 
     def send(self, frame: bytes) -> None:
+        if len(frame) > self.largest_call_bytes and frame[0] == CALL:
+            self.largest_call_bytes = len(frame)
         # A broken connection is reported a loop turn later, and each write until then is logged.
         try:
             if not self._is_closing():
@@ -51,6 +103,10 @@ class Socket(picows.WSListener):
             self._transport.disconnect()
             # A peer that reads nothing would keep a graceful close waiting for ever.
             asyncio.get_running_loop().call_later(CLOSE_TIMEOUT_S, self._transport.disconnect, False)
+
+    def drop(self) -> None:
+        """With no goodbye, and not in the middle of a read."""
+        asyncio.get_running_loop().call_soon(self._transport.disconnect, False)
 
     @property
     def peer_address(self) -> str:
@@ -69,6 +125,7 @@ class Socket(picows.WSListener):
 
     def on_ws_disconnected(self, transport: WSTransport) -> None:
         self._listener.on_close()
+        self._fragments, self._meter = [], None
         del self._listener, self._attach
 
     def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
@@ -89,7 +146,7 @@ class Socket(picows.WSListener):
 
     def _on_socket_ping(self, frame: WSFrame) -> None:
         self._socket_pings += 1
-        if self._socket_pings > MAX_SOCKET_PINGS_PER_MESSAGE:
+        if self._socket_pings > MAX_SOCKET_PINGS_PER_MESSAGE or not self._is_paid():
             self.close(WSCloseCode.POLICY_VIOLATION, "too many pings")
         elif frame.msg_type == WSMsgType.PING:
             self._transport.send_pong(frame.get_payload_as_bytes())
@@ -100,11 +157,15 @@ class Socket(picows.WSListener):
             limits = f"a message has at most {MAX_FRAME_BYTES} bytes, in {MAX_FRAGMENTS} fragments"
             self.close(WSCloseCode.MESSAGE_TOO_BIG, limits)
             return
+        if frame.payload_size < SMALL_FRAGMENT_BYTES and not frame.fin and not self._is_paid():
+            self.close(WSCloseCode.POLICY_VIOLATION, "too many small fragments")
+            return
         self._fragments.append(frame.get_payload_as_bytes())
         if frame.fin:
             message = b"".join(self._fragments)
             self._fragments, self._fragment_bytes = [], 0
             self._listener.on_frame(message)
+        self._report_held()
 
 
 async def dial(
@@ -132,11 +193,21 @@ async def dial(
 
 
 async def serve(
-    host: str, port: int, tls: ssl.SSLContext | None, accept: Callable[[Connection, str, str], Listener]
+    host: str,
+    port: int,
+    tls: ssl.SSLContext | None,
+    accept: Callable[[Socket, str, str], Listener],
+    page_refusal: Callable[[str | None], str | None] = lambda origin: None,
 ) -> asyncio.Server:
-    """`accept` gets each connection, its peer's address and its X-Forwarded-For header."""
+    """`accept` gets each connection, its peer's address and its X-Forwarded-For header.
 
-    def upgrade(request: picows.WSUpgradeRequest) -> Socket:
+    Before that, `page_refusal` gets its Origin header, since browsers let any page dial any WebSocket.
+    """
+
+    def upgrade(request: picows.WSUpgradeRequest) -> Socket | picows.WSUpgradeResponseWithListener:
+        if refusal := page_refusal(request.headers.get("Origin")):
+            response = picows.WSUpgradeResponse.create_error_response(HTTPStatus.FORBIDDEN, refusal.encode())
+            return picows.WSUpgradeResponseWithListener(response, None)
         forwarded = forwarded_for(request.headers.items())
         return Socket(lambda connection: accept(connection, connection.peer_address, forwarded))
 

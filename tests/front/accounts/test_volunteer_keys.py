@@ -6,6 +6,8 @@ import random
 
 import msgspec
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 from click.testing import CliRunner
 
 from shoal.cli.main import main
@@ -152,6 +154,22 @@ async def test_a_signature_is_good_once_for_its_own_id_and_cluster(rig, tmp_path
         asked = signer.credentials().ask_for_key(signed_url, owner.id, nonce)
         statuses.append((await rig.session.post(url + path, data=msgspec.json.encode(asked))).status)
     assert statuses == [400, 400, 200, 409]
+
+
+async def test_a_host_that_passes_on_another_clusters_offer_gets_no_key_and_ends_none(rig, tmp_path):
+    await earn(rig, load_identity(tmp_path).id, 1)
+    await keys(rig, "volunteers", "--credit", 1)
+    alias = rig.urls[0].replace("127.0.0.1", "LocalHost")
+    own = (await shoal("identity", "api-key", alias, "--dir", tmp_path)).stdout.strip()
+
+    async def pass_on(request):
+        got = await rig.session.request(request.method, rig.urls[0] + request.path, data=await request.read())
+        return web.json_response(await got.json(), status=got.status)
+
+    async with RawTestServer(pass_on) as other:
+        done = await shoal("identity", "api-key", other.make_url(""), "--dir", tmp_path)
+    assert not done.stdout and f"for {rig.urls[0]}. If you mean that cluster" in done.stderr
+    assert await works(rig, own)
 
 
 async def test_an_id_from_the_first_release_gets_one_once_it_has_moved(rig, tmp_path):

@@ -11,6 +11,7 @@ import openai
 import pytest
 from openai.types import Batch, FileObject
 
+from shoal.front.accounts.keys import Account
 from shoal.front.jobs import batch_runs, files, lines, storage
 from shoal.front.jobs.roster import Roster
 from tests.front.engines.test_long_prompts import report
@@ -188,6 +189,7 @@ async def test_each_line_has_one_result_although_two_fronts_run_the_batch(rig, h
 
 
 async def test_files_are_listed_in_pages_while_they_are_deleted(rig, here, there):
+    here.api_key = there.api_key = await rig.fronts[0]._accounts.create(Account("ada"))
     batches = [await submit(here, TEXT.encode()) for _ in range(3)]
     for batch in batches:
         await outcome(here, batch)
@@ -203,10 +205,11 @@ async def test_files_are_listed_in_pages_while_they_are_deleted(rig, here, there
 
 
 async def test_files_are_sealed_and_go_when_they_expire(rig, here):
+    here.api_key = await rig.fronts[0]._accounts.create(Account("ada"))
     form = aiohttp.FormData()
     form.add_field("file", TEXT.encode(), filename="private.jsonl")
     form.add_field("expires_after[seconds]", "3600")
-    async with rig.session.post(f"{rig.urls[0]}/v1/files", data=form) as response:
+    async with rig.session.post(f"{rig.urls[0]}/v1/files", data=form, headers=here.auth_headers) as response:
         early = await response.json()
     assert early["expires_at"] == early["created_at"] + 3600
     assert (await here.files.content(early["id"])).text == TEXT

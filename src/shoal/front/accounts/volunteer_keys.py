@@ -1,11 +1,13 @@
 """The routes by which a volunteer gets an API key, where the operator allows it.
 
-GET gives the terms, a nonce, and the URL to which the signed request must go. The signature covers that
-URL, so a cluster that names another's never sees it.
+GET gives the terms, a nonce and this front's URL. A volunteer signs for the URL that she chose herself, and a
+front takes only its own. So a host that passes on another cluster's offer, or her signature, gets no key.
 """
 
 from aiohttp import web
+from yarl import URL
 
+from shoal.addresses import is_loopback
 from shoal.errors import BadInput
 from shoal.front.accounts.credits import Credits
 from shoal.front.accounts.keys import Accounts
@@ -17,17 +19,26 @@ from shoal.ledger import attestations
 from shoal.ledger.labels import likeness, tidy
 from shoal.process.role import Role
 from shoal.store.base import Store
-from shoal.wire.credentials import asks_for_key, device_id
+from shoal.wire.credentials import asks_for_key, device_id, site_of
 from shoal.wire.messages import KeyRequest
 
 PATH = "/v1/volunteer-keys/{device:[0-9a-f]{24}}"
 MAX_BODY_BYTES = 1024
+_LOOPBACK = "localhost", "127.0.0.1", "::1"
 
 
 class VolunteerKeys:
     def __init__(self, role: Role, store: Store, accounts: Accounts, credits: Credits) -> None:
         self._role, self._store, self._accounts, self._credits = role, store, accounts, credits
         self._url = (role.settings.front_url or role.settings.url).rstrip("/")
+        own = {self._url, role.settings.url}
+        local = {
+            str(URL(url).with_host(name))
+            for url in own
+            if is_loopback(URL(url).host or "")
+            for name in _LOOPBACK
+        }
+        self._spellings = own | set(map(site_of, own | local))
 
     def routes(self) -> list[web.RouteDef]:
         return [web.get(PATH, self._offer), web.post(PATH, self._give)]
@@ -39,8 +50,10 @@ class VolunteerKeys:
     async def _give(self, request: web.Request) -> web.Response:
         device, asked = request.match_info["device"], await read_json(request, KeyRequest, MAX_BODY_BYTES)
         await self._terms()
-        if not asks_for_key(self._url, device, asked):
-            raise BadInput(f"the signature is not this key's, for {self._url}")
+        if not any(asks_for_key(url, device, asked) for url in self._spellings):
+            raise BadInput(
+                f"the signature is not this key's, for {self._url}. If you mean that cluster, ask there"
+            )
         if device != device_id(asked.key) and await attestations.key_of(self._store, device) != asked.key:
             raise BadInput("this key does not hold that id. For an id from 0.1, run `shoal identity move`")
         credit = await self._credits.of(device, request)

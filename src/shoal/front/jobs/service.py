@@ -6,9 +6,10 @@ from functools import partial
 
 from aiohttp import web
 
-from shoal.front.accounts.keys import Account, Accounts
+from shoal.front.accounts.keys import ANONYMOUS, Account, Accounts
 from shoal.front.engines.gossip import Gossip
-from shoal.front.http import SITES, authorize
+from shoal.front.errors import ApiError
+from shoal.front.http import authorize, refuse_proxied
 from shoal.front.jobs.batch_runs import BatchRuns
 from shoal.front.jobs.batches import Batches
 from shoal.front.jobs.files import Files, Room
@@ -20,6 +21,10 @@ from shoal.process.role import Role
 from shoal.store.base import Store
 
 STOPPING = "it is stopping"
+NO_LISTS = (
+    "All callers without a key share one account, so its files and batches are found only by their ids. "
+    "To list yours, make them with a key from `shoal keys create`."
+)
 
 Handler = Callable[[web.Request, Account], Awaitable[web.StreamResponse]]
 
@@ -73,9 +78,10 @@ class Jobs:
         await self.runner.stop(STOPPING)
 
     async def _handle(self, handler: Handler, request: web.Request) -> web.StreamResponse:
-        if refusal := request.app[SITES].proxy_refusal(request.headers.items()):
-            raise refusal
+        refuse_proxied(request)
         account = await authorize(request, self._accounts.authenticate)
+        if account is ANONYMOUS and handler in (self._files.list, self._batches.list):
+            raise ApiError(401, "invalid_api_key", NO_LISTS)
         if handler in (self._files.create, self._batches.create):
             self._requester.count_request(account)
         return await handler(request, account)

@@ -14,9 +14,9 @@ async function getKey(credentials, path) {
   byId("get-key").disabled = true;
   try {
     await credentials.fetchAttestation();
-    const { url, nonce } = await getJson(path);
-    const body = JSON.stringify(await credentials.askForKey(url, nonce));
-    const given = await getJson(url + path, { method: "POST", body });
+    const { nonce } = await getJson(path);
+    const body = JSON.stringify(await credentials.askForKey(location.origin, nonce));
+    const given = await getJson(path, { method: "POST", body });
     if (credentials !== offered) return;
     showNotice("api-key", given.key);
     const limits = `${limit(given.chats, "at once")}, ${limit(given.tokens_per_minute, "tokens a minute")}`;

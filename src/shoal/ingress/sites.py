@@ -6,12 +6,12 @@ browser reaches it. Withholding CORS headers would not do then, since a plain PO
 """
 
 import ipaddress
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from urllib.parse import urlsplit
 
 from shoal.addresses import forwarded_for, is_loopback, read_address
 from shoal.config.settings import Settings
-from shoal.front.errors import ApiError
+from shoal.wire.cluster_map import ClusterMap
 
 # No stranger can register a name that ends so, nor one without a dot.
 _PRIVATE_ENDINGS = (".localhost", ".local", ".internal", ".home.arpa")
@@ -40,44 +40,47 @@ def _address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
 
 
 class Sites:
-    def __init__(self, settings: Settings) -> None:
-        self._settings = settings
+    def __init__(self, settings: Settings, cluster_map: Callable[[], ClusterMap | None]) -> None:
+        self._settings, self._cluster_map = settings, cluster_map
         self.allows_all = settings.api_keys or "*" in settings.allowed_origins
-        self.follow([])
 
-    def follow(self, front_urls: Iterable[str]) -> None:
-        urls = [self._settings.url, *self._settings.allowed_origins, *front_urls]
-        self._own = {site for site in map(_site, urls) if site[0]}
+    @property
+    def _own(self) -> set[_Site]:
+        fronts = cluster.coordinators if (cluster := self._cluster_map()) else []
+        urls = [self._settings.url, *self._settings.allowed_origins, *(each.url for each in fronts)]
+        return {site for site in map(_site, urls) if site[0]}
 
-    def refusal(self, host: str, origin: str | None) -> ApiError | None:
+    def refusal(self, host: str, origin: str | None) -> str | None:
         """`host` and `origin` are the request's headers."""
         if self.allows_all:
             return None
         if not self._is_our_name(_site(f"//{host}")[1]):
             return _refusal("does not answer under that host name")
-        if origin is not None and not self._is_our_page(_site(origin), host):
+        return self.page_refusal(origin, host)
+
+    def page_refusal(self, origin: str | None, host: str = "") -> str | None:
+        """A `host` must be one of our names."""
+        if not self.allows_all and origin is not None and not self._is_our_page(_site(origin), host):
             return _refusal("does not serve other sites' pages")
         return None
 
-    def proxy_refusal(self, headers: Iterable[tuple[str, str]]) -> ApiError | None:
+    def proxy_refusal(self, headers: Iterable[tuple[str, str]]) -> str | None:
         """Each header counts by itself, since a caller can add those that its proxy does not write."""
         hops = (hop for header in headers for hop in forwarded_for([header]).split(",") if hop)
         if self._settings.local_only and not all(read_address(hop).is_loopback for hop in hops):
-            message = "This cluster needs no keys, so it serves only its own machine. Set `api_keys`."
-            return ApiError(403, "origin_not_allowed", message)
+            return "This cluster needs no keys, so it serves only its own machine. Set `api_keys`."
         return None
 
     def _is_our_name(self, name: str) -> bool:
         """A stranger can point a name of theirs at this address, but can't show a certificate for it."""
         if self._settings.uses_tls or _address(name) or "." not in name or name.endswith(_PRIVATE_ENDINGS):
             return True
-        return any(name == own for _, own, _ in self._own)
+        return any(name == own for _, own, _ in (*self._own, _site(self._settings.origin_url or "")))
 
     def _is_our_page(self, page: _Site, host: str) -> bool:
         scheme, name, _ = page
         return bool(name) and (page in self._own or is_loopback(name) or page == _site(f"{scheme}://{host}"))
 
 
-def _refusal(cause: str) -> ApiError:
-    message = f"This cluster needs no keys, so it {cause}. Its setting `allowed_origins` can name more."
-    return ApiError(403, "origin_not_allowed", message)
+def _refusal(cause: str) -> str:
+    return f"This cluster needs no keys, so it {cause}. Its setting `allowed_origins` can name more."

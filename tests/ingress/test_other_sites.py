@@ -1,0 +1,28 @@
+"""A keyless cluster turns other sites' pages away at every port."""
+
+import aiohttp
+import pytest
+
+from tests.clusters import status_when
+
+pytestmark = pytest.mark.cluster
+
+
+async def test_another_sites_page_neither_joins_nor_fetches_slices(up):
+    cluster = up("--workers", 0)
+    status = await status_when(cluster.url, lambda status: status["slices"])
+    slice_url = status["coordinators"][0]["publish_url"].replace("publish", status["slices"][0]["hash"])
+    async with aiohttp.ClientSession() as session:
+        dispatcher = (await (await session.get(f"{cluster.url}/v1/directory")).json())["dispatchers"][0]
+
+        async def statuses(origin, **headers):
+            async with session.get(slice_url, headers=headers or {"Origin": origin}) as fetched:
+                try:
+                    async with session.ws_connect(dispatcher, origin=origin, headers=headers):
+                        return fetched.status, 101
+                except aiohttp.WSServerHandshakeError as refusal:
+                    return fetched.status, refusal.status
+
+        assert await statuses(cluster.url) == await statuses("http://localhost:3000") == (200, 101)
+        assert await statuses("http://other.example") == await statuses("null") == (403, 403)
+        assert await statuses("http://rebound.example", Host="rebound.example") == (403, 403)
