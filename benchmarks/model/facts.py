@@ -20,7 +20,6 @@ from shoal.api.request import parse_request
 from shoal.model.experts import expert
 from shoal.model.format import Model
 from shoal.model.reference import Reference
-from shoal.model.text.doubts import Doubts
 from shoal.model.text.facts import ValueRefused
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.markup import Splitter
@@ -41,7 +40,6 @@ def plain_mask(reference):
     with (
         mock.patch.object(reference.vocabulary, "plainest", lambda allowed, *_: allowed),
         mock.patch.object(Vocabulary, "means_values", False),
-        mock.patch.object(Doubts, "check", lambda *_: None),
     ):
         yield
 

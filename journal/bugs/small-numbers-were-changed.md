@@ -15,7 +15,7 @@ is within the bounds, so the 8 of 18 was refused, and the number ended.
 
 **Fix.** Where the digits end, it is plain: the logit of `e` was at most 7.3 below the best for small numbers, and at least 12 for percentages.
 So the model now writes its number, which nobody sees yet. If it is valid it stays. If it is not, and `e` is within 9, it gets the `e`.
-Otherwise it is [taken back](../../docs/tools.md#tokens-that-are-taken-back), and begun with another digit, which after 10 to 99 is a 0. The prompt is not read.
+Otherwise it is taken back, and begun with another digit, which after 10 to 99 is a 0. The prompt is not read.
 `532e-9` is now allowed too, which also lets 10 be told from 100.
 
 An engine takes tokens back as it does after a lie, once the logits under them are checked. Until then it settles, mirrors and releases none of them.

@@ -7,7 +7,7 @@
 
 **Cause.** A pushed model's number was closed if it could end, whatever the model had wanted next. Only a number that an exponent could mend was taken back.
 
-**Fix.** A refused digit or `/` shows that the number was not over, so it is [taken back](../../docs/tools.md#tokens-that-are-taken-back) once, and begun with the digit that
+**Fix.** A refused digit or `/` shows that the number was not over, so it is taken back once, and begun with the digit that
 it should have had. To tell `007` from `00`, the model may write zeros outside its grammar while they are held. Where another digit is allowed, it gets one, and does not end.
 
 **Failed tries.** Choosing the likeliest other first digit, which would have made 007 into 1. Keeping the 0 that begins a fraction in any case, which made 2/5 into an integer 0.

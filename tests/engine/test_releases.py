@@ -7,7 +7,7 @@ import pytest
 from shoal.model.text.body import REVISION
 from tests.engine.fleet import Fleet
 from tests.engine.test_options import OPTIONS, Recorded
-from tests.model.test_doubts import NO_CALLS
+from tests.model.test_stray_calls import NO_CALLS
 
 
 @pytest.mark.parametrize(

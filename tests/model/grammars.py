@@ -4,19 +4,26 @@ import numpy as np
 
 from shoal.model.text.constraints import Constraint, Shape, key_order
 from shoal.model.text.dialect import TAGGED
-from shoal.model.text.doubts import TakeBack
 from shoal.model.text.facts import Facts, ValueRefused
 from shoal.model.text.grammar import Follower, Vocabulary
 from shoal.model.text.markup import NO_MARKUP
 from shoal.model.text.options import Options
+from shoal.model.text.request import Resolved
 from shoal.model.text.sampler import Sampler
-from shoal.model.text.steps import has_long_steps
 from shoal.model.toy_text import toy_words
+from tests.promises.toys import reference, toy
 
 
-def grammar_of(schema, is_strict=True):
+def grammar_of(schema, is_strict=True, is_loose=False):
     shape = Shape(schema, is_strict)
-    return Constraint(shape, {}, False, key_order([shape]), TAGGED, NO_MARKUP).pack()
+    return Constraint(shape, {}, False, key_order([shape]), TAGGED, NO_MARKUP, is_loose=is_loose).pack()
+
+
+def generate(options, max_tokens=80, stop=()):
+    markup = Constraint.unpack(options.grammar).markup
+    return reference(toy()).generate(
+        Resolved([5, 6, 7], 0.0, 1.0, max_tokens, list(stop), 1, options, markup)
+    )
 
 
 def spelled(text):
@@ -30,8 +37,7 @@ def allows(vocabulary, grammar, text):
     if allowed is None or not allowed[vocabulary.end_tokens(options)[0]]:
         return False
     try:
-        if has_long_steps(grammar):
-            Facts(vocabulary, Constraint.unpack(grammar)).check_steps(spelled(text))
+        Facts(vocabulary, grammar).check(spelled(text), 0, is_end=True)
     except ValueRefused:
         return False
     return True
@@ -45,7 +51,7 @@ def writes(vocabulary, options, tokens):
         return all(
             sampler.pick(wishes[token], tokens, at, b"").token == token for at, token in enumerate(tokens)
         )
-    except (TakeBack, ValueRefused):
+    except ValueRefused:
         return False
 
 
@@ -53,7 +59,7 @@ def script(monkeypatch, wishes):
     """Makes every model want to write one of these texts. Each has its logit, beside the model's own."""
 
     def steer(sampler, logits, tokens, reply):
-        (end,), wanted = sampler._end_tokens, np.zeros_like(logits)
+        end, wanted = sampler._end_tokens[0], np.zeros_like(logits)
         for text, logit in wishes.items():
             whole = [*spelled(text), end]
             if whole[: len(reply)] == reply:

@@ -13,12 +13,10 @@ from shoal.model.reference import Reference
 from shoal.model.text.constraints import Constraint, Shape
 from shoal.model.text.dialect import BARE, FENCED, LISTED, TAGGED
 from shoal.model.text.facts import ValueRefused
-from shoal.model.text.limits import Fields
 from shoal.model.text.markup import Markup
 from shoal.model.text.options import Options
 from shoal.model.text.request import Resolved, resolve
-from tests.model.grammars import grammar_of, script, spelled
-from tests.model.test_doubts import generate
+from tests.model.grammars import generate, grammar_of, script, spelled
 from tests.promises.toys import reference, toy
 
 INTEGER, NUMBER, TEXT = {"type": "integer"}, {"type": "number"}, {"type": "string"}
@@ -31,7 +29,7 @@ def closed(**fields):
 
 
 def held_to(schema):
-    return Options(grammar=grammar_of(schema))
+    return Options(grammar=grammar_of(schema, is_loose=True))
 
 
 def refusal(options):
@@ -102,7 +100,6 @@ def refusal(options):
         (INTEGERS | {"maxItems": 0}, "[true]", "of 0 items"),
         (INTEGERS | {"minItems": 3}, "[40, 15]", "of at least 3 items"),
         (INTEGERS | {"minItems": 1}, "[]", "of at least 1 item"),
-        (INTEGERS, "[40, ]", "a list"),
         ({"prefixItems": [TEXT], "items": False}, '["a", "b"]', "of at most 1 item"),
         ({"maxItems": 1}, "[{}, {}]", "of at most 1 item"),
         ({"maxProperties": 1}, '{"x": 1, "y": 2}', "of at most 1 key"),
@@ -161,12 +158,6 @@ def test_a_number_in_quotes_keeps_its_sign(monkeypatch):
     assert "of at least 0" in refusal(held_to(NUMBER | {"minimum": 0}))
 
 
-def test_an_unlucky_draw_gives_way_to_the_likeliest_token(monkeypatch):
-    script(monkeypatch, {"-62": 59.9, "62": 60})
-    asked = (Resolved([5], 1.0, 1.0, 9, [], seed, held_to(DOSE)) for seed in range(12))
-    assert {reference(toy()).generate(each).text for each in asked} == {"62"}
-
-
 def calling(dialect, **tools):
     shapes = {name: Shape(schema, False) for name, schema in tools.items()}
     markup = Markup(openers=dialect.openers, style=dialect.style, calls_anywhere=True)
@@ -212,7 +203,8 @@ def test_arguments_that_come_before_their_name_are_not_mended_by_a_second_try(
 ):
     start = f'<tool_call>[{{"arguments": {{"a": {first}}}, "name": "give"'
     script(monkeypatch, {start + "}]": 60, f'{start}, "arguments": {{"a": {second}}}}}]': 40})
-    assert "'a' in its call of 'give'" in refusal(calling(LISTED, give=closed(a=schema), **others))
+    expected = "suits no tool" if others else "'a' in its call of 'give'"
+    assert expected in refusal(calling(LISTED, give=closed(a=schema), **others))
 
 
 PIECES = ['",', '"]', '"],', '"}', ' "-', " -", "007", "250", " /", " //", "neutral", "null", "Nora", "nine"]
@@ -234,7 +226,7 @@ def merging():
         ({"maxItems": 1, "items": {"maxLength": 1}}, ['["a"], "b": 1}', '["a"]}'], None),
         ({"minLength": 2}, ['"a"}', '"ab"}'], None),
         ({"minLength": 1}, ['"a", "b": 1}', '"a"}'], None),
-        (NUMBER, ['"-62"}', "62}", "-62}"], -62),
+        (NUMBER, ['"-62"}', "62}", "-62}"], None),
         (DOSE, ['"-62"}', "62}", "-62}"], None),
         ({"enum": ["negative", "positive"]}, ['"neutral"}', '"positive"}'], None),
         (TEXT, ["null}", '"Bob"}'], None),
@@ -300,14 +292,4 @@ def test_the_model_is_shown_the_schema_and_its_limits(is_tool):
     shown = text.show(resolve(parse_request(json.dumps(body).encode(), "chat"), text, toy()).prompt)
     assert json.dumps(schema) in shown and '"mg" must be an integer from 1 to 500.' in shown
     assert '"by" must be one of ["mouth"].' in shown and ('{"mg": ..., "by": ...}' in shown) != is_tool
-    assert "Never change a number" in shown and ("Hi\n\nAnswer in this form" in shown) != is_tool
-
-
-def test_no_sentence_gives_a_part_of_an_enum_or_takes_a_code_for_a_time():
-    fields = closed(
-        a={"enum": list(range(200))}, b={"pattern": r"^\d{2}:\d{4}$"}, c={"pattern": "^[0-9]{2}:[0-9]{2}$"}
-    )
-    assert list(Fields(fields).sentences()) == [
-        r'"b" must be a string that matches ^\d{2}:\d{4}$.',
-        '"c" must be a zero-padded 24-hour time.',
-    ]
+    assert "Never change a number" in shown

@@ -3,8 +3,7 @@
 import pytest
 
 from shoal.model.text.dialect import TAGGED
-from tests.model.grammars import script
-from tests.model.test_doubts import generate
+from tests.model.grammars import generate, script
 from tests.model.test_facts import NUMBER, calling, closed, held_to, refusal
 
 PRICE, BLOCKS = NUMBER | {"multipleOf": 9.99}, {"type": "integer", "multipleOf": 2**20}
@@ -13,6 +12,7 @@ BY_PATTERN = {
     "patternProperties": {"^p": PRICE, "^q": NUMBER},
     "additionalProperties": BLOCKS,
 }
+CODES = {"anyOf": [closed(code={"pattern": "a"}, n=PRICE), closed(code={"pattern": "b"}, n=BLOCKS)]}
 KINDS = {"oneOf": [closed(kind={"const": "a"}, n=PRICE), closed(kind={"const": "b"}, n=BLOCKS)]}
 
 
@@ -30,6 +30,8 @@ KINDS = {"oneOf": [closed(kind={"const": "a"}, n=PRICE), closed(kind={"const": "
         ({"anyOf": [PRICE, {"maximum": 5}]}, "4", "6", "x"),
         ({"allOf": [PRICE, {"multipleOf": 1.01}]}, "1008.99", "9.99", "x"),
         (PRICE | {"enum": [19.98, 20]}, "19.98", "20", "x"),
+        ({"anyOf": [closed(n=PRICE), closed(n=BLOCKS)]}, '{"n": 19.98}', '{"n": 20}', "x.n"),
+        (CODES, '{"n": 1048576, "code": "b"}', '{"n": 1048576, "code": "a"}', "x.n"),
         (KINDS, '{"n": 1048576, "kind": "b"}', '{"n": 1048576, "kind": "a"}', "x.n"),
     ],
 )

@@ -1,5 +1,6 @@
 """The sampler's options, against transformers' own, and its independence of how it got to a position."""
 
+import contextlib
 import json
 import random
 
@@ -10,6 +11,7 @@ import transformers
 from pydantic import BaseModel, ConfigDict, Field
 
 from shoal.api.request import parse_request
+from shoal.model.text.facts import ValueRefused
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.options import Options
 from shoal.model.text.request import resolve_batch
@@ -104,7 +106,8 @@ def test_a_schema_is_met_whatever_was_drafted_or_rolled_back(vocabulary, seed):
     while not used.ends(tokens[-1], len(tokens) - 1):
         logits = noise(vocabulary, [seed, len(tokens)])
         detour = tokens[: rng.randint(len(PROMPT), len(tokens))] + rng.choices(range(len(logits)), k=2)
-        used.pick(logits, detour, len(detour), b"")
+        with contextlib.suppress(ValueRefused):
+            used.pick(logits, detour, len(detour), b"")
         pick = used.pick(logits, tokens, len(tokens), b"")
         assert pick == new_sampler(sample_numpy).pick(logits, tokens, len(tokens), b"")
         tokens.append(pick.token)

@@ -118,7 +118,7 @@ DEEP = ("depth", ARGUMENTS)
         (TURNS, AUTO, LATE.replace('"depth"', '"tide"'), None),
         (TURNS, AUTO, LATE.replace('"depth"', '"tide", "arguments": {}'), None),
         (TURNS, AUTO, LATE.replace('"sea"', '"lake"'), None),
-        (TURNS, AUTO, "a <tool_call> b", None),
+        (TURNS, AUTO, "a <tool_call> b", (None, "a <tool_call> b", [])),
         (TURNS, AUTO, CALL.replace("depth", "other"), None),
         (TURNS, AUTO, CALL.replace('"sea"', '"lake"'), None),
         (TURNS, AUTO | {"parallel_tool_calls": False}, f"{CALL}\n{TIDE}", None),
@@ -139,8 +139,8 @@ DEEP = ("depth", ARGUMENTS)
         (ALWAYS_THINKS, AUTO, f"hm {TIDE}\n{CALL}", ("hm", None, [("tide", "{}"), DEEP])),
         (ALWAYS_THINKS, AUTO, "hm", ("hm", "", [])),
         (THINKS, AUTO, "<think>hm " + CALL.replace('"sea"', '"lake"'), None),
-        (THINKS, AUTO, "<think>hm</think>a <tool_call> b", None),
-        (THINKS, AUTO, "a <think> <tool_call> b</think>", None),
+        (THINKS, AUTO, "<think>hm</think>a <tool_call> b", ("hm", "a <tool_call> b", [])),
+        (THINKS, AUTO, "a <think> <tool_call> b</think>", (None, "a <think> <tool_call> b</think>", [])),
         (THINKS, AUTO, CALL, (None, None, [DEEP])),
         (TURNS, REQUIRED, "no", None),
         (TURNS, NAMED, CALL, None),
@@ -247,12 +247,13 @@ MARKUP = [
     "<toolbar>",
     "<tide>",
     "<3",
+    "<no_tool>",
     "<low_tide>",
 ]
 DATA = ['[{"name": "tide", "at": 6}]', '{"name": "ls", "arguments": []}', '{"arguments": {}}', "a <function>"]
 CALL_TAGS = ["<tool_call >", "\n<TOOL_CALL>", "<|tool|", "<function_call>", "So <tool-call>"]
 MARKUP += CALL_TAGS
-MISSPELLED = ["<no_tool>", *(f"{tag}get_tide" for tag in CALL_TAGS)]
+MISSPELLED = [f"{tag}get_tide" for tag in CALL_TAGS]
 DISGUISED = [
     '<get_tide at="6">',
     '[{"name": "get_tide", "arguments": {}}]',

@@ -17,7 +17,7 @@ from shoal.model.text.chat_types import (
     check_places,
     is_read_anew,
 )
-from shoal.model.text.fields import Json, RequestError, check_fields, decode_body
+from shoal.model.text.fields import Json, RequestError, check_bounds, check_fields, decode_body
 from shoal.model.text.options import Options
 from shoal.model.text.thinking import BudgetTokens, with_plain_names
 
@@ -93,7 +93,13 @@ _COMPLETION_TYPES: dict[str, Any] = {
 
 
 def parse_request(body: bytes, kind: Kind) -> Request:
-    given = decode_body(body)
+    request = _parse_as_sent(decode_body(body), kind)
+    if request.extras.schema or request.extras.may_call:
+        check_bounds(body, "tools" if request.extras.may_call else "response_format")
+    return request
+
+
+def _parse_as_sent(given: Json, kind: Kind) -> Request:
     if kind != "response":
         return _parse(given, kind)
     try:
@@ -107,7 +113,7 @@ def parse_request(body: bytes, kind: Kind) -> Request:
 def parse_as_before(body: bytes, kind: Kind, revision: int = 0) -> Request:
     """As this revision read it. Those before 4 passed over some keys that are now heeded or refused."""
     if revision >= 4:
-        return parse_request(body, kind)
+        return _parse_as_sent(decode_body(body), kind)
     given = sent = decode_body(body)
     if kind == "response":
         given = as_chat_body(sent := heeded_before(given, revision))
@@ -193,12 +199,14 @@ def _prompts(prompt: str | list[Any]) -> list[str | list[int]]:
 def _extras(fields: Json) -> Extras:
     biases = {int(token): bias for token, bias in fields.get("logit_bias", {}).items() if bias}
     options = Options(logit_bias=tuple(sorted(biases.items())), logprobs=_logprobs(fields))
+    form = fields.get("response_format", ResponseFormat("text"))
     return Extras(
         options=with_options(options, {name: fields[name] for name in _OPTION_TYPES if name in fields}),
         n=fields.get("n", 1),
         echo=fields.get("echo", False),
         tools=_tools(fields),
-        schema=fields.get("response_format", ResponseFormat("text")).schema(),
+        schema=form.schema(),
+        schema_description=form.description(),
         variables=dict(sorted(fields.get("chat_template_kwargs", {}).items())) or None,
         continues=fields.get("continue_final_message", False),
         thinking_tokens=fields.get("thinking_token_budget"),

@@ -12,7 +12,6 @@ from shoal.engine.drafter import Guesser
 from shoal.engine.kv.sequence import Sequence
 from shoal.engine.link import Link
 from shoal.engine.version import Version
-from shoal.model.text.doubts import TakeBack
 from shoal.model.text.sampler import Sampler
 from shoal.model.trunk.forward import Hidden, KVCache
 from shoal.wire.chat_messages import Start, Started, Token, Waiting
@@ -110,11 +109,8 @@ class Chat:
             request.temperature,
             request.top_p,
             request.options,
-            most_tokens=None if request.may_go_on else self.most_tokens,
         )
-        self.sampler.doubts.shown = sequence.known
         self.listeners: dict[Recipient, int] = {}  # Each with the number of reply tokens that it has.
-        self.untold_taken_back = 0  # Tokens.
         self.unheard_since: float | None = None
 
         self.status = Status.OUTSIDE
@@ -124,8 +120,6 @@ class Chat:
         self.prefill_until = 0  # Passes before this position are the prompt's.
         self.feed_until = 0
         self.said_read = 0  # How far its listeners know it to be read.
-        self.made = 0  # How many tokens have passed their check, with those that its constraint holds.
-        self.wasted = 0  # Those that were taken back since one was last kept.
         self.waiting_for = ""  # A slice without a holder.
         self.fed = 0  # How many tokens have KV or a pass.
         self.passes: deque[Pass] = deque()  # In order, until they are checked.
@@ -142,11 +136,6 @@ class Chat:
     @property
     def sampled_all(self) -> bool:
         return bool(self.tape.picks) and (self.tape.sampled >= self.most_tokens or self._has_stopped)
-
-    @property
-    def is_over(self) -> bool:
-        """Whether it has sampled the reply's last token, and not just the last that fits here."""
-        return self.sampled_all and (self._has_stopped or not self.request.may_go_on)
 
     @property
     def _has_stopped(self) -> bool:
@@ -170,21 +159,13 @@ class Chat:
         for link, stream in self.listeners:
             link.send(message(stream))
 
-    def take_untold(self) -> int:
-        """The tokens that were computed in vain. The one listener that hears of them pays."""
-        untold, self.untold_taken_back = self.untold_taken_back, 0
-        return untold
-
     def say_started(self, read_tokens: int = 0) -> None:
         for place, (link, stream) in enumerate(self.listeners):
-            link.send(Started(stream, self.cached_tokens, place > 0, read_tokens, self.take_untold()))
+            link.send(Started(stream, self.cached_tokens, place > 0, read_tokens))
 
     def say_progress(self) -> None:
-        """So that a front can tell a slow prompt, or a reply in doubt, from one that stops its engines."""
-        reached = self.made + self.wasted
-        read_tokens = (
-            reached if reached > self.tape.checked else min(self.sequence.settled, self.prefill_until)
-        )
+        """So that a front can tell a slow prompt from one that stops its engines."""
+        read_tokens = min(self.sequence.settled, self.prefill_until)
         if read_tokens > self.said_read:
             self.said_read = read_tokens
             self.say_started(read_tokens)
@@ -201,7 +182,7 @@ class Chat:
         for listener, has in self.listeners.items():
             for at in range(has, released):
                 is_repeat = at < sequence.told
-                listener.link.send(Token(listener.stream, *picks[at], is_repeat, self.take_untold()))
+                listener.link.send(Token(listener.stream, *picks[at], is_repeat))
                 sequence.told = max(sequence.told, at + 1)
             self.listeners[listener] = max(has, released)
             if self.waiting_for:
@@ -228,7 +209,6 @@ class Pass(msgspec.Struct, eq=False):
     failed: bool = False  # Its grammar did. That counts only once the logits are checked.
     is_engines_fault: bool = False  # If it failed, then for another cause.
     refusal: str = ""  # Or because the schema refuses a value of the model's. It says which.
-    taken_back: TakeBack | None = None  # Or only because earlier tokens must go.
     live: bool = True
     # A pass may enter a layer only when the one before it has left that layer.
     previous: "Pass | None" = None

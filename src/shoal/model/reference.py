@@ -10,7 +10,6 @@ from shoal.model.expert_layers import ExpertLayers
 from shoal.model.experts import expert, expert_numpy, proof
 from shoal.model.experts.work import HEADER, SUMS, row_bytes
 from shoal.model.format import Model
-from shoal.model.text.doubts import TakeBack
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.reply import FinishReason
 from shoal.model.text.request import RequestError, Resolved
@@ -113,42 +112,26 @@ def generate(
     if resolved.seed is None:
         raise RequestError("the reference needs the request's 'seed'", "seed")
     sampling = resolved.seed, resolved.temperature, resolved.top_p, resolved.options.pack()
-    most_tokens = resolved.prompt_tokens + resolved.max_tokens
-    sampler = Sampler(vocabulary, len(resolved.prompt), *sampling, sample_numpy, most_tokens)
+    sampler = Sampler(vocabulary, len(resolved.prompt), *sampling, sample_numpy)
     picks, tokens, digest = _picks(resolved, sampler, logits_after), list(resolved.prompt), FIRST_DIGEST
     while transcript.finish_reason is None:
         pick = next(picks)
         tokens.append(pick.token)
         transcript.push(pick.token, pick.scores)
-        digest = pick.digest or digest
+        digest = pick.digest
     answer = transcript.answer(digest, 0)
     reply = tokens[resolved.prompt_tokens :]
     return Generated(reply, "".join(answer.pieces), answer.finish_reason, digest, answer)
 
 
 def _picks(resolved: Resolved, sampler: Sampler, logits_after: Logits) -> Iterator[Pick]:
-    """Each comes once it can't be taken back."""
-    sequence, first = list(resolved.prompt), len(resolved.prompt)
-    picks: list[Pick] = []
-    given, most_tokens = first, resolved.prompt_tokens + resolved.max_tokens
+    sequence, digest = list(resolved.prompt), FIRST_DIGEST
     while True:
-        known = sequence + sampler.dictated(len(sequence))[: most_tokens - len(sequence)][:-1]
-        for logits in logits_after(known, len(sequence) - 1):
-            try:
-                pick = sampler.pick(
-                    logits, sequence, len(sequence), picks[-1].digest if picks else FIRST_DIGEST
-                )
-            except TakeBack as taken:
-                sampler.doubts.take_back(taken)
-                del sequence[taken.position :], picks[taken.position - first :]
-                break
-            picks.append(pick)
+        for logits in logits_after(sequence + sampler.dictated(len(sequence))[:-1], len(sequence) - 1):
+            pick = sampler.pick(logits, sequence, len(sequence), digest)
             sequence.append(pick.token)
-        length = len(sequence)
-        is_over = length >= most_tokens or sampler.ends(sequence[-1], length - 1)
-        kept = length if is_over else sampler.doubts.kept(sequence, length)
-        yield from picks[given - first : kept - first]
-        given = max(given, kept)
+            digest = pick.digest
+            yield pick
 
 
 def run_experts(

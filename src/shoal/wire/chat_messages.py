@@ -11,7 +11,7 @@ from shoal.wire.peers import Message
 class Watch(Message):
     """Asks for a `Load` now, and a few times a second from then on. Engines ask each other too."""
 
-    gossip: bool = True  # Only fronts ask for these.
+    gossip: bool = msgspec.field(default=True, name="bulletins")  # Only fronts ask for these.
     takes_changes: bool = False
 
 
@@ -86,7 +86,7 @@ class Load(Message):
     fullness: list[float] = msgspec.field(default_factory=list)  # Of each layer's uplinks.
     dispatchers_busy: dict[str, float] = msgspec.field(default_factory=dict)  # Only the busiest.
     # For evening out the engines:
-    decode_s: float = 0.0  # What a reply's pass has lately taken.
+    decode_s: float = msgspec.field(default=0.0, name="stride_s")  # What a reply's pass has lately taken.
     is_slow: bool = False  # That is clearly longer than at other engines.
     share: float = 0.0  # Unused.
     revision: int = 0  # Of what requests come to.

@@ -311,7 +311,7 @@ class Admission:
 
     def _tokens_to_promise(self, chat: Chat) -> int:
         """Tokens that a constraint holds are lost when a chat waits again, so it must get beyond them."""
-        return min(chat.most_tokens, max(chat.sequence.known, chat.made) + self._rules.promised_tokens)
+        return min(chat.most_tokens, chat.sequence.known + self._rules.promised_tokens)
 
     def _time_s(self, queue: WaitingQueue, tokens: int) -> float:
         tokens_per_s = self._budget.fleet.tokens_per_s

@@ -199,13 +199,9 @@ class Chats:
     def on_grammar_failed(self, chat: Chat, now: float) -> None:
         last = chat.passes[0]
         self.output.release_all(chat, now)  # They may hold a stop string, which would end the reply first.
-        chat.untold_taken_back += max(last.end + 1 - chat.tape.checked, 0)
         cause = last.is_engines_fault, last.refusal
-        chat.say(lambda stream: Failed(stream, "grammar", 0.0, *cause, chat.take_untold()))
+        chat.say(lambda stream: Failed(stream, "grammar", 0.0, *cause))
         self._end(chat, now)
-
-    def on_cut_in_doubt(self, chat: Chat, now: float) -> None:
-        self._fail(chat, "outgrown", now)
 
     def on_late_drafts(self) -> None:
         self._wake()

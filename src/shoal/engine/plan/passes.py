@@ -22,8 +22,6 @@ from shoal.engine.run.batch import Batch
 from shoal.model.text.sampler import Pick
 from shoal.model.trunk.forward import PAGE_TOKENS
 
-DICTATED_A_PASS = 16
-
 
 class Events(Protocol):
     def on_checked(self, chat: Chat, now: float) -> None:
@@ -33,9 +31,6 @@ class Events(Protocol):
         """It has no memory for its next token, and no pass."""
 
     def on_grammar_failed(self, chat: Chat, now: float) -> None: ...
-
-    def on_cut_in_doubt(self, chat: Chat, now: float) -> None:
-        """Its last tokens are in doubt, and this engine can't hold the ones that would tell."""
 
     def on_late_drafts(self) -> None:
         """There is work to plan, though no message has come."""
@@ -149,18 +144,9 @@ class Passes:
             return
         chat.timing.decode_start = now, tape.sampled
         chat.timing.usual_decode_s = self._cadence.decode_s
-        if chat.sampler.doubts.dictation:
-            self._draft_dictated(chat)
-        elif self._drafting.is_wanted:
+        if self._drafting.is_wanted:
             self._drafting.ask(chat, partial(self._take_guesses, chat, tape.sampled), self._module, now)
         self._start_chain(chat)
-
-    def _draft_dictated(self, chat: Chat) -> None:
-        """A mended answer is known, so one pass takes several of its tokens."""
-        tape = chat.tape
-        known = chat.sampler.dictated(tape.sampled)[: min(DICTATED_A_PASS, chat.most_tokens - tape.sampled)]
-        if tape.sampled == tape.drafted and self._pages.promise(chat.sequence, tape.sampled + len(known)):
-            tape.tokens += known[:-1]
 
     def _take_guesses(self, chat: Chat, position: int, guesses: Sequence[Guess]) -> None:
         tape = chat.tape
@@ -244,20 +230,11 @@ class Passes:
         sequence, tape, passes = chat.sequence, chat.tape, chat.passes
         was_settled, was_checked = sequence.settled, tape.checked
         while passes and passes[0].finished_at is not None and not passes[0].jobs:
-            if passes[0].failed and (taken := passes[0].taken_back):
-                chat.sampler.doubts.take_back(taken)
-                chat.untold_taken_back += taken.wasted + 1  # The token before them is read again too.
-                chat.made, chat.wasted = taken.position, chat.wasted + passes.popleft().end - taken.position
-                self._cut_back(chat, taken.position - 1, taken.position)
-                self.moved.add(chat)
-            elif passes[0].failed:
+            if passes[0].failed:
                 self._events.on_grammar_failed(chat, now)
                 return
-            else:
-                kept = chat.made = passes.popleft().end + 1
-                if passes or not chat.is_over:
-                    kept = chat.sampler.doubts.kept(tape.tokens, kept)
-                sequence.settled, tape.checked = max(sequence.settled, kept - 1), max(tape.checked, kept)
+            end = passes.popleft().end
+            sequence.settled, tape.checked = max(sequence.settled, end), max(tape.checked, end + 1)
         self.work_tokens += sequence.settled - was_settled
         if was_settled < chat.feed_until:
             self.moved.add(chat)
@@ -265,12 +242,9 @@ class Passes:
             self._pages.prefixes.publish(sequence)
         self._reply(chat, now)
         if tape.checked > was_checked:
-            chat.wasted, chat.said_read = 0, min(chat.said_read, tape.checked)
             if not chat.request.is_batch:
                 self._time_checks(chat, tape.checked - max(was_checked, len(sequence.given)), now)
             self._events.on_checked(chat, now)
-        if tape.checked < tape.sampled and not passes and chat.sampled_all:
-            self._events.on_cut_in_doubt(chat, now)
 
     def _time_checks(self, chat: Chat, tokens: int, now: float) -> None:
         for _ in range(tokens):

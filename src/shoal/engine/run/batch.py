@@ -8,7 +8,6 @@ import msgspec
 
 from shoal.engine.chat import Pass
 from shoal.engine.drafts.multi_token import Chain, Lead, extend_chains, follow_passes
-from shoal.model.text.doubts import TakeBack
 from shoal.model.text.facts import ValueRefused
 from shoal.model.text.grammar import GrammarFailed
 from shoal.model.text.sampler import Pick
@@ -73,9 +72,6 @@ def _sample(sampling: Sampling, logits: Hidden, first: int) -> list[Pick]:
     for row, position in enumerate(range(pass_.end - pass_.scored + 1, pass_.end + 1), first):
         try:
             pick = sampler.pick(logits[row], tokens, position, digest)
-        except TakeBack as taken:
-            pass_.taken_back = None if picks else taken.with_traceback(None)
-            break
         except ValueRefused as refusal:
             pass_.refusal = "" if picks else str(refusal)
             break

@@ -44,6 +44,7 @@ class Extras(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     continues: bool = False  # The reply goes on from the last message.
     thinking_tokens: int | None = None
     verbosity: Verbosity | None = None  # Never "medium", which asks for nothing.
+    schema_description: str | None = None
 
     @property
     def may_call(self) -> bool:
@@ -137,6 +138,8 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
         if shown.tools and not self.revision:  # Nor was a function's namespace read before revision 1.
             functions = [replace(function, namespace=None) for function in shown.tools.functions]
             shown = replace(shown, tools=replace(shown.tools, functions=functions))
+        if self.revision < 6:  # Nor a format's description before revision 6.
+            shown = replace(shown, schema_description=None)
         extras = [] if shown == Extras() else [shown]
         return [
             messages,

@@ -129,11 +129,15 @@ ToolChoice = Literal["none", "auto", "required"] | NamedTool
 
 class _Schema(msgspec.Struct):
     schema: Json = {}
+    description: str | None = None
 
 
 class ResponseFormat(msgspec.Struct):
     type: Literal["text", "json_object", "json_schema"]
     json_schema: _Schema | None = None
+
+    def description(self) -> str | None:
+        return (self.json_schema.description or None) if self.json_schema else None
 
     def schema(self) -> Json | None:
         if self.type != "json_schema":

@@ -34,7 +34,10 @@ class Constraint(msgspec.Struct, frozen=True):
     key_order: list[str]
     dialect: Dialect
     markup: Markup
-    stops: list[str] = []  # After a whole value, these end the model's own answer.
+    stops: list[str] = []  # Any text may follow one of these after a whole value, since it is cut off.
+    blank_stops: list[str] = []  # Of white space and fences. After a whole value, they end the reply.
+    may_add_words: bool = True  # After a call.
+    is_loose: bool = True  # It takes the spellings of `reading`, and words around calls. Not so for a toy.
 
     @property
     def opening(self) -> str:
@@ -51,6 +54,17 @@ class Constraint(msgspec.Struct, frozen=True):
     @staticmethod
     def unpack(packed: str) -> "Constraint":
         return msgspec.json.decode(packed, type=Constraint)
+
+
+class Outline(msgspec.Struct, frozen=True):
+    """Of a packed `Constraint`, as much as its reply's reader needs. Its schemas may be large."""
+
+    content: tuple[msgspec.Raw, bool] | None
+    markup: Markup
+
+    @staticmethod
+    def unpack(packed: str) -> "Outline":
+        return msgspec.json.decode(packed, type=Outline)
 
 
 def key_order(shapes: Iterable[Shape]) -> list[str]:

@@ -22,6 +22,7 @@ MAX_SHOWN_LIMITS = 64  # Fields of one schema.
 _VERBOSITY = {"low": "Keep your answer short.", "high": "Give a long and detailed answer."}
 _LIMITED_NUMBER = re.compile(r"must be (?:an integer|a decimal number|one of \[-?[0-9])")
 _KEEP_NUMBERS = "Never change a number that the user gives, even if it does not fit."
+_IF_DONE = "If you need no further tool: "
 _PROBE = "probe_instructions"
 _EXAMPLE = "NAME", '{"PARAMETER": "VALUE"}'
 _NO_CALLS = "No tool can be called now. Answer the user in plain words."  # Or it claims to have acted.
@@ -66,14 +67,21 @@ def encode_conversation(
     at = systems[-1] if systems and dialect is BARE else 0
     if instructions or closing:
         messages = _with_instructions(messages, at, instructions + closing, text, variables)
-    if extras.schema is not None and not extras.may_call and messages[-1]["role"] == "user":
-        asked = _paragraphs(
-            [messages[-1]["content"], outline(extras.schema)], text
-        )  # It is heeded best here.
-        messages = [*messages[:-1], messages[-1] | {"content": asked}]
+    if extras.schema is not None and dialect is LISTED and not (extras.tools and extras.tools.is_required):
+        messages = _with_form_at_end(messages, outline(extras.schema), extras.may_call, text)
     if extras.continues:
         return encode_continued(text, messages, variables)
     return text.encode_chat(messages, **variables)
+
+
+def _with_form_at_end(messages: list[Message], form: str, may_call: bool, text: Text) -> list[Message]:
+    """Granite heeds it best there."""
+    last = messages[-1]
+    if last["role"] == "tool":
+        return [*messages, {"role": "system", "content": _IF_DONE * may_call + form}]
+    if last["role"] == "user" and not may_call:
+        return [*messages[:-1], last | {"content": _paragraphs([last["content"], form], text)}]
+    return messages
 
 
 def as_template_takes(messages: list[Message], text: Text) -> list[Message]:
@@ -102,6 +110,8 @@ def _about_schemas(extras: Extras) -> list[str]:
         if tools and function.name in tools.callable and (limits := _limits(function.parameters or {})):
             told.append(f"In a call of {function.name}: {limits}")
     if extras.schema is not None and not (tools and tools.is_required):
+        if extras.schema_description:
+            told.append(f"What the answer is to be: {extras.schema_description}")
         shown = _to_json(extras.schema)
         if extras.schema != {"type": "object"} and len(shown) <= MAX_SHOWN_SCHEMA:
             told.append(f"Answer with JSON that meets this schema: {shown}")

@@ -1,221 +1,186 @@
-"""A constraint never changes a fact. **Its grammar judges an answer, and never chooses a token of one.**
+"""A constraint never changes a fact. **Its grammar judges a reply, and forces only a fixed opening.**
 
-When the grammar refuses the model's likeliest token, the model finishes its answer by itself. That answer is
-the truth. The rest of the reply is built from it by `mending`, and dictated. If it can't be read, or if the
-grammar refuses what was built, the reply ends with `ValueRefused`.
+After that, each token is the model's own draw or its likeliest, or the reply ends with `ValueRefused`.
 """
 
 import codecs
 import re
-from collections.abc import Sequence
+from collections.abc import Collection
+from functools import cached_property
 
 from shoal.model.text.constraints import Constraint
-from shoal.model.text.cursor import Cursor
 from shoal.model.text.grammar import Allowed, Vocabulary
-from shoal.model.text.limits import Fields, ValueRefused, number_limits
-from shoal.model.text.markup import Splitter
-from shoal.model.text.mending import Mender, Unmendable, answer_start, no_call, rest_after
-from shoal.model.text.steps import Steps
+from shoal.model.text.limits import Fields, ValueRefused
+from shoal.model.text.markup import END_THINK
+from shoal.model.text.reading import Reading
+from shoal.model.text.stray_calls import REACH, ends_in_call
+from shoal.model.text.validity import Validity, has_long_steps
 
-__all__ = ["SHORT_STRING", "Facts", "ValueRefused"]
+__all__ = ["Facts", "ValueRefused"]
 
-SHORT_STRING = 100  # Bytes. A longer one is not held, so that it streams.
-_PADDING_TOKENS = 128  # So many blank ones in a row might never end.
-_SPACING_TOKENS = 4  # A stop string may be among those that the grammar has still allowed.
-_LONGEST_MARK = 100  # Characters, with a tool's name. A part of one can't be read, though the whole can.
+_NO_CALL = "what the model wrote is not a call, in its own format, of a tool that it may call"
+_NO_TOOLS_ARGUMENTS = "what the model wrote before a call's name suits no tool: it must be valid arguments"
+_UNWANTED_CALL = "the model wrote a call, though it may call no tool"
+_NO_ANSWER = "the model ended its reply in a thought, with no valid answer"
+_NO_TEXT = "the model wrote a special token, or bytes that are no text"
+_GAP_TOKENS = 16  # Enough for a closing fence and the white space around it.
+_GAP = " \t\r\n`"
 
 
-class _Reading:
+class _Tokens(Reading):
     """A reply so far."""
 
     def __init__(self, constraint: Constraint) -> None:
+        super().__init__(constraint.markup, constraint.content is not None)
         self.tokens: list[int] = []
-        self.splitter = Splitter(constraint.markup)
-        self.content = ""  # Only if a schema holds it.
-        self.names: list[str] = []
-        self.arguments: list[str] = []  # One for each name.
-        self._cursor = Cursor()  # In the last named call's arguments, or else in the content.
-        self._unnamed = "", Cursor()
-        self._has_json_content = constraint.content is not None
+        self.valid_values = 0  # So many of its whole values have passed their last check.
         self._decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
 
-    @property
-    def begun(self) -> bytes:
-        """Of a character that is not whole yet."""
-        return self._decoder.getstate()[0]
-
-    @property
-    def cursor(self) -> Cursor:
-        if (text := self.splitter.unnamed_arguments) is None:
-            return self._cursor
-        fed, cursor = self._unnamed if text.startswith(self._unnamed[0]) else ("", Cursor())
-        cursor.feed(text[len(fed) :])
-        self._unnamed = text, cursor
-        return cursor
-
-    def feed(self, spelling: bytes, is_last: bool = False) -> None:
-        parts = self.splitter.feed(self._decoder.decode(spelling))
-        for kind, text in parts + (self.splitter.finish() if is_last else []):
-            if kind == "call":
-                self._cursor = Cursor()
-                self.names.append(text)
-                self.arguments.append("")
-            elif kind == "arguments":
-                self._cursor.feed(text)
-                self.arguments[-1] += text
-            elif kind == "content" and self._has_json_content:
-                self.content += text
-                self._cursor.feed(text)
+    def feed_bytes(self, spelling: bytes) -> None:
+        self.feed(self._decoder.decode(spelling))
 
 
 class Facts:
     """Each answer follows from its arguments alone, so whoever takes a reply over gets the same."""
 
-    def __init__(self, vocabulary: Vocabulary, constraint: Constraint) -> None:
-        self._vocabulary, self._constraint = vocabulary, constraint
-        self._reading = _Reading(constraint)
-        shapes = constraint.tools | ({"": constraint.content} if constraint.content else {})
-        self._fields = {tool: Fields(shape.schema, tool) for tool, shape in shapes.items()}
-        self._mender = Mender(constraint, self._fields)
-        self._has_limited_strings = bool(re.search('"(?:pattern|format|maxLength|enum)"', constraint.pack()))
+    def __init__(self, vocabulary: Vocabulary, grammar: str, uncalled: Collection[str] = ()) -> None:
+        self._vocabulary, self._constraint = vocabulary, Constraint.unpack(grammar)
+        self._reading, self._has_long_steps = _Tokens(self._constraint), has_long_steps(grammar)
+        tools, content = self._constraint.tools, self._constraint.content
+        self._shapes = tools | ({"": content} if content else {})
+        self._known_tools = {*tools, *uncalled}
 
-    def is_in_answer(self, reply: list[int], token: int) -> bool:
-        """Whether this refused token belongs to JSON or to calls, and not to a thought or to free text."""
-        splitter, markup = self._read(reply).splitter, self._constraint.markup
-        if not self._fields or splitter.is_thinking:
-            return bool(self._fields) and token in self._vocabulary.model.manifest.stop_tokens
-        text = splitter.held + self._vocabulary.spell(token).decode(errors="replace")
-        opens_calls = any(mark in text for mark in markup.openers)
-        return not markup.calls_anywhere or splitter.has_reached_calls or opens_calls
+    def is_in_value(self, reply: list[int], drawn: int) -> bool:
+        """Whether another token in place of this one would change a number or a string that is under way."""
+        reading = self._read(reply)
+        cursor, tags = reading.cursor, reading.splitter.parameters
+        if cursor.state == "word" or (cursor.state == "string" and cursor.written != '"'):
+            return True
+        if tags and tags.state == "value" and reading.splitter.held.strip():
+            return True
+        return bool(self._shapes and re.search(rb"[-0-9]", self._vocabulary.spell(drawn)))
 
     def opening(self, reply: list[int], token: int, allowed: Allowed) -> int:
-        """A required call's opening is written for the model. This token stays if it keeps to that."""
-        if not (opening := self._constraint.opening.encode()):
-            return token
-        splitter, spell = self._read(reply).splitter, self._vocabulary.spell
+        """The next token of an opening that the request demands. This one stays if it keeps to that."""
+        constraint, reading = self._constraint, self._read(reply)
+        splitter, wanted = reading.splitter, self._vocabulary.spell(token)
         if splitter.is_thinking or splitter.calls or (allowed[token] and not splitter.has_reached_calls):
             return token
-        text = self._text(reply)
-        text = text[answer_start(text, self._constraint.markup) :]
-        for mark in self._constraint.markup.openers:
-            text = text.replace(mark, self._constraint.markup.openers[0])
-        shown = text.encode(errors="surrogateescape")
-        rest, wanted = rest_after(shown, opening), spell(token)
-        if not rest:
+        if constraint.content and constraint.tools:
+            has_begun = splitter.has_reached_calls or (reading.content + splitter.held).strip()
+            return token if has_begun or not self._bracket else self._vocabulary.first_token(self._bracket)
+        if not constraint.opening:
             return token
-        keeps_to_it = rest_after(wanted, rest) is not None or rest_after(rest, wanted) is not None
-        return token if allowed[token] and keeps_to_it else self._vocabulary.tokens_of(rest)[0]
+        shown = b"".join(map(self._vocabulary.spell, reply)).rpartition(END_THINK.encode())[2]
+        for mark in constraint.markup.openers:
+            shown = shown.replace(mark.encode(), constraint.markup.openers[0].encode())
+        if not (rest := _rest_after(shown, constraint.opening.encode())):
+            return token
+        keeps_to_it = _rest_after(wanted, rest) is not None or _rest_after(rest, wanted) is not None
+        return token if allowed[token] and keeps_to_it else self._vocabulary.first_token(rest)
 
-    def refusal_at(
-        self, allowed: Allowed, reply: list[int], token: int, tools: Sequence[str]
-    ) -> ValueRefused:
-        """For a token that the grammar refuses. `tools` has the tool of each call."""
-        reading, refused = self._up_to_refused(allowed, reply, token)
-        cursor, splitter = reading.cursor, reading.splitter
-        number = splitter.calls - (splitter.unnamed_arguments is None)
-        if (fields := self._fields.get(tools[max(number, 0)] if tools else "")) is None:
-            return no_call()
-        if (tags := splitter.parameters) and not tags.is_in_brackets:
-            return fields.refusal([] if tags.state in ("tag", "over") else [tags.key or ""])
-        if tools and not cursor.container and cursor.state == "after":
-            return no_call()
-        if (
-            refused[:1] in (b"]", b"}")
-            and "before" in cursor.state
-            and cursor.container
-            and cursor.container.commas
-        ):
-            return fields.refusal(cursor.path[:-1], "a list or an object with no comma at its end")
-        is_whole_token = refused == self._vocabulary.spell(token)
-        may_end = cursor.state != "word" or (is_whole_token and self._vocabulary.may_end_number(allowed))
-        is_between = cursor.state != "string" and may_end and refused[:1] in (b",", b"]", b"}")
-        is_unwanted = "key" in cursor.state or any(part.maxItems == 0 for part in fields.at(cursor.path[:-1]))
-        return fields.refusal(cursor.path[:-1] if is_between or is_unwanted else cursor.path)
+    def is_over(self, reply: list[int], refused: int) -> bool:
+        """Of a reply that may end here: whether the request has asked for nothing of what follows."""
+        constraint, splitter = self._constraint, self._read(reply).splitter
+        if splitter.calls:
+            return not constraint.is_parallel
+        before = b"".join(map(self._vocabulary.spell, reply[-_GAP_TOKENS:])).decode(errors="replace")
+        after = self._vocabulary.spell(refused).decode(errors="replace")
+        gap = before[len(before.rstrip(_GAP)) :] + after.removesuffix(after.lstrip(_GAP))
+        return any(stop in gap for stop in constraint.blank_stops)
 
-    def is_doomed(self, allowed: Allowed, reply: list[int], token: int) -> bool:
-        """No spelling can help if a string's character or end, a digit, or a further item is refused."""
-        reading, refused = self._up_to_refused(allowed, reply, token)
-        cursor = reading.cursor
-        if cursor.state == "string":
-            return refused[:1] >= b" " and not cursor.is_escaped
-        is_in_list = bool(cursor.container and cursor.container.is_list)
-        return (cursor.state == "word" and refused[:1].isdigit()) or (is_in_list and refused[:1] == b",")
+    def check(self, reply: list[int], token: int, is_end: bool) -> None:
+        """Of a token that the grammar allows. Each value is held to its schema once more when it is whole."""
+        if not (self._vocabulary.means_values or self._has_long_steps):
+            return
+        reading = self._read(reply if is_end else [*reply, token])
+        if is_end:
+            reading.finish()
+            self._reading = _Tokens(self._constraint)
+        values = list(zip(reading.names, reading.arguments, strict=True))
+        if self._constraint.content and not values:
+            values = [("", reading.content)]
+        elif self._vocabulary.means_values:
+            self._check_words(reading, is_end)
+        cursor, is_unnamed = reading.cursor, reading.splitter.unnamed_arguments is not None
+        is_whole = is_end or is_unnamed or (cursor.state == "after" and not cursor.container)
+        for tool, text in values[reading.valid_values : None if is_whole else -1]:
+            if not (shape := self._shapes.get(tool)):
+                raise ValueRefused(_NO_CALL)
+            Validity(shape, tool, self._vocabulary.means_values).check(text, self._has_long_steps)
+            reading.valid_values += 1
+        if is_end and self._constraint.opening and not values:
+            raise ValueRefused(_NO_ANSWER)
 
-    def tools_called(self, reply: list[int]) -> list[str] | None:
-        """None while the last call's name is yet to come."""
-        reading, tools = self._read(reply), list(self._constraint.tools)
-        if reading.splitter.unnamed_arguments is None:
-            return reading.names
-        return reading.names + tools if len(tools) == 1 else None
-
-    def has_stopped(self, reply: list[int]) -> bool:
-        """Whether a stop string has ended the model's own answer."""
-        has_stop = any(
-            stop in self._text(reply[-len(stop.encode()) - _SPACING_TOKENS :])
-            for stop in self._constraint.stops
-        )
-        return has_stop and self._mender.stop_in(self._text(reply)) is not None
-
-    def check_readable(self, reply: list[int]) -> None:
-        """Of an answer that the model is still writing, so that it does not go on in vain."""
-        if (
-            sum(self._vocabulary.spell(token).isspace() for token in reply[-_PADDING_TOKENS:])
-            == _PADDING_TOKENS
-        ):
-            raise ValueRefused("what the model wrote breaks the schema: it runs on in white space")
-        text = self._text(reply)
-        try:
-            self._mender.mend(text)
-        except Unmendable as error:
-            if error.at < len(text) - _LONGEST_MARK:
-                raise error.refusal from None
-
-    def mended(self, kept: list[int], own: list[int]) -> tuple[list[int], list[str]]:
-        """The tokens in place of those that ended the model's own answer, and the tool of each call."""
-        try:
-            text, tools = self._mender.mend(self._text(kept + own))
-        except Unmendable as error:
-            raise error.refusal from None
-        rest = rest_after(b"".join(map(self._vocabulary.spell, kept)), text.encode(errors="surrogateescape"))
-        # If its mending would change what is kept, the grammar says where the model's own text breaks it.
-        return own if rest is None else self._vocabulary.tokens_of(rest), tools
-
-    def limited_string(self, reply: list[int]) -> bytes:
-        """From its quote on, if the reply ends amid a string that a short one could break the limits of."""
-        if not self._has_limited_strings or (reading := self._read(reply)).cursor.state != "string":
-            return b""
-        called, cursor = self.tools_called(reply), reading.cursor
-        tools = self._constraint.tools if called is None else called[-1:] or [""]
-        for part in (part for tool in tools for part in self._fields[tool].at(cursor.path)):
-            if part.pattern or part.format or part.enum or 0 < (part.maxLength or 0) <= SHORT_STRING:
-                return cursor.written.encode() + reading.begun
-        return b""
-
-    def check_steps(self, reply: list[int]) -> None:
-        """Of a whole reply. Calls in an open thought show only once it has ended."""
-        reading = _Reading(self._constraint)
-        reading.feed(b"".join(map(self._vocabulary.spell, reply)), is_last=True)
-        for tool, text in list(zip(reading.names, reading.arguments, strict=True)) or [("", reading.content)]:
-            fields = self._fields.get(tool)
-            if fields and (path := Steps(fields.root).first_miss(text)) is not None:
-                raise fields.refusal(path, number_limits(fields.at(path)) or "simple enough to check")
-
-    def _up_to_refused(self, allowed: Allowed, reply: list[int], token: int) -> tuple[_Reading, bytes]:
-        """The reply before the token's first refused byte, and the token from there."""
+    def refusal_at(self, allowed: Allowed, reply: list[int], token: int) -> ValueRefused:
+        """For a token that the grammar refuses."""
         spelling, taken = self._vocabulary.spell(token), self._vocabulary.allowed_bytes(allowed, token)
-        reading = _Reading(self._constraint)
-        reading.feed(b"".join(map(self._vocabulary.spell, reply)) + spelling[:taken])
-        return reading, spelling[taken:]
+        reading, self._reading = self._read(reply), _Tokens(self._constraint)
+        reading.feed_bytes(spelling[:taken])
+        splitter, tools = reading.splitter, list(self._constraint.tools)
+        if splitter.is_thinking:
+            return ValueRefused(_NO_TEXT if spelling else _NO_ANSWER)
+        if not self._shapes:
+            return ValueRefused(_UNWANTED_CALL if b">" in spelling else _NO_TEXT)
+        if splitter.unnamed_arguments is not None:
+            if len(tools) > 1:
+                return ValueRefused(_NO_TOOLS_ARGUMENTS)
+            tool: str | None = tools[0]
+        else:
+            tool = reading.names[-1] if reading.names else None if splitter.has_reached_calls else ""
+        if tool is None or tool not in self._shapes:
+            return ValueRefused(_NO_CALL)
+        may_end_number = not taken and self._vocabulary.may_end_number(allowed)
+        return _refusal(Fields(self._shapes[tool].schema, tool), reading, spelling[taken:], may_end_number)
 
-    def _text(self, reply: list[int]) -> str:
-        """A token without text reads as a byte that no valid text has."""
-        spellings = (self._vocabulary.spell(token) or b"\xff" for token in reply)
-        return b"".join(spellings).decode(errors="surrogateescape")
+    def _check_words(self, reading: Reading, is_end: bool) -> None:
+        """No call, and no rest of one, may pass for content."""
+        if ends_in_call(reading.content + "\n" * is_end, self._known_tools):
+            raise ValueRefused(_NO_CALL if self._constraint.tools else _UNWANTED_CALL)
+        dialect = self._constraint.dialect
+        after = reading.content[max(reading.content_before_calls, len(reading.content) - REACH) :]
+        signs = {'"arguments"', '{"name"', *dialect.marks}.difference(dialect.openers)
+        if any(sign in after for sign in signs):
+            raise ValueRefused(_NO_CALL)
 
-    def _read(self, reply: list[int]) -> _Reading:
+    @cached_property
+    def _bracket(self) -> bytes:
+        kinds = Fields(self._shapes[""].schema).kinds()
+        return b"{" if "object" in kinds else b"[" if "array" in kinds else b""
+
+    def _read(self, reply: list[int]) -> _Tokens:
         if reply[: len(self._reading.tokens)] != self._reading.tokens:
-            self._reading = _Reading(self._constraint)
+            self._reading = _Tokens(self._constraint)
         new = reply[len(self._reading.tokens) :]
-        self._reading.feed(b"".join(map(self._vocabulary.spell, new)))
+        self._reading.feed_bytes(b"".join(map(self._vocabulary.spell, new)))
         self._reading.tokens += new
         return self._reading
+
+
+def _refusal(fields: Fields, reading: Reading, refused: bytes, may_end_number: bool) -> ValueRefused:
+    """It names the field in which the reading stands, or the list or object that can't go on so."""
+    cursor, tags = reading.cursor, reading.splitter.parameters
+    if tags and not tags.is_in_brackets:
+        return fields.refusal([] if tags.state in ("tag", "over") else [tags.key or ""])
+    if fields.tool and not cursor.container and cursor.state == "after":
+        return ValueRefused(_NO_CALL)
+    if not cursor.container and cursor.state == "after":
+        return fields.refusal([], "a single JSON value, with no other text")
+    if reading.is_after_comma and cursor.container:  # Unless a key follows, it is the value's, as in 1,250.
+        return fields.refusal(cursor.path[: -1 if cursor.container.is_list or refused[:1] == b'"' else None])
+    may_end = cursor.state != "string" and (cursor.state != "word" or may_end_number)
+    is_between = may_end and refused[:1] in (b",", b"]", b"}")
+    if cursor.state == "after" and cursor.written.startswith('"') and refused and not is_between:
+        return fields.refusal(cursor.path, "one value, whose own quotes are escaped")
+    is_unwanted = "key" in cursor.state or any(part.maxItems == 0 for part in fields.at(cursor.path[:-1]))
+    return fields.refusal(cursor.path[:-1] if is_between or is_unwanted else cursor.path)
+
+
+def _rest_after(shown: bytes, whole: bytes) -> bytes | None:
+    """None unless `whole` begins as `shown` does, but for white space."""
+    dense = b"".join(shown.split())
+    if not b"".join(whole.split()).startswith(dense):
+        return None
+    ends = [0, *(found.end() for found in re.finditer(rb"\S", whole))]
+    rest, blank = whole[ends[len(dense)] :], shown[len(shown.rstrip()) :]
+    return rest.removeprefix(blank) if rest.startswith(blank) else rest.lstrip()

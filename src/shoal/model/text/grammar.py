@@ -27,7 +27,6 @@ PATIENCE_S = 30.0  # For a process that neither answers nor runs into its limits
 Allowed = NDArray[np.bool_]
 
 _TAIL_TOKENS = 8
-_LONGEST_DICTATED = 40  # Bytes of one token.
 _BLANK_TOKENS = 3  # In a row: a line break, indentation and a space. More would be padding.
 _FIRST_KEY = re.compile(r'\{\s*"\Z')
 _OPEN_ESCAPE = re.compile(r"(?<!\\)(?:\\\\)*\\\Z")
@@ -66,7 +65,11 @@ class Vocabulary:
     def end_tokens(self, options: Options) -> list[int]:
         if options.ignore_eos:
             return []
-        return self._grammar_ends if options.grammar else self.model.manifest.stop_tokens
+        return (
+            [*self._grammar_ends, *options.stop_tokens]
+            if options.grammar
+            else self.model.manifest.stop_tokens
+        )
 
     def check(self, grammar: str) -> None:
         """May take seconds."""
@@ -78,7 +81,7 @@ class Vocabulary:
             raise BadInput(f"the schema is not supported: {failure.cause}") from None
 
     def plainest(self, allowed: Allowed, reply: list[int], refused: int) -> Allowed:
-        """For a model that is pushed: not on with a value that it had ended, nor to another character."""
+        """For a toy, which is pushed: not on with a value that it had ended, nor to another character."""
         starts, wanted = self._first_bytes, self.text.spell(refused)
         tail, escapes = self.text.show(reply[-_TAIL_TOKENS:]), starts == ord("\\")
         if tail[-1:].isdigit() and self.may_end_number(allowed):
@@ -97,14 +100,6 @@ class Vocabulary:
         plain = plain & allowed
         return plain if plain.any() else allowed
 
-    def starting(self, starts: list[bytes]) -> Allowed:
-        """The tokens that begin with one of these, after any white space."""
-        found = np.zeros(len(self._first_bytes), np.bool_)
-        for start in starts:
-            alike = self._by_first_byte.get(start[:1], [])
-            found[[token for token in alike if self.spell(token).lstrip().startswith(start)]] = True
-        return found
-
     def beginning_with(self, first_bytes: bytes) -> Allowed:
         return np.isin(self._first_bytes, list(first_bytes))
 
@@ -122,15 +117,10 @@ class Vocabulary:
                 count += 1
         return count
 
-    def tokens_of(self, text: bytes) -> list[int]:
-        """The longest that fits, each time. A tokenizer might normalize the text, or add a space."""
-        tokens, at = [], 0
-        while at < len(text):
-            starts = (text[at:end] for end in range(at + _LONGEST_DICTATED, at, -1))
-            spelling = next(start for start in starts if start in self._by_spelling)
-            tokens.append(self._by_spelling[spelling])
-            at += len(spelling)
-        return tokens
+    def first_token(self, text: bytes) -> int:
+        """The longest that fits. A tokenizer might normalize the text, or add a space."""
+        starts = (text[:end] for end in range(len(text), 0, -1))
+        return next(self._by_spelling[start] for start in starts if start in self._by_spelling)
 
     @cached_property
     def _by_spelling(self) -> dict[bytes, int]:
@@ -165,14 +155,6 @@ class Vocabulary:
         return np.array([self.text.spell(token).isspace() for token in range(len(self._first_bytes))])
 
     @cached_property
-    def _by_first_byte(self) -> dict[bytes, list[int]]:
-        """After any white space."""
-        found: dict[bytes, list[int]] = {}
-        for token in range(len(self._first_bytes)):
-            found.setdefault(self.spell(token).lstrip()[:1], []).append(token)
-        return found
-
-    @cached_property
     def _by_head(self) -> dict[bytes, list[int]]:
         """The tokens that hold a quote, by what comes before it."""
         found: dict[bytes, list[int]] = {}
@@ -192,7 +174,7 @@ class Follower:
 
     def __init__(self, vocabulary: Vocabulary, options: Options) -> None:
         self._parsers, self._grammar = vocabulary.parsers, options.grammar
-        self._ends = set(vocabulary.end_tokens(options))
+        self._ends = vocabulary.end_tokens(options)
         self._size = vocabulary.model.manifest.architecture.vocab
         self._lock = threading.Lock()
         self._line: Line | None = None
@@ -215,8 +197,8 @@ class Follower:
             self._lock.release()
 
     def allowed_after(self, reply: list[int]) -> Allowed | None:
-        """None if the reply has left the grammar, as only a wrong draft or a look ahead can."""
-        if not self._ends.isdisjoint(reply):
+        """None if the reply has left the grammar, as a wrong draft can."""
+        if not set(self._ends).isdisjoint(reply):
             return None
         with self._lock:
             while not self._advance(reply, len(reply)):
@@ -229,10 +211,12 @@ class Follower:
             raise ParsersLost
         if mask.failure:
             raise GrammarFailed(mask.failure)
+        if not mask.bits:
+            return None
         packed = np.frombuffer(mask.bits, np.uint8)
-        return (
-            np.unpackbits(packed, count=self._size, bitorder="little").view(np.bool_) if mask.bits else None
-        )
+        allowed = np.unpackbits(packed, count=self._size, bitorder="little").view(np.bool_)
+        allowed[self._ends] = allowed[self._ends[:1]]
+        return allowed
 
     @property
     def _missing(self) -> int:

@@ -1,33 +1,35 @@
 """A schema's limits on each field, in words: for the prompt, and for the error if the model breaks one."""
 
 import contextlib
+import itertools
 import json
 import re
 from collections import deque
 from collections.abc import Iterable, Iterator
-from typing import NamedTuple, get_args
+from typing import get_args
 
 from msgspec import UNSET
 
 from shoal.model.text.cursor import Path
 from shoal.model.text.fields import Json
 from shoal.model.text.parsing.rules import Rules, TooIntricate
-from shoal.model.text.parsing.schemas import Document, Keywords, Kind, Schema, constants, kind_of, kinds
+from shoal.model.text.parsing.schemas import Case, Document, Keywords, Kind, Schema, constants, kind_of, kinds
 from shoal.model.text.parsing.strings import FORMATS
 
 _CHARACTERS_A_WORD = 14  # English has about 6, and a model overshoots.
 _SHORTEST_PROSE = 30  # Characters.
 _FORMAT_HINTS = {
     "date": "YYYY-MM-DD",
-    "time": "hh:mm:ssZ",
-    "date-time": "YYYY-MM-DDThh:mm:ssZ",
+    "time": "hh:mm:ssZ, or with an offset for the Z",
+    "date-time": "YYYY-MM-DDThh:mm:ssZ, or with an offset for the Z",
     "uri": "a full address, such as https://...",
     "duration": "in ISO 8601, such as PT1H30M",
 }
 # Patterns that a model heeds far better in words (journal/values-are-the-models.md).
 _LETTER_CODE = re.compile(r"\^\[(A-Z|a-z)\]\{([23])\}\$")
 _DIGIT_CODE = re.compile(r"\^(?:\\d|\[0-9\])\{([0-9]+)\}\$")
-_CLOCKS = r"^\d{2}:\d{2}$", r"^\d\d:\d\d$", r"^([01]\d|2[0-3]):[0-5]\d$"
+_CLOCK = r"^([01]\d|2[0-3]):[0-5]\d$"
+_PAIRS_OF_DIGITS = r"^\d{2}:\d{2}$", r"^\d\d:\d\d$"
 _COLOUR = re.compile(r"\^#\[(?:0-9|a-f|A-F){3}\]\{6\}\$")
 _KIND_NAMES = {"string": "a string", "array": "a list", "object": "an object"}
 _ONLY_JSON = "Write only JSON, and no other text."
@@ -40,23 +42,17 @@ _FORMS = {
 }
 _LONGEST_LIMIT = 300  # Characters. An enum or a pattern may have far more.
 _LONGEST_NAME = 200
+_MOST_KEYS = 400  # Of one object, that are looked at for sentences.
+MOST_STEPS = 5000  # Of one look at a schema. It runs in an engine's or a front's own thread.
 
 
 class ValueRefused(Exception):
     """Its message names the field and its limits, and quotes no value."""
 
 
-class Keys(NamedTuple):
-    """Of an object, whichever of its choices is taken."""
-
-    listed: set[str]
-    required: dict[str, int]  # Each with its place among them.
-    invites_others: bool  # As a map does.
-
-
 class Fields(Document):
     def __init__(self, root: Json, tool: str = "") -> None:
-        super().__init__(root, False, Rules())
+        super().__init__(root, False, Rules(MOST_STEPS))
         self.tool = tool  # Empty for a response's schema.
 
     def at(self, path: Path) -> list[Keywords]:
@@ -65,7 +61,7 @@ class Fields(Document):
 
     def along(self, path: Path) -> list[list[Keywords]]:
         """The same for each value on the way there, from the whole answer on."""
-        self._rules = Rules()  # Each look has the same budget, so that none depends on those before.
+        self._rules = Rules(MOST_STEPS)  # So that no look depends on those before.
         with contextlib.suppress(TooIntricate):
             levels = [self._parts([self.root])]
             for step in path:
@@ -73,22 +69,11 @@ class Fields(Document):
             return levels
         return [[]]
 
-    def keys(self, path: Path) -> Keys:
-        parts = self.at(path)
-        required = {key: at for part in parts for at, key in enumerate(part.required)}
-        listed = {key for part in parts for key, schema in part.properties.items() if schema is not False}
-        is_map = any(
-            part.patternProperties or part.additionalProperties not in (UNSET, False) for part in parts
-        )
-        return Keys(listed | required.keys(), required, is_map)
-
-    def kinds(self, path: Path) -> set[Kind]:
-        """The types that this value may have, whichever choices are taken."""
-        outer = self.at(path[:-1])
-        schemas = [each for part in outer for each in _within(part, path[-1])] if path else [self.root]
+    def kinds(self) -> set[Kind]:
+        """The types that the whole answer may have, whichever choices are taken."""
         found: set[Kind] = set()
         with contextlib.suppress(TooIntricate):
-            for case in (case for each in schemas if each is not UNSET for case in self.cases([each])):
+            for case in self.cases([self.root]):
                 listed = constants(case)
                 found.update(kinds(case) if listed is None else map(kind_of, listed.values()))
         return found or set(get_args(Kind))
@@ -114,26 +99,42 @@ class Fields(Document):
         return ValueRefused(f"what the model wrote for {field}{call} breaks the schema: it must be {limits}")
 
     def sentences(self) -> Iterator[str]:
-        """One for each limited field. A small model heeds them better than the schema's keywords."""
-        seen: set[int] = set()
-        unseen = deque([("The answer", self.root)])
+        """One for each limited field. A small model heeds them better than the schema's keywords.
+
+        Each is true of every valid answer. So nothing is said of a field in one of several kinds of object.
+        """
+        fields = list(self._fields())
+        inner_keys = {key for path, _ in fields for key in path[1:]}
+        for path, cases in fields:
+            if sum(len(str(step)) for step in path) <= _LONGEST_NAME and (
+                limits := _limits_of_choices(cases)
+            ):
+                place = "The top-level " if len(path) == 1 and path[0] != 0 and path[0] in inner_keys else ""
+                yield f"{place}{_name(path)} must be {limits}."
+
+    def _fields(self) -> Iterator[tuple[Path, list[Case]]]:
+        """From the outermost on, while the budget lasts. In a path, 0 stands for every item."""
+        unseen: deque[tuple[Path, list[Schema], set[int]]] = deque([([], [self.root], set())])
         with contextlib.suppress(TooIntricate):
             while unseen:
-                name, schema = unseen.popleft()
-                parts = self._parts([schema])
-                numbers = number_limits([part for part in parts if _bounds(part) and not part.enum])
-                strings = _joined(_code(part) or _string(part) for part in parts if part.enum is None)
-                listed = enum_limits(parts)
-                limits = " or ".join(filter(None, [listed, numbers, strings, list_limits(parts)]))
-                if limits and len(listed) <= _LONGEST_LIMIT:  # A part of an enum would mislead.
-                    may_be_null = any("null" in _types(part) for part in parts)
-                    hint = next(filter(None, map(_hint, parts)), "")
-                    yield f"{name} must be {limits}{hint}{', or null' if may_be_null else ''}."
-                for part in parts:
-                    if id(part) not in seen:
-                        seen.add(id(part))
-                        unseen += ((_to_json(key), inner) for key, inner in part.properties.items())
-                        unseen.append((f"Each item of {name}", part.items))
+                path, schemas, outer = unseen.popleft()
+                self._rules.spend(len(path))
+                cases, own = self.cases(schemas), set(map(id, schemas))
+                yield path, cases
+                for step, inner in () if own <= outer else self._inner_fields(cases):
+                    self._rules.spend()
+                    unseen.append(([*path, step], inner, outer | own))
+
+    def _inner_fields(self, cases: list[Case]) -> Iterator[tuple[str | int, list[Schema]]]:
+        objects, lists = ([case for case in cases if kind in kinds(case)] for kind in ("object", "array"))
+        if len(objects) == 1:
+            keys = itertools.chain.from_iterable(part.properties for part in objects[0])
+            for key in dict.fromkeys(itertools.islice(keys, _MOST_KEYS)):
+                self._rules.spend(len(objects[0]))
+                yield key, [part.properties[key] for part in objects[0] if key in part.properties]
+        if len(lists) == 1 and not any(part.prefixItems for part in lists[0]):
+            items = [part.items for part in lists[0] if part.items is not UNSET]
+            yield from [(0, items)] if items else []
 
     def _parts(self, schemas: Iterable[Schema]) -> list[Keywords]:
         found: dict[int, Keywords] = {}
@@ -150,14 +151,56 @@ class Fields(Document):
 def outline(schema: Json) -> str:
     """Without it, a small model begins with prose or a bare value, or puts an object around a list."""
     fields, required = schema.get("properties"), schema.get("required")
-    kinds = sorted(Fields(schema).kinds([]))
+    kinds = sorted(Fields(schema).kinds())
+    is_map = schema.get("additionalProperties") or schema.get("patternProperties")
+    has_all_keys = not is_map and schema.keys().isdisjoint(
+        {"$ref", "allOf", "anyOf", "oneOf", "minProperties"}
+    )
     if fields and isinstance(fields, dict) and isinstance(required, list) and kinds == ["object"]:
         form = ", ".join(f"{_to_json(key)}: ..." for key in fields)
-        if len(form) <= _LONGEST_LIMIT and all(key in required for key in fields):
+        if has_all_keys and len(form) <= _LONGEST_LIMIT and sorted(fields) == sorted(map(str, required)):
             return f"Answer in this form: {{{form}}}"
-    if "object" in kinds and (fields or len(kinds) == 1):
-        return _FORMS["object"]
-    return _FORMS[kinds[-1]] if len(set(kinds) - {"integer"}) <= 1 and kinds != ["null"] else _ONLY_JSON
+    return (
+        _FORMS.get(kinds[0], _ONLY_JSON) if len(kinds) == 1 or kinds == ["integer", "number"] else _ONLY_JSON
+    )
+
+
+def _name(path: Path) -> str:
+    if path[-1:] == [0]:
+        outer = _name(path[:-1])
+        return f"Each item of {outer[0].lower()}{outer[1:]}"
+    steps = "".join("[]" if step == 0 else f".{step}" for step in path)
+    return _to_json(steps.removeprefix(".")) if path else "The answer"
+
+
+def _limits_of_choices(cases: list[Case]) -> str:
+    """Empty if a choice has none, or if they take too many words. A part of them would mislead."""
+    choices = dict.fromkeys(words for case in cases for words in _limits_by_kind(case))
+    limits = " or ".join(words for words in choices if words != "null")
+    if "" in choices or not 0 < len(limits) <= _LONGEST_LIMIT:
+        return ""
+    return f"{limits}, or null" if "null" in choices else limits
+
+
+def _limits_by_kind(case: Case) -> Iterator[str]:
+    if (listed := constants(case)) is not None:
+        is_short = sum(map(len, listed)) <= _LONGEST_LIMIT
+        yield f"one of {_to_json(list(listed.values()))}" if listed and is_short else ""
+        return
+    allowed = kinds(case)
+    for kind in allowed:
+        if kind == "string":
+            limits = _all_of(_code(part) or _string(part) for part in case)
+            yield limits and limits + next(filter(None, map(_hint, case)), "")
+        elif kind in ("integer", "number"):
+            bounds = _all_of(map(_bounds, case))
+            yield bounds and f"{'a decimal number' if 'number' in allowed else 'an integer'} {bounds}"
+        else:
+            yield _all_of(map(_list, case)) if kind == "array" else "null" if kind == "null" else ""
+
+
+def _all_of(limits: Iterable[str]) -> str:
+    return " and ".join(dict.fromkeys(filter(None, limits)))
 
 
 def _within(part: Keywords, step: str | int) -> list[Schema]:
@@ -212,9 +255,9 @@ def _number(part: Keywords) -> str:
 def _bounds(part: Keywords) -> str:
     low, high = part.minimum, part.maximum
     words = []
-    if part.exclusiveMinimum is not False:
+    if part.exclusiveMinimum is not False and (low is not None or part.exclusiveMinimum is not True):
         words.append(f"above {low if part.exclusiveMinimum is True else part.exclusiveMinimum}")
-    if part.exclusiveMaximum is not False:
+    if part.exclusiveMaximum is not False and (high is not None or part.exclusiveMaximum is not True):
         words.append(f"below {high if part.exclusiveMaximum is True else part.exclusiveMaximum}")
     if low is not None and high is not None:
         words.append(f"from {low} to {high}")
@@ -232,12 +275,14 @@ def _string(part: Keywords) -> str:
 
 def _code(part: Keywords) -> str:
     if letters := _LETTER_CODE.fullmatch(part.pattern or ""):
-        case = "capitals" if letters[1] == "A-Z" else "lowercase"
-        return f"the standard {letters[2]}-letter abbreviation in {case}, and never a full name"
-    if (part.pattern or "").replace("[0-9]", r"\d") in _CLOCKS:
+        case = "capital" if letters[1] == "A-Z" else "lowercase"
+        return f"a code of exactly {letters[2]} {case} letters, and never a longer name"
+    if (pattern := (part.pattern or "").replace("[0-9]", r"\d")) == _CLOCK:
         return "a zero-padded 24-hour time"
+    if pattern in _PAIRS_OF_DIGITS:
+        return "two digits, a colon and two digits, zero-padded"
     if _COLOUR.fullmatch(part.pattern or ""):
-        return "a hex colour code"
+        return "a hex code: # and six hex digits"
     digits = _DIGIT_CODE.fullmatch(part.pattern or "")
     return f"exactly {digits[1]} digits, and nothing else" if digits else ""
 
@@ -276,10 +321,6 @@ def _count(least: int, most: int | None, unit: str) -> str:
     if least == most:
         return f"of {most} {unit}"
     return f"of {least} to {most} {unit}" if least else f"of at most {most} {unit}"
-
-
-def _has_parts(part: Keywords) -> bool:
-    return bool(part.ref or part.allOf or part.anyOf or part.oneOf)
 
 
 def _types(part: Keywords) -> list[str]:

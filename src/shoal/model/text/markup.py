@@ -1,7 +1,7 @@
 """Splits a reply's text, as it comes, into thinking, content and calls of tools."""
 
 import re
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -25,7 +25,17 @@ _CALL_HEADS = {
 # In JSON, the arguments may come first. In answers of before revision 6, they may then come again.
 _EARLY_ARGUMENTS = re.compile(r'\{\s*"arguments"\s*:\s*(?=\{)')
 _LATE_NAME = re.compile(r'\s*,\s*"name"\s*:\s*"([^"]+)"\s*(?:(\})|,\s*"arguments"\s*:(?=[\s{]))')
-_NO_CALL = re.compile(r"\s*[^\s{[<]")  # After an opener.
+XML_TAG = re.compile(r"</?\w+>")  # Words may name such an opener.
+# After an opener, for the grammar too: what shows that it was only named, and an empty list of calls.
+NO_CALL = r"[ \t\r\n]*([^ \t\r\n{\[<]|<\/)"
+NO_CALLS = r"[ \t\r\n]*\[[ \t\r\n]*\]"
+_NO_CALL, _NO_CALLS = re.compile(NO_CALL), re.compile(NO_CALLS)
+_UNDECIDED = re.compile(r"[ \t\r\n]*(<|\[[ \t\r\n]*)?")
+# From a call's arguments to the end of its group of calls, in any format.
+_END_OF_CALLS = re.compile(
+    r"[\s}`]*+(?:(?:<｜tool▁call▁end｜>|<\|tool_call_end\|>)\s*)?"
+    r"(?:\]|</tool_call>|<｜tool▁calls▁end｜>|<\|tool_calls_section_end\|>)"
+)
 
 
 class Markup(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -33,7 +43,9 @@ class Markup(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     thinking: Literal["no", "may", "begun"] = "no"  # "begun": the prompt ends with the opening mark.
     openers: tuple[str, ...] = ()  # Any of these begins the calls.
-    calls_anywhere: bool = False  # Otherwise they can only stand in place of the content.
+    # Otherwise they can only stand before the content. A stored answer has "among words" if releases before
+    # revision 6 would split it otherwise. They can't read that, and so give no second answer.
+    calls_anywhere: bool | Literal["among words"] = False
     style: CallStyle = "json"
     is_mid_thought: bool = False  # The thinking that has begun has words already.
     may_draft_calls: bool = False  # In its thinking. Answers of before revision 2 were split without.
@@ -59,6 +71,7 @@ class Splitter:
         self.calls = 0
         self.content_span = 0, 0  # Where in the text the content so far stands.
         self.parameters: ParameterReader | None = None  # Of the last call, in the style "xml".
+        self.is_among_words = False  # As in `Markup.calls_anywhere`.
         self._fed = 0
         self._markup = markup
         self._held = ""
@@ -67,9 +80,6 @@ class Splitter:
         # White space after a mark is dropped.
         self._trims = markup.thinking == "begun" and not markup.is_mid_thought
         self._depth, self._in_string, self._escaped = 0, False, False
-        self._ways_to_calls = dict.fromkeys(
-            markup.openers if markup.calls_anywhere else (), Splitter._before_call
-        )
         first = {
             "no": Splitter._before_content,
             "may": Splitter._before_thinking,
@@ -91,6 +101,10 @@ class Splitter:
         return self._state in (Splitter._thinking, Splitter._only_thinking)
 
     @property
+    def is_at_content(self) -> bool:
+        return not (self.is_thinking or self.has_reached_calls)
+
+    @property
     def has_reached_calls(self) -> bool:
         return self._state in (
             Splitter._before_call,
@@ -103,9 +117,9 @@ class Splitter:
     def feed(self, text: str) -> list[TextPart]:
         self._held, self._fed = self._held + text, self._fed + len(text)
         parts: list[TextPart] = []
-        state = None
-        while state != self._state:
-            state = self._state
+        state, left = None, 0
+        while (state, left) != (self._state, len(self._held)):
+            state, left = self._state, len(self._held)
             if self._trims:
                 self._held = self._held.lstrip()
                 self._trims = not self._held
@@ -122,32 +136,37 @@ class Splitter:
 
     def _thinking(self) -> Iterator[TextPart]:
         """A thought may name or draft a call. It is one only if the reply ends there."""
-        held, openers = self._held, self._ways_to_calls
-        may_draft = self._markup.may_draft_calls
-        at, opener = min(((held.index(mark), mark) for mark in openers if mark in held), default=(0, ""))
-        is_no_call = END_THINK in held or self._is_cut or (opener and _NO_CALL.match(held, at + len(opener)))
-        if may_draft and is_no_call:
+        markup = self._markup
+        if markup.may_draft_calls and (END_THINK in self._held or self._is_cut):
             self._state = Splitter._only_thinking
-        elif may_draft and opener and not self._is_over:
-            yield TextPart("reasoning", self._take(len(held[:at].rstrip())))
-        else:
-            yield TextPart("reasoning", self._text_until({END_THINK: Splitter._before_content, **openers}))
+            return
+        openers = markup.openers if markup.calls_anywhere or markup.may_draft_calls else ()
+        yield TextPart("reasoning", self._text_until([END_THINK, *openers]))
 
     def _only_thinking(self) -> Iterator[TextPart]:
-        yield TextPart("reasoning", self._text_until({END_THINK: Splitter._before_content}))
+        yield TextPart("reasoning", self._text_until([END_THINK]))
 
     def _before_content(self) -> Iterator[TextPart]:
-        self._branch(self._markup.openers, Splitter._before_call, Splitter._content)
+        if self._markup.calls_anywhere:
+            self._state = Splitter._content
+        else:
+            self._branch(self._markup.openers, Splitter._before_call, Splitter._content)
         yield from ()
 
     def _content(self) -> Iterator[TextPart]:
-        at, text = self._fed - len(self._held), self._text_until(self._ways_to_calls)
+        openers = self._markup.openers if self._markup.calls_anywhere or self.calls else ()
+        at, text = self._fed - len(self._held), self._text_until(openers)
         if text:
+            self.is_among_words |= self.calls > 0
             start, end = self.content_span
             self.content_span = start if end else at, at + len(text)
         yield TextPart("content", text)
 
     def _before_call(self) -> Iterator[TextPart]:
+        if self.calls and (end := _END_OF_CALLS.match(self._held)):
+            self._held, self._state = self._held[end.end() :], Splitter._content
+            self._trims = not self.content_span[1]
+            return
         head, early = _CALL_HEADS[self._markup.style].search(self._held), _EARLY_ARGUMENTS.search(self._held)
         if early and not (head and head.start() < early.start()):
             self._held, self._state, self._early = self._held[early.end() :], Splitter._early_arguments, ""
@@ -205,20 +224,42 @@ class Splitter:
         elif self._is_over or not any(mark.startswith(start) for mark in marks):
             self._state = unmarked
 
-    def _text_until(self, exits: Mapping[str, _State]) -> str:
+    def _text_until(self, exits: Sequence[str]) -> str:
         held = self._held
         if found := [(held.index(mark), mark) for mark in exits if mark in held]:
-            at, mark = min(found)
-            self._held, self._state, self._trims = held[at + len(mark) :], exits[mark], True
-            return held[:at].rstrip()
+            return self._text_before(*min(found))
         if self._is_cut and self._markup.drops_cut_mark and END_THINK in exits:
             thought, opening, rest = held.rpartition("<")
             self._held = thought.rstrip() if opening and END_THINK.startswith(opening + rest) else held
-        if self._is_over or not exits:
+        # After a call, white space and the part of a mark that a cut leaves are no content.
+        if (self._is_over and not self.calls) or not exits:
             return self._take(len(held))
         tails = range(max(len(held) - max(map(len, exits)), 0), len(held) + 1)
         end = next(at for at in tails if any(mark.startswith(held[at:]) for mark in exits))
         return self._take(len(held[:end].rstrip()))
+
+    def _text_before(self, at: int, mark: str) -> str:
+        """An opener is passed only once it is known whether calls follow. Otherwise it is text."""
+        held, end = self._held, at + len(mark)
+        if mark == END_THINK:
+            self._state, self._trims = Splitter._before_content, True
+        elif empty := _NO_CALLS.match(held, end):
+            end, self.is_among_words = empty.end(), True
+        elif XML_TAG.fullmatch(mark) and (_NO_CALL.match(held, end) or self._ends_with_words(end)):
+            self.is_among_words = True
+            return self._take(end)
+        elif not self._is_over and (
+            _UNDECIDED.fullmatch(held, end) or (self.is_thinking and self._markup.may_draft_calls)
+        ):
+            return self._take(len(held[:at].rstrip()))
+        else:
+            self.is_among_words |= self.is_thinking and not self._markup.calls_anywhere
+            self._state, self._trims = Splitter._before_call, True
+        self._held = held[end:]
+        return held[:at].rstrip()
+
+    def _ends_with_words(self, end: int) -> bool:
+        return self._is_over and not (self._is_cut or self.calls or self._held[end:].strip())
 
     def _take(self, count: int) -> str:
         taken, self._held = self._held[:count], self._held[count:]

@@ -18,6 +18,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     dictated: tuple[int, ...] = ()  # They follow the prompt, and are only scored. The reply comes after.
     uncalled: tuple[str, ...] = ()  # The tools that the model knows of, if it may call none.
     thinking_budget: ThinkingBudget | None = None
+    stop_tokens: tuple[int, ...] = ()  # The request's. Under a grammar they count as the model's own.
 
     def pack(self) -> bytes:
         return b"" if self == PLAIN else msgspec.msgpack.encode(self)

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from typing import Literal
 
 from shoal.model.text.markup import NO_MARKUP, Markup, Splitter, TextPart
+from shoal.model.text.reading import Reading
 
 FinishReason = Literal["stop", "length"]
 
@@ -19,8 +20,9 @@ class Reply:
         stop: list[str],
         max_tokens: int,
         markup: Markup = NO_MARKUP,
+        reading: Reading | None = None,
     ) -> None:
-        self.text = ""
+        self.text, self._reading = "", reading
         self.finish_reason: FinishReason | None = None
         self.span = 0, 0  # Of the characters that the last token has a part in, held back or not.
         self._characters = 0
@@ -40,6 +42,8 @@ class Reply:
             self.finish_reason = "stop" if stopped else "length"
         spelling = b"" if stopped else self._spell(token)
         new = self._decoder.decode(spelling, self.finish_reason is not None)
+        if self._reading:
+            new = self._reading.feed(new) + (self._reading.finish() if self.finish_reason else "")
         start, self._characters = self._characters, self._characters + len(new)
         self.span = start, self._characters + bool(self._decoder.getstate()[0]) if spelling else start
         if self._stop:

@@ -16,8 +16,9 @@ from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.markup import END_THINK, NO_MARKUP, THINK, Markup
 from shoal.model.text.options import PLAIN, Options
 from shoal.model.text.parsing.parameters import parameter_kinds
+from shoal.model.text.parsing.rules import Rules
 from shoal.model.text.probes import refusal_by_template
-from shoal.model.text.stops import check_stops, is_plain_text
+from shoal.model.text.stops import check_stops, is_plain_text, stop_tokens
 from shoal.model.text.switches import is_passed_as_sent, template_variables
 from shoal.model.text.template import variables_taken
 from shoal.model.text.thinking import EFFORT_BUDGETS, ThinkingBudget
@@ -85,9 +86,16 @@ def resolve(
     if content or _watches_calls(request):
         is_parallel, dialect = bool(extras.tools and extras.tools.is_parallel), dialect_of(text.chat_template)
         # A plain prompt is a document, which goes on after its answer.
-        stops = request.stop + ([] if request.messages else ["\n\n"]) if content else []
-        constraint = Constraint(content, tools, is_parallel, order, dialect, markup, stops)
-        options = replace(options, grammar=constraint.pack(), uncalled=_uncalled(request))
+        blank_stops = [stop for stop in request.stop if "`" in stop] + ([] if request.messages else ["\n\n"])
+        constraint = Constraint(
+            *(content, tools, is_parallel, order, dialect, markup),
+            stops=[stop for stop in request.stop if content and stop not in blank_stops],
+            blank_stops=blank_stops if content else [],
+            may_add_words=extras.schema is None,
+            is_loose=bool(model.manifest.stop_tokens),
+        )
+        ends = tuple(stop_tokens(request.stop, text))
+        options = replace(options, grammar=constraint.pack(), uncalled=_uncalled(request), stop_tokens=ends)
     characters = 0
     if not request.messages and (extras.echo or options.logprobs is not None):
         shown = given if isinstance(given, str) else text.show(prompt)
@@ -129,6 +137,8 @@ def lowest_revision(request: Request, text: Text) -> int:
     has_tools = request.offers_tools or request.has_used_tools or "tool_choice" in request.given
     if has_tools or extras.schema is not None:
         return _REVISION_OF_GRAMMARS
+    if text.may_escape_shield(request.messages, extras.variables or {}):
+        return 6
     if request.has_clusters_length or extras.verbosity or _thinking_tokens(request, text) is not None:
         return 5
     if extras.continues and dialect_of(text.chat_template) is NUMBERED:
@@ -218,8 +228,9 @@ def _markup(request: Request, prompt: list[int], text: Text) -> Markup:
     tools, dialect = request.extras.tools if request.extras.may_call else None, dialect_of(text.chat_template)
     thought = thought_of(request.messages[-1], text) if request.extras.continues else None
     typed = _shapes(request.extras)[1] if tools and dialect.style == "xml" else {}
+    budget = Rules()
     return Markup(
-        parameters={name: parameter_kinds(shape.schema) for name, shape in typed.items()},
+        parameters={name: parameter_kinds(shape.schema, budget) for name, shape in typed.items()},
         may_draft_calls=tools is not None and text.can_think,
         drops_cut_mark=text.can_think,
         is_mid_thought=bool(thought and thought.answer is None and thought.text.strip()),

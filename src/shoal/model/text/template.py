@@ -3,6 +3,7 @@
 import datetime
 import functools
 import json
+import re
 from typing import Any, NoReturn
 
 import jinja2
@@ -14,6 +15,16 @@ from jinja2.sandbox import ImmutableSandboxedEnvironment
 from shoal.errors import BadInput
 from shoal.model.format import ChatTemplate
 from shoal.model.text.chat_types import Arguments
+
+# Put inside whatever looks like a special token in a message, until the template's own have been
+# found. It is a lone surrogate, which no valid text holds.
+SHIELD = "\ud800"
+_ESCAPED_SHIELD = re.compile(r"(\\\\)|\\ud800(?!\\ud[c-f])")
+
+
+def with_shields_unescaped(quoted: str) -> str:
+    """Of Python's or JSON's spelling of a string."""
+    return _ESCAPED_SHIELD.sub(lambda found: found[1] or SHIELD, quoted)
 
 
 class _Generation(Extension):
@@ -63,4 +74,5 @@ def _to_json(
     """Jinja's own filter escapes HTML and sorts keys. A call's arguments are JSON already."""
     if isinstance(value, Arguments):
         return str(value)
-    return json.dumps(value, ensure_ascii=ensure_ascii, indent=indent, separators=separators, **options)
+    text = json.dumps(value, ensure_ascii=ensure_ascii, indent=indent, separators=separators, **options)
+    return with_shields_unescaped(text) if ensure_ascii else text

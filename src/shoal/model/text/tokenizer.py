@@ -12,17 +12,21 @@ from shoal.model.format import Model
 from shoal.model.text.chat_types import Arguments, Message
 from shoal.model.text.fields import Json, RequestError, TooLong
 from shoal.model.text.markup import END_THINK, THINK
-from shoal.model.text.template import compile_template
+from shoal.model.text.template import SHIELD, compile_template, with_shields_unescaped
 
-# Put inside whatever looks like a special token in a message, until the template's own have been
-# found. It is a lone surrogate, which no valid text holds.
-_SHIELD = "\ud800"
 _END = "\ud801"  # Of an unfinished message.
 _LOOKS_LIKE_A_MARK = re.compile(r"<.+>|\[.+\]")
 
 
 class Shielded(str):
     """Text in which whatever still looks like a special token is meant as one."""
+
+
+class _Printable(str):
+    """It keeps its shields if a template prints the list or the object that holds it."""
+
+    def __repr__(self) -> str:
+        return with_shields_unescaped(super().__repr__())
 
 
 def byte_alphabet() -> list[str]:
@@ -82,7 +86,7 @@ class Text:
             if index % 2:
                 tokens.append(self.special[part])
             elif part:
-                tokens += self.encode(part.replace(_SHIELD, ""))
+                tokens += self.encode(part.replace(SHIELD, ""))
         return tokens
 
     def render(self, messages: Sequence[Message], variables: Json) -> str:
@@ -90,17 +94,22 @@ class Text:
         try:
             return self._template.render(values)
         except Exception as error:  # A template is a program, and fails in any way on odd values.
-            cause = str(error).replace(_SHIELD, "").replace(_END, "")[:300]
+            cause = str(error).replace(SHIELD, "").replace(_END, "")[:300]
             raise RequestError(f"the model's chat template refuses these messages: {cause}") from None
 
     def shield(self, text: str) -> str:
         if isinstance(text, Shielded) or not self._special_pattern.search(text):
             return text
-        return self._special_start.sub(rf"\g<0>{_SHIELD}", text)
+        return self._special_start.sub(rf"\g<0>{SHIELD}", text)
+
+    def may_escape_shield(self, messages: Sequence[Message], variables: Json) -> bool:
+        """Whether the template could print a special token's name in these with escapes, tools aside."""
+        escapes_json = re.search(r"ensure_ascii\s*=\s*[Tt]", self.chat_template)
+        return bool(self._special_pattern.search(repr([variables, messages if escapes_json else []])))
 
     def shield_from_template(self, text: str) -> str:
         """Templates also drop all of a reply that stands before the end of its thinking."""
-        return self.shield(text).replace(END_THINK, END_THINK[0] + _SHIELD + END_THINK[1:])
+        return self.shield(text).replace(END_THINK, END_THINK[0] + SHIELD + END_THINK[1:])
 
     def speller(self, marks: Sequence[str]) -> Callable[[int], bytes]:
         """Like `spell`, but these marks show even if they are special tokens."""
@@ -122,12 +131,14 @@ class Text:
 
     def _shield_all(self, value: Any) -> Any:
         if isinstance(value, dict):
-            return {self.shield(key): self._shield_all(each) for key, each in value.items()}
+            return {self._shield_all(key): self._shield_all(each) for key, each in value.items()}
         if isinstance(value, list):
             return [self._shield_all(each) for each in value]
         if isinstance(value, Arguments):
             return Arguments(self.shield(value))
-        return self.shield(value) if isinstance(value, str) else value
+        if isinstance(value, str) and SHIELD in (shielded := self.shield(value)):
+            return _Printable(shielded)
+        return value
 
     def _check_length(self, text: str) -> None:
         """Refuses what can't fit before spending time on it."""

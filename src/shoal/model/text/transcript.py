@@ -3,8 +3,10 @@
 import msgspec
 from msgspec.structs import replace
 
+from shoal.model.text.constraints import Outline
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.markup import END_THINK, NO_MARKUP, THINK, Markup
+from shoal.model.text.reading import Reading
 from shoal.model.text.reply import FinishReason, Reply
 from shoal.model.text.request import Resolved
 from shoal.model.text.scores import Scores
@@ -55,7 +57,11 @@ class Transcript:
         self.most_tokens = len(options.dictated) + resolved.max_tokens
         shown = vocabulary.marks if options.grammar else () if markup.thinking == "no" else (THINK, END_THINK)
         ends = vocabulary.end_tokens(options) + stop_tokens(resolved.stop, self._text)
-        self._reply = Reply(self._text.speller(shown), ends, resolved.stop, resolved.max_tokens, markup)
+        constraint = Outline.unpack(options.grammar) if options.grammar else None
+        self._reading = Reading(constraint.markup, constraint.content is not None) if constraint else None
+        self._reply = Reply(
+            self._text.speller(shown), ends, resolved.stop, resolved.max_tokens, markup, self._reading
+        )
         self.pieces: list[str] = []
         self.scores: list[Scored] | None = None if resolved.options.logprobs is None else []
         self._echoed = self._echoed_characters = 0
@@ -94,8 +100,11 @@ class Transcript:
     def answer(self, digest: bytes, cached_tokens: int) -> ChoiceAnswer:
         assert self.finish_reason is not None
         usage = self._resolved.prompt_tokens, cached_tokens
+        markup = self.markup
+        if self._reading and self._reading.splitter.is_among_words:
+            markup = replace(markup, calls_anywhere="among words")
         return ChoiceAnswer(
-            self.pieces, self.finish_reason, digest, *usage, self.markup, self.scores, self._echoed
+            self.pieces, self.finish_reason, digest, *usage, markup, self.scores, self._echoed
         )
 
     def _placed_in_echo(self, scored: Scored) -> Scored:

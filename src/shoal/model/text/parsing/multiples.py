@@ -22,11 +22,16 @@ def common_step(steps: Iterable[float]) -> Fraction:
 
 
 def is_long(written: float) -> bool:
-    """Whether a grammar leaves this step to `steps`, which divides once the reply is whole."""
+    """Whether a grammar leaves this step to `validity`, which divides once the value is whole."""
     step = common_step([written])
     if 10**MAX_DIGITS % step.denominator:
         return False
     return _digits_and_places(step)[0] < 10**_MOST_DIGITS and not _has_few_remainders(step)
+
+
+def is_enforced(written: float) -> bool:
+    step = common_step([written])
+    return not 10**MAX_DIGITS % step.denominator and (is_long(written) or _has_few_remainders(step))
 
 
 def step_in_grammar(written: float) -> float:

@@ -16,6 +16,8 @@ _INTEGER = rf"{_WHOLE}(\.0{{1,8}})?"
 _POWER = r"[1-9][eE]\+?[0-9]{1,2}"
 _NUMBER = rf"{_WHOLE}(\.[0-9]+)?({_EXPONENT})?"
 _PLAIN = rf"{_WHOLE}(\.[0-9]+)?"
+# Whatever the bounds, these pass the grammar. `validity` judges their size.
+UNSIZED = rf"/-?{_PLAIN}{_EXPONENT}|-0(\.0+)?/"
 _MOST_WHOLE_DIGITS = 3  # Before an exponent, as in 532e-9, under a bound below 10.
 
 

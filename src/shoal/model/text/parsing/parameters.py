@@ -23,9 +23,9 @@ _ANY = tuple(kinds([]))
 _END = exactly(END_PARAMETER)
 
 
-def parameter_kinds(schema: Json) -> Kinds:
+def parameter_kinds(schema: Json, budget: Rules) -> Kinds:
     """Both the grammar and the reader go by these, so they agree even on a schema that is passed over."""
-    document = Document(schema, False, Rules())
+    document = Document(schema, False, budget)
 
     def of_key(case: Case, key: str) -> Iterator[str]:
         schemas = [

@@ -1,8 +1,9 @@
 """Compiles a whole reply's grammar: its thinking, then text, JSON or calls."""
 
 import contextlib
+import functools
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -10,15 +11,15 @@ from llguidance import LLMatcher, LLTokenizer
 from msgspec.structs import replace
 
 from shoal.model.text.constraints import Constraint, Shape
-from shoal.model.text.markup import END_THINK, THINK
+from shoal.model.text.markup import END_THINK, NO_CALL, NO_CALLS, THINK, XML_TAG
 from shoal.model.text.parsing.parameters import Parameters
 from shoal.model.text.parsing.rules import LIMITS, Rules, TooIntricate, Unsupported, exactly
 from shoal.model.text.parsing.schemas import Document
 from shoal.model.text.parsing.strings import Strings
-from shoal.model.text.parsing.values import PUNCTUATION, Values
+from shoal.model.text.parsing.values import LOOSE_PUNCTUATION, PUNCTUATION, Values
 
 _UNSPACED = re.compile(r'<[^>]+>|"[^"]*"|`+\w*|[\w.:/-]+|\S')  # A mark, a string, a fence or a name.
-_XML_TAG = re.compile(r"</?\w+>")
+_FENCE = r"/```(json|JSON)? ?\r?\n/"
 _ANY_OBJECT = Shape({"type": "object"}, is_strict=False)
 
 
@@ -78,54 +79,99 @@ def _matcher(grammar: str, tokens: LLTokenizer) -> LLMatcher:
 class _ReplyGrammar:
     def __init__(self, constraint: Constraint) -> None:
         self._constraint, self._rules = constraint, Rules()
-        self._strings = Strings(self._rules)
+        self._strings = Strings(self._rules, is_loose=constraint.is_loose)
         self._readers: dict[int, Values] = {}  # By the shape's id.
-        for name, body in (PUNCTUATION | {"TEXT": r"/(.|\n)*/"}).items():
+        punctuation = LOOSE_PUNCTUATION if constraint.is_loose else PUNCTUATION
+        for name, body in (punctuation | {"TEXT": r"/(.|\n)*/"}).items():
             self._rules.define(name, body)
 
     def texts(self) -> list[str]:
         """One for each of the `Matchers`."""
-        starts = self._free_starts() if self._is_free() else [self._held_start()]
+        constraint = self._constraint
+        starts = [self._free_start() if self._is_free() else self._held_start()]
+        if constraint.tools and constraint.markup.thinking != "no":
+            starts.append(self._words(lambda _: self._calls()))
         return [f"{self._rules.text()}\nstart: {start}" for start in starts]
 
     def _is_free(self) -> bool:
         constraint = self._constraint
-        return constraint.markup.calls_anywhere or not (constraint.content or constraint.tools)
+        return bool(constraint.markup.calls_anywhere) or not (constraint.content or constraint.tools)
 
-    def _free_starts(self) -> list[str]:
+    def _free_start(self) -> str:
         """Its content is any text."""
         constraint, markup = self._constraint, self._constraint.markup
         if constraint.tools:
-            answer = f"TEXT | {self._text_until(markup.openers)} {self._calls()}"
+            answer = self._words(lambda _: self._calls(self._after_calls()))
         else:
             # A mark that could be XML is left to `doubts`, which sees whether a call follows.
             marks = " | ".join(
-                exactly(mark) for mark in constraint.dialect.marks if not _XML_TAG.fullmatch(mark)
+                exactly(mark) for mark in constraint.dialect.marks if not XML_TAG.fullmatch(mark)
             )
             answer = self._rules.terminal(f"TEXT & ~(TEXT ({marks}) TEXT)") if marks else "TEXT"
         if markup.thinking == "no":
-            return [answer]
+            return answer
         thought = f"({self._text_until([END_THINK])} ({answer}){'' if constraint.tools else ' | TEXT'})"
         if markup.thinking == "may":
             opening = self._rules.new_name()
             self._rules.define(f"{opening}[lazy]", rf"/[\s\x1c-\x1f]*/ {exactly(THINK)}")
             thought = f"{opening} {thought} | {answer}"
-        return [thought, answer] if constraint.tools else [thought]
+        return thought
 
     def _held_start(self) -> str:
         constraint, markup = self._constraint, self._constraint.markup
         answers = (
-            [f"({' | '.join(map(exactly, markup.openers))}) {self._calls()}"] if constraint.tools else []
+            [f"({' | '.join(map(exactly, markup.openers))}) {self._calls(self._after_calls())}"]
+            if constraint.tools
+            else []
         )
         if constraint.content:
-            answers.append(f"{self._json(constraint.content)} SPACE?")
+            answers.append(self._content(constraint.content))
         thought = self._text_until([END_THINK])
         thinking = {"no": "", "may": f"(SPACE? {exactly(THINK)} {thought})?", "begun": thought}
         return f"{thinking[markup.thinking]} SPACE? ({' | '.join(answers)})"
 
-    def _calls(self) -> str:
-        constraint, dialect = self._constraint, self._constraint.dialect
+    def _content(self, shape: Shape) -> str:
+        value, rules = self._json(shape), self._rules
+        if not self._constraint.is_loose:
+            return f"{value} SPACE?"
+        stops = " | ".join(map(exactly, self._constraint.stops))
+        end = rules.terminal('SPACE ("```" SPACE)?' + (f" (({stops}) TEXT)?" if stops else ""))
+        return f"{rules.terminal(f'{_FENCE} SPACE')}? {value} {end}?"
+
+    def _words(self, calls: Callable[[str], str]) -> str:
+        """Any text, and perhaps calls. Their rule is made from the name of this one."""
+        openers, name = self._constraint.markup.openers, self._rules.new_name()
+        opener = self._text_until(openers)
+        ways = ["TEXT", f"{opener} {calls(name)}"]
+        if self._constraint.is_loose:
+            ways.append(f"{opener} /{NO_CALLS}/ {name}?")
+            if tags := list(filter(XML_TAG.fullmatch, openers)):
+                ways.append(rf"{self._text_until(tags)} (/{NO_CALL}/ {name}? | /[ \t\r\n]+/)?")
+        self._rules.define(name, " | ".join(ways))
+        return name
+
+    def _after_calls(self) -> str:
+        constraint = self._constraint
+        if not (constraint.is_loose and constraint.may_add_words):
+            return ""
+        return self._words(lambda words: self._calls(f"{words}?") if constraint.is_parallel else "") + "?"
+
+    def _calls(self, then: str = "") -> str:
+        """Where only one is wanted, the reply may end as the second begins."""
+        constraint, dialect, call = self._constraint, self._constraint.dialect, self._call
         first, between, last = map(self._spaced, (dialect.first, dialect.between, dialect.last))
+        more = f"({between} {call})*" if constraint.is_parallel else ""
+        if not constraint.is_loose:
+            return f"{first} {call} {more} {last}"
+        ends = [f"{last} {then}"]
+        if not constraint.is_parallel:
+            mark, closed, _ = dialect.before_name.partition(">")
+            ends.append(self._spaced(dialect.between + (mark + closed if closed else "")))
+        return f"{first} {call} {more} ({' | '.join(ends)})?"
+
+    @functools.cached_property
+    def _call(self) -> str:
+        constraint, dialect = self._constraint, self._constraint.dialect
         arguments = {
             name: self._parameters(name, shape) if dialect.style == "xml" else self._json(shape)
             for name, shape in constraint.tools.items()
@@ -133,8 +179,7 @@ class _ReplyGrammar:
         calls = [f"{self._head(name)} {rule}" for name, rule in arguments.items()]
         if dialect.style == "json":
             calls += self._arguments_first(arguments)
-        call = self._rules.rule(f"({' | '.join(calls)}) {self._spaced(dialect.after_arguments)}")
-        return f"{first} {call} {f'({between} {call})*' if constraint.is_parallel else ''} {last}"
+        return self._rules.rule(f"({' | '.join(calls)}) {self._spaced(dialect.after_arguments)}")
 
     def _head(self, name: str) -> str:
         dialect = self._constraint.dialect
@@ -149,7 +194,7 @@ class _ReplyGrammar:
         if shape is _ANY_OBJECT:  # Its keys are still read by their types.
             shape = Shape(shape.schema | {"properties": dict.fromkeys(read_as, True)}, False)
         document, order = Document(shape.schema, shape.is_strict, self._rules), order * shape.is_strict
-        inner = Values(document, self._rules, self._strings, order)
+        inner = Values(document, self._rules, self._strings, order, self._constraint.is_loose)
         if rule := Parameters(document, self._rules, order, inner, read_as).meeting([shape.schema]):
             return rule
         if shape.is_strict:
@@ -173,7 +218,9 @@ class _ReplyGrammar:
         if id(shape) not in self._readers:
             constraint, document = self._constraint, Document(shape.schema, shape.is_strict, self._rules)
             order = constraint.key_order if shape.is_strict else []
-            self._readers[id(shape)] = Values(document, self._rules, self._strings, order)
+            self._readers[id(shape)] = Values(
+                document, self._rules, self._strings, order, self._constraint.is_loose
+            )
         return self._readers[id(shape)]
 
     def _spaced(self, text: str) -> str:

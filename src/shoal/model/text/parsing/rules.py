@@ -36,7 +36,8 @@ class TooIntricate(Exception):
 
 
 class Rules:
-    def __init__(self) -> None:
+    def __init__(self, most_steps: int = MAX_STEPS) -> None:
+        self._most_steps = most_steps
         # Without forcing, a mask is just the tokens that keep the text valid, however the model splits it.
         self._lines = [_OPTIONS, f"SPACE: {_SPACE}"]
         self._terminals: dict[str, str] = {}
@@ -49,7 +50,7 @@ class Rules:
 
     def spend(self, steps: int = 1) -> None:
         self._steps += steps
-        if self._steps > MAX_STEPS:
+        if self._steps > self._most_steps:
             raise TooIntricate("it is too large")
 
     def new_name(self) -> str:
@@ -85,10 +86,10 @@ class Rules:
         if self._bodies[terminal] == NO_TEXT:
             return False
         if terminal not in self._tried and "&" in self._bodies[terminal] and len(self._tried) < _MOST_TRIALS:
-            self._tried[terminal] = self._try(self.terminal(f"{lead} {terminal}") if lead else terminal)
+            self._tried[terminal] = self.has_text(self.terminal(f"{lead} {terminal}") if lead else terminal)
         return self._tried.get(terminal, True)
 
-    def _try(self, terminal: str) -> bool:
+    def has_text(self, terminal: str) -> bool:
         lines, unseen = {}, [terminal]
         while unseen:
             if (name := unseen.pop()) not in lines:

@@ -2,6 +2,7 @@
 
 import itertools
 from collections.abc import Sequence
+from functools import cached_property
 from typing import Annotated, Any, Literal, get_args
 from urllib.parse import unquote
 
@@ -23,6 +24,7 @@ _ANNOTATIONS = {
     *("example", "discriminator", "externalDocs", "xml", "propertyOrdering", "name", "errorMessage"),
     *("markdownDescription", "enumDescriptions", "enumNames"),
 }
+_A_STEP = 32  # So many constants, or characters of a reference, count as one.
 _OTHER_NAMES = {"x-nullable": "nullable", "divisibleBy": "multipleOf"}  # Swagger 2's and draft 3's.
 _KINDS: dict[type, Kind] = {
     type(None): "null",
@@ -35,7 +37,7 @@ _KINDS: dict[type, Kind] = {
 }
 
 
-class Keywords(msgspec.Struct, rename=lambda name: "$ref" if name == "ref" else None):
+class Keywords(msgspec.Struct, dict=True, rename=lambda name: "$ref" if name == "ref" else None):
     ref: str | None = None
     allOf: list[Schema] = []
     anyOf: list[Schema] | None = None
@@ -72,6 +74,12 @@ class Keywords(msgspec.Struct, rename=lambda name: "$ref" if name == "ref" else 
         if self.const is not UNSET:
             is_listed = self.enum is None or _identity(self.const) in map(_identity, self.enum)
             self.enum = [self.const] * is_listed
+        if isinstance(self.type, list):
+            self.type = list(dict.fromkeys(self.type))
+
+    @cached_property
+    def by_identity(self) -> dict[str, Any]:
+        return {_identity(value): value for value in self.enum or []}
 
 
 Case = list[Keywords]  # One way to meet a schema: a value meets all of these, their applicators aside.
@@ -92,7 +100,7 @@ def kinds(case: Case) -> list[Kind]:
 
 def constants(case: Case) -> dict[str, Any] | None:
     """The only values that it allows, each under a text that equal values share. None if it names none."""
-    named = [{_identity(value): value for value in each.enum} for each in case if each.enum is not None]
+    named = [each.by_identity for each in case if each.enum is not None]
     if not named:
         return None
     allowed = kinds(case)
@@ -135,6 +143,9 @@ class Document:
                 schema = to_meet.pop()
                 if schema is not True and schema is not UNSET and id(schema) not in met:
                     met[id(schema)] = keywords = self._keywords(schema)
+                    self._rules.spend(
+                        len(keywords.enum or []) // _A_STEP + len(keywords.ref or "") // _A_STEP
+                    )
                     to_meet += [tuple(each) for each in (keywords.anyOf, keywords.oneOf) if each is not None]
                     to_meet += [*reversed(keywords.allOf), self._target(keywords.ref)]
             if not to_meet:

@@ -21,6 +21,7 @@ QUOTE = r'"\""'
 _ALL: Spans = ((0, sys.maxunicode),)
 _CHARACTERS: Spans = ((0, 0xD7FF), (0xE000, sys.maxunicode))
 _AS_THEMSELVES: Spans = ((0x20, 0x21), (0x23, 0x5B), (0x5D, 0xD7FF), (0xE000, sys.maxunicode))
+_BREAKS_AND_TAB: Spans = ((0x09, 0x0A), (0x0D, 0x0D))
 _IN_ONE_ESCAPE: Spans = ((0, 0xD7FF), (0xE000, 0xFFFF))
 _SHORT_ESCAPES = dict(zip('"\\/\b\f\n\r\t', ['"', r"\\", r"\/", *"bfnrt"], strict=True))
 
@@ -78,10 +79,10 @@ FORMATS = {
 
 
 class Strings:
-    def __init__(self, rules: Rules, is_raw: bool = False) -> None:
-        """Raw ones have neither quotes nor escapes."""
+    def __init__(self, rules: Rules, is_raw: bool = False, is_loose: bool = False) -> None:
+        """Raw ones have neither quotes nor escapes. Loose ones may have unescaped line breaks and tabs."""
         self._rules, self._parts, self._is_raw = rules, Parts(rules), is_raw
-        spellings = _raw_spellings if is_raw else _spellings
+        spellings = _raw_spellings if is_raw else _loose_spellings if is_loose else _spellings
         self._characters = functools.cache(lambda spans: rules.terminal(f"/{'|'.join(spellings(spans))}/"))
         self._spans = functools.cache(self._spans_of)
         self.matching = functools.cache(self._matching)
@@ -177,6 +178,11 @@ def _code_points(last: int) -> str:
 def _raw_spellings(spans: Spans, within: Spans = _CHARACTERS) -> Iterator[str]:
     if plain := "".join(rf"\x{{{low:x}}}-\x{{{high:x}}}" for low, high in _common(spans, within)):
         yield f"[{plain}]"
+
+
+def _loose_spellings(spans: Spans) -> Iterator[str]:
+    yield from _raw_spellings(spans, _BREAKS_AND_TAB)
+    yield from _spellings(spans)
 
 
 def _spellings(spans: Spans) -> Iterator[str]:

@@ -11,7 +11,7 @@ import regex
 from msgspec import UNSET
 
 from shoal.model.text.parsing.multiples import common_step, multiples, step_in_grammar
-from shoal.model.text.parsing.numbers import Bound, Range, number
+from shoal.model.text.parsing.numbers import UNSIZED, Bound, Range, number
 from shoal.model.text.parsing.objects import Members, ObjectRule, Punctuation
 from shoal.model.text.parsing.rules import NO_TEXT, Rules, Unsupported, repeated
 from shoal.model.text.parsing.schemas import Case, Document, Keywords, Kind, Schema, constants, kind_of, kinds
@@ -36,6 +36,10 @@ PUNCTUATION = {
     "COMMA": 'SPACE "," SPACE',
     "COLON": 'SPACE ":" SPACE',
 }
+LOOSE_PUNCTUATION = PUNCTUATION | {
+    "CLOSE_OBJECT": 'SPACE ("," SPACE)? "}"',
+    "CLOSE_ARRAY": 'SPACE ("," SPACE)? "]"',
+}
 
 
 class Values:
@@ -43,8 +47,11 @@ class Values:
 
     punctuation = Punctuation()
 
-    def __init__(self, document: Document, rules: Rules, strings: Strings, order: Sequence[str]) -> None:
+    def __init__(
+        self, document: Document, rules: Rules, strings: Strings, order: Sequence[str], is_loose: bool = False
+    ) -> None:
         """The prompt has told the model to write the keys of `order` in that order."""
+        self._is_loose = is_loose
         self._document, self._rules, self._strings, self._order = document, rules, strings, order
         self._known: dict[frozenset[int], tuple[Sequence[Schema], str | None]] = {}
         self._depth = 0
@@ -68,7 +75,12 @@ class Values:
 
     def of_case(self, case: Case) -> Iterator[str | None]:
         self._document.check_choices(case)
-        if (values := constants(case)) is not None:
+        values = constants(case)
+        if self._is_loose and {"integer", "number"} & set(
+            kinds(case) if values is None else map(kind_of, values.values())
+        ):
+            yield self._rules.terminal(UNSIZED)
+        if values is not None:
             texts = [value for value in values.values() if isinstance(value, str)]
             yield self._string(case, texts) if texts else None
             yield from (
@@ -225,6 +237,7 @@ class Values:
         """For this key, or else for any."""
         found = []
         for each in self._document.cases([keywords.propertyNames for keywords in case]):
+            self._document.check_choices(each)
             values = constants(each if name is None else [*each, Keywords(const=name)])
             texts = [value for value in (values or {}).values() if isinstance(value, str)]
             if "string" in kinds(each) and (values is None or texts):

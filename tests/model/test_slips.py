@@ -1,4 +1,4 @@
-"""An answer that breaks its grammar is shown with exactly its own facts, or the reply ends with an error."""
+"""An answer with a slip is shown with exactly its own facts, or the reply ends with an error."""
 
 import json
 import re
@@ -7,42 +7,43 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from shoal.model.reference import Reference
 from shoal.model.text.constraints import Constraint, Shape
 from shoal.model.text.dialect import BARE, FENCED, LISTED, NUMBERED, TAGGED
 from shoal.model.text.facts import ValueRefused
+from shoal.model.text.limits import Fields
 from shoal.model.text.markup import Markup, Splitter
 from shoal.model.text.options import Options
 from shoal.model.text.request import Resolved
-from shoal.model.text.sampler import Sampler
-from tests.model.grammars import script, spelled, steer_with
-from tests.model.test_doubts import generate
-from tests.model.test_facts import DOSE, INTEGER, INTEGERS, NUMBER, TEXT, calling, closed, held_to, refusal
+from tests.model.grammars import generate, script, spelled, steer_with
+from tests.model.test_facts import (
+    DOSE,
+    INTEGER,
+    INTEGERS,
+    NUMBER,
+    SHARE,
+    TEXT,
+    calling,
+    closed,
+    held_to,
+    refusal,
+)
 from tests.promises.toys import reference, toy
 
 FLAG, TEXTS = {"type": "boolean"}, {"type": "array", "items": TEXT}
 DIALECTS = [TAGGED, LISTED, FENCED, BARE, NUMBERED]
 # A schema, what the model writes, what that means, and what the model would write if it were asked again.
 SPELLINGS = [
-    (INTEGER, '"650"', 650, "65"),
-    (NUMBER, '"-1250.50"', -1250.5, "-1"),
-    (TEXT, "650", "650", '"65"'),
-    (TEXT, "1.10", "1.10", '"1.1"'),
-    (TEXT, "true", "true", '"no"'),
-    (FLAG, "False", False, "true"),
-    (FLAG, '"true"', True, "false"),
-    (TEXT, "'Zoë\\'s  \"A\" '", 'Zoë\'s  "A" ', '"Bob"'),
-    (TEXT, '"a \n b\r\x1b"', "a \n b\r\x1b", '"a "'),
-    (TEXT, "'<|user|></think>```e\u0301'", "<|user|></think>```e\u0301", '""'),
-    (TEXT, '["x"]', "x", '"y"'),
-    (INTEGERS, '"[1, 20]"', [1, 20], "[1]"),
-    (INTEGERS, '[1, "20",]', [1, 20], "[1, 2]"),
-    (INTEGERS, "[1, 20", [1, 20], "[1, 200]"),
-    (closed(b=INTEGER), "[{b: 1}]", {"b": 1}, '{"b": 2}'),
-    ({"required": ["b"]}, '{"unit": "g", "b": 1}', {"unit": "g", "b": 1}, '{"b": 1}'),
-    ({"type": ["integer", "null"]}, "None", None, "0"),
-    ({"enum": ["9600", "96"]}, "9600", "9600", '"96"'),
-    ({"enum": ["high", "low"]}, "high", "high", '"low"'),
+    (TEXT, '"a \n b\r\t`,]"', "a \n b\r\t`,]", '"a "'),
+    (INTEGERS, "[1, 20,\n]", [1, 20], "[1, 20, 3]"),
+    (closed(b=INTEGER), '{"b": 1, }', {"b": 1}, '{"b": 12}'),
+    (SHARE, "0.5e-3", 0.0005, "0.5"),
+    (SHARE, "0.00e+00", 0, "0.001"),
+    (NUMBER | {"minimum": 0}, "0.25E6", 250000, "0.25"),
+    (NUMBER | {"minimum": 0}, "-0.0", 0, "1"),
+    (INTEGER | {"minimum": 10}, "1e6", 10**6, "10"),
+    (INTEGER, "10e3", 10**4, "10"),
+    (INTEGER | {"multipleOf": 20}, "1.5e3", 1500, "100"),
+    ({"enum": [1500, 15]}, "15e2", 1500, "15"),
 ]
 
 
@@ -58,7 +59,7 @@ def values(options, temperature=0.0, seed=1):
 
 
 @pytest.mark.parametrize(("schema", "first", "meant", "other"), SPELLINGS)
-def test_only_a_values_spelling_is_mended(monkeypatch, schema, first, meant, other):
+def test_a_value_is_kept_however_it_is_spelled(monkeypatch, schema, first, meant, other):
     wishing(monkeypatch, f'{{"a": {first}}}', f'{{"a": {other}}}')
     assert values(held_to(closed(a=schema))) == [{"a": meant}]
     late = '<tool_call>[{"arguments": {"a": %s}, "name": "give"}]'
@@ -67,8 +68,8 @@ def test_only_a_values_spelling_is_mended(monkeypatch, schema, first, meant, oth
 
 
 @pytest.mark.parametrize("dialect", DIALECTS)
-def test_every_call_is_mended(monkeypatch, dialect):
-    text = dialect.write([("give", '{"a": "65"}'), ("note", "{'b': 650}")], str)
+def test_so_is_every_call_even_without_its_closing_mark(monkeypatch, dialect):
+    text = dialect.write([("give", '{"a": 65,}'), ("note", '{"b": "650",}')], str)
     wishing(monkeypatch, text.removesuffix(dialect.last))
     assert values(calling(dialect, give=closed(a=DOSE), note=closed(b=TEXT))) == [{"a": 65}, {"b": "650"}]
     assert "'b' in its call of 'note'" in refusal(calling(dialect, give=closed(a=DOSE), note=closed(b=DOSE)))
@@ -78,8 +79,8 @@ def test_every_call_is_mended(monkeypatch, dialect):
     ("schema", "first", "meant", "other"),
     [
         (closed(a=DOSE), '```json\n{"a": 65}\n```', {"a": 65}, '{"a": 5}'),
-        (closed(a=DOSE, b=DOSE), '[{"a": 1\n"b": 2}]]', {"a": 1, "b": 2}, '{"a": 2, "b": 1}'),
-        ({"enum": ["New York", "Oslo"]}, "New York", "New York", '"Oslo"'),
+        (TEXT, '\n```\n "```\n"\n```\n', "```\n", '"b"'),
+        (DOSE, "```JSON\n65```", 65, "6"),
     ],
 )
 def test_so_is_a_whole_answer(monkeypatch, schema, first, meant, other):
@@ -110,75 +111,44 @@ def test_nor_is_any_in_a_call(monkeypatch, dialect):
     valid, options = call('{"a": 5}'), calling(dialect, run=closed(a=DOSE, b=DOSE) | {"required": []})
     for first in [
         *(call('{"a": 5}' + rest) for rest in (', "b": 6}', '{"a": 6}', ', {"a": 6}', " kg")),
-        *(dialect.openers[0] + foreign for foreign in ("<function=run(a=650)>", "run(a=650)", "")),
+        *(dialect.openers[0] + foreign for foreign in ("<function=run(a=650)>", "run(a=650)")),
         call('{"a": 5}', "rerun"),
-        valid + " No: 650.",
+        valid + ', {"name": "run", "arguments": {"a": 6}}',
     ]:
         wishing(monkeypatch, first, valid)
         assert refusal(options)
 
 
-def test_keys_that_are_too_many_to_remember_are_put_in_order(monkeypatch):
-    answer = {f"k{at}": at for at in range(66)}
-    wishing(monkeypatch, json.dumps(answer, sort_keys=True))
-    assert values(held_to(closed(**dict.fromkeys(answer, INTEGER)))) == [answer]
-
-
 def test_padding_neither_runs_on_nor_ends_a_list(monkeypatch):
     wishing(monkeypatch, "[1, 2" + "\n" * 310 + ", 3]")
-    assert "white space" in refusal(held_to(INTEGERS))
+    assert "must be" in refusal(held_to(INTEGERS))
 
 
 @pytest.mark.parametrize("dialect", DIALECTS)
-def test_where_only_one_call_is_wanted_others_may_go_but_no_words(monkeypatch, dialect):
+def test_where_only_one_call_is_wanted_others_may_go(monkeypatch, dialect):
     constraint = replace(Constraint.unpack(calling(dialect, give=closed(a=DOSE)).grammar), is_parallel=False)
     calls, options = [("give", '{"a": 65}'), ("other", '{"b": 1}')], Options(grammar=constraint.pack())
     wishing(monkeypatch, dialect.write(calls, str))
     assert values(options) == [{"a": 65}]
-    for text in dialect.write(calls[::-1], str), dialect.write(calls[:1], str) + " No: 650":
-        wishing(monkeypatch, text)
-        assert refusal(options)
+    wishing(monkeypatch, dialect.write(calls[::-1], str))
+    assert refusal(options)
 
 
 def test_prose_is_no_string(monkeypatch):
     wishing(monkeypatch, "I cannot help with that.", '"b"')
-    assert "no other text" in refusal(held_to(TEXT))
-
-
-@pytest.mark.parametrize("answer", ['{"a": 65}', '```json\n{"a": "65"}\n```'])
-def test_a_stop_string_ends_the_models_own_answer(monkeypatch, answer):
-    wishing(monkeypatch, answer + '\nQ: {"a": 650}')
-    constraint = replace(Constraint.unpack(held_to(closed(a=DOSE)).grammar), stops=["\nQ:", "5"])
-    assert values(Options(grammar=constraint.pack())) == [{"a": 65}]
+    assert "the answer" in refusal(held_to(TEXT))
 
 
 def test_the_models_own_answer_is_drawn_at_its_temperature(monkeypatch):
-    script(monkeypatch, {"{a: 1}": 60, "{a: 2}": 59.9})
+    script(monkeypatch, {'```\n{"a": 1}': 60, '```\n{"a": 2}': 59.9})
     assert {values(held_to(closed(a=INTEGER)), 1.0, seed)[0]["a"] for seed in range(8)} == {1, 2}
-
-
-def test_no_draw_changes_a_mended_value(monkeypatch):
-    script(monkeypatch, {'{"a": "11"}': 90, '{"a": 11}': 60, '{"a": 12}': 59.9})
-    assert all(values(held_to(closed(a=INTEGER)), 1.0, seed) == [{"a": 11}] for seed in range(8))
-
-
-def test_a_slip_in_every_item_costs_one_more_pass_and_the_last_item_counts_too(monkeypatch):
-    def logits(*arguments):
-        passes.append(arguments)
-        return real_logits(*arguments)
-
-    passes, real_logits, text = [], Reference.logits, json.dumps([str(each) for each in range(1, 49)])
-    monkeypatch.setattr(Reference, "logits", logits)
-    wishing(monkeypatch, text)
-    assert values(held_to(INTEGERS)) == [list(range(1, 49))] and len(passes) == len(text) + 2
-    assert "'[47]'" in refusal(held_to({"items": INTEGER | {"maximum": 47}}))
 
 
 def test_a_reply_that_is_cut_shows_nothing_that_breaks_its_schema(monkeypatch):
     wishing(monkeypatch, '{"a": "65"}')
     assert generate(held_to(closed(a=DOSE)), 6).text == '{"a": '
     for max_tokens in range(7, 12):
-        with pytest.raises(ValueRefused, match="max_tokens"):
+        with pytest.raises(ValueRefused, match="for 'a'"):
             generate(held_to(closed(a=DOSE)), max_tokens)
 
 
@@ -188,7 +158,7 @@ def test_prose_is_refused_long_before_it_ends(monkeypatch):
         return np.eye(len(logits), dtype="f4")[spelled("So it goes. ")[len(reply) % 12]]
 
     steer_with(monkeypatch, steer)
-    assert "no other text" in refusal(held_to(closed(a=DOSE)))
+    assert "the answer" in refusal(held_to(closed(a=DOSE)))
 
 
 @pytest.mark.parametrize("thought", ["", "<think>Hm.</think>"])
@@ -216,12 +186,14 @@ def test_a_required_call_is_opened_for_the_model(monkeypatch, dialect, others, t
         (TEXT, '{"x": 1, "y": 2}', '"x"'),
         (closed(b=TEXT), '"x"', '{"b": "y"}'),
         (FLAG, '"no idea"', "false"),
+        *((DOSE, first, "65") for first in ('"65"', "[65]", "65e1", "6.55e1", "-0")),
+        (TEXT, "650", '"650"'),
         *(({"enum": ["mW", "high"]}, first, second) for first, second in [('"MW"', '"mW"'), ("MW", '"mW"')]),
         *((NUMBER, first, "1250") for first in ('"1,250"', '"$1250"')),
         (TEXT, r"'C:\new\dir'", '"C:"'),
         (TEXT, r'"C:\new\dir"', r'"C:\new\\dir"'),
         (TEXT, r'"it\'s"', '"it"'),
-        *((INTEGERS, first, "[]") for first in ("[", "['1',")),
+        *((INTEGERS, first, "[]") for first in ("[", "[1,")),
         (TEXTS, '"none"', '["none"]'),
         (FLAG, "7", "true"),
         (NUMBER, '"2 million"', "2"),
@@ -239,7 +211,7 @@ def test_a_value_that_no_spelling_would_fit_is_refused(monkeypatch, schema, firs
 def test_a_bare_quote_never_ends_a_string(monkeypatch, string, more):
     rest = ', "b": 1}' if more else "}"
     wishing(monkeypatch, f'{{"a": "{string}"{rest}', f'{{"a": "{string.split(chr(34))[0]}"{rest}')
-    assert re.search("'a'|no other text", refusal(held_to(closed(a=TEXT, **more))))
+    assert re.search("'a'|the answer", refusal(held_to(closed(a=TEXT, **more))))
 
 
 @pytest.mark.parametrize("dialect", DIALECTS)
@@ -300,13 +272,12 @@ def test_nor_is_a_whole_answer(monkeypatch, schema, first, second):
 @pytest.mark.parametrize(
     ("schema", "first", "second", "field"),
     [
-        (closed(a=DOSE), '[{"a": 650}]', '{"a": 500}', "a"),
         (closed(a=INTEGERS), '{"a": 1,200}', '{"a": [1200]}', "a"),
-        (closed(a=INTEGER, b=DOSE), '{"a": "5", "b": 650}', '{"a": 5, "b": 500}', "b"),
-        ({"type": "object"}, '{"a": "x", "a": y}', '{"a": "x", "a": "y"}', "a"),
+        (closed(a=INTEGER, b=DOSE), '{"a": 5, "b": 650}', '{"a": 5, "b": 500}', "b"),
+        ({"type": "object"}, '{"a": "x", "a": "y"}', '{"a": "x"}', "a"),
     ],
 )
-def test_a_mended_answers_error_names_its_field(monkeypatch, schema, first, second, field):
+def test_an_error_names_its_field(monkeypatch, schema, first, second, field):
     wishing(monkeypatch, first, second)
     assert f"for {field!r} breaks" in refusal(held_to(schema))
 
@@ -323,32 +294,30 @@ def test_a_list_that_runs_on_is_refused_before_its_reply_is_cut(monkeypatch):
         generate(held_to(INTEGERS | {"maxItems": 2}), 20)
 
 
-def test_a_string_that_an_unlucky_draw_has_doomed_gives_way_to_the_likeliest(monkeypatch):
-    script(monkeypatch, {'"6:45"': 59.9, '"06:45"': 60})
-    options = held_to(TEXT | {"pattern": r"^\d\d:\d\d$"})
-    asked = (Resolved([5], 1.0, 1.0, 20, [], seed, options) for seed in range(8))
-    assert {reference(toy()).generate(each).text for each in asked} == {'"06:45"'}
+@pytest.mark.parametrize(
+    ("schema", "drawn", "likeliest"),
+    [(DOSE, "650", "65"), (DOSE, "-62", "62"), (TEXT | {"maxLength": 3}, '"Anna"', '"Ann"')],
+)
+def test_a_drawn_value_is_not_cut_down_to_the_likeliest(monkeypatch, schema, drawn, likeliest):
+    script(monkeypatch, {f"[{drawn}]": 59.9, f"[{likeliest}]": 60})
+    unlucky = [seed for seed in range(12) if values(held_to({}), 1.0, seed) == [[json.loads(drawn)]]]
+    assert unlucky
+    for seed in unlucky:
+        with pytest.raises(ValueRefused, match=r"'\[0\]'"):
+            values(held_to({"items": schema}), 1.0, seed)
 
 
-def test_so_does_one_before_its_tool_is_named(monkeypatch):
-    call = '<tool_call>[{"arguments": {"at": "%s"}, "name": "wake"}]'
-    script(monkeypatch, {call % "6:45": 59.9, call % "06:45": 60})
-    options = calling(LISTED, wake=closed(at=TEXT | {"pattern": r"^\d\d:\d\d$"}), note=closed())
-    asked = (Resolved([5], 1.0, 1.0, 120, [], seed, options) for seed in range(4))
-    assert {reference(toy()).generate(each).text for each in asked} == {call % "06:45"}
+def test_a_draw_that_begins_no_value_gives_way_to_the_likeliest(monkeypatch):
+    script(monkeypatch, {"So: [1]": 59.9, "[2]": 60})
+    assert all(values(held_to(INTEGERS), 1.0, seed) == [[2]] for seed in range(8))
 
 
-def test_a_draw_that_only_a_lie_made_unlucky_is_not_taken_back(monkeypatch):
-    """It would be written and taken back for ever."""
-    steer_with(monkeypatch, lambda sampler, logits, tokens, reply: logits)
-    vocabulary, tokens = reference(toy()).vocabulary, [5, *spelled('"ab')]
-    sampler = Sampler(vocabulary, 1, 0, 1.0, 1.0, held_to(TEXT | {"maxLength": 1}).pack(), _drawing(tokens))
-    wishes = np.eye(vocabulary.model.manifest.architecture.vocab, dtype="f4")
-    for position, likeliest in (1, '"'), (2, "z"), (2, "a"):
-        sampler.pick(wishes[spelled(likeliest)[0]], tokens, position, b"")
-    with pytest.raises(ValueRefused):
-        sampler.pick(wishes[tokens[3]], tokens, 3, b"")
+def test_one_key_does_not_count_twice(monkeypatch):
+    wishing(monkeypatch, '{"a": 1, "a": 2}')
+    assert "only once" in refusal(held_to({"minProperties": 2}))
 
 
-def _drawing(tokens):
-    return lambda logits, seed, position, temperature, top_p: tokens[position]
+def test_an_error_can_be_sent_whatever_key_it_names(monkeypatch):
+    assert b"'tv ?'" in str(Fields({}).refusal(["tv \ud83d"])).encode()
+    wishing(monkeypatch, r'{"tv \ud83d": "55" wide"}')
+    assert b"breaks the schema" in refusal(held_to({"type": "object"})).encode()

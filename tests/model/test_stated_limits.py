@@ -1,0 +1,113 @@
+"""What a prompt says of a schema is true, and takes bounded work."""
+
+import json
+
+import pytest
+
+from shoal.api.request import parse_as_before, parse_request
+from shoal.model.text import limits
+from shoal.model.text.body import Defaults
+from shoal.model.text.fields import RequestError
+from shoal.model.text.limits import Fields, outline
+from shoal.model.text.parsing import schemas
+from shoal.model.text.parsing.parameters import parameter_kinds
+from shoal.model.text.parsing.rules import Rules
+from shoal.model.text.request import lowest_revision
+from tests.model.test_facts import DOSE, INTEGER, TEXT, closed
+from tests.model.test_tools import HELLO, TURNS, prepare
+from tests.promises.toys import toy
+
+X = {"enum": ["x"]}
+
+
+def form(schema, **more):
+    return {"response_format": {"type": "json_schema", "json_schema": {"schema": schema, **more}}}
+
+
+@pytest.mark.parametrize(
+    ("field", "sentences"),
+    [
+        ({"anyOf": [TEXT, X]}, []),
+        ({"anyOf": [closed(b=X), closed(b=TEXT)]}, []),
+        ({"type": ["string", "integer"], "maxLength": 3}, []),
+        ({"prefixItems": [TEXT], "items": X}, []),
+        ({"enum": list(range(200))}, []),
+        ({"anyOf": [DOSE, X]}, ['"a" must be an integer from 1 to 500 or one of ["x"].']),
+        (X | {"type": ["string", "null"]}, ['"a" must be one of ["x"].']),
+        (DOSE | {"nullable": True}, ['"a" must be an integer from 1 to 500, or null.']),
+        (
+            INTEGER | {"allOf": [{"minimum": 1}, {"maximum": 5}]},
+            ['"a" must be an integer of at least 1 and of at most 5.'],
+        ),
+        (closed(a=X), ['"a.a" must be one of ["x"].']),
+        ({"items": closed(b={"items": X})}, ['Each item of "a[].b" must be one of ["x"].']),
+        (
+            TEXT | {"pattern": r"^\d\d:\d\d$"},
+            ['"a" must be two digits, a colon and two digits, zero-padded.'],
+        ),
+    ],
+)
+def test_a_sentence_holds_for_every_valid_value(field, sentences):
+    assert list(Fields(closed(a=field)).sentences()) == sentences
+
+
+def test_a_field_is_told_from_an_inner_one_of_its_name():
+    assert list(Fields(closed(a=X, b=closed(a=TEXT))).sentences()) == [
+        'The top-level "a" must be one of ["x"].'
+    ]
+
+
+@pytest.mark.parametrize(
+    "schema", [{"type": ["integer", "string"]}, closed(a=X) | {"type": ["object", "null"]}]
+)
+def test_no_form_is_given_where_several_would_do(schema):
+    assert outline(schema) == "Write only JSON, and no other text."
+
+
+def test_an_enum_is_read_once_however_many_fields_share_it(monkeypatch):
+    read, identity, to_json = [], schemas._identity, limits._to_json
+    monkeypatch.setattr(schemas, "_identity", lambda value: read.append(1) or identity(value))
+    monkeypatch.setattr(limits, "_to_json", lambda value: read.append(len(value)) or to_json(value))
+    schema = closed(**{f"k{at}": {"$ref": "#/$defs/e"} for at in range(200)})
+    schema["$defs"] = {"e": {"enum": list(range(1000))}}
+    assert not list(Fields(schema).sentences()) and parameter_kinds(schema, Rules())["k0"] == ("integer",)
+    assert sum(read) == 2000
+
+
+def test_an_error_looks_at_only_so_much_of_a_schema():
+    fields = Fields(closed(a=TEXT) | {"allOf": [{} for _ in range(40_000)]})
+    assert "'a'" in str(fields.refusal(["a"])) and len(fields._read) <= 5000
+
+
+def test_a_formats_description_is_shown_and_changes_no_earlier_id():
+    def hashed(revision, **more):
+        request = parse_request(json.dumps(HELLO | form(TEXT, **more)).encode(), "chat")
+        return request.with_defaults(Defaults(revision=revision)).content()
+
+    vocabulary, _, resolved = prepare(toy(), TURNS, form(TEXT, description="The capital."))
+    assert "The capital." in vocabulary.text.show(resolved.prompt)
+    assert hashed(5, description="a") == hashed(5) and hashed(6, description="a") != hashed(6)
+
+
+def test_a_bound_that_a_float_would_round_is_refused():
+    body = json.dumps(HELLO | form({"maximum": 1.5})).encode()
+    for fine in b"0.10000000000000001", b"9223372036854775808.0", b"1.50000000000000000000":
+        assert parse_request(body.replace(b"1.5", fine), "chat")
+    with pytest.raises(RequestError, match="17 significant digits"):
+        parse_request(long := body.replace(b"1.5", b"9999999999999999.99"), "chat")
+    assert parse_as_before(long, "chat", 5)
+
+
+def test_choices_of_keys_may_not_overlap():
+    with pytest.raises(RequestError, match="overlap"):
+        prepare(toy(), TURNS, form({"propertyNames": {"oneOf": [{"pattern": "^a"}, {"pattern": "z$"}]}}))
+
+
+@pytest.mark.parametrize(("way", "printed"), [("string", str), ("tojson(ensure_ascii=True)", json.dumps)])
+def test_a_template_may_print_a_list_that_names_a_special_token(way, printed):
+    notes = [{"<|user|>": "\\ud800 <|user|> \U00010000"}]
+    body = {"chat_template_kwargs": {"notes": notes}}
+    vocabulary, request, resolved = prepare(toy(), f"{{{{ notes | {way} }}}}{TURNS}", body)
+    text = vocabulary.text
+    assert text.show(resolved.prompt).lstrip().startswith(printed(notes))
+    assert resolved.prompt.count(text.special["<|user|>"]) == 1 and lowest_revision(request, text) == 6
