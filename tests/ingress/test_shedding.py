@@ -2,6 +2,7 @@
 
 import asyncio
 import io
+import ssl
 import time
 from collections import Counter
 
@@ -75,3 +76,19 @@ def test_a_starved_port_answers_all_of_a_herd_and_keeps_nothing(tmp_path, monkey
             await eventually(lambda: not any(each.visits for each in port._strangers.values()))
 
     run(send_herd())
+
+
+async def test_connections_that_end_before_any_request_are_no_herd_of_requests(tmp_path):
+    async with serving(tmp_path) as served:
+        shedder, hello = served.public_port._shedder, ssl.MemoryBIO()
+        shedder.showed_key.append(True)
+        with pytest.raises(ssl.SSLWantReadError):
+            served.trust.wrap_bio(ssl.MemoryBIO(), hello, server_hostname="localhost").do_handshake()
+        data = hello.read()
+        for _ in range(3):
+            reader, writer = await asyncio.open_connection("127.0.0.1", served.port)
+            writer.write(data)
+            await reader.read(1)
+            writer.close()
+        await eventually(lambda: not served.public_port._greetings)
+        assert not shedder.sheds(shedder.join(2000, 0.0), 2000, 1.0)

@@ -45,6 +45,7 @@ class LeaseManager:
         self.duties: Duties | None = None
         self.changed: set[str] = set()  # Devices that the market should hear of.
         self.turned_away: dict[str, str] = {}  # Those too, each with the cause.
+        self.newly_barred: OrderedDict[str, None] = OrderedDict()  # And those, connected or not.
         self.lease_s, self.heartbeat_s = lease_s, lease_s / rules.heartbeats_a_term
         self._tables, self._planner, self._results, self._patience = tables, planner, results, patience
         self._secret, self._rules = ticket_secret, rules
@@ -91,7 +92,7 @@ class LeaseManager:
             self._left_seats = left[is_named].tolist()
 
     def grant(self, grant: Grant, order: tuple[int, int], now: float) -> None:
-        self.bars.bar(grant.device, grant.barred_s, now)
+        self.bars.bar(grant.device, grant.barred_s, now, grant.longest_bar_s)
         if device := self.devices.get(grant.device):
             device.grant, device.grant_order = grant, order
             self.reconcile(device, now)
@@ -107,6 +108,7 @@ class LeaseManager:
     def on_lie(self, device: ConnectedDevice, now: float, offence: str = "a wrong result") -> None:
         if not self.bars.left_s(device.id, now):
             self.bars.offend(device.id, now)
+            _remember(self.newly_barred, device.id, None)
             self.register.on_offence(device, offence, now)
         if current := self.devices.get(device.id):
             self.reconcile(current, now)

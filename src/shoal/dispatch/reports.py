@@ -81,6 +81,7 @@ class Reports:
         if self.market:
             # What the market knows of one that has redialled is of a connection that has ended.
             timed = {device for device in changed if device in devices and devices[device].pace.timed}
+            bars, barred = self._lease_manager.bars, self._lease_manager.newly_barred
             report = Report(
                 devices=self._describe_some([devices[device] for device in timed], now),
                 gone=list(changed - timed),
@@ -89,7 +90,9 @@ class Reports:
                 turned_away=turned_away,
                 draining_demand=draining_demand,
                 is_partial=bool(self._lease_manager.changed),
+                bars={device: (bars.left_s(device, now), bars.longest_s(device)) for device in barred},
             )
+            barred.clear()
             self.market.send(report)
             if not self._confirms_only:
                 self.led_at = now

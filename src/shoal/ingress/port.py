@@ -180,7 +180,9 @@ class PublicPort:
             else:
                 visit.pay_for_opening(CONNECTION_CPU_S)
                 await asyncio.get_running_loop().connect_accepted_socket(lambda: visit, accepted)
-        except OSError:
+        except OSError as failure:
+            if not isinstance(failure, ConnectionRefusedError):  # It ended before any request.
+                self._shedder.showed_key.append(False)
             visit.count_for(None)
             accepted.close()
 

@@ -31,7 +31,7 @@ class Shedder:
     """Decides for each connection, when its turn comes. No I/O and no clock."""
 
     def __init__(self) -> None:
-        self.showed_key = deque[bool](maxlen=SAMPLED_CONNECTIONS)  # In their first requests.
+        self.showed_key = deque[bool](maxlen=SAMPLED_CONNECTIONS)  # In their first requests, if any.
         self._heard = 0  # Connections that were not shed.
 
     def join(self, backlog: int, now_s: float) -> Ticket:
@@ -64,7 +64,7 @@ async def shed(connection: socket.socket, tls: ssl.SSLContext, response: bytes) 
             except ssl.SSLWantReadError:
                 await loop.sock_sendall(connection, outgoing.read())
             if not incoming.write(await loop.sock_recv(connection, READ_BYTES)):
-                return
+                raise ConnectionResetError
     session.write(response)
     await loop.sock_sendall(connection, outgoing.read())
     connection.shutdown(socket.SHUT_WR)

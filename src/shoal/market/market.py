@@ -235,7 +235,9 @@ class Market:
             )
             if news or differs or device.heard_by != device.told_through:
                 for dispatcher in device.reports:
-                    grants[dispatcher].append(Grant(device.id, slots, reason, barred_s))
+                    grants[dispatcher].append(
+                        Grant(device.id, slots, reason, barred_s, self.roster.longest_bar_s(device))
+                    )
                     device.told, device.told_through = True, device.heard_by
         changed.clear()
         return grants

@@ -14,6 +14,7 @@ layer's holders are dealt over its cells without downloads.
 
 import itertools
 import math
+from collections import OrderedDict
 
 import numpy as np
 
@@ -23,6 +24,7 @@ from shoal.wire.market_messages import DeviceReport, Report
 
 LARGE_FLEET = 100_000
 BAR_ECHO_S = 2.0  # A bar that we spread is reported back, a little later; that does not lengthen it.
+REMEMBERED_BARS = 100_000
 STRIKE_MEMORY_S = 900.0
 RETURN_WINDOW_S = 5.0
 RETURNING_SHARE = 0.03
@@ -42,9 +44,18 @@ class Roster:
         self._struck_networks: dict[Network, None] = {}
         self._falling: dict[Network, None] = {}
         self._returns = 0.0
+        # Each offender's end of bar and longest bar. They outlast its place among the devices.
+        self._bars: OrderedDict[str, tuple[float, float]] = OrderedDict()
 
     def hear(self, dispatcher: str, report: Report, now: float) -> None:
         connected, known = self._by_dispatcher.setdefault(dispatcher, {}), self._holdings.catalogue.by_hash
+        for name, (left_s, length_s) in report.bars.items():
+            until, longest_s = self._bars.pop(name, (0.0, 0.0))
+            self._bars[name] = max(until, now + left_s), max(longest_s, length_s)
+            if len(self._bars) > REMEMBERED_BARS:
+                self._bars.popitem(last=False)
+            if device := self.devices.get(name):
+                self._bar(device, left_s, now)
         for name in report.gone:
             if (device := self.devices.get(name)) in connected:
                 del connected[device]
@@ -58,9 +69,15 @@ class Roster:
                 news.cached = [slots[0].info.hash if (slots := known.get(h)) else h for h in news.cached]
             device.reports[dispatcher] = news
             self.unread[device] = None
-            if news.barred_s > 0 and now + news.barred_s > device.barred_until + BAR_ECHO_S:
-                device.barred_until = now + news.barred_s
-                self._holdings.changed[device] = None
+            self._bar(device, max(news.barred_s, self._bars.get(device.id, (now,))[0] - now), now)
+
+    def longest_bar_s(self, device: Device) -> float:
+        return self._bars.get(device.id, (0.0, 0.0))[1]
+
+    def _bar(self, device: Device, for_s: float, now: float) -> None:
+        if for_s > 0 and now + for_s > device.barred_until + BAR_ECHO_S:
+            device.barred_until = now + for_s
+            self._holdings.changed[device] = self.unread[device] = None
 
     def lose(self, dispatcher: str, now: float) -> None:
         """Its devices are probably well, and will soon be reported by another."""

@@ -64,6 +64,8 @@ class Report(Message):
     # The part of `demand` that came from versions which only finish their chats.
     draining_demand: list[tuple[int, str, float]] = msgspec.field(default_factory=list)
     is_partial: bool = False  # It had no room for some devices' news.
+    # Bars since the last report, also of devices that have left: the seconds left, and the whole length.
+    bars: dict[str, tuple[float, float]] = msgspec.field(default_factory=dict)
 
 
 class Grant(msgspec.Struct, array_like=True):
@@ -74,6 +76,7 @@ class Grant(msgspec.Struct, array_like=True):
     slots: list[Slot]
     idle_reason: str = ""  # For the volunteer, when there are no slots.
     barred_s: float = 0.0  # Spreads a bar to the device's other dispatchers.
+    longest_bar_s: float = 0.0  # So that its next one is longer at any of them.
 
 
 class Grants(Message):

@@ -25,14 +25,15 @@ class Bars:
     def offend(self, device: str, now: float) -> None:
         """Wrong results that were already on their way count as one offence."""
         if not self.left_s(device, now):
-            self.bar(device, min(max(FIRST_BAR_S, self._longest_s(device) * GROWTH), LONGEST_BAR_S), now)
+            self.bar(device, min(max(FIRST_BAR_S, self.longest_s(device) * GROWTH), LONGEST_BAR_S), now)
 
-    def bar(self, device: str, for_s: float, now: float) -> None:
-        if for_s > self.left_s(device, now) + 1:
-            self._bars[device] = max(for_s, self._longest_s(device)), now + for_s
+    def bar(self, device: str, for_s: float, now: float, longest_s: float = 0.0) -> None:
+        left_s = self.left_s(device, now)
+        if for_s > left_s + 1 or longest_s > self.longest_s(device):
+            self._bars[device] = max(for_s, longest_s, self.longest_s(device)), now + max(for_s, left_s)
             self._bars.move_to_end(device)
             if len(self._bars) > limits.REMEMBERED_DEVICES:
                 self._bars.popitem(last=False)
 
-    def _longest_s(self, device: str) -> float:
+    def longest_s(self, device: str) -> float:
         return self._bars[device][0] if device in self._bars else 0.0

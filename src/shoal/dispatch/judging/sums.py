@@ -10,7 +10,7 @@ from shoal.dispatch.tables import Fate, Ints, Tables
 
 def judge_sums(tables: Tables, jobs: Jobs, credit: Credit, now: float) -> None:
     for call, row, used_picks in _kernels.judge_sums(tables.bound):
-        credit.refuse(call, now)
+        credit.refuse(call, now, is_probe=tables.calls.fate[call] == Fate.PROBES)
         if used_picks and tables.rows.unchecked[row]:
             jobs.take_back(row, used_picks)
 
