@@ -1,0 +1,25 @@
+import pytest
+
+from tests.promises.rig import Rig
+from tests.promises.test_claims_end import stranded
+from tests.worker.test_receipt_store import Run, lose_power, synced  # noqa: F401
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/killed-with-its-dispatcher.md")
+def test_a_receipt_outlasts_a_loss_of_power_together_with_its_dispatcher(tmp_path, synced):  # noqa: F811
+    run = Run(tmp_path)
+    kept = {run.answer(1)}
+    run.review()
+    run.review(1)
+    lose_power(tmp_path, synced)
+    assert Run(tmp_path).found == kept
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/work-forfeited-by-a-rotation.md")
+def test_work_that_a_crash_left_unsettled_is_paid_after_a_plain_rotation():
+    rig = Rig()
+    device = stranded(rig)
+    rig.ticket_secrets, rig.past_secrets = [bytes(32)], rig.ticket_secrets
+    rig.restart("d0")
+    rig.run(6)
+    assert rig.balances()[device.name] > 0
