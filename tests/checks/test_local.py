@@ -36,17 +36,18 @@ def judge_and_doctor(record, out):
 @pytest.mark.parametrize(
     ("fleet", "unsought"),
     [
-        (["--fleet=whole", "--faults=harms", "--calm-s=20"], SPLIT_CHECKS + CALM_CHECKS),
-        (["--fleet=mixed", "--faults=nodes", "--calm-s=40"], HARM_CHECKS),
+        (["--fleet=whole", "--faults=harms", "--calm-s=20"], SPLIT_CHECKS + CALM_CHECKS + COMPACT_CHECKS),
+        (["--fleet=mixed", "--faults=nodes", "--calm-s=40"], HARM_CHECKS + COMPACT_CHECKS),
+        (["--fleet=mixed", "--faults=nodes", "--calm-s=40", "--arithmetic=2"], HARM_CHECKS),
     ],
-    ids=["harms", "nodes"],
+    ids=["harms", "nodes", "compact"],
 )
 def test_promises_hold_under_faults_and_each_check_notices_a_doctored_record(tmp_path, fleet, unsought):
     out = tmp_path / "run"
     options = ["--seed=1", "--seconds=65", "--lease-s=5", *fleet, f"--out={out}", "--no-judge"]
     subprocess.run([*COMMAND, "local", *options], cwd=ROOT, check=True)
     record = records.load(out / "record")
-    never = *LIMP_CHECKS, *SURGE_CHECKS, *SIBLING_CHECKS, *JOB_CHECKS, *COMPACT_CHECKS
+    never = *LIMP_CHECKS, *SURGE_CHECKS, *SIBLING_CHECKS, *JOB_CHECKS
     assert set(record.unsought) == {*unsought, *never}
     truth = judge_and_doctor(record, out)
     assert verdict.judge(doctored(record, hang_up_instead, None), truth).idle == {"credit: dispatcher died"}
