@@ -9,6 +9,7 @@ import gc
 import threading
 import time
 from time import monotonic as real_s
+from time import sleep as real_sleep
 from time import time as real_date_s
 
 from shoal.ingress import arrival
@@ -39,6 +40,12 @@ class SteadyClock:
             self.now_s()
             return real_date_s() - self._paused_s
 
+    def sleep(self, seconds):
+        until_s = self.now_s() + seconds
+        real_sleep(seconds)
+        while (left_s := until_s - self.now_s()) > 0:
+            real_sleep(left_s)
+
     def paused_within_s(self, last_s):
         since_s = real_s() - last_s
         return sum(min(pause_s, ended_s - since_s) for ended_s, pause_s in self._pauses if ended_s > since_s)
@@ -66,6 +73,7 @@ def steady_time(patch):
         return heard_s + clock.paused_within_s(clock.now_s() - heard_s), round_trip_s
 
     beating = threading.Thread(target=beat, daemon=True)
+    patch.setattr(time, "sleep", clock.sleep)
     patch.setattr(time, "time", clock.date_s)
     patch.setattr(time, "monotonic", clock.now_s)
     patch.setattr(arrival, "_read", read_kernel_steadily)

@@ -18,3 +18,6 @@ Twenty tests of the front set a deadline of a few seconds, and about 140 others 
 
 The front's rig now runs on `tests/steady_clock.py`. A thread reads the clock every 10 ms. If it is late by more than the process has computed, collections aside, that time is taken off the clock. No test's limits or assertions changed.
 A slow disk still counts, so `SlowBinds`, which claimed that no disk takes part, now also answers the look-up of an id.
+
+The clock was wrong twice. With one freeze of 1.5 s in each of the front's 760 cases, one failed, since jobs' deadlines go by the date. With a pause every 3 s in all 8,013 plain cases, one failed because a pause used up a `time.sleep`.
+Both now follow the steady clock.
