@@ -1,3 +1,4 @@
+import gc
 import os
 import shutil
 import time
@@ -34,6 +35,12 @@ def pytest_collection_modifyitems(items):
     longest = Path(__file__).with_name("longest.txt").read_text().splitlines()
     ranks = {name: rank for rank, name in enumerate(longest)}
     items.sort(key=lambda item: ranks.get(item.nodeid.partition("[")[0], len(ranks)))
+
+
+def pytest_collection_finish():
+    """Scanning all tests and their libraries would stop some test for a second at each full collection."""
+    gc.collect()
+    gc.freeze()
 
 
 @pytest.hookimpl(wrapper=True)

@@ -21,3 +21,6 @@ A slow disk still counts, so `SlowBinds`, which claimed that no disk takes part,
 
 The clock was wrong twice. With one freeze of 1.5 s in each of the front's 760 cases, one failed, since jobs' deadlines go by the date. With a pause every 3 s in all 8,013 plain cases, one failed because a pause used up a `time.sleep`.
 Both now follow the steady clock.
+
+That run's other failure was `test_a_silent_origin_is_waited_for_once_and_not_for_each_slice`. By reading, the scripted dispatcher shares the test's process, so a pause of about 2 s makes the tab dial again, rightly, while the test listens to the old connection.
+Any test of the join page could meet that, and it is not mended. The usual source of such pauses is gone: a test process now freezes its heap once the tests are collected.
