@@ -207,6 +207,30 @@ def test_shards_come_from_the_hub_once_each_and_a_few_at_a_time(deepseek, tmp_pa
     assert max(held) <= 4 and not list(tmp_path.rglob("*.safetensors"))
 
 
+class Failing(Hub):
+    def do_GET(self):
+        return self.send_error(503) if self.server.is_away and "/api/" in self.path else super().do_GET()
+
+
+def test_a_part_in_the_cache_is_not_taken_for_the_checkpoint_when_the_hub_fails(deepseek, tmp_path):
+    whole, cache = shutil.copytree(deepseek, tmp_path / "whole"), tmp_path / "hub" / "models--sea--tiny"
+    (whole / "generation_config.json").write_text('{"do_sample": true, "top_k": 7}')
+    shutil.copytree(whole, cache / "snapshots" / Hub.COMMIT, ignore=lambda *_: ["generation_config.json"])
+    (cache / "refs").mkdir()
+    (cache / "refs" / "main").write_text(Hub.COMMIT)
+    with ThreadingHTTPServer(("127.0.0.1", 0), Failing) as hub:
+        hub.folder, hub.watched, hub.downloads, hub.is_away = whole, tmp_path, [], True
+        threading.Thread(target=hub.serve_forever, daemon=True).start()
+        env = os.environ | {"HF_ENDPOINT": f"http://127.0.0.1:{hub.server_port}", "HF_HOME": str(tmp_path)}
+        command = [*SHOAL, "model", "import", "sea/tiny", tmp_path / "model", *SAME_OPTIONS]
+        failed = subprocess.run(command, env=env, text=True, capture_output=True)
+        assert failed.returncode == 2 and "503" in failed.stderr
+        hub.is_away = False
+        printed = subprocess.check_output(command, env=env, text=True)
+        hub.shutdown()
+    assert printed.strip() == import_model(whole, tmp_path / "local", **SAME).version
+
+
 def contents(folder):
     return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
@@ -273,6 +297,6 @@ def test_a_download_that_breaks_off_is_named(tmp_path, monkeypatch):
     def download(*_, **__):
         raise httpx2.RemoteProtocolError("peer closed connection")
 
-    monkeypatch.setattr(huggingface_hub, "snapshot_download", download)
+    monkeypatch.setattr(huggingface_hub, "model_info", download)
     with pytest.raises(BadInput, match="Hugging Face did not supply it: peer closed"):
         import_model("sea/tiny", tmp_path / "model")

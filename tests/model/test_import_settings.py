@@ -25,6 +25,9 @@ QWEN, GRANITE = checkpoints.COMMON | checkpoints.QWEN, checkpoints.COMMON | chec
         (QWEN | {"quantization_config": {"modules_to_not_convert": ["a"] * 999}}, "quantization_config"),
         (QWEN | {"rope_scaling": {"type": "default", "mrope_section": [8, 8]}}, "mrope_section"),
         (QWEN | {"rope_scaling": {"factor": 4}}, "factor = 4"),
+        (QWEN | {"rope_theta": 5.0, "rope_parameters": {"rope_theta": 6.0}}, "rope_theta two values"),
+        (QWEN | {"num_experts": 8, "num_local_experts": 16}, "num_local_experts two values"),
+        (QWEN | {"rope_scaling": checkpoints.YARN, "rope_parameters": {"rope_type": "llama3"}}, "llama3"),
         (GRANITE | {"sliding_window": 64}, "sliding_window"),
         (GRANITE | {"final_logit_softcapping": "3" * 999}, "final_logit_softcapping"),
         (DEEPSEEK | {"index_topk": 2048}, "index_topk"),
@@ -36,6 +39,14 @@ def test_a_setting_that_is_not_computed_is_refused_in_a_sentence(config, name):
     with pytest.raises(BadInput, match=name) as refusal:
         read_config(config)
     assert len(str(refusal.value)) < 150
+
+
+def test_yarn_may_be_added_beside_the_newer_place_of_rope_theta():
+    yarn = {"rope_type": "yarn", "factor": 4.0}
+    stretched = QWEN | {"rope_theta": None, "rope_parameters": None, "rope_scaling": yarn}
+    newer = stretched | {"rope_parameters": {"rope_type": "default", "rope_theta": 1e6}}
+    del newer["rope_theta"]
+    assert read_config(newer) == read_config(stretched | {"rope_theta": 1e6})
 
 
 def test_what_published_checkpoints_add_changes_nothing():

@@ -207,7 +207,8 @@ _FAMILIES: dict[str, type[_Family]] = {
 }
 # Releases of `transformers` differ in these names.
 _OLDER_NAMES = {"num_experts": "num_local_experts", "num_mtp_layers": "num_nextn_predict_layers"}
-_READ_ELSEWHERE = ("eos_token_id", "quantization_config", "rope_parameters", "rope_scaling")
+_ROPE_PLACES = ("rope_parameters", "rope_scaling")
+_READ_ELSEWHERE = ("eos_token_id", "quantization_config", *_ROPE_PLACES)
 
 
 def read_config(settings: dict[str, Any]) -> Config:
@@ -216,8 +217,11 @@ def read_config(settings: dict[str, Any]) -> Config:
     if model_type not in _FAMILIES:
         raise BadInput(f"model_type {model_type[:64]!r} is not supported, only {', '.join(_FAMILIES)}")
     family = _FAMILIES[model_type]
-    flat = {new: settings[old] for old, new in _OLDER_NAMES.items() if old in settings}
-    flat |= settings | _rope_settings(settings, "yarn" in family.__struct_fields__)
+    renamed = {new: settings[old] for old, new in _OLDER_NAMES.items() if old in settings}
+    ropes = [_rope_settings(settings, place, "yarn" in family.__struct_fields__) for place in _ROPE_PLACES]
+    if settings.get("yarn") is not None:
+        raise unsupported("config.json", "yarn", settings["yarn"])
+    flat = _agreed(settings, renamed, *ropes)
     known = {*family.__struct_fields__, *family.unused, *_OLDER_NAMES, *_READ_ELSEWHERE}
     kinds = flat.get("layer_types")
     full = ["full_attention"] * len(kinds) if isinstance(kinds, list) else None
@@ -229,9 +233,19 @@ def read_config(settings: dict[str, Any]) -> Config:
         raise BadInput(f"the checkpoint's config.json is unusable for {model_type}: {error}") from None
 
 
-def _rope_settings(settings: dict[str, Any], knows_yarn: bool) -> dict[str, Any]:
-    """`rope_scaling` is the older place, and it wins."""
-    place = "rope_scaling" if settings.get("rope_scaling") else "rope_parameters"
+def _agreed(*readings: dict[str, Any]) -> dict[str, Any]:
+    """A setting may stand in several places, or under several names. A null counts as absent."""
+    merged: dict[str, Any] = {}
+    for reading in readings:
+        for name, value in reading.items():
+            if merged.get(name) is None:
+                merged[name] = value
+            elif value not in (None, merged[name]):
+                raise BadInput(f"the checkpoint's config.json gives {name} two values: remove the wrong one")
+    return merged
+
+
+def _rope_settings(settings: dict[str, Any], place: str, knows_yarn: bool) -> dict[str, Any]:
     rope = settings.get(place) or {}
     if not isinstance(rope, dict):
         raise unsupported("config.json", place, rope)

@@ -1,6 +1,7 @@
 """Where a checkpoint's files are, and which of them `transformers` would take the weights from."""
 
 import contextlib
+import fnmatch
 import hashlib
 import json
 from collections.abc import Iterable, Iterator
@@ -73,7 +74,13 @@ class HubSource(FolderSource):
     def __init__(self, name: str, scratch: Path) -> None:
         self.name = name
         with self._asking():
-            self.folder = Path(huggingface_hub.snapshot_download(name, allow_patterns=_SMALL_FILES))
+            # Not `snapshot_download`: after an error, that returns whatever part the cache has.
+            self._commit = huggingface_hub.model_info(name).sha
+            self._listed = set(huggingface_hub.list_repo_files(name, revision=self._commit))
+            self.folder = self._cache("config.json").parent
+            for pattern in _SMALL_FILES:
+                for file in fnmatch.filter(self._listed, pattern):
+                    self._cache(file)
         self._scratch = scratch / self.folder.name  # By revision: a killed import may have left another's.
 
     def stamp(self) -> str:
@@ -81,10 +88,13 @@ class HubSource(FolderSource):
 
     def has(self, name: str) -> bool:
         """A checkpoint in one file comes whole, so it may as well stay in the cache."""
-        if name.endswith(".safetensors"):
+        if name in self._listed:
             with self._asking():
-                huggingface_hub.snapshot_download(self.name, revision=self.folder.name, allow_patterns=name)
-        return super().has(name)
+                self._cache(name)
+        return name in self._listed
+
+    def _cache(self, file: str) -> Path:
+        return Path(huggingface_hub.hf_hub_download(self.name, file, revision=self._commit))
 
     def is_here(self, shard: str) -> bool:
         return self.path(shard).is_file()
