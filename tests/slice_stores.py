@@ -114,3 +114,10 @@ async def trickling(request, data):
             await response.write(bytes([byte]))
             await asyncio.sleep(0.1)
     return response
+
+
+async def in_parts(request, data):
+    start = request.http_range.start
+    part = data[start : start + len(data) // 10]
+    said = f"bytes {start}-{start + len(part) - 1}/{len(data)}"
+    return web.Response(status=206, body=part, headers={"Content-Range": said})

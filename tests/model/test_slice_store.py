@@ -1,4 +1,6 @@
 import asyncio
+import os
+from collections import Counter
 
 import pytest
 from aiohttp import web
@@ -9,12 +11,17 @@ from shoal.errors import BadInput
 from shoal.model.slice_store import SliceStore
 from shoal.model.toy import make_toy
 from shoal.model.uploading import Uploader
-from tests.slice_stores import FaultyStore, away, flipping_a_bit, seaweedfs, trickling
+from tests.slice_stores import FaultyStore, away, flipping_a_bit, in_parts, seaweedfs, trickling
 
 
 @pytest.fixture
 def model(tmp_path):
     return make_toy(tmp_path, layers=1)
+
+
+@pytest.fixture(autouse=True)
+def no_pauses(monkeypatch):
+    monkeypatch.setattr("shoal.model.slice_store.PAUSES_S", [0.0] * 3, raising=False)
 
 
 async def too_long(request, data):
@@ -95,3 +102,42 @@ async def test_a_store_that_trickles_is_given_up(model, monkeypatch):
         store.fault = trickling
         with pytest.raises(BadInput, match="too slowly"):
             await SliceStore(store.url).read(model.manifest.slices[0][0])
+
+
+async def test_a_slice_may_come_in_parts(model):
+    info = model.manifest.slices[0][0]
+    async with FaultyStore(model) as store:
+        store.fault = in_parts
+        assert (await SliceStore(store.url).read(info))[:] == model.read(info.hash)
+
+
+async def test_every_request_is_repeated_when_the_store_asks_to_slow_down(model):
+    turns, infos = Counter(), model.manifest.slices[0]
+
+    async def throttling(request, data):
+        turns[request.path] += 1
+        return web.Response(status=(200, 503, 429)[turns[request.path] % 3], body=data)
+
+    async with FaultyStore(model) as store:
+        store.fault = throttling
+        await SliceStore(store.url).check_present(infos)
+        assert (await SliceStore(store.url).read(infos[0]))[:] == model.read(infos[0].hash)
+
+
+async def test_a_signed_redirect_is_followed_to_the_letter(model):
+    async def signing(request, data):
+        if not request.query:
+            return web.Response(status=302, headers={"Location": f"{request.path}?signed=%27a%27"})
+        return web.Response(status=200 if request.raw_path.endswith("%27a%27") else 403, body=data)
+
+    async with FaultyStore(model) as store:
+        store.fault, info = signing, model.manifest.slices[0][0]
+        assert (await SliceStore(store.url).read(info))[:] == model.read(info.hash)
+
+
+async def test_a_file_that_is_cut_short_is_named_without_a_download(model):
+    info = model.manifest.slices[0][0]
+    os.truncate(model.path(info.hash), 1000)
+    async with FaultyStore(model) as store:
+        with pytest.raises(BadInput, match=f"{info.hash}.*1,000 bytes"):
+            await SliceStore(store.url).check_present([info])

@@ -227,7 +227,7 @@ async def _lend(terms: Terms, identity: Identity, compute: Compute, priority: st
     connector = aiohttp.TCPConnector(ssl=client_context(terms.ca), limit=0)
     if priority == "low":
         lower_priority()
-    async with aiohttp.ClientSession(connector=connector) as session:
+    async with aiohttp.ClientSession(connector=connector, requote_redirect_url=False) as session:
         lending, loop = Lending(terms, identity, compute, session), asyncio.get_running_loop()
         for number in _stop_signals():
             signal.signal(number, lambda *_: loop.is_closed() or loop.call_soon_threadsafe(lending.stop))

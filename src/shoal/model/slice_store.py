@@ -5,7 +5,9 @@ import contextlib
 import hashlib
 import itertools
 import mmap
-from collections.abc import AsyncIterator, Iterable, Iterator
+import re
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+from functools import partial
 from http import HTTPStatus
 
 import aiohttp
@@ -18,6 +20,7 @@ TIMEOUT = aiohttp.ClientTimeout(connect=6, sock_read=PATIENCE_S)
 LEAST_BYTES_PER_S = 250_000  # A slice that comes more slowly is given up.
 BUFFER_BYTES = 1 << 20
 PARALLEL_CHECKS = 16
+PAUSES_S = 0.25, 0.5, 1.0, 2.0, 4.0, 8.0
 
 
 class SliceStoreAway(BadInput):
@@ -32,53 +35,95 @@ class SliceStore:
     async def open(
         self, slice_hash: str, byte_range: str | None, buffer_bytes: int = BUFFER_BYTES
     ) -> AsyncIterator[aiohttp.ClientResponse]:
-        """Each request has its own session, so it carries none of a cluster's keys."""
+        """Each request has its own session, so it carries none of a cluster's keys.
+
+        A redirect is followed to the letter, since its address may be signed.
+        """
         headers = {"Accept-Encoding": "identity"} | ({"Range": byte_range} if byte_range else {})
         async with (
-            aiohttp.ClientSession(timeout=TIMEOUT, read_bufsize=buffer_bytes) as session,
+            aiohttp.ClientSession(
+                timeout=TIMEOUT, read_bufsize=buffer_bytes, requote_redirect_url=False
+            ) as session,
             session.get(f"{self.url}/{slice_hash}", headers=headers, raise_for_status=True) as response,
         ):
             yield response
 
     async def check_present(self, infos: Iterable[SliceInfo]) -> None:
         async def check(info: SliceInfo) -> None:
-            with self._explaining(info):
-                async with self.open(info.hash, "bytes=0-0"):
-                    pass
+            async with self.open(info.hash, "bytes=0-0") as response:
+                self._first_byte(info, response)
 
         waiting = iter(infos)
         while batch := list(itertools.islice(waiting, PARALLEL_CHECKS)):
-            await asyncio.gather(*map(check, batch))
+            await asyncio.gather(*(self._insist(info, partial(check, info), PATIENCE_S) for info in batch))
 
     async def read(self, info: SliceInfo) -> mmap.mmap:
-        """The whole slice, verified. A transfer that breaks resumes, as long as each gets further."""
-        data, farthest = mmap.mmap(-1, info.size_bytes), 0
-        deadline = asyncio.get_running_loop().time() + PATIENCE_S + info.size_bytes / LEAST_BYTES_PER_S
-        with self._explaining(info):
-            while True:
-                try:
-                    async with asyncio.timeout_at(deadline):
-                        await self._read_rest(info, data)
-                    break
-                except (aiohttp.ClientError, TimeoutError):
-                    if not farthest < data.tell() < info.size_bytes:
-                        raise
-                    farthest = data.tell()
+        """The whole slice, verified. It may come in any number of parts."""
+        data, limit_s = mmap.mmap(-1, info.size_bytes), PATIENCE_S + info.size_bytes / LEAST_BYTES_PER_S
+        await self._insist(info, partial(self._read_rest, info, data), limit_s, data.tell)
         if (await asyncio.to_thread(hashlib.sha256, data)).hexdigest() != info.hash:
             raise self._wrong(info)
         return data
 
+    async def _insist(
+        self,
+        info: SliceInfo,
+        attempt: Callable[[], Awaitable[None]],
+        limit_s: float,
+        reached_bytes: Callable[[], int] = int,
+    ) -> None:
+        """Tries again at once after an attempt that got further, and else after growing pauses."""
+        clock = asyncio.get_running_loop().time
+        deadline, farthest_bytes, pauses_s = clock() + limit_s, 0, list(PAUSES_S)
+        while True:
+            try:
+                with self._explaining(info):
+                    async with asyncio.timeout_at(deadline):
+                        return await attempt()
+            except SliceStoreAway:
+                if reached_bytes() > farthest_bytes:
+                    farthest_bytes, pauses_s = reached_bytes(), [0.0, *PAUSES_S]
+                if not pauses_s or clock() >= deadline:
+                    raise
+            await asyncio.sleep(pauses_s.pop(0))
+
     async def _read_rest(self, info: SliceInfo, data: mmap.mmap) -> None:
+        data.seek(min(data.tell(), info.size_bytes - 1))  # A response may break after its last byte.
         async with self.open(info.hash, f"bytes={data.tell()}-") as response:
-            if response.status != HTTPStatus.PARTIAL_CONTENT:
-                data.seek(0)
+            if (first := self._first_byte(info, response)) is not None:
+                if first > data.tell():
+                    raise aiohttp.ClientPayloadError("it sent another range than was asked for")
+                data.seek(first)
             async for chunk, _ in response.content.iter_chunks():
                 if data.tell() + len(chunk) > info.size_bytes:
                     raise self._wrong(info)
                 data.write(chunk)
+        if data.tell() < info.size_bytes:
+            raise aiohttp.ClientPayloadError(
+                f"{info.hash} ends after {data.tell():,} of {info.size_bytes:,} bytes"
+            )
+
+    def _first_byte(self, info: SliceInfo, response: aiohttp.ClientResponse) -> int | None:
+        """Where the response begins, if it says. It must not be of a file of another size."""
+        first: int | None = None
+        size_bytes = None
+        if response.status != HTTPStatus.PARTIAL_CONTENT:
+            first, size_bytes = 0, None if "Content-Encoding" in response.headers else response.content_length
+        elif said := re.fullmatch(
+            r"bytes (\d{1,20})-\d+/(\d{1,20})", response.headers.get("Content-Range", "")
+        ):
+            first, size_bytes = map(int, said.groups())
+        if size_bytes not in (None, info.size_bytes):
+            raise BadInput(
+                f"{self.url}/{info.hash} does not have that hash: it is sent with {size_bytes:,} bytes, "
+                f"not {info.size_bytes:,}. Check the server, or run `shoal model upload`"
+            )
+        return first
 
     def _wrong(self, info: SliceInfo) -> BadInput:
-        return BadInput(f"{self.url}/{info.hash} does not have that hash: delete it, and upload it again")
+        return BadInput(
+            f"{self.url}/{info.hash} does not have that hash: move it aside, and upload a good copy"
+        )
 
     @contextlib.contextmanager
     def _explaining(self, info: SliceInfo) -> Iterator[None]:

@@ -1,14 +1,18 @@
 """Puts slices in a slice store, by hash: in an S3 bucket, or on an HTTP server that takes PUT."""
 
+import base64
 import contextlib
+import hashlib
 import os
+import re
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING
+from urllib.parse import unquote_to_bytes, urlsplit
 
-from obstore.exceptions import BaseError
+from obstore.exceptions import BaseError, PermissionDeniedError
 from obstore.store import HTTPStore, S3Store
 
 from shoal.errors import BadInput
@@ -20,23 +24,31 @@ if TYPE_CHECKING:
 
 PARALLEL_SLICES = 4
 _CLIENT: "ClientConfig" = {"allow_http": True, "timeout": timedelta(minutes=30)}  # A PUT may be a slice.
+_TOKEN = r"[!-~]*", "plain ASCII"
+_NAME = r"[A-Za-z0-9_.-]*", "a region's name"
+_ADDRESS = r"https?://([A-Za-z0-9_.-]+|\[[0-9A-Fa-f:.]+\])(:[0-9]{1,5})?(/[!-~]*)?", "like https://HOST"
+_S3_SETTINGS = {  # The library panics at others.
+    **dict.fromkeys(["AWS_ACCESS_KEY_ID", "AWS_SESSION_TOKEN"], _TOKEN),
+    **dict.fromkeys(["AWS_REGION", "AWS_DEFAULT_REGION"], _NAME),
+    **dict.fromkeys(["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"], _ADDRESS),
+}
 
 
 class Uploader:
     def __init__(self, target: str) -> None:
         """`target` is s3://BUCKET/PREFIX, or an HTTP address."""
-        self._target = target
+        self._target = _without_login(target)
         try:
             self._store = _open(target.rstrip("/"))
         except (BaseError, ValueError) as error:
-            raise BadInput(f"cannot upload to {target}: {_first_line(error)}") from None
+            raise BadInput(f"cannot upload to {self._target}: {_first_line(error)}") from None
 
     def has(self, info: SliceInfo) -> bool:
         """It goes by size. Whoever reads the slice checks its hash."""
         with self._explaining():
             try:
                 return self._store.head(info.hash)["size"] == info.size_bytes
-            except FileNotFoundError:
+            except (FileNotFoundError, PermissionDeniedError):  # So S3 tells a key that may not list.
                 return False
 
     def upload(self, files: Path, infos: Iterable[SliceInfo]) -> Iterator[SliceInfo]:
@@ -51,8 +63,27 @@ class Uploader:
             yield from threads.map(upload_one, infos)
 
     def move(self, files: Path, infos: Iterable[SliceInfo]) -> None:
-        for info in self.upload(files, infos):
-            (files / info.hash).unlink(missing_ok=True)
+        """Those that are still in `files`. Each is deleted only once the store has given it back whole."""
+
+        def move_one(info: SliceInfo) -> None:
+            if not (self.has(info) and self._is_whole(info)):
+                self._put(info, read_verified(files / info.hash))
+                if not self._is_whole(info):
+                    raise SliceStoreAway(
+                        f"{self._target} took the file {info.hash}, but gives other bytes back"
+                    )
+            (files / info.hash).unlink()
+
+        present = {info.hash: info for info in infos if (files / info.hash).exists()}
+        with ThreadPoolExecutor(PARALLEL_SLICES) as threads:
+            list(threads.map(move_one, present.values()))
+
+    def _is_whole(self, info: SliceInfo) -> bool:
+        digest = hashlib.sha256()
+        with self._explaining():
+            for chunk in self._store.get(info.hash).stream():
+                digest.update(chunk)
+        return digest.hexdigest() == info.hash
 
     def _put(self, info: SliceInfo, data: bytes) -> None:
         with self._explaining():
@@ -74,14 +105,25 @@ class Uploader:
 
 def _open(target: str) -> S3Store | HTTPStore:
     if target.startswith(("http://", "https://")):
-        return HTTPStore(target, client_options=_CLIENT)
+        options, parts = _CLIENT.copy(), urlsplit(target)
+        if parts.username is not None:
+            login = base64.b64encode(unquote_to_bytes(f"{parts.username}:{parts.password or ''}")).decode()
+            options["default_headers"] = {"Authorization": f"Basic {login}"}
+        return HTTPStore(_without_login(target), client_options=options)
     if not target.startswith("s3://"):
         raise ValueError("a store's address begins with s3://, https:// or http://")
     # Without these, the library would ask the cloud's metadata address for some.
     key_id, key = os.environ.get("AWS_ACCESS_KEY_ID"), os.environ.get("AWS_SECRET_ACCESS_KEY")
     if not (key_id and key):
         raise ValueError("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+    for name, (pattern, form) in _S3_SETTINGS.items():
+        if name in os.environ and not re.fullmatch(pattern, os.environ[name]):
+            raise ValueError(f"{name} must be {form}, with no space or line end")
     return S3Store.from_url(target, access_key_id=key_id, secret_access_key=key, client_options=_CLIENT)
+
+
+def _without_login(target: str) -> str:
+    return re.sub(r"^(\w+://)[^/]*@", r"\1", target)
 
 
 def _first_line(error: Exception) -> str:

@@ -23,6 +23,18 @@ async def transfer(
     write: Callable[[int, bytes], None],
 ) -> None:
     """Gives `write` each chunk with its offset, in order. A server that ignores ranges begins at 0."""
+    while (offset := await _transfer_part(session, downlink, url, wanted, write)) is not None:
+        wanted = range(offset, wanted.stop)
+
+
+async def _transfer_part(
+    session: aiohttp.ClientSession,
+    downlink: Downlink | None,
+    url: str,
+    wanted: range,
+    write: Callable[[int, bytes], None],
+) -> int | None:
+    """Returns where to go on, if the server chose to send only a part of the range."""
     headers = {"Range": f"bytes={wanted.start}-", "Accept-Encoding": "identity"}  # It counts encoded bytes.
     offset = wanted.start
     try:
@@ -40,3 +52,5 @@ async def transfer(
     except aiohttp.ClientError as error:
         failure = Silent if isinstance(error, TimeoutError) else ConnectionError
         raise (Broken if offset > wanted.start else failure)(str(error)) from error
+    is_part = response.status == HTTPStatus.PARTIAL_CONTENT and wanted.start < offset < wanted.stop
+    return offset if is_part else None
