@@ -105,7 +105,9 @@ class Versions:
         cluster = ClusterMap(1, self._serial, "", [], [], [], [Cell(0, ("d",))], self._listed, self._serving)
         world.dispatcher.follow(Duties("d", cluster, self._manifests.get), world.now)
         layers = {version: self._manifests[version].slices[:1] for version in self._listed}
-        world.market.follow(Offering([0], layers, self._serving, picks=self._picks), world.now)
+        world.market.follow(
+            Offering([0], layers, self._serving, picks=self._picks, successor=self._listed[-1]), world.now
+        )
 
 
 def play(scenario, calibration):

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from shoal.cluster.publication import PUBLICATIONS_PREFIX, Publication
+from shoal.cluster.publication import PUBLICATIONS_PREFIX, WANTED_KEY, Publication
 from shoal.cluster.state import STATE_KEY, published_since, without_hosts
 from shoal.errors import BadInput
 from shoal.model.format import Model
@@ -66,9 +66,10 @@ async def test_a_calibration_reaches_the_market(up, tmp_path):
 @pytest.mark.parametrize("is_staged", [True, False])
 def test_a_restore_keeps_a_later_word_to_stage_or_to_switch(is_staged):
     stored = replace(FIRST_STATE, wanted="new", is_staged=not is_staged)
-    saved = replace(stored, map=replace(stored.map, serial=9), is_staged=is_staged)
+    saved = replace(stored, map=replace(stored.map, serial=9, serving="old"), is_staged=is_staged)
     records = published_since(without_hosts(STATE_KEY, msgspec.msgpack.encode(stored)), saved)
     assert records[PUBLICATIONS_PREFIX + "new"] == msgspec.msgpack.encode(Publication(is_staged))
+    assert records[WANTED_KEY] == (b"old" if is_staged else b"new")
 
 
 def test_nothing_is_staged_where_an_old_coordinator_might_lead():

@@ -82,6 +82,7 @@ class Bazaar:
             self.picks,
             self.is_staged,
             self._offering.drafting,
+            successor=list(versions)[-1],
         )
         self._sizes |= _sizes(*versions.values())
         self.market.follow(self._offering, self.now)

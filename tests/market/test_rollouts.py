@@ -114,7 +114,9 @@ def test_a_rollout_waits_for_its_own_slow_downloads_and_for_those_that_replace_a
     for name in holding(bazaar, "b")[:16]:
         bazaar.leave(bazaar.devices[name])
     bazaar.run(3)
-    join(bazaar, "relief", 8, slices=1)
+    join(bazaar, "relief", 8, slices=2)
+    for number in range(8):  # A busy fleet spares only a second slice's room.
+        bazaar.devices[f"relief{number}-0"].cached = [OLD[0][number % 4].hash]
     bazaar.links = dict.fromkeys(bazaar.devices, SIZE / 20)
     bazaar.run(15)
     assert not bazaar.market.status()["rollout_idle"]

@@ -12,7 +12,8 @@ import pytest
 
 from shoal.cluster import bans, rebinding
 from shoal.cluster.library import Library
-from shoal.cluster.state import STATE_KEY, WANTED_KEY, State, read_saved, without_hosts
+from shoal.cluster.publication import WANTED_KEY
+from shoal.cluster.state import STATE_KEY, State, read_saved, without_hosts
 from shoal.front.accounts import shares
 from shoal.front.accounts.keys import Accounts
 from shoal.front.errors import ApiError

@@ -8,14 +8,13 @@ from typing import Literal
 
 import msgspec
 
-from shoal.cluster.publication import PUBLICATIONS_PREFIX, Publication
+from shoal.cluster.publication import PUBLICATIONS_PREFIX, Publication, choice_records
 from shoal.config.settings import Address
 from shoal.store.base import Store
 from shoal.wire.cluster_map import ClusterMap, Coordinator, Process
 from shoal.wire.peers import Message
 
 STATE_KEY = "cluster/state"
-WANTED_KEY = "cluster/wanted"
 TERMS_KEY = "volunteer-terms"  # Empty once the operator has ended them.
 # When volunteers' keys were last ended in their accounts. It sorts before those, so a backup reads it first.
 KEYS_ENDED_KEY = "account-keys-ended"
@@ -46,6 +45,7 @@ class CoordinatorRecord(msgspec.Struct, frozen=True):
     revision: int = 0  # Of what requests come to. Not said before 0.2.1.
     reaches: tuple[str, ...] = ()  # The coordinators whose stewards it hears.
     slice_store: str = ""
+    hindered: dict[str, str] = {}  # Like `lost`, for causes that may pass, such as a store that is away.
 
 
 class State(Message):
@@ -95,7 +95,8 @@ def published_since(
     has_retired = own and is_on_disk and not (own.wanted and is_on_disk(own.wanted))
     if own and own.map.serial >= saved.map.serial and not has_retired:
         return {}
-    records = {STATE_KEY: msgspec.msgpack.encode(saved), WANTED_KEY: saved.wanted.encode()}
+    records = {STATE_KEY: msgspec.msgpack.encode(saved)}
+    records |= choice_records(saved.wanted, saved.map.serving if saved.is_staged else None)
     if saved.is_staged or (own and own.is_staged):
         records[PUBLICATIONS_PREFIX + saved.wanted] = msgspec.msgpack.encode(Publication(saved.is_staged))
     return records
@@ -135,6 +136,7 @@ class Metrics(Message):
     serving: str | None  # In its map.
     lost: dict[str, str]  # The origin's, for `CoordinatorRecord`.
     busy: list[str] = msgspec.field(default_factory=list)  # A front's, for the same.
+    hindered: dict[str, str] = msgspec.field(default_factory=dict)  # The origin's, for the same.
 
 
 class Ask(Message):

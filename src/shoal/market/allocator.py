@@ -7,7 +7,7 @@ from functools import partial
 
 import numpy as np
 
-from shoal.market import placement, review, rollouts
+from shoal.market import placement, review, sparing
 from shoal.market.book import FIRST_COPY, is_first_copy
 from shoal.market.catalogue import Slot
 from shoal.market.cover import Cover
@@ -86,6 +86,9 @@ class Allocator:
 
     def _look_over_fleet(self, now: float) -> Iterator[None]:
         holdings, volunteers = self._holdings, self.volunteers
+        if holdings.catalogue.offering.is_staged:
+            for move in review.reclaim_staged(holdings, list(self._roster.devices.values()), self._samples):
+                self._move(*move, now)
         urgent = review.dearest_move(holdings) >= holdings.rules.urgent_price
         if urgent and holdings.downloads.admits(self._ceiling()):
             yield from review.find_movers(
@@ -170,6 +173,8 @@ class Allocator:
             if slot.info.hash not in device.cached:
                 if loading and not holdings.roomy:
                     break
+                if slot.filling and not sparing.may_take(holdings, device, (), slot):
+                    continue
                 if not loading and not self._admits(slot, prices.item(slot.index), thawed, device):
                     self.volunteers.refuse(device, now)
                     break
@@ -187,7 +192,8 @@ class Allocator:
         holdings, book = self._holdings, self._holdings.book
         if book.demand.unmet:
             price = max(price, holdings.rules.urgent_price)
-        behind_rollout = book.filling and not (slot.filling or slot.coming_heat or book.few[slot.index])
+        is_rolling_out = book.filling and not holdings.catalogue.offering.is_staged
+        behind_rollout = is_rolling_out and not (slot.filling or slot.coming_heat or book.few[slot.index])
         deferred = (behind_rollout or not thawed) and not is_first_copy(price)
         return holdings.downloads.admits(DEFERRED if deferred else price, device)
 
@@ -223,18 +229,18 @@ class Allocator:
         self, device: Device, dropped: list[Holding], staying: float, slot: Slot, price: float
     ) -> bool:
         holdings, rules = self._holdings, self._holdings.rules
-        if slot.filling:
-            return rollouts.may_give_up(holdings, device, dropped, staying)
-        if is_first_copy(price) or dropped[0].slot.outgoing:
+        if slot.filling or is_first_copy(price) or dropped[0].slot.outgoing:
             return True
         serving_share = 1 - holdings.downloads.expected_s(device, slot) / rules.payback_s
         return max(price * serving_share, holdings.book.risk.item(slot.index)) > rules.move_gain * staying
 
     def _emigrate(self, device: Device, cell: int, now: float) -> None:
-        prices = self._holdings.book.prices(device.network)
-        slot = max(self._holdings.catalogue.by_cell[cell], key=lambda slot: prices[slot.index])
-        if device.computes(slot):
-            self._move(device, list(device.holdings.values()), slot, now)
+        holdings, dropped = self._holdings, list(device.holdings.values())
+        prices, closed = holdings.book.prices(device.network), sparing.closed(holdings, device, dropped)
+        slots = (slot for slot in holdings.catalogue.by_cell[cell] if not closed[slot.index])
+        slot = max(slots, key=lambda slot: prices[slot.index], default=None)
+        if slot and device.computes(slot):
+            self._move(device, dropped, slot, now)
 
     def _move(self, device: Device, dropped: list[Holding], slot: Slot, now: float) -> None:
         holdings = self._holdings

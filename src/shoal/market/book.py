@@ -60,6 +60,7 @@ class Book:
         self.demand.forget_waits()
         self.risk: Prices = np.zeros(size)
         self.load: Prices = np.zeros(size)
+        self.usual_load: Prices = np.zeros(size)  # Kept only while a version fills.
         self._coming_load: Prices = np.zeros(size)  # Of slots that will turn hot.
         self.few: Mask = np.ones(size, dtype=bool)
         self._awaited_capacity = np.zeros(size)  # Of holders that are away.
@@ -97,13 +98,15 @@ class Book:
         self.asked = np.array([slot.demand for slot in slots])
         self.filling = any(slot.filling for slot in slots)
         self.incoming: Mask = np.array([slot.incoming for slot in slots], dtype=bool)
-        self._takes_requests: Mask = np.array([slot.takes_requests for slot in slots], dtype=bool)
+        self.takes_requests: Mask = np.array([slot.takes_requests for slot in slots], dtype=bool)
         self._bottlenecks = set(self.demand.bottlenecks)
         # No move pays for a version that is about to be replaced.
         is_rolling_out = any(slot.filling and slot.present > len(slot.live) for slot in slots)
-        self._is_in_wave = self.demand.is_in_wave and not is_rolling_out
+        self._is_in_wave = self.demand.is_in_wave and (
+            self.catalogue.offering.is_staged or not is_rolling_out
+        )
         # By size: what a slot would have for each such holder, if all other sizes were spread alike.
-        seats = self.holders_by_size[:, self._takes_requests].sum(axis=1)
+        seats = self.holders_by_size[:, self.takes_requests].sum(axis=1)
         capacity = max(sum(slot.capacity for slot in slots if slot.takes_requests), IDLE_DEMAND)
         self._seat_capacity = np.where(seats, capacity / np.maximum(seats, 1), math.inf)
         for slot in slots:
@@ -116,7 +119,7 @@ class Book:
 
     def prices(self, network: Network | None) -> Prices:
         """By slot, for free room on this network. On a network of its own, a device is offered the most."""
-        return self._risk_prices(network) + np.maximum(self.load, self._coming_load)
+        return self.risk_prices(network) + np.maximum(self.load, self._coming_load)
 
     def moving_prices(self, device: Device | None, for_rollout: bool, is_spare: bool = True) -> Prices:
         """For a holder of another slot, or the most for any. A rollout would replace its slot anyway.
@@ -129,7 +132,7 @@ class Book:
             load[self.incoming] = self.load[self.incoming]
         if is_spare:
             load = np.maximum(load, self._coming_load)
-        risk = self._risk_prices(network)
+        risk = self.risk_prices(network)
         if self.inherited:
             risk[self._paired & ~self.incoming] = 0.0
         return risk + load
@@ -159,10 +162,7 @@ class Book:
         if holding.standing is not LIVE:
             price = self.risk.item(slot.index) + self.load.item(slot.index)
             return price if slot.live or slot.only_drafts else math.inf
-        others = len(slot.live) - 1
-        if self.falling:
-            steady = (1 for holder in slot.live if holder is not device and not holder.network.falling)
-            others = sum(itertools.islice(steady, RISKLESS_HOLDERS))
+        others = self._other_holders(device, slot)
         if not others and not slot.only_drafts:
             return math.inf
         value = self._load_price(slot.demand, slot.live_capacity - holding.capacity)
@@ -176,18 +176,37 @@ class Book:
             )
         if slot.coming_heat:
             value = max(value, self._coming_price(slot, slot.live_capacity - holding.capacity))
-        if others < RISKLESS_HOLDERS or slot.networks < ENOUGH_HOLDERS * 2:
-            if others >= RISKLESS_HOLDERS or (len(slot.live) == slot.present and not self.falling):
-                depth = device.network.holders.item(slot.index) - 1
-                independence = slot.independence - self._weight[min(depth, MAX_DEPTH)]
-            else:
-                networks = Counter([holder.network for holder in slot.live if holder is not device])
-                depth = networks[device.network]
-                counts = [count for network, count in networks.items() if not network.falling]
-                independence = sum([self._independence[min(count, MAX_DEPTH)] for count in counts])
-            relief = self._relief.item(min(depth, MAX_DEPTH))
-            value += self._risk_price(slot, others, independence) * relief
-        return value
+        return value + self._risk_among(device, slot, others)
+
+    def risk_without(self, device: Device, holding: Holding) -> float:
+        """The part of `staying` that no load changes."""
+        if holding.standing is not LIVE:
+            return math.inf
+        return self._risk_among(device, holding.slot, self._other_holders(device, holding.slot))
+
+    def usual_price(self, slot: Slot, without: float = 0.0) -> float:
+        """For the highest load of the last minutes, with no hope in holders that are away."""
+        return self._load_price(self.demand.assumed_heat(slot) * self.demand.usual, slot.capacity - without)
+
+    def _other_holders(self, device: Device, slot: Slot) -> int:
+        if not self.falling:
+            return len(slot.live) - 1
+        steady = (1 for holder in slot.live if holder is not device and not holder.network.falling)
+        return sum(itertools.islice(steady, RISKLESS_HOLDERS))
+
+    def _risk_among(self, device: Device, slot: Slot, others: int) -> float:
+        if others >= RISKLESS_HOLDERS and slot.networks >= ENOUGH_HOLDERS * 2:
+            return 0.0
+        if others >= RISKLESS_HOLDERS or (len(slot.live) == slot.present and not self.falling):
+            depth = device.network.holders.item(slot.index) - 1
+            independence = slot.independence - self._weight[min(depth, MAX_DEPTH)]
+        else:
+            networks = Counter([holder.network for holder in slot.live if holder is not device])
+            depth = networks[device.network]
+            counts = [count for network, count in networks.items() if not network.falling]
+            independence = sum([self._independence[min(count, MAX_DEPTH)] for count in counts])
+        relief: float = self._relief.item(min(depth, MAX_DEPTH))
+        return self._risk_price(slot, others, independence) * relief
 
     def _relief_prices(self, device: Device | None) -> Prices:
         """What load pays for a move. It goes by counts, and by speeds only for a bottleneck's next holder."""
@@ -198,10 +217,10 @@ class Book:
         fullness = self.asked / (capacity.min(axis=0, initial=math.inf) + self._awaited_capacity)
         by_counts = self._rules.load_weight * fullness**2
         by_speeds = self._rules.move_gain * self.load  # Its waits are the proof that a margin would ask for.
-        prices: Prices = np.maximum(by_counts * self._takes_requests, by_speeds * self._unrelieved)
+        prices: Prices = np.maximum(by_counts * self.takes_requests, by_speeds * self._unrelieved)
         return prices * self._short
 
-    def _risk_prices(self, network: Network | None) -> Prices:
+    def risk_prices(self, network: Network | None) -> Prices:
         relief = self._relief.take(network.holders, mode="clip") if network else self._relief[0]
         prices: Prices = relief * self.risk
         return prices
@@ -247,10 +266,14 @@ class Book:
         missing = not (holders or slot.filling or slot.only_drafts)
         self.risk[index] = FIRST_COPY if missing else self._risk_price(slot, holders, independence)
         self.load[index] = self._load_price(slot.demand, capacity)
+        if slot.unwanted:
+            self.risk[index] = self.load[index] = 0.0
+        if self.filling:
+            self.usual_load[index] = self.usual_price(slot)
         self._coming_load[index] = self._coming_price(slot, capacity) if slot.coming_heat else 0.0
         self._awaited_capacity[index] = capacity - slot.capacity
         self._unrelieved[index] = slot in self._bottlenecks and slot.present == len(slot.live)
-        self.few[index] = holders < ENOUGH_HOLDERS
+        self.few[index] = holders < ENOUGH_HOLDERS and not slot.unwanted
         self._paired[index] = slot.present >= 2
         self._one_network[index] = networks == 1
 

@@ -24,12 +24,19 @@ class Offering(NamedTuple):
     """The part of the cluster's map that the market follows."""
 
     cells: list[int]
-    versions: dict[str, Layers]  # Oldest first. The last is the one that is wanted.
+    versions: dict[str, Layers]
     serving: str | None
     arithmetic: Mapping[str, int] = {}  # The revision that each version needs. The first, if it is left out.
     picks: Mapping[str, Picks] = {}  # By version, layer and slice: what its calibration counted, if any.
     is_staged: bool = False  # The wanted version is not to serve yet.
     drafting: frozenset[str] = frozenset()  # The versions whose last layer only drafts.
+    successor: str | None = None  # The version that is to replace the serving one.
+    unused: frozenset[str] = frozenset()  # Versions that are neither of these, and have no chats.
+
+    @property
+    def wanted(self) -> str:
+        """A successor that coordinators are still copying is not on offer yet."""
+        return (self.successor if self.successor in self.versions else self.serving) or ""
 
     def needed_layers(self, version: str) -> Layers:
         layers = self.versions.get(version, [])
@@ -59,6 +66,7 @@ class Slot:
     outgoing: bool = False  # A rollout takes it away.
     filling: bool = False  # It is incoming, and its version takes no requests yet.
     draining: bool = False  # It is outgoing, and its version takes no more requests.
+    unwanted: bool = False  # It is draining, and no chat needs it.
 
     live: dict[Device, None] = field(default_factory=dict)
     live_capacity: float = 0.0
@@ -69,6 +77,8 @@ class Slot:
     capacity: float = 0.0
     away: int = 0
     away_capacity: float = 0.0
+    delivered_at: float = 0.0  # When a download of it last ended well,
+    stalls: int = 0  # and how many of proven devices have stalled since.
 
     heat: float = 1.0  # Its demand over the mean: as expected at first, and then as measured.
     coming_heat: float = 0.0  # Under the wanted version, if that shares it and would overload it. Else 0.
@@ -129,13 +139,17 @@ class Catalogue:
         """Note each slot's part in a rollout, for an offering that lists the same slots."""
         self.offering = offering
         members = {version: set(self.by_version[version]) for version in offering.versions}
-        wanted = next(reversed(members.values()), set())
+        wanted = members.get(offering.wanted, set())
         serving = members.get(offering.serving or "", wanted)
+        used = {slot for version in members.keys() - offering.unused for slot in members[version]}
         for slot in self.slots:
             slot.outgoing = slot not in wanted
             slot.incoming = slot in wanted and any(slot not in slots for slots in members.values())
             slot.filling = slot.incoming and slot not in serving
             slot.draining = slot.outgoing and slot not in serving
+            slot.unwanted = slot not in used
+        self.filling = np.array([slot.filling for slot in self.slots], dtype=bool)
+        self.unwanted = np.array([slot.unwanted for slot in self.slots], dtype=bool)
 
     def size_class(self, budget_bytes: int) -> int:
         """1 for room for one slice, 2 for two or three, and so on, up to a whole layer."""

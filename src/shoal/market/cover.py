@@ -4,6 +4,7 @@ Prices never move a last holder. But chats need only one whole cell of each laye
 holder of anything else is worth less than a gap there. The aims are, in order: the serving version; the
 wanted one, if only that fits; both; and those that only finish their chats. Nothing is given up for an aim
 that does not fit, and a rollout never takes the last holder from a version that has chats.
+A staged version is no aim.
 """
 
 import heapq
@@ -13,7 +14,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
-from shoal.market import packing
+from shoal.market import packing, sparing
 from shoal.market.catalogue import Catalogue, Slot
 from shoal.market.devices import NONE, Device, Holding
 from shoal.market.holdings import FleetHoldings
@@ -89,7 +90,7 @@ class Cover:
                     ):
                         continue
                     for move in self._moves_of(device, planned, guarded):
-                        if aim.in_outage or admits(move.slot):
+                        if (aim.in_outage or admits(move.slot)) and sparing.may_take(self._holdings, *move):
                             yield move
                 return
 
@@ -137,9 +138,10 @@ class Cover:
 
 def _aims(catalogue: Catalogue) -> list[Aim]:
     """The best first. None while each version has holders, or will."""
-    versions = list(catalogue.offering.versions)
-    wanted = versions[-1]
-    serving = catalogue.offering.serving if catalogue.offering.serving in versions else wanted
+    offering = catalogue.offering
+    versions = [each for each in offering.versions if each not in offering.unused]
+    serving = offering.serving or offering.wanted
+    wanted = serving if offering.is_staged else offering.wanted
     needed, next_needed = _in_best_cells(catalogue, [serving]), _in_best_cells(catalogue, [wanted])
     outgoing = [each for each in versions if each not in (serving, wanted)]
     lacking = [

@@ -27,6 +27,7 @@ SHIFTING_SHARE = 0.1  # A wave goes on while so much of the demand has yet to pa
 MAX_UTILISATION = 1000.0
 MAX_SCALE = 100.0
 MEMORY_S = 300.0
+KNOWN_AFTER_S = 2.0
 NEARLY_FULL = 0.8  # Of a bottleneck's utilisation.
 FAIR_EXCESS = 1.2  # Over the fleet's mean utilisation.
 MISJUDGED = 1.25  # A slot that seems this much fuller than a bottleneck, and does not wait, is not.
@@ -37,12 +38,18 @@ class Demand:
         self.mean = 0.0  # Pieces a second, for each slot.
         self._draining_share = 0.0  # Of that, what replaced versions ask for.
         self.usual = 0.0  # The highest mean of the last minutes.
+        self.measured_s = 0.0  # Since every dispatcher was first heard.
         self._scale = (
             1.0  # From demand to what prices assume. It outlasts a bottleneck, or moves would be undone.
         )
         self._rules = rules
         self.begin_version(is_calibrated=False)
         self.forget_waits()
+
+    @property
+    def is_known(self) -> bool:
+        """Until then, a new leader would take the fleet for idle."""
+        return self.measured_s >= KNOWN_AFTER_S
 
     @property
     def unmet(self) -> bool:

@@ -12,7 +12,7 @@ devices that fit a layer.
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Container
+from collections.abc import Container, Iterable
 
 from shoal.market.book import is_first_copy
 from shoal.market.catalogue import Slot
@@ -27,6 +27,7 @@ ECHO_S = 1.0  # Until a pause has reached its device.
 MAX_RUNNING = 4000
 OUTAGE_WITNESSES = 8  # When this many trusted devices stall and nobody advances, the origin is to blame.
 OUTAGE_MEMORY_S = 120.0
+STUCK_WITNESSES = 2  # One stall may be the device's own fault, so another device may try.
 DEFERRED = -math.inf  # In place of a price.
 
 
@@ -38,6 +39,8 @@ class Downloads:
         self.measured_bytes_per_s = 0.0
         self.paused = 0
         self.origin_down = False
+        self.stand_still = False  # Nothing advances, though too few may have stalled to blame the origin.
+        self.stuck: set[Slot] = set()  # Their downloads keep stalling. Those that run show when that ends.
         self._rules, self._links = rules, Links()
         self._claimed = 0.0
         self._firsts = 0
@@ -130,6 +133,8 @@ class Downloads:
     def _begin(self, device: Device, download: Download) -> None:
         slot = download.holding.slot
         self.running[device], self._trying = download, True
+        if slot.stalls >= STUCK_WITNESSES:
+            self.stuck.add(slot)
         device.network.newcomers_loading += download.newcomer
         late = self.late.pop(slot, None) is not None
         download.first = not slot.live and not slot.filling and (late or not slot.present)
@@ -146,7 +151,9 @@ class Downloads:
         device.stalled = False
         if not download.holding.cached:
             return
-        self._advanced_at = now
+        slot = download.holding.slot
+        self._advanced_at = slot.delivered_at = now
+        slot.stalls = 0
         too_quick_to_measure = download.bytes_per_s is None and not roomy
         if too_quick_to_measure and download.began_at is not None:
             rate = download.size_bytes / max(QUICK_S, now - download.began_at)
@@ -202,7 +209,17 @@ class Downloads:
         marked = [device for device in stalled if not device.stalled]
         for device in marked:
             device.stalled = True
+            download, slot = stalled[device], stalled[device].holding.slot
+            slot.stalls += not download.newcomer and download.advanced_at >= slot.delivered_at
+        self._find_stuck(stalled.values(), now)
         return marked
+
+    def _find_stuck(self, stalled: Iterable[Download], now: float) -> None:
+        since = self._advanced_at - ECHO_S
+        witnesses = sum(each.holding.slot.stalls > 0 and each.advanced_at > since for each in stalled)
+        self.stand_still = witnesses >= STUCK_WITNESSES and now - self._advanced_at > self._rules.stall_s
+        slots = (each.holding.slot for each in self.running.values())
+        self.stuck = {slot for slot in slots if slot.stalls >= STUCK_WITNESSES}
 
     def measure(self, now: float) -> None:
         rates = {device: d.bytes_per_s for device, d in self.running.items() if d.bytes_per_s}

@@ -27,7 +27,7 @@ Heats = NDArray[np.float64]
 def revise(catalogue: Catalogue, before: Offering, usual_demand: float) -> None:
     """Sets the heats of a version that begins to serve, and those to come with the wanted one."""
     offering = catalogue.offering
-    wanted = next(reversed(offering.versions), "")
+    wanted = offering.wanted
     serving = offering.serving or wanted
     capacity = sum(slot.live_capacity for slot in catalogue.slots if slot.takes_requests)
     has_spares = usual_demand * catalogue.version_slots < SPARING_UTILISATION * capacity

@@ -61,7 +61,9 @@ class Market:
         """Slices that stay on offer keep their holders and their demand; the others free their room."""
         holdings, old = self.holdings, self.holdings.catalogue
         before = old.offering
-        if list(offering.versions) != list(before.versions) or offering.is_staged != before.is_staged:
+        wants_another = offering.wanted != before.wanted
+        has_other_versions = offering.versions.keys() != before.versions.keys()
+        if wants_another or has_other_versions or offering.is_staged != before.is_staged:
             self._plateau, self._unaided_s = rollouts.Plateau(), 0.0
         if offering.serving != before.serving:  # Another router has other hot experts.
             self._measuring_since = now
@@ -70,7 +72,7 @@ class Market:
             old.serve(offering)
             expectation.revise(old, before, holdings.book.demand.usual)
             holdings.book.repost()
-            if list(offering.versions) != list(before.versions):  # Incoming and outgoing have changed places.
+            if wants_another:  # Incoming and outgoing have changed places.
                 self.roster.read_all_again()
             return
         catalogue = Catalogue(offering, old)
@@ -130,7 +132,12 @@ class Market:
         slots = self.holdings.catalogue.by_version.get(version)
         if slots is None or self.uncovered(version):
             return False
-        if self._warming() and version != self.holdings.catalogue.offering.serving:
+        offering = self.holdings.catalogue.offering
+        if version == offering.serving:
+            return True
+        if version != offering.wanted or offering.is_staged:  # The books say nothing of its taking over.
+            return False
+        if self.roster.stale or not self.holdings.book.demand.is_known or self._warming():
             return False
         return self._plateau.is_reached or not rollouts.lack(self.holdings, slots)
 
@@ -200,6 +207,7 @@ class Market:
             holdings.book.demand.forget_waits()
         holdings.book.repost()
         deciding = self._caught_up and not self._outdated and now >= self.roster.frozen_until
+        holdings.book.demand.measured_s += TICK_S * self._caught_up
         self._plateau.tick(holdings, TICK_S if deciding else 0.0)
         is_aided = any(slot.present > len(slot.live) for slot in rollouts.unready(holdings))
         self._unaided_s = self._unaided_s + TICK_S if deciding and not is_aided else 0.0

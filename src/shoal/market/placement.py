@@ -10,6 +10,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from shoal.market import sparing
 from shoal.market.book import FIRST_COPY, RESERVE_WEIGHT, Mask, Prices
 from shoal.market.catalogue import Slot
 from shoal.market.devices import Device, Holding
@@ -38,6 +39,7 @@ def offers(holdings: FleetHoldings, device: Device, dropped: Sequence[Holding] =
     for digest in device.holdings:
         for slot in catalogue.by_hash[digest]:
             prices[slot.index] = UNAVAILABLE
+    prices[sparing.closed(holdings, device, dropped)] = UNAVAILABLE
     return prices
 
 

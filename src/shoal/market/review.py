@@ -6,7 +6,7 @@ import random
 from collections import defaultdict
 from collections.abc import Iterator
 
-from shoal.market import placement
+from shoal.market import placement, sparing
 from shoal.market.cover import Move
 from shoal.market.devices import LIVE, Device, Network
 from shoal.market.holdings import FleetHoldings
@@ -86,6 +86,15 @@ def bring_home(holdings: FleetHoldings, volunteers: Volunteers, now: float) -> N
                 holdings.release(device, now)
             holdings.recount(device, now)
             volunteers.offer(device)
+
+
+def reclaim_staged(holdings: FleetHoldings, devices: list[Device], rng: random.Random) -> Iterator[Move]:
+    """The caller makes each move before it asks for the next."""
+    for device in rng.sample(devices, min(len(devices), SAMPLED_FOR_ROLLOUT)):
+        if not holdings.downloads.admits(holdings.rules.urgent_price):
+            return
+        if reclaimed := sparing.reclaim(holdings, device):
+            yield Move(device, *reclaimed)
 
 
 def gather_hot_slices(holdings: FleetHoldings, rng: random.Random) -> Iterator[Move]:

@@ -1,12 +1,11 @@
 """When a new version can take over, and what it is still waiting for.
 
 Each device takes one new slice before any takes a second, the largest first, in free room or in place of an
-old one. The old version keeps its reserve and what its chats need, until it leaves the map. A staged version
-gets only what the serving one would not miss.
+old one. The old version keeps its reserve and what its chats need, until it leaves the map.
 """
 
 from shoal.market.catalogue import Slot
-from shoal.market.devices import COMING, Device, Holding
+from shoal.market.devices import COMING, Holding
 from shoal.market.expectation import could_carry
 from shoal.market.holdings import FleetHoldings
 
@@ -59,13 +58,6 @@ def needed_capacity(demand: float, available: float) -> float:
     return min(demand / TAKEOVER_UTILISATION, enough, available * TAKEOVER_SHARE)
 
 
-def may_give_up(holdings: FleetHoldings, device: Device, dropped: list[Holding], staying: float) -> bool:
-    """For a filling slot. A version may stay staged for days, so it must cost the serving one no capacity."""
-    if not holdings.catalogue.offering.is_staged or staying < holdings.rules.urgent_price:
-        return True
-    return not device.devoted_share and len(device.holdings) > len(dropped)
-
-
 class Plateau:
     """Whether the fleet has given a new version what it can: its slices have stopped gaining holders.
 
@@ -94,8 +86,9 @@ class Plateau:
             if each.standing is COMING and each.slot.filling and not each.cached
         ]
         origin_has_room = not downloads.origin_down and downloads.admits(holdings.rules.urgent_price)
-        is_level = origin_has_room and not self._awaited and holders - live <= CHURN_SHARE * holders
-        self._level_s = self._level_s + deciding_s if is_level else 0.0
+        is_awaited = self._awaited or downloads.stand_still or any(slot.filling for slot in downloads.stuck)
+        is_level = origin_has_room and not is_awaited and holders - live <= CHURN_SHARE * holders
+        self._level_s = self._level_s + deciding_s if is_level and holdings.book.demand.is_known else 0.0
 
 
 def explain(holdings: FleetHoldings, idle: bool) -> str:
@@ -105,7 +98,13 @@ def explain(holdings: FleetHoldings, idle: bool) -> str:
     if not (lacking := lack(holdings, filling)):
         return ""
     if downloads.origin_down:
-        return f"{lacking}; no download advances, so the origin seems to be down"
+        return f"{lacking}; no download advances, so the origin seems to be down, or the slice store if any"
+    stalled = [each.holding.slot for device, each in downloads.running.items() if device.stalled]
+    if stuck := next((slot.info for slot in stalled if slot.filling and slot.stalls), None):
+        return (
+            f"{lacking}; downloads of {stuck.name} stand still: check that the origin or the slice store "
+            f"sends the file {stuck.hash} whole, and that its devices can fetch it"
+        )
     moving = sum(each.holding.slot.filling and not each.holding.paused for each in downloads.running.values())
     if not moving and any(each.first for each in downloads.running.values()):
         return f"{lacking}; the origin is first sending slices that the serving version has lost"

@@ -72,9 +72,13 @@ class MarketService:
         cluster_map: ClusterMap,
         manifests: dict[str, Manifest],
         picks: Mapping[str, Picks] = {},
+        successor: str | None = None,
         is_staged: bool = False,
+        unused: frozenset[str] = frozenset(),
     ) -> None:
-        offering = Offering.of(cluster_map, manifests)._replace(picks=picks, is_staged=is_staged)
+        offering = Offering.of(cluster_map, manifests)._replace(
+            picks=picks, successor=successor, is_staged=is_staged, unused=unused
+        )
         # A leader that lacks a manifest would revoke the grants of that version.
         if not self._following and list(offering.versions) != cluster_map.versions:
             return

@@ -26,7 +26,7 @@ STATUS_TIMEOUT = aiohttp.ClientTimeout(5)
 WATCH_S = 2.0
 STALE_S = 1.0  # Longer than a front keeps a status that it has given out.
 REPORTED_WITHIN_S = 5.0  # A repair shows in the status by then.
-STAGING_REVISION = 4  # A coordinator of an earlier one would let a staged version serve.
+STAGING_REVISION = 6  # A leader of an earlier one would not know of the staged version.
 PASSING_STATUSES = frozenset({500, 502, 503, 504})  # Proxies say each of these for a dead coordinator.
 
 

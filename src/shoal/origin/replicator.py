@@ -16,6 +16,7 @@ from shoal.cluster.state import MISSING_DISK_METRIC, State
 from shoal.config.settings import ORIGIN_PEERS, make_url
 from shoal.errors import BadInput
 from shoal.model.format import MAX_MANIFEST_BYTES, Manifest
+from shoal.model.slice_store import SliceStoreAway
 from shoal.origin.key_maker import KeyMaker
 from shoal.origin.library_writer import CHUNK_BYTES, DAY_S, Interrupted, LibraryWriter, ShortOfDisk
 from shoal.origin.retired_keys import RetiredKeys
@@ -30,6 +31,13 @@ PARALLEL_FILES = 4
 KEY_BYTES_PER_WIDTH = 16  # A real expert's keys weigh less than this, times the sum of its two widths.
 RETIRED_KEYS_S = 30.0
 GIVEN_UP_S = 5.0  # A publisher that is at work sends its next file sooner.
+
+
+class PeerAway(BadInput):
+    """A coordinator that may have the file did not send it."""
+
+
+PASSING = SliceStoreAway, PeerAway, OSError  # None of these shows that a file is gone.
 
 
 class Replicator:
@@ -111,7 +119,7 @@ class Replicator:
                 continue
             needed = _needed(self._state)
             self._make_folders()
-            complaints: dict[str, str] = {}
+            complaints: dict[str, Exception] = {}
             # Manifests come first: a leader needs them all for its market.
             await _try_each(self._fetch_manifest, needed, complaints)
             async with asyncio.TaskGroup() as tasks:
@@ -154,6 +162,7 @@ class Replicator:
             self._slices[version] = set(slices)
             self._library.mark_ready(version)
             self._role.lost.pop(version, None)
+            self._role.hindered.pop(version, None)
             log.info("version %s is ready here", version)
 
     def _check_room(self, manifest: Manifest) -> None:
@@ -207,6 +216,7 @@ class Replicator:
     async def _fetch(self, file_hash: str, limit_bytes: int, may_resume: bool = True) -> None:
         if await self._writer.verify(file_hash):
             return
+        failure = BadInput
         for url in self._peer_urls():
             offset = self._writer.received_bytes(file_hash)
             offset = offset if may_resume and offset < limit_bytes else 0
@@ -223,7 +233,8 @@ class Replicator:
                 log.debug("could not fetch %s from %s: %r", file_hash, url, error)
                 if not isinstance(error, aiohttp.ClientResponseError):
                     self._failed_at[url] = time.monotonic()
-        raise BadInput(f"no coordinator could supply the file {file_hash}; if this lasts, publish it again")
+                    failure = PeerAway
+        raise failure(f"no coordinator could supply the file {file_hash}; if this lasts, publish it again")
 
     def _peers(self) -> dict[str, str]:
         settings = self._role.settings
@@ -267,20 +278,23 @@ class Replicator:
             with contextlib.suppress(FileNotFoundError):
                 os.utime(self._library.keys_dir / name)
 
-    def _complain(self, complaints: dict[str, str]) -> None:
-        for version in complaints.keys() - self._role.lost.keys():
+    def _complain(self, complaints: dict[str, Exception]) -> None:
+        role = self._role
+        for version in complaints.keys() - role.lost.keys() - role.hindered.keys():
             log.error("version %s is not whole here: %s", version, complaints[version])
-        self._role.lost = complaints
+        role.lost, role.hindered = {}, {}
+        for version, error in complaints.items():
+            (role.hindered if isinstance(error, PASSING) else role.lost)[version] = str(error)
 
 
 async def _try_each(
-    step: Callable[[str], Awaitable[None]], versions: list[str], complaints: dict[str, str]
+    step: Callable[[str], Awaitable[None]], versions: list[str], complaints: dict[str, Exception]
 ) -> None:
     for version in versions:
         try:
             await step(version)
         except (BadInput, OSError) as error:
-            complaints.setdefault(version, str(error))
+            complaints.setdefault(version, error.with_traceback(None))
 
 
 def _needed(state: State) -> list[str]:

@@ -11,8 +11,8 @@ from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
 from shoal.cluster.admin_keys import REPLACED, is_replaced
-from shoal.cluster.publication import PUBLICATIONS_PREFIX, Publication
-from shoal.cluster.state import WANTED_KEY, overwrite
+from shoal.cluster.publication import Commit, Publication
+from shoal.cluster.state import STATE_KEY, State
 from shoal.config.secrets import admin_key
 from shoal.errors import BadInput
 from shoal.model.format import MAX_MANIFEST_BYTES, Damaged, Manifest, Model
@@ -86,6 +86,7 @@ class Uploads:
         await self._authorize(request)
         version, manifest = request.match_info["version"], self._manifest(request)
         publication = _read_publication(body, manifest)
+        commit = await Commit.begin(self._store, version)
         for name in self._sent_files(manifest):
             if not await self._writer.verify(name):
                 raise Interrupted(f"the file {name} has not arrived")
@@ -100,14 +101,15 @@ class Uploads:
             await self._check_slice_store(SliceStore(self._settings.slice_store), version, manifest)
         else:
             await self._replicator.install(version)
+        state = await self._store.get(STATE_KEY)
+        serving = msgspec.msgpack.decode(state.value, type=State).map.serving if state else None
+        if publication.is_staged and serving is None:
+            raise BadInput("no version serves yet, so there is nothing to stage beside")
         await self._authorize(request)
-        records = {
-            PUBLICATIONS_PREFIX + version: msgspec.msgpack.encode(publication),
-            WANTED_KEY: version.encode(),
-        }
-        for key, value in records.items():
-            if not await overwrite(self._store, key, value):
-                raise Interrupted("another version was published at the same moment")
+        if request.transport is None or request.transport.is_closing():
+            raise Interrupted("the publish was stopped")
+        if not await commit.finish(publication, serving):
+            raise Interrupted("another version was published at the same moment")
         return web.Response()
 
     async def _check_slice_store(self, store: SliceStore, version: str, manifest: Manifest) -> None:

@@ -69,6 +69,7 @@ class Role:
         self.bans = Bans()
         self.on_bans: Callable[[], None] = lambda: None
         self.lost: dict[str, str] = {}  # The origin's: versions that it cannot make whole, and why.
+        self.hindered: dict[str, str] = {}  # The same, where the cause may pass.
         self.busy_versions: Callable[[], list[str]] = list  # A front's: those that open requests need.
         self._report_due = asyncio.Event()
         self._versions = Versions(self.library, self._report_due.set)
@@ -205,7 +206,7 @@ class Role:
                 values |= read()
             serving = self.map.serving if self.map else None
             runnable, busy = self._versions.runnable, self.busy_versions()
-            self._steward.send(Metrics(self.name, values, runnable, serving, self.lost, busy))
+            self._steward.send(Metrics(self.name, values, runnable, serving, self.lost, busy, self.hindered))
             self._report_due.clear()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(METRICS_PERIOD_S):

@@ -79,6 +79,7 @@ class CoordinatorHeartbeat:
             busy=sorted(busy),
             missing_disk_bytes=int(origin.values.get(MISSING_DISK_METRIC, 0)) if origin else 0,
             lost=origin.lost if origin else {},
+            hindered=origin.hindered if origin else {},
             loading=[version for version in ready if any(version not in each.runnable for each in working)],
             unfit=unfit,
             serving=serving if all(each.serving == serving for each in working) else None,

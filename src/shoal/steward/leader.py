@@ -8,8 +8,8 @@ from typing import Any
 
 import msgspec
 
-from shoal.cluster.publication import read_publication
-from shoal.cluster.state import MEMBERS_PREFIX, STATE_KEY, WANTED_KEY, CoordinatorRecord, State, round_s
+from shoal.cluster.publication import read_choice, read_publication
+from shoal.cluster.state import MEMBERS_PREFIX, STATE_KEY, CoordinatorRecord, State, round_s
 from shoal.ledger.folding import fold_forever
 from shoal.market.service import MarketService
 from shoal.model.format import Manifest
@@ -36,6 +36,7 @@ class Leader:
         self._planner: Planner | None = None
         self._state = FIRST_STATE
         self._followed = FIRST_STATE.map
+        self._followed_unused: frozenset[str] = frozenset()
         self._market_rebuilt = self._lacks_manifest = False
         self._picks: dict[str, Picks] = {}  # Of the versions in the map, and the wanted one.
         self._wait_due_at = 0.0
@@ -80,7 +81,7 @@ class Leader:
                 "live": name in roster.live,
                 "versions": member.ready,
                 "missing_disk_bytes": member.missing_disk_bytes,
-                "lost": member.lost,
+                "lost": member.hindered | member.lost,
                 "loading": member.loading,
                 "unfit": member.unfit,
                 "serving": member.serving,
@@ -115,9 +116,11 @@ class Leader:
         state = msgspec.msgpack.decode(record.value, type=State)
         if state.map.epoch > self.epoch:
             return
-        named, members = await asyncio.gather(self._store.get(WANTED_KEY), self._store.scan(MEMBERS_PREFIX))
-        wanted = named.value.decode() if named else None
-        is_staged = await self._read_publications(state, wanted)
+        choice, members = await asyncio.gather(read_choice(self._store), self._store.scan(MEMBERS_PREFIX))
+        wanted, has_staging = choice
+        is_staged = await self._read_publications(state, wanted) or (
+            has_staging and wanted != state.map.serving
+        )
         beats = {
             key.removeprefix(MEMBERS_PREFIX): (
                 beat.revision,
@@ -138,12 +141,12 @@ class Leader:
         self._on_state(planned)
         roster = self._planner.roster
         gbit = sum(member.origin_gbit for name, member in roster.members.items() if name in roster.live)
-        self._inform_market(gbit or self._role.settings.origin_gbit)
+        self._inform_market(gbit or self._role.settings.origin_gbit, self._planner.unused)
         for name in roster.gone:
             await self._store.delete(MEMBERS_PREFIX + name)
 
     async def _read_publications(self, state: State, wanted: str | None) -> bool:
-        """Returns whether the wanted version is staged. Only that may change, so others are read once."""
+        """Returns whether the wanted one says to stage, which is all that a store of 0.3.0 has of that."""
         picks, is_staged = {}, False
         for version in filter(None, {*state.map.versions, wanted}):
             is_waiting = version == wanted and version != state.map.serving
@@ -156,12 +159,12 @@ class Leader:
         self._picks = picks
         return is_staged
 
-    def _inform_market(self, origin_gbit: float) -> None:
+    def _inform_market(self, origin_gbit: float, unused: frozenset[str]) -> None:
         self._market.origin_bytes_per_s = origin_gbit * 1e9 / 8
         self._log_wait()
         self._market_rebuilt = self._market_rebuilt or self._market.status()["rebuilt"]
         cluster_map = self._state.map
-        if cluster_map == self._followed:
+        if (cluster_map, unused) == (self._followed, self._followed_unused):
             return
         manifests: dict[str, Manifest] = {}
         for version in cluster_map.versions:
@@ -171,8 +174,10 @@ class Leader:
                 return
             manifests[version] = manifest
         dialled = as_dialled(cluster_map, self._role.settings)
-        self._market.follow(dialled, manifests, self._picks, self._state.is_staged)
-        self._followed, self._kept_status = cluster_map, None
+        self._market.follow(
+            dialled, manifests, self._picks, self._state.wanted, self._state.is_staged, unused
+        )
+        self._followed, self._followed_unused, self._kept_status = cluster_map, unused, None
 
     def _log_wait(self) -> None:
         is_waiting = self._state.wanted != self._state.map.serving and not self._state.is_staged

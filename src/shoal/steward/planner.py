@@ -45,6 +45,10 @@ class Planner:
         self._settled_s = self._outdone_s = 0.0
         self.heir: str | None = None  # Who should lead instead, since it has long reached more of the others.
 
+    @property
+    def unused(self) -> frozenset[str]:
+        return self._rollout.unused
+
     def step(
         self,
         state: State,
@@ -65,7 +69,7 @@ class Planner:
         names = roster.mapped or [name for name in state.members if name in roster.members]
         members = [roster.members[name] for name in names]
         versions, serving = self._rollout.step(
-            *self._without_lost(before, wanted),
+            *self._without_lost(before, None if is_staged else wanted),
             wanted,
             copied=roster.all_live_have,
             carries=lambda version: roster.all_live_run(version) and self._carries(version),

@@ -29,6 +29,11 @@ class Rollout:
             each for each, idle_s in self._idle_s.items() if CLOSE_AFTER_S <= idle_s < RETIRE_AFTER_S
         )
 
+    @property
+    def unused(self) -> frozenset[str]:
+        """Neither wanted nor serving, and without a chat."""
+        return frozenset(self._idle_s)
+
     def step(
         self,
         versions: Sequence[str],
@@ -42,14 +47,10 @@ class Rollout:
         is_closed: Callable[[str], bool] = bool,
         is_staged: bool = False,
     ) -> tuple[list[str], str | None]:
-        """The versions in the next map, and the one that serves. One closes only while `is_closed` holds.
-
-        A staged version serves only if there is no other.
-        """
+        """The versions in the next map, and the one that serves. One closes only while `is_closed` holds."""
         if wanted is not None and wanted != serving and copied(wanted):
-            if serving is None or (wanted in versions and not is_staged and carries(wanted)):
+            if not is_staged and (serving is None or (wanted in versions and carries(wanted))):
                 serving = wanted
-            # The market reads the order: versions after the serving one fill, those before it drain.
             versions = [*(version for version in versions if version != wanted), wanted]
         self._idle_s = {
             version: _idled_s(self._idle_s.get(version, 0.0), elapsed_s, is_closed(version))

@@ -264,7 +264,10 @@ class Simulation:
     def _follow(self) -> None:
         versions = {name: self._versions[name].layers for name in self._listed}
         cells = list(range(self._scenario.model.layers))
-        self.market.follow(Offering(cells, versions, self._serving.name, picks=self._picks), self.fleet.now)
+        offering = Offering(
+            cells, versions, self._serving.name, picks=self._picks, successor=self._listed[-1]
+        )
+        self.market.follow(offering, self.fleet.now)
 
     def _add_version(
         self, rng: random.Random, base: SimulatedVersion | None = None, changed: float = 1.0

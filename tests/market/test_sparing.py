@@ -1,0 +1,61 @@
+"""What a staged, stalled or abandoned version may take from the serving one."""
+
+import pytest
+
+from tests.market.bazaar import SIZE, Bazaar
+from tests.market.test_expected_demand import NEW, OLD, ask, join
+
+
+def phones(count, pieces):
+    bazaar = Bazaar(OLD)
+    join(bazaar, "phone", count, slices=1)
+    bazaar.demand = ask(*[pieces] * 4)
+    bazaar.run(30)
+    return bazaar
+
+
+def stage(bazaar):
+    bazaar.is_staged = True
+    bazaar.offer("a", a=OLD, b=NEW)
+    bazaar.run(30)
+
+
+def test_staging_takes_no_holder_from_a_thin_fleet():
+    stage(bazaar := phones(8, pieces=3))
+    assert bazaar.holders("a") == [2] * 4 and bazaar.market.status()["rollout_idle"]
+
+
+def test_newcomers_to_a_busy_fleet_go_to_the_serving_version_while_another_is_staged():
+    stage(bazaar := phones(40, pieces=15))
+    for device in list(bazaar.devices.values())[:20]:
+        bazaar.leave(device)
+    bazaar.run(15)
+    join(bazaar, "newcomer", 20, slices=1)
+    bazaar.run(30)
+    assert sum(bazaar.holders("a")) == 40
+
+
+def test_a_staged_version_gets_an_idle_fleets_spare_devices_and_gives_them_back_under_load():
+    stage(bazaar := phones(40, pieces=0))
+    assert min(bazaar.holders("b")) >= 3
+    bazaar.demand = ask(*[15] * 4)
+    bazaar.run(60)
+    assert sum(bazaar.holders("a")) == 40
+    downloads = bazaar.downloads
+    bazaar.run(60)
+    assert bazaar.downloads == downloads
+
+
+@pytest.mark.parametrize("count", [16, 48])
+def test_no_device_gives_up_a_serving_slice_once_downloads_stand_still(count):
+    bazaar = phones(count, pieces=count / 3)
+    bazaar.stalled, bazaar.links = set(bazaar.devices), dict.fromkeys(bazaar.devices, SIZE / 5)
+    bazaar.offer("a", a=OLD, b=NEW)
+    bazaar.run(9)
+    before = bazaar.holders("a")
+    bazaar.run(300)
+    assert bazaar.holders("a") == before and not bazaar.market.carries("b")
+    assert "slice store" in bazaar.market.status()["rollout_wait"]
+    bazaar.stalled = set()
+    bazaar.run(30)
+    assert bazaar.market.carries("b")
