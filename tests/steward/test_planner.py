@@ -206,3 +206,10 @@ def test_a_copy_of_a_coordinators_folder_leads_none_of_the_live_dispatchers():
 def test_a_lone_coordinators_market_dials_its_own_machine_whatever_its_map_says():
     clone = Settings(name="a", dir=Path(), secret_file=Path(), listen="0.0.0.0", peer_host="a", tls=False)
     assert as_dialled(settled().state.map, clone).dispatchers == [Process("a/d", "a", "127.0.0.1", 1)]
+
+
+def test_a_coordinator_that_does_not_say_its_slice_store_differs_from_nobody():
+    world = World()
+    world.said = {"a": {"slice_store": "https://store"}, "b": {"slice_store": ""}}
+    world.run(1)
+    assert world.planner.roster.slice_store_groups == [["a"], ["b"]]

@@ -44,7 +44,7 @@ class CoordinatorRecord(msgspec.Struct, frozen=True):
     closing: tuple[str, ...] | None = None  # Versions that it knows to take no retries. None before 0.2.1.
     revision: int = 0  # Of what requests come to. Not said before 0.2.1.
     reaches: tuple[str, ...] = ()  # The coordinators whose stewards it hears.
-    slice_store: str = ""
+    slice_store: str | None = None  # Not said before 0.3.1.
     hindered: dict[str, str] = {}  # Like `lost`, for causes that may pass, such as a store that is away.
 
 

@@ -70,7 +70,8 @@ class Membership:
         """The live, grouped by their `slice_store`. Among several groups a new version would not spread."""
         groups: dict[str, list[str]] = {}
         for member in self._live_members():
-            groups.setdefault(member.slice_store, []).append(member.coordinator.name)
+            if member.slice_store is not None:
+                groups.setdefault(member.slice_store, []).append(member.coordinator.name)
         return list(groups.values())
 
     def unfit(self, names: Iterable[str]) -> list[str]:
