@@ -18,7 +18,10 @@ so it now spares nothing and switches to nothing for two seconds. And the test w
 **Tests.** `tests/market/test_sparing.py`, and `tests/steward/test_random_publishing.py`, which drives the real leader's round.
 One older test had one-slice newcomers to a busy fleet download a staged version, which is the bug. They now have room for two slices, and its assertions are unchanged.
 
+**A failed try.** Keeping three holders of every serving slice left a fleet of four devices nothing to stage on. A device that keeps other serving slices may still give one, down to the reserve.
+
 **Not taken.** A victim every few minutes, as a probe, would strip a small fleet in a long outage. So the stalled devices are the probes.
 
-**Cost.** Devices that began to download before the stall was noticed have lost their slice until the store is back, and those can be half of a busy fleet.
+**Cost.** Devices that began to download before the stall was noticed have lost their slice until the store is back, and those can be most of a small fleet:
+in the finder's run, 3 of 12 phones kept the serving slice, and no chat failed in its last 15 s, in which 60 ended.
 If the only two devices that fetch a new slice both have faults of their own, and no device has room to spare, the rollout waits until they leave or are banned.

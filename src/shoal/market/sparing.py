@@ -69,6 +69,8 @@ def _would_be_missed(holdings: FleetHoldings, device: Device, dropped: Sequence[
         worth = sum(book.risk_without(device, each) for each in serving)
         if not _keeps_capacity(holdings, device, dropped):
             worth += sum(book.usual_price(each.slot, without=each.capacity) for each in serving)
+        elif worth < _reserve_price(holdings):
+            worth = 0.0
     else:
         worth = float(_serving_bids(holdings, device, (), 0).max())
     return worth >= rules.urgent_price / rules.move_gain or not book.demand.is_known
@@ -82,12 +84,19 @@ def _serving_bids(
     bids = book.risk_prices(device.network)
     if not _keeps_capacity(holdings, device, dropped):
         bids += book.usual_load
+    elif dropped:
+        bids[bids < _reserve_price(holdings)] = 0.0
     within = book.takes_requests & (catalogue.sizes <= device.free_bytes + freed_bytes)
     within &= catalogue.arithmetic <= device.arithmetic
     if len(device.holdings) > len(dropped):
         within &= catalogue.cells == device.cell
     within[[slot.index for digest in device.holdings for slot in catalogue.by_hash[digest]]] = False
     return np.where(within, bids, 0.0)
+
+
+def _reserve_price(holdings: FleetHoldings) -> float:
+    """Only a slot that lacks its reserve, or any holder, offers so much for its risk."""
+    return holdings.rules.risk_weight / 2
 
 
 def _keeps_capacity(holdings: FleetHoldings, device: Device, dropped: Sequence[Holding]) -> bool:
