@@ -21,6 +21,7 @@ pytestmark = pytest.mark.cluster
 
 ADMIN = r"/v1/(accounts|bans|devices|offenders|volunteer-terms).*|/publish/.*"
 USERS = r"/v1/(chat/completions|completions|(responses|files|batches|models).*)"
+LISTS = r"(GET|HEAD) /v1/(files|batches)"  # Without keys, only their ids keep these private.
 PEERS = r"/keys.*"
 # A device's own signature guards its attestation and its key, and the rest is public.
 OPEN = (
@@ -75,7 +76,8 @@ async def test_each_route_needs_its_key(tmp_path, monkeypatch, settings, chats_n
             assert is_admins or is_users or is_peers or re.fullmatch(OPEN, path), f"who may call {path}?"
             filled = re.sub(r"\{\w+\}", "0" * 64, path)
             url = f"http://127.0.0.1:{own.peer_port('origin') if is_peers else port}{filled}"
-            is_guarded = bool(is_admins or is_peers or (is_users and chats_need_keys))
+            is_list = re.fullmatch(LISTS, f"{method} {path}")
+            is_guarded = bool(is_admins or is_peers or is_list or (is_users and chats_need_keys))
             for headers in ({}, bearer("a-guess")):
                 assert (await status_of(method, url, headers) == 401) == is_guarded, (method, path)
             if is_admins:
