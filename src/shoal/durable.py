@@ -1,6 +1,7 @@
 """Writes files whole or not at all, and makes them outlast a loss of power."""
 
 import errno
+import itertools
 import os
 from functools import partial
 from pathlib import Path
@@ -30,6 +31,12 @@ def make_folder(folder: Path) -> None:
     folder.mkdir(parents=True, exist_ok=True)
     for each in missing:
         sync_names(each.parent)
+
+
+def free_name(path: Path) -> Path:
+    """For a copy that is kept: `path`, or that with a number if an earlier copy has the name."""
+    numbered = (Path(f"{path}-{number}") for number in itertools.count(2))
+    return next(each for each in itertools.chain([path], numbered) if not each.exists())
 
 
 def _write(path: Path, data: bytes, mode: int) -> None:

@@ -120,13 +120,17 @@ def test_an_embedded_store_moves_in_only_if_it_has_no_rival():
     assert "folder of c holds a store too" in obstacle(reports, ALL)
 
 
-def test_logs_of_different_stores_are_never_compared_and_only_an_earlier_one_gives_way():
+@pytest.mark.parametrize("stores", ["122", "211", "123"])
+def test_logs_of_different_stores_are_never_compared_and_none_gives_way(stores):
     reports = stopped(a=log(9, 9), b=log(1, 1), c=log(1, 1))
-    for stores, superseded in ("122", ["a"]), ("211", []), ("123", []):
-        for name, store in zip(ALL, stores, strict=True):
-            reports[name].config = gate.Config(store, 1, [])
-        assert "different stores" in obstacle(reports, ALL)
-        assert [name for name in ALL if gate.is_superseded(name, reports)] == superseded
+    for name, store in zip(ALL, stores, strict=True):
+        reports[name].config = gate.Config(store, 1, [])
+    assert "different stores" in obstacle(reports, ALL)
+    for name in "bc":
+        reports[name].phase, reports[name].voters = Phase.RUNNING, list(ALL)
+    assert steps(reports) == [Step.WAIT] * 3
+    reports["a"] = GateReport("not inspected", store=stores[0])
+    assert next_step("a", reports, ALL) is Step.INSPECT
 
 
 def test_a_member_that_is_empty_or_has_moved_is_a_successor_and_one_that_was_dropped_is_not():

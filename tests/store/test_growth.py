@@ -236,7 +236,7 @@ async def test_the_members_suspend_the_keys_of_a_forced_start_and_then_take_in_n
         await members.whole()
 
 
-async def test_a_disk_from_before_the_store_was_founded_anew_is_set_aside(tmp_path):
+async def test_a_disk_from_before_the_store_was_founded_anew_waits_untouched(tmp_path):
     async with founded(tmp_path) as members:
         members.kill("abc")
         (tmp_path / "c").rename(tmp_path / "c-old")
@@ -250,8 +250,26 @@ async def test_a_disk_from_before_the_store_was_founded_anew_is_set_aside(tmp_pa
         members.kill("abc")
         members.spoil_disk("c", "old")
         members.start("abc")
+        await members.waiting("abc")
+        assert "different stores" in (await repairs.survey(members.settings())).obstacle
+        members.kill("c")
+        (tmp_path / "c").rename(tmp_path / "c-old")
+        members.start("c")
         await members.whole()
-        assert (tmp_path / "c" / "set-aside").exists()
+        members.kill("c")
+        members.spoil_disk("c", "old")
+        (tmp_path / "c" / "data" / "replica-set").unlink()  # As release 0.3.0 left it.
+        members.start("c")
+
+        async def is_held_back():
+            return "holds another store" in (await repairs.survey(members.settings())).members["c"]
+
+        await until(is_held_back)
+        assert not (tmp_path / "c" / "set-aside").exists()
+        members.kill("c")
+        members.spoil_disk("c", "empty")
+        members.start("c")
+        await members.whole()
         await assert_kept(members, written)
 
 

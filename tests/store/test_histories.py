@@ -42,12 +42,14 @@ class Disk:
     store: MemoryStore = field(default_factory=MemoryStore)
     earlier: list = field(default_factory=list)  # Its records before each time that it served.
     has_lost: bool = False
+    succeeds: set = field(default_factory=set)  # The disks that it was made from, or in the place of.
 
 
 class World:
     def __init__(self, folder):
         self.folder, self.disks, self.backups = folder, [Disk("real")], []
         self.seen = defaultdict(set)  # For each name, the disks that it has served.
+        self.last, self.origins = {}, {}  # The disk of each name, and of each backup.
         self.confirmed = defaultdict(list)
         self.keys = (f"request/{number}" for number in itertools.count())
 
@@ -58,43 +60,51 @@ class World:
         return Coordinator(self.folder, name, disk.store, process="front")
 
     async def serve(self, name, which, beats):
-        disk, seen = self.disk(which), self.seen[name]
+        disk, seen, last = self.disk(which), self.seen[name], self.last.get(name)
+        is_barred = last and last.kind == "real" and disk.kind == "trial"
+        is_foreign = last and last is not disk and last not in disk.succeeds
         was_doubted = await is_doubted(disk)
         later = [each for each in seen if self.disks.index(each) > self.disks.index(disk)]
         lacks_its_writes = any(key not in disk.store.records for key in self.confirmed[name, disk])
         is_stale = lacks_its_writes and not later
         before, coordinator = dict(disk.store.records), self.coordinator(name, disk)
-        left_for_trials = all(each.kind == "trial" for each in later)
         try:
             for _ in range(beats):
                 await coordinator.serve()
                 await coordinator.store.put_if_absent(key := next(self.keys), b"")
                 self.confirmed[name, disk].append(key)
                 seen.add(disk)
+                self.last[name] = disk
         except StoreAway:
-            assert was_doubted or later or disk.has_lost, "a sound store was refused"
-            if is_stale or (later and disk in seen and not left_for_trials):
+            assert was_doubted or is_barred or is_foreign or disk.has_lost, "a sound store was refused"
+            was_replaced = any(each.kind == "real" and disk in each.succeeds for each in seen)
+            if not is_barred and (is_stale or was_replaced or (is_foreign and last.kind == "real")):
                 assert await is_doubted(disk), "the others may serve a store that lacks writes"
-            elif later and not (was_doubted or disk.has_lost) and left_for_trials:
-                assert not await is_doubted(disk), "a trial stopped the others"
+            elif not (was_doubted or disk.has_lost):
+                assert not await is_doubted(disk), "a trial stopped the others, or was stopped"
         else:
             assert not (was_doubted or later or lacks_its_writes), "a store that lacks writes was served"
+            assert not (is_barred or is_foreign), "a folder chose between two stores"
             disk.earlier.append(before)
 
     async def back_up(self, which):
         if not await is_doubted(disk := self.disk(which)):
             self.backups.append(self.folder / f"backup-{len(self.backups)}")
+            self.origins[self.backups[-1]] = disk
             await back_up(disk.store, self.backups[-1], "credit/", "credit/head")
 
     async def restore(self, name, which, kind, in_its_folder):
-        self.disks.append(disk := Disk(kind))
+        file = self.backups[-1 - which % len(self.backups)]
+        known = with_forebears(self.origins[file], in_its_folder and self.last.get(name))
+        self.disks.append(disk := Disk(kind, succeeds=known))
         seen = mark.Witness(self.folder / name).read() if in_its_folder else None
-        await restore(disk.store, self.backups[-1 - which % len(self.backups)], seen, trial=kind == "trial")
+        await restore(disk.store, file, seen, trial=kind == "trial")
         await self.serve(name, 0, 1)
 
     async def force(self, name, which):
         old = self.disk(which)
         self.disks.append(disk := Disk(old.kind, MemoryStore(dict(old.store.records))))
+        disk.succeeds = with_forebears(old, self.last.get(name))
         await mark.set_back(disk.store, mark.new_id(), mark.Witness(self.folder / name).read())
         await self.serve(name, 0, 1)
 
@@ -102,6 +112,10 @@ class World:
         if len((disk := self.disk(which)).earlier) > back:
             disk.store.records = disk.earlier[-back]
             disk.earlier, disk.has_lost = disk.earlier[:-back], True
+
+
+def with_forebears(*disks):
+    return {each for disk in disks if disk for each in (disk, *disk.succeeds)}
 
 
 async def is_doubted(disk):

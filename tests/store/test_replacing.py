@@ -140,12 +140,13 @@ class TestUnderStoreUri:
         assert [each["value"] for each in server[name or "shoal"][kept.name].find()] == [b"old"]
         assert asyncio.run(put(MongoStore(uri), "request/1")) == b"backed up"
 
-    async def test_a_store_that_another_coordinator_serves_stays(self, tmp_path, file, server):
+    @pytest.mark.parametrize("sign", [mark.KEY, "leader", "tally/other/of/front-0"])
+    async def test_a_store_that_another_coordinator_serves_stays(self, tmp_path, file, server, sign):
         uri, options = own_database(tmp_path, server, "served")
         await (store := MongoStore(uri)).put_if_absent("request/1", b"old")
         restoring = asyncio.create_task(asyncio.to_thread(shoal_store, "restore", file, *options))
         while not restoring.done():
-            await upsert(store, mark.KEY, lambda _: b"beat")
+            await upsert(store, sign, lambda _: b"beat")
         assert "is in use" in restoring.result().output
         assert await put(store, "request/1") == b"old"
 

@@ -5,7 +5,7 @@ import contextlib
 import shutil
 import time
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, Mock, patch
 
 import msgspec
 import pytest
@@ -40,6 +40,12 @@ async def is_served(coordinator):
     with contextlib.suppress(StoreAway):
         return bool(await coordinator.serve())
     return False
+
+
+async def serve_as_before(coordinator):
+    """Release 0.3.0 let a live folder follow a trial, and such folders are still about."""
+    with patch.object(mark.Mark, "is_trial_to", return_value=False):
+        await coordinator.serve()
 
 
 async def restored_copy(store, folder, trial=False):
@@ -186,7 +192,7 @@ async def test_a_second_drill_in_a_live_coordinators_folder_stops_nobody_else(tm
             copy := MemoryStore(), tmp_path / "backup", mark.Witness(tmp_path / "a").read(), trial=True
         )
         for _ in range(5):
-            await Coordinator(tmp_path, "a", copy, host="spare").serve()
+            await serve_as_before(Coordinator(tmp_path, "a", copy, host="spare"))
             await other.serve()
     assert not await is_served(Coordinator(tmp_path, "a", live))
     assert await is_served(other)
@@ -201,7 +207,7 @@ async def test_two_drills_at_different_places_stop_no_other_coordinator(tmp_path
             copy := MemoryStore(), tmp_path / "backup", mark.Witness(tmp_path / "a").read(), trial=True
         )
         for _ in range(5):
-            await Coordinator(tmp_path, "a", copy, host=host).serve()
+            await serve_as_before(Coordinator(tmp_path, "a", copy, host=host))
             await other.serve()
     await is_served(Coordinator(tmp_path, "a", live))
     assert await is_served(other)

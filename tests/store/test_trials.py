@@ -7,7 +7,7 @@ import pytest
 
 from shoal.store import guard, mark, summed
 from tests.store.test_mark import Coordinator, used_store
-from tests.store.test_restores import is_served, restored_copy
+from tests.store.test_restores import is_served, restored_copy, serve_as_before
 
 
 @pytest.fixture(autouse=True)
@@ -40,7 +40,7 @@ async def test_only_a_declared_trial_leaves_the_old_store_in_force(
     if forced:
         await mark.set_back(copy, "forced")
     for each in [Coordinator(tmp_path, "a", copy, host=host)] * 3 + [other] * beats_meanwhile:
-        await each.serve()
+        await serve_as_before(each)
     assert not await is_served(Coordinator(tmp_path, "a", live))
     assert await is_served(other) == trial
 
@@ -51,25 +51,16 @@ async def test_one_real_restore_among_trials_replaces_the_first_store(tmp_path, 
     other = await Coordinator(tmp_path, "b", old).serve()
     for trial in trials:
         store = await restored_copy(store, tmp_path / str(trial), trial)
-        await Coordinator(tmp_path, "a", store).serve()
+        await serve_as_before(Coordinator(tmp_path, "a", store))
     assert not await is_served(Coordinator(tmp_path, "a", old))
     assert not await is_served(other)
 
 
-@pytest.mark.parametrize(
-    ("layout", "place", "serves_next", "is_replaced"),
-    [
-        ("stays", "spare", None, False),
-        ("left", "spare", None, False),
-        ("stays", "spare", "a trial", False),
-        ("stays", "home", None, True),
-        ("stays", "home", "a trial", True),
-        ("stays", "spare", "the same", True),
-        ("left", "home", "the same", True),
-    ],
-)
-async def test_a_folder_that_served_a_restore_under_the_last_release(
-    tmp_path, layout, place, serves_next, is_replaced
+@pytest.mark.parametrize("layout", ["stays", "left"])
+@pytest.mark.parametrize("place", ["spare", "home"])
+@pytest.mark.parametrize("serves_next", [None, "a trial", "the same"])
+async def test_a_restore_that_a_folder_served_before_trials_were_declared_is_real(
+    tmp_path, layout, place, serves_next
 ):
     old, first = await used_store(tmp_path)
     other = await Coordinator(tmp_path, "b", old).serve()
@@ -81,6 +72,28 @@ async def test_a_folder_that_served_a_restore_under_the_last_release(
     if serves_next == "a trial":
         copy = await restored_copy(copy, tmp_path / "next", trial=True)
     if serves_next:
-        await Coordinator(tmp_path, "a", copy).serve()
+        await serve_as_before(Coordinator(tmp_path, "a", copy))
     assert not await is_served(Coordinator(tmp_path, "a", old))
-    assert await is_served(other) != is_replaced
+    assert not await is_served(other)
+
+
+@pytest.mark.parametrize("bootstrap", [False, True])
+async def test_a_live_folder_and_a_trial_leave_each_other_alone(tmp_path, bootstrap):
+    live, first = await used_store(tmp_path)
+    rehearsing = await Coordinator(tmp_path, "b", trial := await restored_copy(live, tmp_path, True)).serve()
+    before = dict(trial.records), dict(live.records)
+    assert not await is_served(Coordinator(tmp_path, "a", trial, bootstrap))
+    assert not await is_served(Coordinator(tmp_path, "b", live, bootstrap))
+    assert (trial.records, live.records) == before
+    assert await is_served(first) and await is_served(rehearsing)
+
+
+@pytest.mark.parametrize("meets", ["the earlier", "the later"])
+async def test_of_two_restores_that_know_nothing_of_each_other_no_clock_picks_one(tmp_path, meets):
+    lost, _ = await used_store(tmp_path)
+    stores = {name: await restored_copy(lost, tmp_path / f"of-{name}") for name in "ab"}
+    served = {name: await Coordinator(tmp_path, name, store).serve() for name, store in stores.items()}
+    visitor, host = "ba" if meets == "the earlier" else "ab"
+    assert not await is_served(Coordinator(tmp_path, visitor, stores[host]))
+    assert not await is_served(served[host])
+    assert await is_served(served[visitor])

@@ -3,9 +3,13 @@
 `benchmarks/cluster/downgrade.py` shows the same with that release itself.
 """
 
+import asyncio
+from unittest.mock import Mock
+
 import msgspec
 import pytest
 
+from shoal.front.requests.versions import Versions
 from shoal.store import mark, summed, tally
 from shoal.store.backup import back_up, restore
 from shoal.store.base import update
@@ -109,6 +113,23 @@ async def old_front_counts(store, name, known=None) -> bool:
             return False
         if await store.cas(key, record.revision, b"%d" % count):
             return True
+
+
+async def test_only_coordinators_that_missed_the_upgrade_are_shut_out(tmp_path):
+    """0.3.0 counts under the same keys as 0.2.1, and must go on beside this release."""
+    store = await old_store()
+    await Coordinator(tmp_path, "a", store).serve()
+    await serve(Coordinator(tmp_path, "b", store), BEATS + 1)
+    assert (await mark.read(store)).stragglers == {"gone"}
+    await Coordinator(tmp_path, "c", founded := MemoryStore(), bootstrap=True).serve()
+    for each, is_closed in (store, {"a": False, "b": False, "gone": True}), (founded, {"c": False}):
+        versions = Versions.__new__(Versions)
+        versions._is_store_upgraded, versions._role = False, Mock()
+        watching = asyncio.create_task(versions.watch_forever(each))
+        while not (versions._is_store_upgraded or watching.done()):
+            await asyncio.sleep(0)
+        watching.cancel()
+        assert {name: not await old_front_counts(each, name) for name in is_closed} == is_closed
 
 
 async def test_an_old_front_that_slept_through_the_upgrade_confirms_no_write(tmp_path):

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import click
+import msgspec
 
 from shoal.cli.paths import GivenPath
 from shoal.cluster import rebinding
@@ -21,7 +22,6 @@ from shoal.cluster.stores import (
     EMBEDDED_NAME,
     is_embedded,
     lacks_embedded,
-    make_embedded,
     member_settings,
     open_guarded,
     open_store,
@@ -32,6 +32,7 @@ from shoal.config.secrets import in_use
 from shoal.config.settings import Settings, load_settings
 from shoal.deploy import replacing
 from shoal.errors import BadInput
+from shoal.front.jobs.backups import reconcile
 from shoal.ledger import records
 from shoal.process.supervisor import own_folder
 from shoal.store import backup, forcing, keys, lineage, mark
@@ -50,7 +51,10 @@ Volunteers' terms go back too, unless they were ended. You may need `shoal model
 An identity from 0.1 that has moved since must run `shoal identity move` again.
 Every API key is suspended: it may have been revoked. Later bans hold if a coordinator still has them."""
 REAL = "This restore is real: it replaces the cluster's store, wherever that is. To rehearse, give `--trial`."
-TRIAL = "This is a trial. A folder that has served it must be emptied before it serves the live store."
+TRIAL = (
+    "This is a trial. No coordinator's or worker's folder that has served the live cluster takes part in it."
+)
+LACKS = "{file} is damaged: it lacks the last {lost} writes that its store confirmed"
 OUSTS = """The store is served under a secret that {file} lacks.
 If that is the right one and any coordinator or site still has it, copy it here instead: nothing is then lost.
 If you go on, every coordinator that has it is refused, and the request ids used under it get 409."""
@@ -179,7 +183,10 @@ def back_up(file: Path, config: Settings) -> None:
     """Copy the store to FILE, while the cluster runs."""
     spare = spare_bytes(config, file.absolute().parent)
     count = _with_store(
-        config, lambda store: backup.back_up(store, file, records.PREFIX, records.HEAD, spare, records.DAYS)
+        config,
+        lambda store: backup.back_up(
+            store, file, records.PREFIX, records.HEAD, spare, records.DAYS, reconcile
+        ),
     )
     click.echo(f"Wrote {count} records to {file}.")
 
@@ -189,6 +196,8 @@ def back_up(file: Path, config: Settings) -> None:
 def verify(file: Path) -> None:
     """Check that the backup FILE is whole. It needs no cluster, and changes nothing."""
     backup.verify(file)
+    if lost := backup.lost_writes(file):
+        raise BadInput(LACKS.format(file=file, lost=lost))
     click.echo(f"Read {backup.count_in(file)} records in {file}, and found no damage.")
 
 
@@ -199,23 +208,43 @@ def set_aside(file: Path, config: Settings) -> None:
     """Verify the backup FILE, then move this stopped coordinator's store aside. Each member needs it."""
     backup.verify(file)
     _check_own(file, config)
+    _tell_of_lost_writes(file)
     _set_aside(config)
 
 
+def _tell_of_lost_writes(file: Path) -> None:
+    if lost := backup.lost_writes(file):
+        click.echo(f"{LACKS.format(file=file, lost=lost)}. A restore goes on without them.")
+
+
 def _check_own(file: Path, config: Settings) -> None:
-    if (own := backup.read(file, mark.KEY)) and mark.decode(own).secret not in ("", secret_mark(config)):
+    if own := backup.read(file, mark.KEY):
+        if mark.decode(own).secret not in ("", secret_mark(config)):
+            raise BadInput(
+                f"{file} was made under another cluster's secret, and not under {config.secret_file}. "
+                "If that secret is lost, restore the backup into an empty store"
+            )
+    elif _has_another_ledger(file, config):
         raise BadInput(
-            f"{file} was made under another cluster's secret, and not under {config.secret_file}. "
-            "If that secret is lost, restore the backup into an empty store"
+            f"{file} is from before release 0.2.1, and of another store than this one, so it may be another "
+            "cluster's. If it is the right one, move this store away, and restore it into an empty store"
         )
 
 
-def _set_aside(config: Settings) -> None:
+def _has_another_ledger(file: Path, config: Settings) -> bool:
+    """For a backup without a mark, which names no cluster. Each ledger begins with a random salt."""
+    heads = backup.read(file, records.HEAD), _run(replacing.read_present(config, records.HEAD))
+    if heads[0] and heads[1]:
+        return len({msgspec.msgpack.decode(head, type=records.Head).salt for head in heads if head}) > 1
+    seen = mark.Witness(config.dir).read()
+    return bool(seen and seen.founded)  # That store has always had a mark.
+
+
+def _set_aside(config: Settings, fill: Callable[[Store], Awaitable[int]] | None = None) -> None:
+    """An embedded store's successor is made by `fill` first."""
     with own_folder(config.dir):
-        if kept := _run(replacing.set_aside(config)):
+        if kept := _run(replacing.replace_embedded(config, fill) if fill else replacing.set_aside(config)):
             click.echo(f"The old store is kept in {kept}.")
-        if is_embedded(config):
-            make_embedded(config)
 
 
 def _check_replaceable(file: Path, config: Settings, trial: bool) -> None:
@@ -238,19 +267,21 @@ def _check_replaceable(file: Path, config: Settings, trial: bool) -> None:
 @click.option("--trial", is_flag=True, help="Rehearse in an empty store. The live one stays in force.")
 @yes_option
 def restore(file: Path, config: Settings, trial: bool, yes: bool) -> None:
-    """Verify the backup FILE, move the old store aside, and fill a new one.
+    """Verify the backup FILE, fill a new store with it, and keep the old one aside.
 
     Members first need `shoal store set-aside`, and then run under `shoal store serve --bootstrap`.
     """
     if is_in_the_way := _run(replacing.is_in_the_way(config, backup.verify(file))):
         _check_replaceable(file, config, trial)
+    seen = mark.Witness(config.dir).read()
+    if trial and seen and not seen.is_trial:
+        raise BadInput(f"{config.dir} has served the live store: give the trial an empty `dir`")
+    _tell_of_lost_writes(file)
     click.echo(VOIDS.format(since="after the backup began"))
     click.echo(TRIAL if trial else REAL)
     if not yes:
         click.confirm("Restore?", abort=True)
-    if is_in_the_way:
-        _set_aside(config)
-    seen = mark.Witness(config.dir).read()
+    ousted = _run(replacing.present_mark(config))
 
     def later() -> dict[str, bytes]:
         stored, saved = backup.read(file, STATE_KEY), read_saved(config.dir)
@@ -261,10 +292,16 @@ def restore(file: Path, config: Settings, trial: bool, yes: bool) -> None:
             return published_since(stored, saved, lambda version: library.manifest(version) is not None)
         return {}
 
-    count = _with_store(
-        config, lambda store: backup.restore(store, file, seen, without_hosts, later, trial), guarded=False
-    )
-    click.echo(f"Restored {count} records.")
+    async def fill(store: Store) -> int:
+        return await backup.restore(store, file, seen, without_hosts, later, trial, ousted)
+
+    if is_embedded(config):
+        _set_aside(config, fill)
+    else:
+        if is_in_the_way:
+            _set_aside(config)
+        _with_store(config, fill, guarded=False)
+    click.echo(f"Restored {backup.count_in(file)} records.")
     _tell_of_suspended_keys(config)
 
 

@@ -62,10 +62,10 @@ class Secrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         secrets = dict.fromkeys([self.current, *(secret for secret, _ in self.retired), self.founding])
         return [_derive(secret, purpose) for secret in secrets]
 
-    def for_tickets(self) -> Sequence[bytes]:
+    def for_tickets(self, purpose: str = "tickets") -> Sequence[bytes]:
         """The current bytes, and then those that are still honoured whenever it is read."""
         ends = [(self.current, math.inf), *((old, at + GRACE_S) for old, at in self.retired[: self.honoured])]
-        return _Expiring([(_derive(secret, "tickets"), end_s) for secret, end_s in ends])
+        return _Expiring([(_derive(secret, purpose), end_s) for secret, end_s in ends])
 
     @property
     def cluster_name(self) -> str:

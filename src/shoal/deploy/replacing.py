@@ -1,19 +1,70 @@
-"""Moves a store out of a restore's way. Nothing is deleted."""
+"""Moves a store out of a restore's way. None is deleted, and none is built where another lies."""
 
 import asyncio
 import contextlib
 import secrets
+import shutil
+import sqlite3
 import time
+from collections.abc import Awaitable, Callable
 from pathlib import Path
+
+import msgspec
 
 from shoal.cluster.stores import EMBEDDED_NAME, MEMBER_FOLDER, is_embedded, open_store
 from shoal.config.settings import Settings
 from shoal.durable import sync
 from shoal.errors import BadInput
-from shoal.store import backup, mark, sqlite_file
-from shoal.store.base import Store
+from shoal.store import backup, election, mark, sqlite_file, tally
+from shoal.store.base import Store, scan_all
+from shoal.store.replicas import seat
+from shoal.store.sqlite import SqliteStore
 
-QUIET_S = 3.0  # A coordinator that serves a store writes its mark six times in this.
+QUIET_S = 20.0  # A steward writes twice a second, and one that hangs is restarted within this.
+LOOK_S = 0.5
+DRAFT_FOLDER = "restoring"
+
+
+async def replace_embedded(settings: Settings, fill: Callable[[Store], Awaitable[object]]) -> str | None:
+    """The old store stays in place until a draft is whole. Otherwise like `set_aside`."""
+    draft = settings.dir / DRAFT_FOLDER / EMBEDDED_NAME
+    shutil.rmtree(draft.parent, ignore_errors=True)
+    try:
+        draft.parent.mkdir(mode=0o700)
+        store = SqliteStore(draft)
+        try:
+            await fill(store)
+        finally:
+            await store.close()
+        sqlite_file.tidy(draft)
+        backup.verify(draft)
+        kept = await set_aside(settings)
+        draft.rename(settings.dir / EMBEDDED_NAME)
+        sync(settings.dir)
+    except (sqlite3.Error, OSError) as error:
+        raise BadInput(f"cannot make {settings.dir / EMBEDDED_NAME}: {error}") from None
+    finally:
+        shutil.rmtree(draft.parent, ignore_errors=True)
+    return kept
+
+
+async def read_present(settings: Settings, key: str) -> bytes | None:
+    """From the store that is to be replaced. A damaged file and a stopped member give nothing."""
+    if not settings.store_uri:
+        with contextlib.suppress(BadInput):
+            return backup.read(settings.dir / EMBEDDED_NAME, key)
+        return None
+    store = open_store(settings)
+    try:
+        return record.value if (record := await store.get(key)) else None
+    finally:
+        await store.close()
+
+
+async def present_mark(settings: Settings) -> mark.Mark | None:
+    with contextlib.suppress(msgspec.DecodeError):
+        return mark.decode(await read_present(settings, mark.KEY) or b"")
+    return None
 
 
 async def is_in_the_way(settings: Settings, digest: str) -> bool:
@@ -47,6 +98,8 @@ async def set_aside(settings: Settings) -> str | None:
     if settings.store_members:
         paths.append(settings.dir / MEMBER_FOLDER)
     try:
+        if settings.store_members and paths[-1].exists():
+            seat.note_set_aside(paths[-1])
         return _move_files(settings.dir, [path for path in paths if path.exists()])
     except OSError as error:
         raise BadInput(f"cannot move the old store aside: {error}") from None
@@ -66,6 +119,7 @@ def _move_files(folder: Path, paths: list[Path]) -> str | None:
         path.rename(draft / path.name)
     if not draft.exists():
         return None
+    sqlite_file.complete(draft / EMBEDDED_NAME)
     sync(draft)
     kept = draft.rename(folder / _new_name())
     sync(folder)
@@ -86,7 +140,15 @@ async def _rename_records(uri: str) -> str | None:
 
 
 async def _is_in_use(store: Store) -> bool:
-    keys = mark.KEY, mark.RESTORING
-    before = await asyncio.gather(*map(store.get, keys))
-    await asyncio.sleep(QUIET_S)
-    return await asyncio.gather(*map(store.get, keys)) != before
+    """Every confirmed write raises a tally, whatever the steward does. Release 0.2.0 only renews its lead."""
+
+    async def signs() -> list[object]:
+        records = await asyncio.gather(*map(store.get, (mark.KEY, mark.RESTORING, election.KEY)))
+        return [*records, *[each async for each in scan_all(store, tally.PREFIX)]]
+
+    before = await signs()
+    for _ in range(round(QUIET_S / LOOK_S)):
+        await asyncio.sleep(LOOK_S)
+        if await signs() != before:
+            return True
+    return False

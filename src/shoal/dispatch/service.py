@@ -12,6 +12,7 @@ from functools import partial
 
 from msgspec.structs import asdict
 
+from shoal.cluster import trials
 from shoal.cluster.library import Library
 from shoal.dispatch import _kernels, clock, limits
 from shoal.dispatch.ban_enforcer import BanEnforcer
@@ -189,25 +190,26 @@ async def main(
     honoured = role.secrets.derive_all("check")[1 : 1 + role.secrets.honoured]
     earlier = [Keyring(secret, Library(settings.library_dir, secret).keys) for secret in honoured]
     keyring = Keyring(role.secret("check"), role.library.keys, earlier)
-    writer = CreditWriter(role.open_store())
+    writer = CreditWriter(store := role.open_store())
+    trial = await trials.path_once_known(settings.dir, store)
     unstored = Unstored(settings.dir, writer, role.index, settings.count("dispatcher"))
     venue = Venue(
-        url=settings.public_url("ws", role.public_port),
+        url=settings.public_url("ws", role.public_port) + trial,
         cluster_secret=role.secret("cluster id"),
         fronts=lambda: [each.url for each in role.map.coordinators] if role.map else [],
-        cluster=role.secrets.cluster_name,
+        cluster=role.secrets.cluster_name + trial,
         banned_devices=lambda: role.bans.devices,
     )
     dispatcher = Dispatcher(
         writer,
         keyring,
-        role.secrets.for_tickets(),
+        role.secrets.for_tickets("tickets" + trial),
         venue,
         settings.lease_s,
         replace(rules, compact_proofs=settings.compact_proofs),
         make_policy,
         time.process_time,
-        role.secrets.derive_all("tickets"),
+        role.secrets.derive_all("tickets" + trial),
     )
     service = DispatcherService(role, dispatcher, rules, make_ticker)
     role.follow_map(service.on_map)

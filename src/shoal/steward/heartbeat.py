@@ -6,6 +6,7 @@ from functools import partial
 
 import msgspec
 
+from shoal.cluster import trials
 from shoal.cluster.state import (
     MEMBERS_PREFIX,
     MISSING_DISK_METRIC,
@@ -34,6 +35,7 @@ class CoordinatorHeartbeat:
         self._key = MEMBERS_PREFIX + role.settings.name
         self._origin_gbit = role.settings.origin_gbit
         self._running: dict[int, list[str]] = {}  # By engine: the versions that have chats.
+        self._is_trial: bool | None = None
         self._watchers = [
             Dialer(
                 role.settings.local_host,
@@ -47,6 +49,8 @@ class CoordinatorHeartbeat:
         ]
 
     async def beat(self, state: State | None) -> None:
+        if self._is_trial is None:
+            self._is_trial = await trials.is_trial(self._role.settings.dir, self._store)
         await overwrite(self._store, self._key, msgspec.msgpack.encode(self._member(state)))
 
     def _member(self, state: State | None) -> CoordinatorRecord:
@@ -90,14 +94,16 @@ class CoordinatorHeartbeat:
         )
 
     def _processes(self, kind: Kind) -> list[Process]:
-        settings = self._role.settings
+        settings, path = self._role.settings, trials.PATH if self._is_trial else ""
         return [
             Process(
                 settings.process_name(kind, index),
                 settings.name,
                 settings.peer_host,
                 settings.peer_port(kind, index),
-                settings.public_url("ws", settings.public_port(kind, index)) if kind == "dispatcher" else "",
+                settings.public_url("ws", settings.public_port(kind, index)) + path
+                if kind == "dispatcher"
+                else "",
             )
             for index in range(settings.count(kind))
         ]

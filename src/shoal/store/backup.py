@@ -7,7 +7,7 @@ import itertools
 import shutil
 import sqlite3
 import tempfile
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -17,7 +17,7 @@ from shoal.store import checksums, election, forcing, holds, keys, mark
 from shoal.store.base import Fenced, Record, Store, StoreAway, prefix_end, scan_large
 from shoal.store.drafts import drafting
 from shoal.store.mark import RESTORING, Mark
-from shoal.store.sqlite_file import has_table
+from shoal.store.sqlite_file import commit_count, has_table, noted_count
 
 MAX_ATTEMPTS = 5
 RESTORED_AT_ONCE, RESTORED_BYTES_AT_ONCE = 256, 4 << 20  # A batch must fit in one call on a starved host.
@@ -32,13 +32,34 @@ class NotEmpty(BadInput):
     pass
 
 
+class Copied:
+    """The records of a backup that is being made."""
+
+    def __init__(self, db: sqlite3.Connection, write: Callable[[str, Record], None]) -> None:
+        self._db, self.write = db, write
+
+    def revisions(self, prefix: str) -> dict[str, int]:
+        query = "SELECT key, revision FROM records WHERE key >= ? AND key < ?"
+        return dict(self._db.execute(query, (prefix, prefix_end(prefix))))
+
+    def drop(self, key: str) -> None:
+        self._db.execute("DELETE FROM records WHERE key = ?", [key])
+
+
 async def back_up(
-    store: Store, path: Path, prefix: str, guard: str, spare_bytes: int = 0, last: str = ""
+    store: Store,
+    path: Path,
+    prefix: str,
+    guard: str,
+    spare_bytes: int = 0,
+    last: str = "",
+    reconcile: Callable[[Store, Copied], Awaitable[None]] | None = None,
 ) -> int:
     """Copy every record, and return how many there were, without the mark.
 
     Records are independent, but for those under `prefix`. Those agree with each other if the
     record `guard` did not change while they were read, and if those under `last` were read after the rest.
+    `reconcile` comes last, and makes any other records agree that depend on each other.
     It leaves `spare_bytes` of its disk free, or fails.
     """
 
@@ -47,7 +68,7 @@ async def back_up(
             raise BadInput(
                 f"cannot write {path}: the store needs the last {spare_bytes >> 20} MiB of that disk"
             )
-        db.execute("INSERT INTO records VALUES (?, ?, ?)", (key, *record))
+        db.execute("INSERT OR REPLACE INTO records VALUES (?, ?, ?)", (key, *record))
 
     try:
         with drafting(path) as draft, contextlib.closing(_connect(draft, "nolock=1")) as db:
@@ -56,6 +77,8 @@ async def back_up(
             await _copy(store, write, "", prefix)
             await _copy(store, write, prefix_end(prefix), prefix_end(""))
             await _copy_guarded(store, db, write, prefix, guard, last or prefix)
+            if reconcile:
+                await reconcile(store, Copied(db, write))
             count = _count(db)
             db.execute("CREATE TABLE digest AS SELECT ? AS sha256", [_digest(db)])
             db.commit()
@@ -96,14 +119,19 @@ async def restore(
     change: Change = _unchanged,
     later: Callable[[], dict[str, bytes]] = dict,
     trial: bool = False,
+    ousted: Mark | None = None,
 ) -> int:
     """`seen` is the last mark of the store that this one succeeds. `later` records replace the backup's.
 
+    `ousted` is the mark of a store that was set aside for this one.
     Each try begins an identity of its own, since an earlier one may have served before the store went back.
     """
     await _claim_empty(store, path)
     own, replaced = read(path, mark.KEY), later()
-    new = mark.successor(mark.new_id(), mark.decode(own) if own else None, seen, await mark.read(store))
+    earlier = mark.decode(own) if own else None, seen, await mark.read(store)
+    new = mark.successor(mark.new_id(), *earlier)
+    if ousted:
+        new = msgspec.structs.replace(new, past=new.past | ousted.past | {ousted.id})
     if seen and seen.founded and not own:  # The backup is older than that store, and its secret may be too.
         new = msgspec.structs.replace(new, secret="")
     if trial:
@@ -147,6 +175,13 @@ def verify(path: Path) -> str:
     return digest
 
 
+def lost_writes(path: Path) -> int:
+    """How many confirmed writes a copy of a store's files lacks, as after damage to its WAL."""
+    confirmed = noted_count(path.resolve())  # First, since the store may be running.
+    with _reading(path) as db:
+        return max(0, confirmed - commit_count(db)) if has_table(db, "commits") else 0
+
+
 def _digest(db: sqlite3.Connection) -> str:
     digest = hashlib.sha256()
     for row in db.execute(_EVERY_RECORD):
@@ -162,15 +197,16 @@ def _connect(path: Path, options: str) -> sqlite3.Connection:
 def _reading(path: Path) -> Iterator[sqlite3.Connection]:
     """Its folder may be read-only, and must keep its files. SQLite would make a WAL's missing index there."""
     file = path.resolve()
-    has_wal = Path(f"{file}-wal").exists()
     try:
+        has_index = Path(f"{file}-shm").exists()
+        has_wal = (wal := Path(f"{file}-wal")).exists() and (has_index or wal.stat().st_size > 0)
         with contextlib.ExitStack() as stack:
-            if has_wal and not Path(f"{file}-shm").exists():
+            if has_wal and not has_index:
                 folder = stack.enter_context(tempfile.TemporaryDirectory())
-                shutil.copy(f"{file}-wal", folder)
+                shutil.copy(wal, folder)
                 file = Path(shutil.copy(file, folder))
             yield stack.enter_context(
-                contextlib.closing(_connect(file, "mode=ro" if has_wal else "immutable=1"))
+                contextlib.closing(_connect(file, "mode=ro" if has_wal else "mode=ro&immutable=1"))
             )
     except (sqlite3.Error, OSError, UnicodeDecodeError) as error:
         raise BadInput(f"{path} is not a readable backup: {error}") from None

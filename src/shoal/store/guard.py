@@ -45,6 +45,7 @@ class Expectation:
     secret: Callable[[], str] = lambda: ""  # As a mark has it.
     is_forced: Callable[[], bool] = lambda: False  # Its member has yet to tell the store of a forced start.
     forced_start: Callable[[], str | None] = lambda: None  # As the store's primary names it.
+    is_put_back: Callable[[], bool] = lambda: False  # Its member's folder was, to undo a restore.
     tally: Tally | None = None
     traces: Callable[[], Sequence[str]] = tuple  # As a lineage has them, if the store needs one.
 
@@ -172,6 +173,13 @@ class Guarded:
             raise Refused("the store is away until its forced start has suspended the keys")
         if (found := found or await self._name(seen, may_found)) is None:
             return
+        if seen and found.is_trial_to(seen):
+            raise Refused(
+                f"the store is a trial's, and {expected.witness.path} names a live one. "
+                "End the trial on every member, or give this coordinator an empty `dir` for it"
+            )
+        if seen and found.id != seen.id and expected.is_put_back():
+            raise Refused("this member's old `store` folder was put back: do that on every member")
         if (start := expected.forced_start()) and not found.has_had(start):
             await mark.set_back(store, start)  # Its members do so too, but clients get in before that.
             found = await mark.read(store) or found
@@ -185,8 +193,13 @@ class Guarded:
         if lacks_writes := found.id in lacking:
             await mark.doubt(store, lambda now: now.id == found.id)
         if found.doubted or lacks_writes or (seen and found.is_behind(seen)):
-            raise NotTheLatest(f"the store has gone back in time. Put the latest one back, or {FORCE}")
+            raise NotTheLatest(
+                "the store has gone back in time, or a coordinator has served another in its place. "
+                f"Put the latest one back, or {FORCE}"
+            )
         if seen and not found.follows(seen, expected.shared, may_found):
+            if expected.shared and seen.may_accuse(found, expected.name):
+                await mark.doubt(store, lambda now: now.id == found.id)
             raise self._another()
         if found.secret and found.secret != expected.secret():
             raise NotTheLatest(

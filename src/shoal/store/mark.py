@@ -6,12 +6,12 @@ A bootstrap, a restore and a forced start each begin a new identity, which names
 These hold for any history of a shared store, as `tests/store/test_histories.py` checks:
 
 - A folder never serves a store that lacks a write which it confirmed there, or one that it has moved on from.
-- If it meets such a store, nobody serves that until it is forced, unless it only left it for trials.
-- Declared trials stop no other coordinator, and nothing else has a store refused that lost nothing.
+- It follows only a store that names its last one. If it meets any other live store of its cluster, nobody
+  serves that until it is forced: no clock says which of two is the right one.
+- No live folder follows a trial, and no trial stops a live coordinator.
 """
 
 import asyncio
-import itertools
 import os
 import secrets
 import time
@@ -45,14 +45,18 @@ class Mark(msgspec.Struct, frozen=True):
     doubted: bool = False  # A coordinator has seen it further on.
     is_upgraded: bool = False  # For good. 0.2.1 can't read it then, so fronts may sign ids.
     new_beats: dict[str, int] = {}  # Until then, those since the last beat of 0.2.1, which drops them.
+    stragglers: frozenset[str] = frozenset()  # Those that had none at the upgrade's end, and may run 0.2.1.
 
     def without_beats(self) -> "Mark":
         return replace(self, beats={}, new_beats={})
 
     def after_beat(self, name: str) -> "Mark":
         mark = replace(self, beats=self.beats | {name: self.beats.get(name, 0) + 1})
-        if self.is_upgraded or (count := self.new_beats.get(name, 0) + 1) >= UPGRADE_BEATS:
-            return replace(mark, is_upgraded=True, new_beats={})
+        if self.is_upgraded:
+            return replace(mark, new_beats={}, stragglers=self.stragglers - {name})
+        if (count := self.new_beats.get(name, 0) + 1) >= UPGRADE_BEATS:
+            stragglers = frozenset(self.beats) - {name, *self.new_beats}
+            return replace(mark, is_upgraded=True, new_beats={}, stragglers=stragglers)
         return replace(mark, new_beats=self.new_beats | {name: count})
 
     @property
@@ -68,10 +72,13 @@ class Mark(msgspec.Struct, frozen=True):
         return any(self.beats.get(name, 0) < count for name, count in seen.beats.items())
 
     def follows(self, seen: "Mark", shared: bool, may_found: bool) -> bool:
-        """A shared store may have been begun by a coordinator that knew nothing of the last one."""
+        """In a bootstrap, the new shared store may be founded by one that knew nothing of the last."""
         is_known = self.id == seen.id or seen.id in self.past
-        is_meant = shared and self.begun > seen.begun and (may_found or not self.founded)
-        return not self.is_behind(seen) and (is_known or is_meant)
+        is_asked_for = shared and may_found and self.founded and self.begun > seen.begun
+        return not (self.is_behind(seen) or self.is_trial_to(seen)) and (is_known or is_asked_for)
+
+    def is_trial_to(self, seen: "Mark") -> bool:
+        return self.is_trial and not seen.is_trial
 
     def has_had(self, setback: str) -> bool:
         return setback == self.id or not self.past.isdisjoint((setback, TRIED + setback))
@@ -83,8 +90,9 @@ class Seen(Mark, frozen=True):
     replaced: frozenset[str] = frozenset()  # The `past` of the last store that it served, trials aside.
 
     def may_accuse(self, found: Mark, name: str) -> bool:
-        """Not if the folder of the coordinator `name` is a clone's, or left that store only for trials."""
-        return name in self.beats and (found.id == self.id or found.id in self.replaced)
+        """Not if the folder of the coordinator `name` is a clone's, a trial's or another cluster's."""
+        is_rival = not self.is_trial and found.secret == self.secret
+        return name in self.beats and (found.id == self.id or found.id in self.replaced or is_rival)
 
 
 def seen_after(last: Seen | None, mark: Mark) -> Seen:
@@ -96,11 +104,9 @@ def seen_after(last: Seen | None, mark: Mark) -> Seen:
 
 
 def _decode_seen(value: bytes) -> Seen:
-    """In 0.2.1 nobody could declare a trial. Only a store whose place another took was surely replaced."""
+    """In 0.2.1 nobody could declare a trial, so each of its restores counts as real."""
     fields = msgspec.json.decode(value)
-    stays = [*fields.get("stays", ()), fields]
-    replaced = {old["id"] for old, new in itertools.combinations(stays, 2) if old["place"] == new["place"]}
-    return msgspec.convert({"replaced": replaced} | fields, Seen)
+    return msgspec.convert({"replaced": fields.get("past", ())} | fields, Seen)
 
 
 def new_id() -> str:

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from filelock import FileLock
 
-from shoal.durable import sync
+from shoal.durable import free_name, sync
 from shoal.store import checksums, summed
 
 _SCHEMA = f"""
@@ -33,6 +33,14 @@ def exists(path: Path) -> bool:
 def files(path: Path) -> list[Path]:
     """All that belong together. The main one is first: without it, nothing serves the rest."""
     return [path, Path(f"{path}-wal"), Path(f"{path}-shm"), _count_file(path)]
+
+
+def complete(path: Path) -> None:
+    """For a store that is set aside. SQLite would apply any WAL that it finds, so moving this one's files
+    back must replace another store's WAL, and its count."""
+    for beside in Path(f"{path}-wal"), _count_file(path):
+        if path.exists() and not beside.exists():
+            beside.touch(mode=0o600)
 
 
 def turn(path: Path, timeout_s: float) -> FileLock:
@@ -63,7 +71,7 @@ def connect(path: Path, timeout_s: float = 5.0, *, create: bool = False) -> sqli
         if not has_table(db, "commits"):
             with contextlib.nullcontext() if is_new else turn(path, timeout_s):
                 db.executescript(_SCHEMA)
-        if (lost := acknowledged - _count(db)) > 0:
+        if (lost := acknowledged - commit_count(db)) > 0:
             raise sqlite3.DatabaseError(
                 f"it has gone back in time, by {lost} writes. To go on without them, move {path.name}* "
                 f"to another folder, and give that {path.name} to `shoal store restore`"
@@ -78,7 +86,7 @@ def has_table(db: sqlite3.Connection, name: str) -> bool:
 
 def commit(db: sqlite3.Connection, path: Path) -> None:
     db.execute("UPDATE commits SET count = count + 1")
-    count = _count(db).to_bytes(8)
+    count = commit_count(db).to_bytes(8)
     db.execute("COMMIT")
     with contextlib.suppress(OSError):
         file = os.open(_count_file(path), os.O_WRONLY | os.O_CREAT, 0o600)
@@ -97,14 +105,14 @@ def tidy(path: Path, on_progress: Callable[[], None] = lambda: None) -> None:
 
 def retire(path: Path) -> None:
     """For one that is tidy, and whose records are all in another store."""
-    for suffix in ("-wal", "-shm", "-count"):
-        Path(f"{path}{suffix}").unlink(missing_ok=True)
-        Path(f"{path}.moved{suffix}").unlink(missing_ok=True)
-    path.rename(f"{path}.moved")
+    kept = free_name(Path(f"{path}.moved"))
+    for beside in files(path)[1:] + files(kept)[1:]:
+        beside.unlink(missing_ok=True)
+    path.rename(kept)
     sync(path.parent)
 
 
-def _count(db: sqlite3.Connection) -> int:
+def commit_count(db: sqlite3.Connection) -> int:
     match db.execute("SELECT count FROM commits").fetchall():
         case [(int(count),)] if count >= 0:
             return count

@@ -94,7 +94,10 @@ class Tally:
 
 
 async def close_old_fronts(store: Store, coordinators: Iterable[str]) -> None:
-    """No front of 0.2.1 confirms a write after this, not even one that slept and still trusts the store."""
+    """No front of 0.2.1 confirms a write after this, not even one that slept and still trusts the store.
+
+    Release 0.3.0 cannot run under these names any more either.
+    """
     for name in coordinators:
         key = f"{PREFIX}{name}/{OLD_FRONT}"
         record = await store.get(key) or await store.put_if_absent(key, b"0" + CLOSED)

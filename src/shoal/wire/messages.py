@@ -148,11 +148,12 @@ class Refusal(Control):
     upgrade_to: Release = ""  # The dispatcher's release, if the worker's is too old for it.
 
 
-class Directory(msgspec.Struct):
+class Directory(msgspec.Struct, omit_defaults=True):
     """The answer to `GET /v1/directory`: where a volunteer may dial first, and ask again."""
 
     dispatchers: list[str]
     coordinators: list[str]
+    trial_dispatchers: list[str] = []  # In place of `dispatchers`, in the trial of a restore.
 
 
 class KeyRequest(msgspec.Struct):

@@ -170,10 +170,24 @@ class Machine:
         except OSError:
             self.fronts = self.fronts or self.earlier_fronts
             raise
+        if directory.trial_dispatchers:
+            if await self._knows_live_cluster():
+                raise OSError(f"{url} runs the trial of a restore, where work earns nothing")
+            return directory.trial_dispatchers
         self.fronts = directory.coordinators
         if self._enrol:
             await self._enrol(url)
         return directory.dispatchers
+
+    async def _knows_live_cluster(self) -> bool:
+        """Only a live cluster's fronts are remembered. A new volunteer may have been given some, too."""
+        if self.fronts or self.earlier_fronts:
+            return True
+        for url in self._urls:
+            with contextlib.suppress(OSError):
+                if (await get_json(self._session, f"{url.rstrip('/')}/v1/directory", Directory)).dispatchers:
+                    return True
+        return False
 
     async def read_credit(self, device: str) -> int:
         """Raises OSError."""

@@ -92,7 +92,7 @@ class Versions:
                 with contextlib.suppress(StoreAway):
                     if (found := await mark.read(store)) and found.is_upgraded:
                         if not is_embedded(self._role.settings):
-                            await tally.close_old_fronts(store, found.beats)
+                            await tally.close_old_fronts(store, found.stragglers)
                         self._is_store_upgraded = True
             await asyncio.sleep(WATCH_S)
 

@@ -9,6 +9,7 @@ import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
+from shoal.cluster import trials
 from shoal.front import errors
 from shoal.front.accounts.admin import AdminRoutes
 from shoal.front.accounts.keys import Accounts
@@ -130,7 +131,9 @@ class ReadRoutes:
             raise errors.unavailable("it has not joined its cluster yet")
         dispatchers = [process.device_url for process in cluster_map.dispatchers]
         few = random.sample(dispatchers, min(DIRECTORY_DISPATCHERS, len(dispatchers)))
-        return json_response(Directory(few, [each.url for each in cluster_map.coordinators if each.url]))
+        fronts = [each.url for each in cluster_map.coordinators if each.url]
+        is_trial = any(url.endswith(trials.PATH) for url in few)
+        return json_response(Directory([], fronts, few) if is_trial else Directory(few, fronts))
 
     async def _metrics(self, request: web.Request) -> web.Response:
         status: dict[str, Any] = {}

@@ -105,7 +105,8 @@ class EmulatedDevice:
         await self.sleep(HANDSHAKE_ROUND_TRIPS * self.timeline.rtt_s)
         url = self._world.rng.choice(self._world.urls).rstrip("/")
         body = await http_get(self._world.http, f"{url}/v1/directory")
-        return msgspec.json.decode(body, type=Directory).dispatchers
+        directory = msgspec.json.decode(body, type=Directory)
+        return directory.dispatchers or directory.trial_dispatchers
 
     async def dial(self, url: str, listener: Listener) -> Connection:
         await self.sleep(HANDSHAKE_ROUND_TRIPS * self.timeline.rtt_s)

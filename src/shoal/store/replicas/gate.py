@@ -8,10 +8,9 @@ Each reads the end of its log on a port where it cannot vote. The third starts a
 equals the highest. The rules hold because every acknowledged write is on two disks.
 
 "All" are the members of the settings and of the newest stored configuration, but for silent ones that have
-successors. Logs of different stores are never compared.
+successors. Logs of different stores are never compared, and no member joins another store than its own.
 """
 
-from collections import Counter
 from collections.abc import Collection
 from enum import Enum, auto
 
@@ -65,6 +64,7 @@ class GateReport(msgspec.Struct):
     opened: bool = False  # Its data is of a store that has let clients in.
     short_of_disk: bool = False  # Its mongod could not start again.
     trouble: str = ""  # Why it does not go on, in words for the operator.
+    store: str = ""  # As `config` has it, but known before its mongod has run.
 
 
 class Step(Enum):
@@ -91,7 +91,7 @@ def next_step(me: str, reports: Reports, members: Collection[str]) -> Step:
     for report in _running(reports).values():
         if report.plan and me in report.plan.voters and _stands(report.plan, reports):
             return Step.FOLLOW
-    if may_commit(reports):
+    if may_commit(reports) and not rivals(me, reports):
         return Step.JOIN
     if mine.disk is None:
         return Step.INSPECT
@@ -166,11 +166,10 @@ def _rivalry(reports: Reports) -> str | None:
     return None
 
 
-def is_superseded(me: str, reports: Reports) -> bool:
-    """Whether two others hold one store that was founded after this member's, as a restore does it."""
-    mine = reports[me].config
-    stores = Counter(report.config.store for report in reports.values() if report.config)
-    return mine is not None and any(store > mine.store and count > 1 for store, count in stores.items())
+def rivals(me: str, reports: Reports) -> list[str]:
+    """The members that run another store than this one holds. Only an operator knows which is live."""
+    stores = {name: each.config.store if each.config else each.store for name, each in reports.items()}
+    return sorted(name for name in _running(reports) if stores[me] and stores[name] not in ("", stores[me]))
 
 
 def start_name(reports: Reports) -> str | None:

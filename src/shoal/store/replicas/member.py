@@ -100,7 +100,6 @@ class Member:
         self._seat, self._known = seat.read(settings.dir), seat.read_known(settings.dir)
         self._open = False
         self._outdated = False  # The others' log no longer reaches back to this member's.
-        self._superseded = False  # Its data is of a store that the others have left behind.
         self._members = settings.members  # With those that only the stored configuration has.
         self._crashed_at: deque[float] = deque(maxlen=CRASHES_UNTIL_UNREADABLE)
         self._forced_at = 0.0
@@ -138,11 +137,6 @@ class Member:
         reports, self._members = await self._gates.with_strangers(reports)
         forcing.note_stops(self._settings.dir, gate.possible_names(self._name, reports))
         try:
-            if gate.is_superseded(self._name, reports):
-                log.warning("this member's data is from before the others' store was founded or restored")
-                self._superseded = True
-                await self._stop()
-                return 0
             if (start := forcing.owed(self._settings.dir)) and gate.may_commit(reports):
                 with contextlib.suppress(PyMongoError, StoreAway):  # The next step may be what it waits for.
                     await self._tell_of_forced_start(start)
@@ -167,9 +161,9 @@ class Member:
 
     async def _take(self, step: Step, reports: Reports) -> None:
         match step:
-            case Step.JOIN:
+            case Step.JOIN if self._knows_its_data:
                 await self._join()
-            case Step.INSPECT:
+            case Step.JOIN | Step.INSPECT:
                 self._report.disk = await self._inspect(gate.is_forced(reports))
             case Step.PROPOSE:
                 self._report.plan = gate.make_plan(reports, self._members)
@@ -216,7 +210,7 @@ class Member:
         """On a port that the replica set does not know, mongod recovers its log but cannot vote."""
         if not self._mongod.has_data:
             return Disk()
-        if not (self._mongod.has_room or self._superseded or forced):
+        if not (self._mongod.has_room or forced):
             # Its log may be the only whole one, so it does not count as the one bad disk.
             self._hold_back(f"the disk of {self._settings.dir} needs {MIN_FREE_BYTES >> 20} MiB free")
         if self._unreadable or not self._mongod.has_room:
@@ -227,6 +221,8 @@ class Member:
                 disk = await self._once_started(own.read_disk)
                 config, _ = await self._once_started(lambda: own.membership(self._members))
         await self._mongod.stop()
+        if config:
+            self._mongod.note_store(config.store)
         self._report.config, self._report.opened = config, founding.was_opened(self._settings)
         return disk
 
@@ -235,7 +231,7 @@ class Member:
         assert plan and disk
         log.info("this member has the highest log, and starts the store with the voters %s", plan.voters)
         if disk.position is None:
-            self._mongod.set_data_aside()
+            self._mongod.set_data_aside(founding.was_opened(self._settings))
             founding.allow(self._settings)
             self._report.founding = True
         await self._start_mongod()
@@ -247,9 +243,9 @@ class Member:
     async def _start_behind_others(self) -> None:
         """Others hold every acknowledged write, so data that is of no use may go."""
         if self._mongod.has_room and (self._unreadable or self._outdated or self._mongod.is_corrupt):
-            self._mongod.set_data_aside()
+            self._mongod.set_data_aside(founding.was_opened(self._settings))
             self._crashed_at.clear()
-            self._outdated = self._superseded = False
+            self._outdated = False
         await self._start_mongod()
         self._report.phase = Phase.RUNNING
 
@@ -258,6 +254,7 @@ class Member:
             raise MongodFailed(f"the disk of {self._settings.dir} is full")
         if not self._mongod.has_data:
             founding.note_opened(self._settings, False)
+        seat.end_put_back(self._settings.dir)
         self._patience_s = START_PATIENCE_S
         await self._mongod.start(self._settings.address.mongod_port)
 
@@ -272,6 +269,11 @@ class Member:
         self._connect()
 
     async def _wait(self, reports: Reports) -> None:
+        if rivals := gate.rivals(self._name, reports):
+            self._hold_back(
+                f"{self._name} holds another store than {' and '.join(rivals)}; "
+                "stop each member whose `store` folder is not the live one, and move that folder away"
+            )
         if (obstacle := gate.obstacle(reports, self._members)) and time.monotonic() > self._warn_at:
             self._warn_at = time.monotonic() + REPEAT_NOTE_S
             silent = "".join(f" ({name}: {why})" for name, why in sorted(self._gates.failures.items()))
@@ -327,6 +329,7 @@ class Member:
             raise
         self._patience_s = DEAF_S
         if self._report.config:
+            self._mongod.note_store(self._report.config.store)
             self._note_seat(self._report.config.hosts)
         return standing
 
@@ -385,7 +388,7 @@ class Member:
     def _current_report(self) -> GateReport:
         self._report.name, self._report.short_of_disk = self._name, not self._mongod.has_room
         self._report.moving_in, self._report.seat = self._embedded is not None, self._seat
-        self._report.known = self._known
+        self._report.known, self._report.store = self._known, self._mongod.store
         return self._report
 
     async def _renew_certificate(self) -> None:
@@ -431,10 +434,13 @@ class Member:
         raise MongodFailed(f"mongod did not start; see {self._mongod.log_file}")
 
     @property
+    def _knows_its_data(self) -> bool:
+        return bool(self._report.store or self._report.disk) or not self._mongod.has_data
+
+    @property
     def _unreadable(self) -> bool:
-        return self._superseded or (
-            sum(time.monotonic() - at < CRASH_MEMORY_S for at in self._crashed_at) >= CRASHES_UNTIL_UNREADABLE
-        )
+        crashes = sum(time.monotonic() - at < CRASH_MEMORY_S for at in self._crashed_at)
+        return crashes >= CRASHES_UNTIL_UNREADABLE
 
     def _check_alive(self) -> None:
         if (code := self._mongod.exit_code) is not None:

@@ -16,7 +16,9 @@ from collections.abc import Iterator
 import psutil
 
 from shoal.addresses import EVERY_ADDRESS
+from shoal.durable import free_name, write_private
 from shoal.errors import BadInput
+from shoal.store import summed
 from shoal.store.replicas import self_search
 from shoal.store.replicas.settings import REPLICA_SET, MemberSettings
 
@@ -115,6 +117,7 @@ class Mongod:
         self._data, self._key_file = settings.dir / "data", settings.dir / "key"
         self.log_file = settings.dir / "mongod.log"
         self._corrupt_note = self._data / "corrupt"  # It goes wherever the data goes.
+        self._store_note = self._data / "replica-set"
         self._logged_before = 0  # Bytes of the log that are of earlier runs.
         self._process: asyncio.subprocess.Process | None = None
         self._hastening: asyncio.Task[None] | None = None
@@ -135,6 +138,19 @@ class Mongod:
     @property
     def is_corrupt(self) -> bool:
         return self._corrupt_note.exists()
+
+    @property
+    def store(self) -> str:
+        """MongoDB's id of the replica set that its data belongs to, if that was noted."""
+        try:
+            return summed.checked(self._store_note.read_bytes()).decode()
+        except OSError:
+            return ""
+
+    def note_store(self, store: str) -> None:
+        if store != self.store:
+            with contextlib.suppress(OSError):  # Without the note, its data is inspected before it joins.
+                write_private(self._store_note, summed.with_sum(store.encode()))
 
     def note_corruption(self) -> None:
         """After a crash. A bad block that is seldom read would not crash it again soon."""
@@ -220,13 +236,18 @@ class Mongod:
                 await self._process.wait()
         self._process = None
 
-    def set_data_aside(self) -> None:
-        """Only the last such folder is kept."""
-        if self.has_data:
-            aside = self._data.with_name("set-aside")
-            log.warning("moving this member's data to %s, to copy it afresh from the others", aside)
-            shutil.rmtree(aside, ignore_errors=True)
-            self._data.rename(aside)
+    def set_data_aside(self, has_served: bool) -> None:
+        """No earlier copy gives way. Data that failed again before it served is dropped, or crashes would
+        fill the disk."""
+        if not self.has_data:
+            return
+        if (aside := self._data.with_name("set-aside")).exists() and not has_served:
+            unfinished = self._data.with_name("unfinished")
+            shutil.rmtree(unfinished, ignore_errors=True)
+            shutil.rmtree(self._data.rename(unfinished))
+        else:
+            kept = self._data.rename(free_name(aside))
+            log.warning("moving this member's data to %s, to copy it afresh from the others", kept)
 
     def trim_log(self) -> None:
         with contextlib.suppress(FileNotFoundError):

@@ -3,11 +3,13 @@
 These tell a member that was dropped from one that has moved, and old settings from new ones.
 """
 
+import os
 from pathlib import Path
 
 from shoal.durable import write_private
 
 NOTE, KNOWN = "seat", "known-hosts"
+LEFT = "left"  # The folder was set aside for a restore, and its member has not run since.
 
 
 def note(folder: Path, host: str) -> None:
@@ -19,6 +21,18 @@ def read(folder: Path) -> str:
         return (folder / NOTE).read_text(errors="replace")
     except FileNotFoundError:
         return ""
+
+
+def note_set_aside(folder: Path) -> None:
+    write_private(folder / LEFT, "")
+
+
+def is_put_back(folder: Path) -> bool:
+    return os.access(folder / LEFT, os.F_OK)
+
+
+def end_put_back(folder: Path) -> None:
+    (folder / LEFT).unlink(missing_ok=True)
 
 
 def note_known(folder: Path, hosts: list[str]) -> None:

@@ -1,0 +1,29 @@
+"""To devices, the trial of a restore is another cluster, even at a live coordinator's address.
+
+It has its own name and tickets, so no receipt passes between the two. Its dispatchers' URLs end in `PATH`.
+A device signs the URL that it dials, so one that a live assignment sent there is not let in.
+"""
+
+import asyncio
+import contextlib
+from pathlib import Path
+
+from shoal.store import mark
+from shoal.store.base import Store, StoreAway
+
+PATH = "/trial"
+RETRY_S = 0.1
+
+
+async def is_trial(folder: Path, store: Store) -> bool:
+    """Only a folder that has served no store yet needs to ask one."""
+    known = mark.Witness(folder).read() or await mark.read(store)
+    return bool(known and known.is_trial)
+
+
+async def path_once_known(folder: Path, store: Store) -> str:
+    """`PATH` in a trial, and otherwise nothing."""
+    while True:
+        with contextlib.suppress(StoreAway):
+            return PATH if await is_trial(folder, store) else ""
+        await asyncio.sleep(RETRY_S)

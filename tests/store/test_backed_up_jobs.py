@@ -1,0 +1,46 @@
+"""A backup holds each file whole or not at all, whenever it is deleted."""
+
+import itertools
+
+import msgspec
+
+from shoal.front.jobs.backups import reconcile
+from shoal.front.jobs.records import Envelope
+from shoal.store.backup import back_up, copy_into
+from shoal.store.base import Record
+from tests.store.fakes import MemoryStore
+
+
+def stored(name, state, *parts):
+    head = Record(msgspec.msgpack.encode(Envelope(f"of-{name}", "ada", 0, state)), len(state))
+    return {f"jobs/head/{name}": head} | {
+        f"jobs/part/1/of-{name}/{part}/{name}": Record(b"", 1) for part in ("", *parts)
+    }
+
+
+RUNNING = stored("batch", b"running") | stored("input", b"file", *map(str, range(3)))
+ENDED = stored("batch", b"ended", "results")
+
+
+async def restored_with_a_delete_before(call, path):
+    def values(records):
+        return {key: record.value for key, record in records.items()}
+
+    async def network(_call, _key, effect):
+        if next(calls) == call:
+            live.clear()
+            live.update(ENDED)
+        return effect()
+
+    calls, live = itertools.count(), dict(RUNNING)
+    await back_up(MemoryStore(live, network), path, "credit/", "credit/head", reconcile=reconcile)
+    await copy_into(copy := MemoryStore(), path)
+    assert values(copy.records) in map(values, (RUNNING, ENDED, RUNNING | ENDED))
+    return live == ENDED
+
+
+async def test_a_batch_that_ends_during_a_backup_has_its_input_or_its_results(tmp_path):
+    call = 0
+    while await restored_with_a_delete_before(call, tmp_path / str(call)):
+        call += 1
+    assert call > len(RUNNING)

@@ -1,0 +1,120 @@
+"""Restores, trials and their undoing on real files, stopped at every step."""
+
+# ruff: noqa: F811
+
+import asyncio
+import itertools
+import multiprocessing
+import os
+import shutil
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from shoal.ledger import records
+from shoal.store import backup, mark, sqlite_file
+from shoal.store.replicas.mongod import Mongod
+from shoal.store.sqlite import SqliteStore
+from tests.store.fakes import MemoryStore
+from tests.store.members import Members
+from tests.store.test_backup import lone_coordinator, put, put_in_file, shoal_store
+from tests.store.test_replacing import answer_in, contents, crashed, file  # noqa: F401
+
+KILLED = 9
+
+
+def restore_until(step, arguments):
+    """Dies without any clean-up, after that many commits and renames."""
+    steps = itertools.count()
+
+    def dying(real):
+        def call(*given):
+            done = real(*given)
+            if next(steps) == step:
+                os._exit(KILLED)
+            return done
+
+        return call
+
+    Path.rename, sqlite_file.commit = dying(Path.rename), dying(sqlite_file.commit)
+    os._exit(shoal_store("restore", *arguments).exit_code)
+
+
+@pytest.mark.parametrize("stopped_cleanly", [False, True])
+def test_a_restore_that_is_killed_at_any_step_can_be_undone_or_repeated(
+    tmp_path, file, crashed, stopped_cleanly
+):
+    folder, original, killed = tmp_path / "c", tmp_path / "original", tmp_path / "killed"
+    if stopped_cleanly:
+        sqlite_file.tidy(folder / "store.sqlite")
+    folder.rename(original)
+    processes = multiprocessing.get_context("forkserver")
+    processes.set_forkserver_preload(["shoal.cli.store"])
+    for step in itertools.count():
+        shutil.copytree(original, folder)
+        (restore := processes.Process(target=restore_until, args=(step, (file, *crashed)))).start()
+        restore.join()
+        assert restore.exitcode in (0, KILLED)
+        shutil.copytree(folder, killed)
+        for kept in list(folder.glob("replaced*/*")):
+            kept.rename(folder / kept.name)
+        assert shoal_store("verify", folder / "store.sqlite").exit_code == 0
+        assert answer_in(folder) == b"old"
+        shutil.rmtree(folder)
+        killed.rename(folder)
+        assert shoal_store("restore", file, *crashed).exit_code == 0
+        assert answer_in(folder) == b"backed up"
+        assert b"old" in map(answer_in, folder.glob("replaced*"))
+        shutil.rmtree(folder)
+        if restore.exitcode == 0:
+            break
+    assert step > 5
+
+
+async def test_moving_a_store_back_replaces_the_wal_of_its_successor(tmp_path, file, crashed):
+    sqlite_file.tidy((folder := tmp_path / "c") / "store.sqlite")
+    await asyncio.to_thread(shoal_store, "restore", file, *crashed)
+    await (restored := SqliteStore(folder / "store.sqlite")).put_if_absent("account/ada", b"{}")
+    shutil.copytree(folder, killed := tmp_path / "killed")
+    await restored.close()
+    for kept in list(killed.glob("replaced*/*")):
+        kept.rename(killed / kept.name)
+    assert await put(SqliteStore(killed / "store.sqlite"), "request/1") == b"old"
+
+
+def test_a_copy_whose_wal_is_damaged_fails_verify_and_a_restore_names_the_loss(tmp_path, crashed):
+    wal = bytearray((tmp_path / "c" / "store.sqlite-wal").read_bytes())
+    put_in_file(copy := tmp_path / "c" / "store.sqlite", "request/2")
+    Path(f"{copy}-wal").write_bytes(wal)  # It ends before the second write.
+    verified = shoal_store("verify", copy)
+    assert verified.exit_code and "lacks the last 1 writes" in verified.output
+    restored = shoal_store("restore", copy, "--config", lone_coordinator(tmp_path, "d"), input="y\n")
+    assert restored.exit_code == 0 and "lacks the last 1 writes" in restored.output.partition("Restore?")[0]
+
+
+@pytest.mark.parametrize(("salt", "is_taken"), [(b"ours", True), (b"theirs", False), (None, False)])
+def test_a_backup_without_a_mark_replaces_only_the_store_that_it_is_of(tmp_path, salt, is_taken):
+    def head(salt):
+        return msgspec.msgpack.encode(records.Head(salt))
+
+    asyncio.run(put(SqliteStore(tmp_path / "c" / "store.sqlite"), records.HEAD, head(b"ours")))
+    asyncio.run(mark.Witness(tmp_path / "c").save(mark.Mark("ours", founded=salt is None)))
+    asyncio.run(put(old := MemoryStore(), *((records.HEAD, head(salt)) if salt else ["request/1"])))
+    asyncio.run(backup.back_up(old, tmp_path / "backup", records.PREFIX, records.HEAD))
+    done = shoal_store("restore", tmp_path / "backup", "--yes", "--config", lone_coordinator(tmp_path, "c"))
+    assert (done.exit_code == 0) == is_taken == any((tmp_path / "c").glob("replaced*"))
+
+
+def test_no_copy_that_was_set_aside_gives_way_to_a_later_one(tmp_path, monkeypatch):
+    monkeypatch.setattr("shoal.store.replicas.mongod.find_mongod", lambda: "mongod")
+    mongod = Mongod(settings := Members(tmp_path).settings())
+    for name in "first", "second":
+        (settings.dir / "data").mkdir(parents=True)
+        (settings.dir / "data" / name).touch()
+        mongod.set_data_aside(has_served=True)
+        put_in_file(tmp_path / "store.sqlite", name)
+        sqlite_file.retire(tmp_path / "store.sqlite")
+    assert sorted(path.name for path in contents(settings.dir)) == ["first", "second"]
+    assert backup.read(tmp_path / "store.sqlite.moved", "first")
+    assert backup.read(tmp_path / "store.sqlite.moved-2", "second")
