@@ -14,6 +14,7 @@ import pytest
 from shoal.config.ports import reserve_ports
 from shoal.durable import write_private
 from shoal.store import backup
+from shoal.store.replicas import seat
 from shoal.store.sqlite import SqliteStore
 from tests.store.test_backup import put, shoal_store
 from tests.store.test_replacing import contents, kept_in
@@ -66,8 +67,10 @@ def test_restore_into_a_new_replica_set_then_lose_a_member_and_force_the_start(t
             process.wait()
     before = contents(tmp_path / "a" / "store")
     assert "not a readable backup" in shoal_store("set-aside", tmp_path / "a.toml", *config).output
-    assert contents(tmp_path / "a" / "store") == before
-    assert contents(kept_in(shoal_store("set-aside", tmp_path / "again", *config)) / "store") == before
+    assert contents(tmp_path / "a" / "store") == before | {Path(seat.LEFT): b""}
+    assert contents(kept_in(shoal_store("set-aside", tmp_path / "again", *config)) / "store") == before | {
+        Path(seat.LEFT): b""
+    }
     assert before and not (tmp_path / "a" / "store").exists()
 
 

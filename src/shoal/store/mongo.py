@@ -102,7 +102,17 @@ class MongoStore:
 
     def __init__(self, uri: str, **options: Any) -> None:
         _check_database(uri)
-        self._dials = Dials()
+        self._uri, self._options, self._dials = uri, options, Dials()
+        self._leaving: asyncio.Task[None] | None = None  # Closes the client before this one.
+        self._connect()
+        self.before_retry: Callable[[str], Awaitable[None]] | None = None  # Of an insert, with its key.
+        self._reads: Turns[str, Record | None] = self._turns(self._read, READ_SLOTS)
+        self._peeks: Turns[str, Record | None] = self._turns(self._peek, PEEK_SLOTS)
+        self._inserts: Turns[Document, bool] = self._turns(self._insert, INSERT_SLOTS)
+        self._others: Turns[Callable[[], Awaitable[Any]], Any] = self._turns(_call_each, OTHER_SLOTS)
+
+    def _connect(self) -> None:
+        uri, options = self._uri, dict(self._options)
         try:
             self._client: pymongo.AsyncMongoClient[Document] = pymongo.AsyncMongoClient(
                 uri,
@@ -123,12 +133,7 @@ class MongoStore:
         database = self._client.get_default_database("shoal")
         self._records = database.get_collection("records", read_concern=ReadConcern("majority"))
         self._latest = self._records.with_options(read_concern=ReadConcern("linearizable"))
-        self.before_retry: Callable[[str], Awaitable[None]] | None = None  # Of an insert, with its key.
         self._barriers = database["barriers"]
-        self._reads: Turns[str, Record | None] = self._turns(self._read, READ_SLOTS)
-        self._peeks: Turns[str, Record | None] = self._turns(self._peek, PEEK_SLOTS)
-        self._inserts: Turns[Document, bool] = self._turns(self._insert, INSERT_SLOTS)
-        self._others: Turns[Callable[[], Awaitable[Any]], Any] = self._turns(_call_each, OTHER_SLOTS)
 
     async def get(self, key: str) -> Record | None:
         return await _persist(lambda: self._reads.ask(key, _share(key)))
@@ -224,8 +229,16 @@ class MongoStore:
         await self._alone(attempt)
 
     async def close(self) -> None:
-        with pymongo.timeout(ATTEMPT_S):
-            await self._client.close()
+        await asyncio.gather(_close(self._client), *filter(None, [self._leaving]))
+
+    def _forget_later_terms(self) -> None:
+        """The driver shuns for good a primary whose term is below one that it has seen, as after a forced
+        start, or a store that was put back. Whether that one may be built on is for the guard to say."""
+        servers = self._client.topology_description.server_descriptions().values()
+        is_shunned = any("marked stale" in str(server.error) for server in servers)
+        if is_shunned and not self._primary() and (self._leaving is None or self._leaving.done()):
+            self._leaving = asyncio.create_task(_close(self._client))
+            self._connect()
 
     def forced_start(self) -> str | None:
         """The name of the one that the primary was last started by, until its members change."""
@@ -279,6 +292,7 @@ class MongoStore:
 
         Giving up on it would close the connection and repeat the work, and so make it slower still.
         """
+        self._forget_later_terms()
         primary = self._primary()
         allowed_s = PATIENCE_S if primary else ATTEMPT_S
         # The driver's own timeout also tells the server when to give up.
@@ -310,6 +324,11 @@ class MongoStore:
     def _primary(self) -> object | None:
         servers = self._client.topology_description.server_descriptions()
         return next((address for address, server in servers.items() if server.is_writable), None)
+
+
+async def _close(client: pymongo.AsyncMongoClient[Document]) -> None:
+    with pymongo.timeout(ATTEMPT_S):
+        await client.close()
 
 
 def brief(error: Exception) -> str:
