@@ -5,7 +5,9 @@
 //   requestId   Stored before anything is sent, so that all tabs and visits ask for one job. A retry gets a new one.
 //   responseId  Null until the cluster has accepted it.
 //   after       The number of the last event that `thinking` and `text` include. It only grows.
-// `discards` has the ids of responses that the cluster need no longer run or keep.
+//   keyEnd      The last characters of the key that it was accepted with. Another account's key can't reach it.
+//   replaced    While a retry is open, the reply before it.
+// `discards` has the ids of responses that the cluster need no longer run or keep, each with its `keyEnd`.
 
 const STORES = ["chats", "turns", "discards"];
 const TITLE_CHARACTERS = 80;
@@ -64,14 +66,15 @@ async function current(turns, { chat, index, requestId }) {
   return stored?.requestId === requestId ? stored : null;
 }
 
-function discard(discards, { responseId }) {
-  if (responseId) discards.put(true, responseId);
+function discard(discards, { responseId, keyEnd }) {
+  if (responseId) discards.put({ keyEnd }, responseId);
 }
 
 export const allChats = async () => (await resultOf((await reading("chats")).getAll())).sort((a, b) => b.at - a.at);
 export const turnsOf = async (chat) => resultOf((await reading("turns")).getAll(within(chat)));
 export const openTurns = async () => resultOf((await reading("turns")).index("state").getAll("open"));
 export const discarded = async () => resultOf((await reading("discards")).getAllKeys());
+export const discardOf = async (id) => resultOf((await reading("discards")).get(id));
 export const forgetDiscard = (id) => write(({ discards }) => discards.delete(id));
 
 /** False if a reply still runs in that chat. */
@@ -90,7 +93,7 @@ export function addTurn(chat, question) {
 export function noteAccepted(turn) {
   return publish(async ({ turns, discards }) => {
     const stored = await current(turns, turn);
-    if (stored?.state === "open") turns.put({ ...stored, responseId: turn.responseId });
+    if (stored?.state === "open") turns.put({ ...stored, responseId: turn.responseId, keyEnd: turn.keyEnd });
     else discard(discards, turn);
     return stored?.state === "open";
   });
@@ -103,12 +106,20 @@ export function noteProgress(turn) {
   });
 }
 
+const isFinished = ({ state }) => ["completed", "incomplete"].includes(state);
+
+/** A retry that broke off gives way to a finished reply, and to any text if it has none. */
+function betterOf({ replaced, ...ended }) {
+  if (!replaced?.text || isFinished(ended) || (ended.text && !isFinished(replaced))) return ended;
+  return { ...replaced, lostRetry: ended.state === "failed" ? `The retry failed. ${ended.problem}` : "The retry was stopped." };
+}
+
 /** The first ending counts. */
 export function endTurn(turn, ending) {
   return publish(async ({ turns, discards }) => {
     const stored = await current(turns, turn);
     if (stored?.state !== "open") return;
-    turns.put({ ...(stored.after < turn.after ? turn : stored), ...ending });
+    turns.put(betterOf({ ...(stored.after < turn.after ? turn : stored), ...ending }));
     discard(discards, stored);
   });
 }
@@ -120,7 +131,7 @@ async function isLastAndEnded(turns, turn) {
 
 export function retryTurn(turn) {
   return publish(async ({ turns }) => {
-    if (await isLastAndEnded(turns, turn)) turns.put(unanswered(turn));
+    if (await isLastAndEnded(turns, turn)) turns.put({ ...unanswered(turn), replaced: await current(turns, turn) });
   });
 }
 

@@ -3,6 +3,7 @@
 import { recall, remember } from "../join/settings.js";
 import { byId, sleep } from "../page.js";
 import { learnFronts } from "./cluster.js";
+import { draftOf, dropDraft, keepDraft, ownDraft, sharedDraft, unsentChat } from "./drafts.js";
 import * as history from "./history.js";
 import { collect, follow, sendDiscards } from "./replies.js";
 import * as view from "./view.js";
@@ -15,7 +16,7 @@ const COPIED_MS = 1500;
 
 const prompt = byId("prompt");
 let chat; // The id of the one in sight. It is stored only once it has a turn.
-let turns = []; // As drawn.
+let [listed, turns] = [[], []]; // The chats, and that one's turns, as drawn.
 let live = null; // While this tab streams the last of `turns`: that `turn`, its `status` and its `stopper`.
 let clickedAt = -Infinity;
 
@@ -53,7 +54,8 @@ function startStreaming(turn) {
     if (live !== own) return;
     live.status = status;
     view.speak(status.wait?.split(", about")[0] || "Shoal is replying.");
-    if (status.needsKey) askForKey(recall("key") ? "The cluster does not accept this key." : "");
+    const mayBeTyping = prompt.value || turn.responseId; // The dialog would take the keys.
+    if (status.needsKey && !mayBeTyping) askForKey(recall("key") ? "The cluster does not accept this key." : "");
     drawLive();
   });
 }
@@ -70,7 +72,7 @@ const refresh = oneAtATime(async () => {
   const [chats, stored] = await Promise.all([history.allChats(), history.turnsOf(id)]);
   if (id !== chat) return;
   const wasOpen = openTurn();
-  turns = stored;
+  [listed, turns] = [chats, stored];
   if (document.hidden || live?.turn.requestId !== openTurn()?.requestId) stopStreaming();
   if (live) turns[turns.length - 1] = live.turn;
   else if (openTurn() && !document.hidden) startStreaming(openTurn());
@@ -81,15 +83,24 @@ const refresh = oneAtATime(async () => {
   if (!document.hidden) discardUnwanted();
 });
 
-function keepDraft(id, text) {
-  remember("drafts", { ...recall("drafts"), [id]: text || undefined });
-}
-
-function setPrompt(text) {
+function showPrompt(text) {
   if (text !== prompt.value) prompt.value = text;
   prompt.style.height = "auto";
   if (text) prompt.style.height = `${prompt.scrollHeight + prompt.offsetHeight - prompt.clientHeight}px`;
+}
+
+function setPrompt(text) {
+  showPrompt(text);
   keepDraft(chat, text);
+}
+
+/** A copy of another tab's draft follows it. What was typed here stays, unless that tab has sent it. */
+async function followDrafts({ oldValue }) {
+  const [id, own, before] = [chat, ownDraft(chat), JSON.parse(oldValue)?.[chat] ?? ""];
+  if (!own) return showPrompt(sharedDraft(id));
+  if (sharedDraft(id)) return;
+  const wasSent = before === own && (await history.turnsOf(id)).at(-1)?.question === own.trimEnd();
+  if (id === chat && prompt.value === own) setPrompt(wasSent ? "" : own);
 }
 
 function showMenu(isOpen) {
@@ -101,15 +112,19 @@ function openChat(id) {
   stopStreaming();
   [chat, turns] = [id, []];
   view.showTurns(turns);
-  setPrompt(recall("drafts")?.[chat] ?? "");
+  showPrompt(draftOf(chat));
   refresh();
   collectOthers();
 }
 
 async function followAddress() {
-  if (!location.hash) window.history.replaceState(null, "", `#${(await history.allChats())[0]?.id ?? history.newId()}`);
-  if (!chat && prompt.value) keepDraft(location.hash.slice(1), prompt.value); // Typed while the page loaded.
-  openChat(location.hash.slice(1));
+  if (!location.hash) {
+    const chats = await history.allChats();
+    window.history.replaceState(null, "", `#${unsentChat(chats) ?? chats[0]?.id ?? history.newId()}`);
+  }
+  const id = location.hash.slice(1);
+  if (!chat && prompt.value) keepDraft(id, [...new Set([draftOf(id), prompt.value])].filter(Boolean).join("\n")); // Typed while the page loaded.
+  openChat(id);
 }
 
 /** The text leaves the box only once it is stored. */
@@ -118,8 +133,9 @@ const send = oneAtATime(async () => {
   const [id, typed] = [chat, prompt.value];
   if (!typed.trim() || !(await history.addTurn(id, typed.trimEnd()))) return;
   byId("failure").textContent = "";
-  keepDraft(id, "");
-  if (id === chat) setPrompt(prompt.value.replace(typed, ""));
+  dropDraft(id, typed);
+  if (id === chat && prompt.value !== typed) keepDraft(id, prompt.value.replace(typed, ""));
+  showPrompt(draftOf(chat));
   view.scrollToEnd();
   navigator.storage?.persist();
 });
@@ -174,13 +190,14 @@ byId("chats").addEventListener("click", ({ target }) => {
     byId("turns").focus();
   } else if (target.matches("button") && confirm(`Delete “${target.previousSibling.textContent}” for good?`)) {
     keepDraft(target.value, "");
+    showPrompt(draftOf(chat));
     history.deleteChat(target.value);
     byId("new").focus();
   }
 });
 byId("new").addEventListener("click", () => {
   showMenu(false);
-  if (turns.length) location.hash = history.newId();
+  if (turns.length) location.hash = unsentChat(listed) ?? history.newId();
   followAddress();
   prompt.focus();
 });
@@ -212,8 +229,9 @@ byId("key-dialog").addEventListener("submit", () => {
   remember("key", byId("key").value.trim());
   reconnect();
 });
-addEventListener("storage", ({ key }) => {
-  if (key !== "shoal.key") return;
+addEventListener("storage", (event) => {
+  if (event.key === "shoal.drafts" && chat) followDrafts(event);
+  if (event.key !== "shoal.key") return;
   byId("key-dialog").close();
   reconnect();
 });

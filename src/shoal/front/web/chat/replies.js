@@ -1,6 +1,7 @@
 // Replies, as background responses: docs/jobs.md. A tab streams only the one in sight, and polls for the others,
 // since a browser allows all its tabs six connections to a host.
 
+import { recall } from "../join/settings.js";
 import { sleep } from "../page.js";
 import { Refusal, ask, atAnyFront, learnFronts, readLines } from "./cluster.js";
 import * as history from "./history.js";
@@ -10,6 +11,13 @@ const LONGEST_RETRY_MS = 8000;
 const SAVE_EVERY_MS = 2000;
 const DELTAS = { "response.output_text.delta": "text", "response.reasoning_text.delta": "thinking" };
 const LAST_EVENTS = ["response.completed", "response.incomplete", "response.failed"];
+const KEY_END_CHARACTERS = 4;
+
+const keyEnd = () => (recall("key") ?? "").slice(-KEY_END_CHARACTERS);
+const hiddenFrom = new Map(); // For a discard, the end of the key that could not reach it.
+
+/** To another account, a response looks as if it were gone. */
+const needsItsKey = (turn, error, usedEnd) => error.isFinal && error.status === 404 && (turn?.keyEnd ?? usedEnd) !== usedEnd;
 
 /** In the page's own words, where one of its controls is the remedy. */
 function explain({ code, status, message }) {
@@ -45,6 +53,7 @@ async function submit(turn) {
   input.push({ role: "user", content: turn.question });
   const body = new Blob([JSON.stringify({ input, background: true })], { type: "application/json" });
   const headers = { "Idempotency-Key": turn.requestId };
+  turn.keyEnd = keyEnd();
   turn.responseId = (await ask("/v1/responses", { method: "POST", headers, body })).id;
   learnFronts();
   return history.noteAccepted(turn);
@@ -77,12 +86,13 @@ async function stream(front, turn, signal, onChange) {
 export async function follow(turn, signal, onChange) {
   let pauseMs = FIRST_RETRY_MS;
   while (!signal.aborted) {
-    const before = turn.after;
+    const [before, usedEnd] = [turn.after, keyEnd()];
     try {
       if (!turn.responseId && !(await submit(turn))) return;
       return history.endTurn(turn, endingOf(await atAnyFront((front) => stream(front, turn, signal, onChange))));
     } catch (error) {
       if (signal.aborted) return;
+      if (needsItsKey(turn, error, usedEnd)) return onChange({ wait: "This reply was asked for with another key.", needsKey: true });
       if (error.isFinal) return fail(turn, error);
       if (error.status === 401) return onChange({ wait: "This needs an API key.", needsKey: true });
       onChange({ wait: `${error instanceof Refusal ? error.message : "No coordinator answers."} Trying again…` });
@@ -95,22 +105,29 @@ export async function follow(turn, signal, onChange) {
 
 /** One look at a reply that is out of sight. The cluster keeps it for only two days. */
 export async function collect(turn) {
+  const usedEnd = keyEnd();
   try {
     if (!turn.responseId && !(await submit(turn))) return;
     const response = await ask(`/v1/responses/${turn.responseId}`);
     if (!["queued", "in_progress"].includes(response.status)) return history.endTurn(turn, endingOf(response));
   } catch (error) {
-    if (error.isFinal) return fail(turn, error);
+    if (error.isFinal && !needsItsKey(turn, error, usedEnd)) return fail(turn, error);
   }
 }
 
 /** Stops and removes what is no longer wanted. What fails stays for the next call. */
 export async function sendDiscards() {
   for (const id of await history.discarded()) {
+    const usedEnd = keyEnd();
+    if (hiddenFrom.get(id) === usedEnd) continue;
     try {
       await ask(`/v1/responses/${id}`, { method: "DELETE" });
     } catch (error) {
       if (!error.isFinal) return;
+      if (needsItsKey(await history.discardOf(id), error, usedEnd)) {
+        hiddenFrom.set(id, usedEnd);
+        continue;
+      }
     }
     await history.forgetDiscard(id);
   }

@@ -31,7 +31,8 @@ export function speakLastTurn() {
   speak([...parts].map((part) => part.innerText).join(" "));
 }
 
-function noteOf(turn, wait) {
+function noteOf({ lostRetry, ...turn }, wait) {
+  if (lostRetry) return [`${lostRetry} This is the earlier reply · ${noteOf(turn)[0]}`, "warn"];
   const proof = `version ${turn.version?.slice(0, 8)} · digest ${turn.digest?.slice(0, 8)}`;
   if (turn.state === "completed") return [proof, "muted"];
   if (turn.state === "incomplete") return [`Cut off at its length limit · ${proof}`, "warn"];

@@ -1,0 +1,24 @@
+// What was typed and not yet sent, by chat. The latest is shared, and outlasts its tab.
+// A tab also has its own, which no other tab can overwrite.
+
+import { recall, remember } from "../join/settings.js";
+
+const ownName = (chat) => `draft.${chat}`;
+
+export const ownDraft = (chat) => recall(ownName(chat), "sessionStorage") ?? "";
+export const sharedDraft = (chat) => recall("drafts")?.[chat] ?? "";
+export const draftOf = (chat) => ownDraft(chat) || sharedDraft(chat);
+
+export function keepDraft(chat, text) {
+  remember("drafts", { ...recall("drafts"), [chat]: text || undefined });
+  remember(ownName(chat), text, "sessionStorage");
+}
+
+/** Another text, from another tab, stays. */
+export function dropDraft(chat, sent) {
+  if (sharedDraft(chat) === sent) keepDraft(chat, "");
+  remember(ownName(chat), "", "sessionStorage");
+}
+
+/** A chat that has only a draft, and so is in no list. */
+export const unsentChat = (chats) => Object.keys(recall("drafts") ?? {}).findLast((id) => !chats.some((each) => each.id === id));

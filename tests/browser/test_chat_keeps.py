@@ -1,0 +1,102 @@
+"""The chat page loses neither what was typed nor a finished reply."""
+
+import pytest
+from playwright.async_api import expect
+
+from tests.browser import test_chat
+from tests.browser.phone import shows
+from tests.browser.test_chat import ends_with, error, reply, text
+from tests.clusters import eventually
+
+fronts, page = test_chat.fronts, test_chat.page
+
+
+async def save_key(page, key):
+    await page.evaluate("() => document.getElementById('open-key').click()")
+    await page.fill("#key", key)
+    await page.press("#key", "Enter")
+
+
+async def test_the_draft_of_a_first_message_is_found_again(fronts, page, phone):
+    await fronts.say(page, "first", reply(text("one")))
+    await page.click("#new")
+    await page.fill("#prompt", "unsent")
+    await page.close()
+    page = await fronts.open(phone)
+    await expect(page.locator("#prompt")).to_have_value("unsent")
+    await page.click("#menu")
+    await page.get_by_role("link", name="first").click()
+    await shows(page, ".answer", "one")
+    await page.click("#new")
+    await expect(page.locator("#prompt")).to_have_value("unsent")
+
+
+async def test_a_tab_keeps_its_own_draft_and_drops_a_copy_that_was_sent(fronts, page, phone):
+    await page.fill("#prompt", "mine")
+    other = await fronts.open(phone)
+    await other.goto(page.url)
+    await fronts.say(other, "something else", reply(text("one")))
+    await ends_with(page, "digest")
+    await page.reload()
+    await other.reload()
+    for tab in page, other:
+        await expect(tab.locator("#prompt")).to_have_value("mine")
+    await fronts.say(page, "mine", reply(text("two")))
+    await expect(other.locator("#prompt")).to_have_value("")
+
+
+async def test_a_deleted_chat_takes_its_draft_along(fronts, page):
+    await fronts.say(page, "hello", reply(text("one")))
+    await ends_with(page, "digest")
+    await page.fill("#prompt", "private")
+    await page.click("#menu")
+    await page.get_by_role("button", name="Delete hello").click()
+    await expect(page.locator("#prompt")).to_have_value("")
+
+
+async def test_the_key_dialog_does_not_open_under_typing_hands(fronts, page):
+    fronts.accepting.clear()
+    await fronts.say(page, "hello", error(401))
+    await page.keyboard.type("the next ")
+    fronts.accepting.set()
+    await ends_with(page, "needs an API key")
+    await page.keyboard.type("message")
+    await expect(page.locator("#prompt")).to_have_value("the next message")
+
+
+@pytest.mark.parametrize("is_refused", [False, True], ids=["stopped", "refused"])
+async def test_a_reply_stays_until_its_retry_has_finished(fronts, page, is_refused):
+    await fronts.say(page, "hello", reply(text("good")))
+    fronts.script.append(error(400) if is_refused else reply(text("half"), "keep-alive"))
+    await page.click("[name=retry]")
+    if not is_refused:
+        await shows(page, ".answer", "half")
+        await page.click("#send")
+    await ends_with(page, "earlier reply")
+    await fronts.say(page, "next", reply(text("two")))
+    await ends_with(page, "digest")
+    assert fronts.inputs[-1] == ["hello", "good", "next"]
+
+
+@pytest.mark.parametrize("stops", [False, True])
+async def test_a_reply_waits_for_the_key_that_asked_for_it(fronts, page, stops):
+    refused = []
+
+    async def hide_from_others(route):
+        if route.request.headers.get("authorization") != "Bearer other":
+            return await route.continue_()
+        await route.fulfill(status=404, json=error(404, param="id"))
+        return refused.append(route.request.method)
+
+    await page.route("**/v1/responses/*", hide_from_others)
+    await fronts.say(page, "hello", reply(text("half"), "keep-alive", text(" and all")))
+    await shows(page, ".answer", "half")
+    await save_key(page, "other")
+    await ends_with(page, "another key")
+    if stops:
+        await page.get_by_role("button", name="Stop").click()
+        await eventually(lambda: refused.count("DELETE") == len(fronts.urls))
+    await save_key(page, "")
+    fronts.go_on.set()
+    await expect(page.locator(".answer")).to_have_text("half" if stops else "half and all")
+    await eventually(lambda: fronts.deleted)
