@@ -6,6 +6,7 @@ stream, sends the request elsewhere under the same id, and skips the text that i
 
 import asyncio
 import contextlib
+import copy
 import random
 import time
 import uuid
@@ -191,6 +192,7 @@ class Client:
         and whatever those two raise. Without `deadline_s`, it goes on while the reply makes progress.
         """
         request_id = request_id or uuid.uuid4().hex
+        body = copy.deepcopy(body)  # The caller may add the reply to its messages meanwhile.
         transcript = _Transcript(_marking_errors(on_text))
         clock, most_events = asyncio.get_running_loop().time, 0
         allowed_s = DEFAULT_DEADLINE_S if deadline_s is None else deadline_s
@@ -268,7 +270,12 @@ class Client:
         try:
             async with asyncio.timeout(status_s):
                 response = await self._session.post(
-                    url, data=data, headers=headers, timeout=timeout, proxy=self._proxy_for(url)
+                    url,
+                    data=data,
+                    headers=headers,
+                    timeout=timeout,
+                    proxy=self._proxy_for(url),
+                    raise_for_status=False,
                 )
             if response.connection and response.connection.protocol:
                 response.connection.protocol.read_timeout = self._patience_s

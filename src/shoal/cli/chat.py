@@ -1,10 +1,13 @@
 """`shoal chat`: a chat in the terminal."""
 
 import asyncio
+import contextlib
+import importlib
 import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 import click
 
@@ -12,10 +15,12 @@ from shoal.cli.numbers import Number
 from shoal.cli.remote import ca_option, call, check_one_login, open_session, pasted_key, url_option
 from shoal.client import DEFAULT_DEADLINE_S, MAX_DEADLINE_S, Attempt, Client, RequestFailed, SecondAnswer
 from shoal.terminal import printable, without_secrets
-from shoal.worker.network import proxy_for
+from shoal.worker.network import is_on_loopback, proxy_for
 
 NOTE_POLL_S = 0.2
 NOTE_KEPT_S = 15.0
+TERMINAL_LINE_BYTES = 4095  # Linux drops the rest of a line that it edits itself.
+NOT_UTF8 = "the text is not UTF-8. Convert it first, for example with iconv"
 
 
 @click.command("chat")
@@ -53,8 +58,8 @@ def command(
     """Answer PROMPT, or chat line by line until Ctrl-D. A reply survives the loss of its coordinator."""
     check_one_login(url, key)
     others = call("GET", f"{url}/v1/directory", ca, "coordinators")["coordinators"]
-    urls = [url, *(other for other in others if other != url)]
-    messages = [{"role": "system", "content": system}] if system else []
+    urls = [url, *_safe_fallbacks(url, others)]
+    messages = [{"role": "system", "content": _checked(system)}] if system else []
 
     async def answer(body: dict[str, Any]) -> Attempt:
         attempts: list[Attempt] = []
@@ -87,7 +92,7 @@ def command(
                 task.cancel()
 
     for line in _lines() if prompt is None else [prompt]:
-        messages.append({"role": "user", "content": line.encode(errors="replace").decode()})
+        messages.append({"role": "user", "content": _checked(line)})
         try:
             done = asyncio.run(answer({"messages": messages, **sampling}))
         except (RequestFailed, SecondAnswer) as error:
@@ -113,12 +118,44 @@ async def _explain_silence(attempts: list[Attempt]) -> None:
         await asyncio.sleep(NOTE_POLL_S)
 
 
+def _safe_fallbacks(url: str, listed: list[str]) -> list[str]:
+    """None without TLS after one with it. And a cluster's loopback is ours only if `url` is on its list."""
+    given = urlsplit(url)
+    is_here = is_on_loopback(url) and given.port in {
+        urlsplit(each).port for each in listed if is_on_loopback(each)
+    }
+    return [
+        each
+        for each in listed
+        if each != url
+        and urlsplit(each).scheme in (given.scheme, "https")
+        and (is_here or not is_on_loopback(each))
+    ]
+
+
+def _checked(text: str) -> str:
+    try:
+        text.encode()
+    except UnicodeEncodeError:
+        raise click.ClickException(NOT_UTF8) from None
+    return text
+
+
 def _lines() -> Iterator[str]:
+    may_be_cut = sys.stdin.isatty() and sys.platform != "win32"
+    if may_be_cut and sys.stdout.isatty():
+        with contextlib.suppress(ImportError):
+            importlib.import_module("readline")  # `input` then edits lines of any length.
+            may_be_cut = False
     while True:
         try:
             line = input("> " if sys.stdin.isatty() else "")
         except EOFError:
             return
+        except UnicodeDecodeError:
+            raise click.ClickException(NOT_UTF8) from None
+        if may_be_cut and len(_checked(line).encode()) >= TERMINAL_LINE_BYTES:
+            raise click.ClickException("the terminal has cut this line. Give so long a text as PROMPT")
         if line.strip():
             yield line
 

@@ -19,7 +19,7 @@ def proxy_for(url: str) -> str | None:
         return None
     proxy = _as_url(proxy)
     # Another machine's loopback is not this one's.
-    if _is_loopback(url) and not _is_loopback(proxy):
+    if is_on_loopback(url) and not is_on_loopback(proxy):
         return None
     if (kind := urlsplit(proxy).scheme) not in ("http", "https"):
         raise ConnectionError(f"a {kind} proxy is set, and Shoal can use only an HTTP proxy")
@@ -42,7 +42,7 @@ def _as_url(proxy: str) -> str:
     return f"{scheme}://{quote(login, safe=':')}{at}{address}"
 
 
-def _is_loopback(url: str) -> bool:
+def is_on_loopback(url: str) -> bool:
     host = urlsplit(url).hostname or ""
     try:
         return ipaddress.ip_address(host).is_loopback

@@ -1,0 +1,85 @@
+"""`shoal chat` and its client send what they were given, and only to the cluster that was named."""
+
+import asyncio
+import os
+import pty
+import sys
+
+import aiohttp
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer as Server
+from click.testing import CliRunner
+
+from shoal.cli import chat
+from shoal.client import Attempt, Client, RequestFailed
+
+
+@pytest.fixture
+def asked(monkeypatch):
+    """The URLs that each request could have gone to."""
+    urls = []
+
+    async def complete(client, *_, **__):
+        urls.append(client.urls)
+        return Attempt("")
+
+    monkeypatch.setattr(Client, "complete", complete)
+    monkeypatch.setattr(chat, "call", lambda *_: {"coordinators": []})
+    return urls
+
+
+@pytest.mark.parametrize(
+    ("given", "listed", "kept"),
+    [
+        ("http://127.0.0.1:9000", ["http://127.0.0.1:8600", "http://localhost:8610", "http://[::1]:1"], 0),
+        ("http://a.example:8600", ["http://b.example", "http://127.0.0.1:8600"], 1),
+        ("http://localhost:8600", ["http://127.0.0.1:8600", "http://127.0.0.1:8610"], 2),
+        ("https://a.example", ["https://b.example", "http://c.example"], 1),
+    ],
+)
+def test_a_chat_leaves_neither_its_cluster_nor_tls(asked, monkeypatch, given, listed, kept):
+    monkeypatch.setattr(chat, "call", lambda *_: {"coordinators": listed})
+    CliRunner().invoke(chat.command, ["--url", given, "hello"], catch_exceptions=False)
+    assert asked == [[given, *listed[:kept]]]
+
+
+@pytest.mark.parametrize("arguments", [["\udcbd of 30"], ["--system", "\udcbd", "hello"], []])
+def test_text_in_another_encoding_is_refused(asked, arguments):
+    done = CliRunner().invoke(chat.command, arguments, input="½ of 30\n".encode("cp1252"))
+    assert done.exit_code and "UTF-8" in done.output and not asked
+
+
+async def test_a_long_line_on_a_terminal_arrives_whole():
+    ours, theirs = pty.openpty()
+    program = "import sys; from shoal.cli.chat import _lines; print(len(next(_lines())), file=sys.stderr)"
+    child = await asyncio.create_subprocess_exec(
+        sys.executable, "-c", program, stdin=theirs, stdout=theirs, stderr=asyncio.subprocess.PIPE
+    )
+    await asyncio.to_thread(os.read, ours, 100)  # The prompt.
+    await asyncio.to_thread(os.write, ours, b"x" * 4500 + b"\r")
+    _, said = await child.communicate()
+    os.close(ours)
+    os.close(theirs)
+    assert said.split() == [b"4500"]
+
+
+async def test_a_retry_has_the_first_body_and_a_refusal_is_final_on_any_session():
+    history, bodies = [{"role": "user", "content": "hi"}], []
+
+    async def answer(request):
+        bodies.append(await request.read())
+        if len(bodies) == 1:
+            return web.Response(text='data: {"choices": [{"text": "half"}]}\n')
+        return web.json_response({"error": {"message": "No.", "status": 400}}, status=400)
+
+    def allow_two(_):
+        assert len(bodies) < 2
+
+    app = web.Application()
+    app.router.add_post("/v1/chat/completions", answer)
+    async with Server(app) as server, aiohttp.ClientSession(raise_for_status=True) as session:
+        client = Client(session, [str(server.make_url(""))])
+        with pytest.raises(RequestFailed, match="No"):
+            await client.complete({"messages": history}, history.append, on_attempt=allow_two)
+    assert bodies[0] == bodies[1]
