@@ -28,7 +28,6 @@ from shoal.worker.cpu import NICENESS
 from shoal.worker.identity import load_identity
 from shoal.worker.lending import Lending, Terms
 from shoal.worker.memory import load_memory
-from shoal.worker.receipt_store import CLAIMABLE_S
 from shoal.worker.receipts import Receipts, split_hashes
 from shoal.worker.traffic import Caps
 from tests.clusters import PATIENCE_S, chat, chat_body, eventually, status_when
@@ -234,11 +233,12 @@ async def test_restarted_at_rest_it_downloads_what_its_receipts_need(up, tmp_pat
         second = Lending(terms, identity, compute, session)
         run, receipts = asyncio.create_task(second.run()), second.receipts
         assert receipts.needed_slices()
-        if why == "cap":  # It is passed only for receipts that may not outlast it.
+        if why == "cap":  # It downloads once the cap allows that, though it still rests.
             await eventually(lambda: receipts.stranded)
             assert not second._may_download_at_rest()
-            for receipt in receipts.all:
-                receipt.saved_at -= CLAIMABLE_S / 2
+            control.write_pause(tmp_path, math.inf)
+            await eventually(lambda: "paused" in second._status().state)
+            second._traffic.caps = Caps()
         await eventually(lambda: not receipts.count and not second._status().slices_bytes)
         assert second._status().resting
         assert receipts.credited_pieces == (await read(cluster, f"/v1/credits/{identity.id}"))["total"] > 0

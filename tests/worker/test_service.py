@@ -149,3 +149,14 @@ def test_the_upgrade_comes_from_where_the_package_did(tmp_path, monkeypatch, ori
     )
     command = upgrading.upgrade_command().replace(str(tmp_path), "HOME")
     assert command.startswith(begins) and command.endswith(ends)
+
+
+def test_a_failed_install_puts_the_earlier_service_back(home):
+    login_service.install(["earlier"], home)
+    unit = next(home.rglob("*.service"))
+    earlier = unit.read_bytes()
+    (home / "broken").touch()
+    with pytest.raises(BadInput, match="no bus"):
+        login_service.install(["later"], home)
+    assert unit.read_bytes() == earlier
+    assert (home / "told").read_text().endswith("enable --now shoal-worker\n")

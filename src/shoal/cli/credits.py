@@ -48,3 +48,6 @@ def _show_all(url: str, ca: Path | None, as_json: bool) -> None:
         click.echo()
         owners = [[each["owner"], each["total"], each["devices"]] for each in top["owners"]]
         echo_table(["owner", "pieces", "devices"], owners)
+    if len(names) < len(totals):
+        click.echo(f"\nOnly the top {len(names)} devices are named, and at most as many owners are listed.")
+        click.echo("`shoal credits DEVICE` shows any device's name and owner.")

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import logging
 import random
+import sys
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
@@ -50,6 +51,7 @@ class Worker:
         self.assignment = NO_ASSIGNMENT
         self.receipts = receipts or Receipts()
         self._rests = False  # It leaves only to rest.
+        self.claims_allowed = sys.maxsize  # It sends no more than so many from now on.
         self.trouble = ""
         self.upgrade_to = ""  # A release that some dispatcher has asked for.
         self._host, self._rng = host, rng or random.Random()
@@ -85,8 +87,8 @@ class Worker:
         except* BadInput as refusals:
             raise refusals.exceptions[0] from None
 
-    async def drain(self, rests: bool = False) -> None:
-        """Takes no more calls, and returns when every answered one has its fate."""
+    def leave(self, rests: bool) -> None:
+        """Takes no more calls."""
         self._leaving, self._rests = True, rests
         if self._claimer and self._cut_claims:  # Its pause may be long.
             self._claimer.cancel()
@@ -94,6 +96,10 @@ class Worker:
         for line in self.lines.values():
             line.say(messages.Goodbye(self._rests))
             line.heartbeat()
+
+    async def drain(self, rests: bool = False) -> None:
+        """Leaves, and returns when every answered call has its fate."""
+        self.leave(rests)
         for line in list(self.lines.values()):
             await line.caught_up.wait()
         while self.unsettled > len(self.receipts.stranded):
@@ -267,14 +273,15 @@ class Worker:
     async def _claim(self) -> None:
         """Claims yield to calls: while calls come, one claim at a time is on the uplink."""
         calls_seen, turns = 0, len(self.receipts.unclaimed)
-        while turns > 0 and self.receipts.unclaimed:
-            most = CLAIMS_WHEN_IDLE if self._calls() == calls_seen else 1
+        while turns > 0 and self.receipts.unclaimed and self.claims_allowed:
+            most = min(CLAIMS_WHEN_IDLE if self._calls() == calls_seen else 1, self.claims_allowed)
             if self._save_up:
                 await self._save_up(self._next_claims(most)[1])
             lines = [line for line in self.lines.values() if line.takes_claims]
             count, size_bytes = self._next_claims(most)
             if lines and count:
                 line, calls_seen, turns = self._rng.choice(lines), self._calls(), turns - count
+                self.claims_allowed -= count
                 line.claim(count)
                 took_s = 0.0
                 while size_bytes > CLAIM_BYTES_AT_ONCE and not line.caught_up.is_set():

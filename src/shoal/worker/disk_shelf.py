@@ -12,7 +12,7 @@ import mmap
 import os
 import re
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -63,8 +63,9 @@ class DiskShelf:
         *,
         for_gpu: bool = False,
         is_unwanted: Callable[[], bool] = bool,
+        only: Container[str] | None = None,
     ) -> None:
-        """Reads the stored slices, unless the shelf `is_unwanted` meanwhile.
+        """Trims the folder, and reads its slices or `only` some, unless it `is_unwanted` meanwhile.
 
         `for_gpu` maps large slices, since a card may have more memory than its host.
         """
@@ -83,7 +84,7 @@ class DiskShelf:
             size_bytes = stat.st_size
             if size_bytes > budget_bytes or len(self.slices) == MAX_SLICES:
                 self._delete(path)
-            elif path.suffix == ".part":
+            elif path.suffix == ".part" or (only is not None and path.stem not in only):
                 budget_bytes -= size_bytes
             elif self._restore(path):
                 self._sizes[path.stem] = size_bytes

@@ -5,7 +5,7 @@ import contextlib
 import gc
 import threading
 import time
-from collections.abc import Coroutine, Iterator
+from collections.abc import Container, Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -28,8 +28,8 @@ from shoal.worker.identity import Identity
 from shoal.worker.machine import Machine, Uplink
 from shoal.worker.memory import load_memory, save_memory
 from shoal.worker.memory_shelf import MemoryShelf
-from shoal.worker.receipt_store import CLAIMABLE_S, ReceiptStore
-from shoal.worker.receipts import Receipts
+from shoal.worker.receipt_store import ReceiptStore
+from shoal.worker.receipts import Receipts, split_hashes
 from shoal.worker.rest import Rest
 from shoal.worker.stranded import borrow_for_stranded, rescue_stranded
 from shoal.worker.traffic import Caps, Traffic, on_the_wire
@@ -125,6 +125,7 @@ class Lending:
         self._rest.count(on_the_wire(payload_bytes))
 
     async def _lend(self) -> None:
+        await asyncio.to_thread(self._trim_slices)
         while not self._stopping.is_set():
             self._display.resting = self._rest.reason()
             if self._display.resting:
@@ -132,6 +133,11 @@ class Lending:
             else:
                 with self._emptying_the_shelf():
                     await self._serve()
+
+    def _trim_slices(self) -> None:
+        if (folder := self._terms.folder / "slices").is_dir():
+            budget_bytes = 0 if self._terms.memory_only else self._terms.budget_bytes
+            DiskShelf(folder, budget_bytes, self._session, None, only=())
 
     async def _rest_out(self) -> None:
         while self._display.resting:
@@ -148,32 +154,61 @@ class Lending:
         while True:
             await asyncio.sleep(pause_s)
             pause_s = min(2 * pause_s, LONGEST_CLAIM_PAUSE_S)
+            may_go_on = asyncio.Event()
             if self.receipts.count or self._receipt_store.has_unloaded():
+                with self._emptying_the_shelf():
+                    worker = self._new_worker()
+                    worker.claims_allowed = 0
+                    await _race(worker.run(), self._claim_one(worker, may_go_on), asyncio.sleep(CLAIM_FOR_S))
+            if may_go_on.is_set() and self.receipts.count:
                 with self._emptying_the_shelf():
                     if self.receipts.needed_slices():
                         await self._fill_shelf()
                     worker = self._new_worker()
                     await _race(worker.run(), self._settle_at_rest(worker))
 
+    async def _claim_one(self, worker: Worker, may_go_on: asyncio.Event) -> None:
+        """A cluster that can't pay now costs the volunteer only the smallest claim, and that one's slices."""
+        receipts = self.receipts
+        await _meet_at_rest(worker)
+        receipts.retry_stranded()
+        if not receipts.unclaimed:
+            return
+        first = min(receipts.unclaimed, key=lambda each: (not each.result, each.claim_bytes))
+        receipts.unclaimed.remove(first)
+        receipts.unclaimed.appendleft(first)
+        if not first.result:
+            await self._fill_shelf(only=split_hashes(first.hashes))
+
+        async def await_its_fate() -> None:
+            while first in receipts.all and first not in receipts.stranded:
+                await asyncio.sleep(REVIEW_RECEIPTS_EVERY_S)
+
+        worker.claims_allowed = 1
+        await _race(worker.drain(rests=True), await_its_fate())
+        may_go_on.set()
+
     async def _settle_at_rest(self, worker: Worker) -> None:
         async def meet_and_drain() -> None:
+            await _meet_at_rest(worker)
             await worker.drain(rests=True)
-            while not any(line.welcomed for line in worker.lines.values()):
-                await asyncio.sleep(REVIEW_RECEIPTS_EVERY_S)
-            await worker.drain(rests=True)  # The welcome may have brought in other receipts.
 
         shelved_for = self.receipts.cluster
         await _race(meet_and_drain(), asyncio.sleep(CLAIM_FOR_S))
         if self.receipts.stranded and self.receipts.cluster == shelved_for and self._may_download_at_rest():
-            await borrow_for_stranded(self.receipts, worker.downloads, self._machine.find_slice)
+            borrowing = borrow_for_stranded(self.receipts, worker.downloads, self._machine.find_slice)
+            await _race(borrowing, self._cap_is_reached())
+            if not self._may_download_at_rest():
+                return
             self.receipts.retry_stranded()
             await _race(worker.drain(rests=True), asyncio.sleep(CLAIM_FOR_S))
 
     def _may_download_at_rest(self) -> bool:
-        """Slices are large, so a cap is passed only for receipts that have waited half of their time."""
-        is_capped = self._traffic.is_day_spent or self._traffic.is_month_spent
-        oldest_at = min(each.saved_at for each in self.receipts.stranded)
-        return not is_capped or time.time() - oldest_at > CLAIMABLE_S / 2
+        return not (self._traffic.is_day_spent or self._traffic.is_month_spent)
+
+    async def _cap_is_reached(self) -> None:
+        while self._may_download_at_rest():
+            await asyncio.sleep(REVIEW_RECEIPTS_EVERY_S)
 
     async def _serve(self) -> None:
         await _race(self._fill_shelf(), self._end_is_due())
@@ -184,14 +219,14 @@ class Lending:
             )
             await _race(worker.run(), rescue, self._drain_when_due(worker))
 
-    async def _fill_shelf(self) -> None:
+    async def _fill_shelf(self, only: Container[str] | None = None) -> None:
         terms, unwanted = self._terms, threading.Event()
         if terms.memory_only:
             return
         arguments = terms.folder / "slices", terms.budget_bytes, self._session, self._downlink
         try:
             self._shelf = self._machine.shelf = self._display.shelf = await asyncio.to_thread(
-                DiskShelf, *arguments, for_gpu=terms.for_gpu, is_unwanted=unwanted.is_set
+                DiskShelf, *arguments, for_gpu=terms.for_gpu, is_unwanted=unwanted.is_set, only=only
             )
         finally:
             unwanted.set()
@@ -280,7 +315,8 @@ class Lending:
         while True:
             self._traffic.needs_saving.clear()
             copy = replace(self._memory)
-            await asyncio.wrap_future(self._writer.submit(save_memory, copy, self._terms.folder))
+            saving = self._writer.submit(save_memory, copy, self._terms.folder)
+            self._rest.note_saving(await asyncio.wrap_future(saving))
             await _race(asyncio.sleep(REMEMBER_EVERY_S), self._traffic.needs_saving.wait())
 
     async def _guard_receipts(self) -> None:
@@ -309,6 +345,13 @@ class Lending:
 
     def _is_settling(self) -> bool:
         return self.receipts.count > len(self.receipts.stranded)
+
+
+async def _meet_at_rest(worker: Worker) -> None:
+    """Waits for a welcome, which may bring in other receipts."""
+    worker.leave(rests=True)
+    while not any(line.welcomed for line in worker.lines.values()):
+        await asyncio.sleep(REVIEW_RECEIPTS_EVERY_S)
 
 
 async def _race(*coroutines: Coroutine[object, None, object]) -> None:

@@ -31,16 +31,30 @@ class Service(NamedTuple):
 
 
 def install(command: list[str], folder: Path) -> str:
-    """Replaces an earlier one. Returns how to watch it."""
+    """Replaces an earlier one, which comes back if that fails. Returns how to watch it."""
     service = _service(command, folder)
+    earlier = service.file.read_bytes() if service.file.exists() else None
     for step in service.stop:
         _run(step)
-    write_private(service.file, service.content)
-    for step in service.start:
-        if (done := _run(step)).returncode:
-            service.file.unlink()
-            raise BadInput(_failure(done))
+    try:
+        write_private(service.file, service.content)
+        for step in service.start:
+            if (done := _run(step)).returncode:
+                raise BadInput(_failure(done))
+    except (BadInput, OSError):
+        _put_back(service, earlier)
+        raise
     return service.how_to_watch
+
+
+def _put_back(service: Service, earlier: bytes | None) -> None:
+    if earlier is None:
+        service.file.unlink(missing_ok=True)
+        return
+    if service.file.read_bytes() != earlier:  # A full disk has left it as it was.
+        write_private(service.file, earlier)
+    for step in service.start:
+        _run(step)
 
 
 def remove() -> None:

@@ -53,6 +53,12 @@ class Rest:
         self.paused_until = 0.0  # In Unix time.
         self._traffic, self._hours, self._on_battery = traffic, hours, on_battery
         self._stirred = asyncio.Event()
+        self._is_count_saved = True
+
+    def note_saving(self, has_worked: bool) -> None:
+        if has_worked != self._is_count_saved:
+            self._is_count_saved = has_worked
+            self._stirred.set()
 
     def count(self, size_bytes: int) -> None:
         """Traffic, in either direction."""
@@ -75,6 +81,8 @@ class Rest:
             return f"this month's traffic is used up; it starts again on {traffic.next_month}"
         if traffic.is_day_spent:
             return "today's traffic is used up; it goes on at midnight"
+        if not self._is_count_saved and (traffic.caps.daily_bytes or traffic.caps.monthly_bytes):
+            return "it can't save its count of traffic; it goes on when its disk has room"
         if self._hours and now not in self._hours:
             return f"outside its hours; it goes on at {self._hours.next_start(now)}"
         return "on battery; it goes on when plugged in" if not self._on_battery and is_on_battery() else ""
