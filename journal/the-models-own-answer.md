@@ -1,5 +1,7 @@
 # A reply is built from the model's own answer
 
+This rule was replaced before its release: see [the next page](only-the-models-tokens.md).
+
 **Problem.** After [three rounds](every-wanted-value.md), eight known gaps remained. `{"grams": 2}` could become `{"mg": 2}`, and `MW` could become `mW`. Text after a fence was never compared.
 Each round had let the model write a second time under a mask, and had then listed the differences that were harmless. Every such list had holes.
 

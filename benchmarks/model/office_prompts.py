@@ -338,20 +338,20 @@ def _schemas(fields):
     return {key: schema for key, (_, schema) in fields.items()}
 
 
-def _asked(number):
-    kind, text, _, fields = _RECORDS[number]
-    among = sorted((number + step) % len(_RECORDS) for step in (0, 17, 34))
+def _tool(action, fields):
+    return tool(action, action.replace("_", " ").capitalize(), " ".join(fields), **_schemas(fields))
+
+
+def asked(records, number, choice):
+    kind, text, _, fields = records[number]
+    among = sorted((number + step) % len(records) for step in (0, 17, 34))
     for more in [
         {"response_format": {"type": "json_schema", "json_schema": {"schema": closed(**_schemas(fields))}}},
-        {"tools": [_TOOLS[number]], "tool_choice": "required"},
-        {"tools": [_TOOLS[each] for each in among], "tool_choice": "required"},
+        {"tools": [_tool(*records[number][2:])], "tool_choice": choice},
+        {"tools": [_tool(*records[each][2:]) for each in among], "tool_choice": choice},
     ]:
         facts = {key: fact for key, (fact, _) in fields.items() if fact is not ANY}
         yield kind, {"messages": [{"role": "user", "content": text}]} | more, facts
 
 
-_TOOLS = [
-    tool(action, action.replace("_", " ").capitalize(), " ".join(fields), **_schemas(fields))
-    for _, _, action, fields in _RECORDS
-]
-OFFICE = [list(_asked(number)) for number in range(len(_RECORDS))]
+OFFICE = [list(asked(_RECORDS, number, "required")) for number in range(len(_RECORDS))]

@@ -12,6 +12,7 @@ import json
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+from benchmarks.model.errand_prompts import ERRANDS
 from benchmarks.model.facts import load, written_value
 from benchmarks.model.final_prompts import FINAL
 from benchmarks.model.office_prompts import OFFICE
@@ -23,7 +24,9 @@ from shoal.model.text.request import resolve
 
 PROMPTS = {
     name: [prompt for group in groups for prompt in group]
-    for name, groups in (SETS | {"prone": PRONE, "unseen": UNSEEN, "final": FINAL, "office": OFFICE}).items()
+    for name, groups in (
+        SETS | {"prone": PRONE, "unseen": UNSEEN, "final": FINAL, "office": OFFICE, "errands": ERRANDS}
+    ).items()
 }
 MAX_TOKENS = 250
 MOST_REFUSED = 0.01

@@ -13,9 +13,10 @@ from shoal.model.text.parsing import schemas
 from shoal.model.text.parsing.parameters import parameter_kinds
 from shoal.model.text.parsing.rules import Rules
 from shoal.model.text.request import lowest_revision
+from tests.model.grammars import allows, grammar_of
 from tests.model.test_facts import DOSE, INTEGER, TEXT, closed
 from tests.model.test_tools import HELLO, TURNS, prepare
-from tests.promises.toys import toy
+from tests.promises.toys import reference, toy
 
 X = {"enum": ["x"]}
 
@@ -89,13 +90,11 @@ def test_a_formats_description_is_shown_and_changes_no_earlier_id():
     assert hashed(5, description="a") == hashed(5) and hashed(6, description="a") != hashed(6)
 
 
-def test_a_bound_that_a_float_would_round_is_refused():
-    body = json.dumps(HELLO | form({"maximum": 1.5})).encode()
-    for fine in b"0.10000000000000001", b"9223372036854775808.0", b"1.50000000000000000000":
-        assert parse_request(body.replace(b"1.5", fine), "chat")
-    with pytest.raises(RequestError, match="17 significant digits"):
-        parse_request(long := body.replace(b"1.5", b"9999999999999999.99"), "chat")
-    assert parse_as_before(long, "chat", 5)
+def test_a_bound_is_not_rounded_to_a_float():
+    body = json.dumps(HELLO | form({"maximum": 1.5})).replace("1.5", "9999999999999999.99").encode()
+    grammar, vocabulary = grammar_of(parse_request(body, "chat").extras.schema), reference(toy()).vocabulary
+    assert allows(vocabulary, grammar, "9999999999999999") and not allows(vocabulary, grammar, str(10**16))
+    assert parse_as_before(body, "chat", 5).extras.schema == {"maximum": 1e16}
 
 
 def test_choices_of_keys_may_not_overlap():
@@ -111,3 +110,10 @@ def test_a_template_may_print_a_list_that_names_a_special_token(way, printed):
     text = vocabulary.text
     assert text.show(resolved.prompt).lstrip().startswith(printed(notes))
     assert resolved.prompt.count(text.special["<|user|>"]) == 1 and lowest_revision(request, text) == 6
+
+
+def test_two_lengths_that_differ_are_refused():
+    body = json.dumps(HELLO | {"max_tokens": 2, "max_completion_tokens": 9}).encode()
+    with pytest.raises(RequestError, match="differ"):
+        parse_request(body, "chat")
+    assert parse_as_before(body, "chat", 5) == parse_request(body.replace(b"2", b"9"), "chat")

@@ -140,3 +140,8 @@ def test_a_thought_that_is_closed_amid_a_character_frees_no_reply_of_its_schema(
     options = offering(TAGGED, schema=closed(b=DOSE), thinking="begun")
     with pytest.raises(ValueRefused, match="amid a character"):
         reply(replace(options, thinking_budget=ThinkingBudget(40, True, closing)))
+
+
+def test_granite_may_open_its_calls_with_its_other_tag(monkeypatch):
+    script(monkeypatch, {LISTED.write([ONE], str).replace("tool_call", "function_call"): 60})
+    assert reply(offering(LISTED)) == ("", [ONE])

@@ -17,7 +17,8 @@ from shoal.model.text.chat_types import (
     check_places,
     is_read_anew,
 )
-from shoal.model.text.fields import Json, RequestError, check_bounds, check_fields, decode_body
+from shoal.model.text.exact_bounds import with_exact_bounds
+from shoal.model.text.fields import Json, RequestError, check_fields, decode_body
 from shoal.model.text.options import Options
 from shoal.model.text.thinking import BudgetTokens, with_plain_names
 
@@ -93,9 +94,12 @@ _COMPLETION_TYPES: dict[str, Any] = {
 
 
 def parse_request(body: bytes, kind: Kind) -> Request:
-    request = _parse_as_sent(decode_body(body), kind)
-    if request.extras.schema or request.extras.may_call:
-        check_bounds(body, "tools" if request.extras.may_call else "response_format")
+    request = _parse_as_sent(given := decode_body(body), kind)
+    if kind == "chat" and given.get("max_tokens") not in (None, request.max_tokens):
+        raise RequestError("'max_tokens' and 'max_completion_tokens' differ: give only one", "max_tokens")
+    if (request.extras.schema or request.extras.may_call) and (noted := with_exact_bounds(body)) != body:
+        exact = _parse_as_sent(decode_body(noted), kind).extras
+        return replace(request, extras=replace(request.extras, schema=exact.schema, tools=exact.tools))
     return request
 
 

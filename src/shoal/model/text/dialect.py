@@ -50,8 +50,10 @@ class Dialect(msgspec.Struct, frozen=True, kw_only=True):
 TAGGED = Dialect(
     openers=("<tool_call>",), first="\n", between="\n</tool_call>\n<tool_call>\n", last="\n</tool_call>"
 )
-# Granite 3 is told to use its own token, but spells out the common tag.
-LISTED = Dialect(openers=("<tool_call>", "<|tool_call|>"), first="[", between=", ", last="]")
+# Granite 3 is told to use its own token, but spells out one of two tags.
+LISTED = Dialect(
+    openers=("<tool_call>", "<|tool_call|>", "<function_call>"), first="[", between=", ", last="]"
+)
 
 _CALLS_BEGIN, _CALLS_END, _CALL_END = "<｜tool▁calls▁begin｜>", "<｜tool▁calls▁end｜>", "<｜tool▁call▁end｜>"
 # DeepSeek V3 and R1.

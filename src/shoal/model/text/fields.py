@@ -1,10 +1,8 @@
 """A request's body, as checked parameters. Whatever could change the answer is honoured or refused."""
 
 import json
-import re
 import sys
 from collections.abc import Container, Mapping
-from decimal import Decimal
 from typing import Any
 
 import msgspec
@@ -24,12 +22,6 @@ _NOT_PLAIN_UTF8 = {
     "utf-16": "it is UTF-16, and must be UTF-8",
     "utf-32": "it is UTF-32, and must be UTF-8",
 }
-
-_FLOAT_DIGITS = 17  # As many as any program prints of a float.
-_LONG_BOUND = re.compile(
-    rb'"((?:exclusiveM|m)(?:in|ax)imum|multipleOf|const)"\s*+:\s*+'
-    rb"(?=[-.0-9]{19})(-?[0-9]++\.[0-9]++(?:[eE][-+]?[0-9]{1,3})?)"
-)
 
 # Whatever their values, these leave the answer as it is.
 _IGNORED = {
@@ -110,15 +102,6 @@ def decode_body(body: bytes) -> Json:
     if body.count(b"[") + body.count(b"{") > MAX_DEPTH and _is_too_deep(given):
         raise RequestError(_TOO_DEEP)
     return given
-
-
-def check_bounds(body: bytes, param: str) -> None:
-    """A decimal is read as a float. A reply could break a bound that this rounds."""
-    for keyword, written in _LONG_BOUND.findall(body):
-        exact = Decimal(written.decode())
-        if len(bytes(exact.as_tuple().digits).rstrip(b"\0")) > _FLOAT_DIGITS and exact != float(written):
-            cause = f"a '{keyword.decode()}' with a decimal point may have {_FLOAT_DIGITS} significant digits"
-            raise RequestError(f"the schema is not supported: {cause}", param)
 
 
 def _is_too_deep(given: Json) -> bool:

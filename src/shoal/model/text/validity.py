@@ -4,6 +4,7 @@ Only this sees a repeated key, a `multipleOf` with too many remainders for a gra
 with an exponent.
 """
 
+import contextlib
 import functools
 import json
 import re
@@ -12,18 +13,20 @@ from decimal import Decimal
 from fractions import Fraction
 from typing import Any, NamedTuple
 
+from llguidance import LLMatcher
+
 from shoal.model.text.constraints import Shape
 from shoal.model.text.cursor import Path
 from shoal.model.text.limits import MOST_STEPS, Fields
 from shoal.model.text.parsing.multiples import common_step, is_enforced, is_long
-from shoal.model.text.parsing.rules import Rules, TooIntricate, Unsupported
+from shoal.model.text.parsing.rules import MAX_STEPS, Rules, TooIntricate, Unsupported
 from shoal.model.text.parsing.schemas import Case, Keywords, Kind, Schema, kind_of, kinds
 from shoal.model.text.parsing.strings import FORMATS, Strings
 from shoal.model.text.parsing.values import range_of
 
 _STEP = re.compile(r'"(?:multipleOf|divisibleBy)":([0-9][-+.0-9eE]*)')
 _STEPS_A_CHARACTER = 20  # So the work keeps in step with the tokens that were paid for.
-_STEPS_A_MATCH = 100  # It takes about a millisecond.
+_STEPS_A_PATTERN, _STEPS_A_MATCH = 100, 20
 _CONSTANTS_A_STEP = 100
 
 
@@ -45,9 +48,11 @@ class Validity(Fields):
         self._known: dict[tuple[int, ...], list[Case]] = {}
         self._is_needed = False  # Otherwise the grammar has seen to all but repeats.
         self._has_repeat = False
+        self._matchers: dict[str, LLMatcher | None] = {}
 
     def check(self, text: str, has_long_steps: bool) -> None:
-        self._rules, self._is_needed = Rules(MOST_STEPS + _STEPS_A_CHARACTER * len(text)), has_long_steps
+        self._rules = Rules(min(MOST_STEPS + _STEPS_A_CHARACTER * len(text), MAX_STEPS))
+        self._is_needed = has_long_steps
         reader = json.JSONDecoder(
             parse_int=self._number, parse_float=self._number, object_pairs_hook=self._members
         )
@@ -121,7 +126,7 @@ class Validity(Fields):
         # A match is costly. It can tell something new only where it rules out one of several choices.
         patterns = [part.pattern, f"^({FORMATS[part.format]})$" if part.format in FORMATS else None]
         return _is_within(len(value), part.minLength, part.maxLength) and not any(
-            self._matches(each, value) is False for each in patterns if each and is_choice and self._is_needed
+            self._matches(each, value) is False for each in patterns if each and is_choice
         )
 
     def _is_among(self, value: Any, constants: list[Any]) -> bool:
@@ -153,14 +158,22 @@ class Validity(Fields):
         return own if own or None in matches.values() else [part.additionalProperties]
 
     def _matches(self, pattern: str, text: str) -> bool | None:
-        """As the grammar reads the pattern, which never backtracks. None for one that it passes over."""
-        self._rules.spend(_STEPS_A_MATCH)
-        try:
-            return self._rules.has_text(
-                self._rules.both([self._strings.matching(pattern), self._strings.literal(text)])
-            )
-        except Unsupported:
+        """As the grammar reads the pattern, which never backtracks. None if that is left to the grammar."""
+        if not self._is_needed:
             return None
+        if pattern not in self._matchers:
+            self._rules.spend(_STEPS_A_PATTERN)
+            self._matchers[pattern] = None
+            with contextlib.suppress(Unsupported):
+                self._matchers[pattern] = self._rules.matcher(self._strings.matching(pattern))
+        if not (start := self._matchers[pattern]):
+            return None
+        matcher, written = start.deep_copy(), list(json.dumps(text).encode())
+        self._rules.spend(_STEPS_A_MATCH + len(written))
+        is_taken = matcher.try_consume_tokens(written) == len(written)
+        if matcher.is_error():
+            raise TooIntricate
+        return is_taken and matcher.is_accepting()
 
     @functools.cached_property
     def _strings(self) -> Strings:

@@ -86,17 +86,21 @@ class Rules:
         if self._bodies[terminal] == NO_TEXT:
             return False
         if terminal not in self._tried and "&" in self._bodies[terminal] and len(self._tried) < _MOST_TRIALS:
-            self._tried[terminal] = self.has_text(self.terminal(f"{lead} {terminal}") if lead else terminal)
+            self._tried[terminal] = self._try(self.terminal(f"{lead} {terminal}") if lead else terminal)
         return self._tried.get(terminal, True)
 
-    def has_text(self, terminal: str) -> bool:
+    def matcher(self, terminal: str) -> LLMatcher:
+        """Of bytes. It takes a space too, so that it is never empty."""
         lines, unseen = {}, [terminal]
         while unseen:
             if (name := unseen.pop()) not in lines:
                 lines[name] = f"{name}: {self._bodies[name]}"
                 unseen += re.findall(r"\bR\d+\b", self._bodies[name])
         grammar = "\n".join([_OPTIONS, f'start: {terminal} | " "', *lines.values()])
-        matcher = LLMatcher(_BYTES, grammar, log_level=0, limits=LIMITS)
+        return LLMatcher(_BYTES, grammar, log_level=0, limits=LIMITS)
+
+    def _try(self, terminal: str) -> bool:
+        matcher = self.matcher(terminal)
         starts = int.from_bytes(matcher.compute_bitmask(), "little")
         if matcher.is_error():
             raise Unsupported(matcher.get_error().splitlines()[0])

@@ -9,6 +9,7 @@ from urllib.parse import unquote
 import msgspec
 from msgspec import UNSET, Meta
 
+from shoal.model.text.exact_bounds import exact_bounds
 from shoal.model.text.fields import Json
 from shoal.model.text.parsing.rules import Rules, Unsupported
 
@@ -208,9 +209,10 @@ class Document:
         # Null passes the other keywords too. A model that may not write it would make up a value.
         if valid.pop("nullable", False):
             if schema is not self.root:  # A tool's arguments stay an object.
-                return Keywords(anyOf=[valid, {"type": "null"}])
+                notes = {name: value for name, value in schema.items() if name.startswith("x-exact-")}
+                return Keywords(anyOf=[valid | notes, {"type": "null"}])
             self.forgo("'nullable' can't be enforced at the root")
-        return msgspec.convert(valid, Keywords)
+        return msgspec.structs.replace(msgspec.convert(valid, Keywords), **exact_bounds(schema))
 
     def _target(self, reference: str | None) -> Schema:
         if reference is None:
