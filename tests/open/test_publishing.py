@@ -15,7 +15,9 @@ from shoal.model.importing.config import read_config
 from shoal.model.importing.fp8 import read_fp8
 from shoal.wire.cluster_map import Cell, ClusterMap
 from shoal.wire.market_messages import Report
-from tests.market.bazaar import layers, volunteer
+from tests.market.bazaar import SIZE, layers, volunteer
+from tests.market.test_expected_demand import NEW, OLD
+from tests.market.test_sparing import phones
 from tests.model.checkpoints import COMMON, QWEN
 
 AVX512 = [
@@ -57,3 +59,24 @@ def test_experts_that_are_too_wide_together_are_refused_by_name():
 def test_modelopts_block_scales_are_read():
     fp8 = read_fp8({"quant_method": "modelopt", "quant_algo": "FP8_PB_WO", "group_size": 128})
     assert fp8.block_of("scale", [256, 256], [2, 1, 2, 1]) == (128, 128)
+
+
+def stalled_rollout():
+    bazaar = phones(12, pieces=1)
+    bazaar.stalled, bazaar.links = set(bazaar.devices), dict.fromkeys(bazaar.devices, SIZE / 5)
+    bazaar.offer("a", a=OLD, b=NEW)
+    bazaar.run(60)
+    return bazaar
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a device makes room before its first byte")
+def test_a_rollout_that_never_gets_a_byte_leaves_the_fleet_serving():
+    assert sum(stalled_rollout().holders("a")) == 12
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the stalled devices try a slice again")
+def test_devices_that_cannot_download_do_not_hold_up_a_rollout():
+    bazaar = stalled_rollout()
+    bazaar.stalled = {name for name, device in bazaar.devices.items() if device.loading}
+    bazaar.run(900)
+    assert bazaar.market.carries("b")
