@@ -515,3 +515,21 @@ async def test_a_choice_outlasts_a_reload_before_any_start(phone, script):
     await page.reload()
     await page.tap("#start")
     await shows(page, "#traffic", "of 5 GB")
+
+
+async def test_the_second_tap_of_two_on_start_does_not_stop(phone, script):
+    page = await open_page(phone, script)
+    assert not await page.evaluate("""() => {
+      const [start, stop] = ["start", "stop"].map((id) => document.getElementById(id));
+      start.click();
+      stop.dispatchEvent(new MouseEvent("click", { detail: 2 }));
+      return stop.disabled;
+    }""")
+    await script.welcome()
+
+
+async def test_a_long_name_does_not_widen_the_page(phone, script):
+    script.total, script.labels = 5, {"name": "W" * 64, "owner": ""}
+    page = await join(phone, script.url)
+    await shows(page, "#labels", "WWW")
+    assert await page.evaluate("() => document.documentElement.scrollWidth") <= 390

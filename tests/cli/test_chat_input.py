@@ -50,18 +50,18 @@ def test_text_in_another_encoding_is_refused(asked, arguments):
     assert done.exit_code and "UTF-8" in done.output and not asked
 
 
-async def test_a_long_line_on_a_terminal_arrives_whole():
+async def test_a_long_line_on_a_terminal_arrives_whole(tmp_path):
     ours, theirs = pty.openpty()
-    program = "import sys; from shoal.cli.chat import _lines; print(len(next(_lines())), file=sys.stderr)"
+    program = "from shoal.cli.chat import Path, _lines; Path('line').write_text(next(_lines()))"
     child = await asyncio.create_subprocess_exec(
-        sys.executable, "-c", program, stdin=theirs, stdout=theirs, stderr=asyncio.subprocess.PIPE
+        sys.executable, "-c", program, stdin=theirs, stdout=theirs, stderr=theirs, cwd=tmp_path
     )
     await asyncio.to_thread(os.read, ours, 100)  # The prompt.
     await asyncio.to_thread(os.write, ours, b"x" * 4500 + b"\r")
-    _, said = await child.communicate()
+    await child.wait()
     os.close(ours)
     os.close(theirs)
-    assert said.split() == [b"4500"]
+    assert len((tmp_path / "line").read_text()) == 4500
 
 
 async def test_a_retry_has_the_first_body_and_a_refusal_is_final_on_any_session():

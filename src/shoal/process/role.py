@@ -77,6 +77,7 @@ class Role:
         self.confirmed_at = -math.inf  # When its steward last asked the store, and was answered.
         self._stuck_threads = ""
         self._metric_readers: list[Callable[[], dict[str, float]]] = []
+        self._own_metrics: dict[str, float] = {}
         self._steward = self.dial_steward(Follow("view"), self._hear)
 
     @property
@@ -175,9 +176,10 @@ class Role:
         self._metric_readers.append(read)
 
     async def metrics(self) -> dict[str, dict[str, float]]:
-        """The latest values of each process on this coordinator."""
+        """The latest values of each process on this coordinator, or without its steward of this one."""
         answer = await self._steward.ask("metrics")
-        return msgspec.json.decode(answer or b"{}", type=dict[str, dict[str, float]])
+        reported = msgspec.json.decode(answer or b"{}", type=dict[str, dict[str, float]])
+        return {self.name: self._own_metrics} | reported
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -204,6 +206,7 @@ class Role:
             values["dropped_log_lines_total"] = events.dropped
             for read in self._metric_readers:
                 values |= read()
+            self._own_metrics = values
             serving = self.map.serving if self.map else None
             runnable, busy = self._versions.runnable, self.busy_versions()
             self._steward.send(Metrics(self.name, values, runnable, serving, self.lost, busy, self.hindered))

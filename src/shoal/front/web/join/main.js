@@ -104,7 +104,8 @@ async function start() {
   };
   let [earlier, credited] = [0, 0]; // Since this tap: before the present spell, and with it.
   const stop = new AbortController();
-  byId("stop").onclick = () => {
+  byId("stop").onclick = ({ detail }) => {
+    if (detail > 1) return; // The first tap of two was on Start.
     byId("stop").disabled = true;
     setLending(null);
     stop.abort();
@@ -133,6 +134,7 @@ async function start() {
       onRest(why) {
         setLending(RESUMING); // If the browser ends it now, its slices were not the cause.
         showState("Resting", "", why);
+        showTraffic();
         showNotice("wake-notice", "");
         byId("shelf").hidden = true;
       },

@@ -22,7 +22,7 @@ export function countTraffic(bytes) {
 
 /** Empty while it may serve. */
 export function reasonToRest({ capBytes, onMobileData }) {
-  if (monthBytes() >= capBytes) return "This month's data is used up. It goes on next month, or with a higher cap.";
+  if (monthBytes() >= capBytes) return "This month's data is used up. It goes on next month, or if you stop it and choose a higher cap.";
   if (battery?.charging === false && battery.level <= LOW_BATTERY) return "The battery is low. It goes on when plugged in.";
   if (navigator.connection?.type === "cellular" && !onMobileData) return "This is mobile data. It goes on with Wi-Fi.";
   return "";
