@@ -8,10 +8,13 @@ import pytest
 
 from shoal.config.settings import ORIGIN
 from shoal.front import pages
+from shoal.ledger.balances import Balances
+from shoal.ledger.writer import CreditWriter
 from tests.browser import conftest, test_chat
 from tests.browser.test_chat import ends_with, reply, text
 from tests.cluster.sites import HOSTS, Site
 from tests.clusters import PATIENCE_S, eventually
+from tests.store.fakes import MemoryStore
 
 phone, fronts, page = conftest.phone, test_chat.fronts, test_chat.page
 
@@ -70,3 +73,14 @@ async def test_a_coordinator_without_a_front_can_be_scraped(tmp_path):
                 with contextlib.suppress(aiohttp.ClientError):
                     status = (await session.get(f"{origin}/metrics")).status
     assert status == 200
+
+
+@is_open("a label is stored only with new work")
+async def test_an_idle_device_that_has_earned_can_get_an_owner():
+    store = MemoryStore()
+    earlier, later = CreditWriter(store), CreditWriter(store)
+    earlier.credit("d", *earlier.issue("d", 1), 1)
+    await earlier.commit()
+    later.describe("d", "attic", "ada")
+    await later.commit()
+    assert (await Balances(store).of("d")).owner == "ada"
