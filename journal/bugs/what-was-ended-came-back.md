@@ -1,23 +1,20 @@
-# What the operator had ended came back
+# What was ended came back with a restore or a forced start
 
-Found by independent tests of the store and of the operator's tools (model-run).
+Independent tests of the store and of untried leads (model-run) found these in 0.3.0. The lost move was admitted in this journal.
 
-**How it showed.** A revoked key worked after an interrupted `force-start`. A restore lifted later bans. Volunteers' keys
-worked again when terms were next set. A `HEAD` request deleted the terms.
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| Deleted jobs and files returned, and ran on volunteers. A moved id was free for whoever had its old secret | Only the store knew | The front notes each in `<dir>/endings` before it confirms it, and fails if it can't. A restore, and a steward that meets a new store, repeat the notes |
+| A shared store lost a confirmed delete unseen | No delete was tallied | Those of jobs and files are |
+| A new disk was restored under a stolen secret, and forged tickets earned | Only the lost folder knew of the rotation | The store notes replaced secrets beside replaced admin keys, and a restore refuses a file that the backup names |
+| A forced start revived an admin key | A process never wrote a note twice | It writes all again when the store's identity changes |
+| New terms in a stopgap store revived ended keys | The time of their end was written only with the next terms | It is written at the end too |
 
-**Cause.** The command suspended the keys after the store served, and nothing recorded that this was owed. The steward
-replaced its saved bans by the store's. `--off` removed only the terms. The route took every method but `GET` for a change.
+`tests/store/test_endings.py` has a test of each.
 
-**Fix.** A member notes a forced start on its disk before mongod runs, and its coordinator uses no store until the mark
-records it. Any process that finds the steps owed takes them before its first read. A steward adds its saved bans to a store
-with a new identity. Volunteers' keys are ended in their records before new terms are set, which also covers an `--off` given
-to an earlier release.
+## Costs and what is left
 
-**Tests.** The forced start in `tests/store/test_growth.py`; the setback that is killed at each step, and the bans, in
-`test_mark.py`; two tests in `tests/front/accounts/test_volunteer_keys.py`. `tests/store/test_forced_starts.py` kills a real member after each of its eight steps,
-from its note to the note's removal. Its mongod runs on, and another coordinator must find the key suspended wherever that serves. The members must also finish
-by themselves if their next start needs no force. `shoal store replace` has no such test, since it is one change of MongoDB's configuration.
+A delete costs an fsync and a small file, which stays for 30 days past the job's expiry. Only the confirming coordinator has it. If that one returns late, a deleted job may run until then.
+Bans, terms and keys still have their own mechanisms; we had no time to move them onto these notes.
 
-**Cost.** A ban that was lifted after the backup comes back. Setting terms after `--off` rewrites each volunteer's account. A
-coordinator that was not among the forced members, and saw none of the lost beats, can serve for about a second before the
-keys are suspended.
+Cancels are not noted. Writing a batch's cancelled head over a restored one could list results that the store lacks, or undo its end, and a steward can't open heads. `tests/open/test_store.py` has what is still open.

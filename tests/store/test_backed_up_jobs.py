@@ -14,7 +14,7 @@ from tests.store.fakes import MemoryStore
 def stored(name, state, *parts):
     head = Record(msgspec.msgpack.encode(Envelope(f"of-{name}", "ada", 0, state)), len(state))
     return {f"jobs/head/{name}": head} | {
-        f"jobs/part/1/of-{name}/{part}/{name}": Record(b"", 1) for part in ("", *parts)
+        f"jobs/part/{1:012d}/of-{name}/{part}/{name}": Record(b"", 1) for part in ("", *parts)
     }
 
 

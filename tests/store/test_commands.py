@@ -67,7 +67,7 @@ def test_restore_into_a_new_replica_set_then_lose_a_member_and_force_the_start(t
             process.wait()
     before = contents(tmp_path / "a" / "store")
     assert "not a readable backup" in shoal_store("set-aside", tmp_path / "a.toml", *config).output
-    assert contents(tmp_path / "a" / "store") == before | {Path(seat.LEFT): b""}
+    assert contents(tmp_path / "a" / "store") == before
     assert contents(kept_in(shoal_store("set-aside", tmp_path / "again", *config)) / "store") == before | {
         Path(seat.LEFT): b""
     }

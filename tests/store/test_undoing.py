@@ -8,18 +8,25 @@ import multiprocessing
 import os
 import shutil
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
+from shoal.cluster import stores
+from shoal.config.settings import parse_settings
+from shoal.deploy import replacing
 from shoal.ledger import records
 from shoal.store import backup, mark, sqlite_file
+from shoal.store.base import StoreAway
 from shoal.store.replicas.mongod import Mongod
 from shoal.store.sqlite import SqliteStore
 from tests.store.fakes import MemoryStore
 from tests.store.members import Members
 from tests.store.test_backup import lone_coordinator, put, put_in_file, shoal_store
+from tests.store.test_mark import used_store
 from tests.store.test_replacing import answer_in, contents, crashed, file  # noqa: F401
+from tests.store.test_restores import restored_copy
 
 KILLED = 9
 
@@ -104,6 +111,26 @@ def test_a_backup_without_a_mark_replaces_only_the_store_that_it_is_of(tmp_path,
     asyncio.run(backup.back_up(old, tmp_path / "backup", records.PREFIX, records.HEAD))
     done = shoal_store("restore", tmp_path / "backup", "--yes", "--config", lone_coordinator(tmp_path, "c"))
     assert (done.exit_code == 0) == is_taken == any((tmp_path / "c").glob("replaced*"))
+
+
+async def test_a_host_that_undid_a_restore_does_not_serve_it_from_the_other_members(tmp_path, monkeypatch):
+    old, _ = await used_store(tmp_path)
+    members = {
+        name: {"host": "127.0.0.1", "first_port": 9000 + 50 * index} for index, name in enumerate("abc")
+    }
+    values = {
+        "name": "a",
+        "dir": "a",
+        "secret_file": "secret-a",
+        "first_port": 9000,
+        "store_members": members,
+    }
+    (folder := tmp_path / "a" / "store").mkdir()
+    (Path(await replacing.set_aside(settings := parse_settings(values, tmp_path))) / "store").rename(folder)
+    monkeypatch.setattr(stores, "open_store", Mock(side_effect=[await restored_copy(old, tmp_path), old]))
+    with pytest.raises(StoreAway, match="put back"):
+        await stores.open_guarded(settings, may_name=True).get("account/ada")
+    assert await stores.open_guarded(settings, may_name=True).get("account/ada")
 
 
 def test_no_copy_that_was_set_aside_gives_way_to_a_later_one(tmp_path, monkeypatch):

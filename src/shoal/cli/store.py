@@ -15,7 +15,7 @@ import click
 import msgspec
 
 from shoal.cli.paths import GivenPath
-from shoal.cluster import rebinding
+from shoal.cluster import admin_keys, rebinding
 from shoal.cluster.library import Library
 from shoal.cluster.state import STATE_KEY, published_since, read_saved, without_hosts
 from shoal.cluster.stores import (
@@ -35,7 +35,7 @@ from shoal.errors import BadInput
 from shoal.front.jobs.backups import reconcile
 from shoal.ledger import records
 from shoal.process.supervisor import own_folder
-from shoal.store import backup, forcing, keys, lineage, mark
+from shoal.store import backup, endings, forcing, keys, lineage, mark
 from shoal.store.base import Store, StoreAway
 from shoal.store.guard import NotTheLatest, StraySecret
 from shoal.store.replicas import repairs
@@ -48,8 +48,8 @@ VOIDS = """This can void two promises, for whatever was written {since}:
   Ends, once:     a request id may be forgotten, and its retry get a different answer.
   Credited once:  acknowledged credit may be lost.
 Volunteers' terms go back too, unless they were ended. You may need `shoal model publish` again.
-An identity from 0.1 that has moved since must run `shoal identity move` again.
-Every API key is suspended: it may have been revoked. Later bans hold if a coordinator still has them."""
+Every API key is suspended: it may have been revoked.
+Later bans, deletes and moves of identities hold if a coordinator's folder still has them."""
 REAL = "This restore is real: it replaces the cluster's store, wherever that is. To rehearse, give `--trial`."
 TRIAL = (
     "This is a trial. No coordinator's or worker's folder that has served the live cluster takes part in it."
@@ -98,7 +98,9 @@ def replace_member(config: Settings) -> None:
         click.echo(f"Dropped {host}.")
     for host in added:
         click.echo(f"Added {host}. Start it: it votes once it has caught up.")
-    if dropped or added:
+    if dropped and len(config.store_members) < repairs.ENOUGH_MEMBERS:
+        click.echo("Then give every coordinator the same `store_members`, and restart both members together.")
+    elif dropped or added:
         click.echo("Then give every coordinator the same `store_members`, and restart them one at a time.")
     else:
         click.echo("The members are those in `store_members` already.")
@@ -208,6 +210,7 @@ def set_aside(file: Path, config: Settings) -> None:
     """Verify the backup FILE, then move this stopped coordinator's store aside. Each member needs it."""
     backup.verify(file)
     _check_own(file, config)
+    _check_secret(file, config)
     _tell_of_lost_writes(file)
     _set_aside(config)
 
@@ -228,6 +231,17 @@ def _check_own(file: Path, config: Settings) -> None:
         raise BadInput(
             f"{file} is from before release 0.2.1, and of another store than this one, so it may be another "
             "cluster's. If it is the right one, move this store away, and restore it into an empty store"
+        )
+
+
+def _check_secret(file: Path, config: Settings) -> None:
+    """On a new disk, only the backup knows of a rotation."""
+    if config.secret_file.exists() and any(
+        backup.read(file, key) is not None for key in admin_keys.notes_against(in_use(config.secret_file))
+    ):
+        raise BadInput(
+            f"{file} shows that {config.secret_file} has been replaced: copy the latest `secret` here. "
+            "If every copy of that is lost, run `shoal rotate secret`: its request ids then get 409"
         )
 
 
@@ -276,6 +290,7 @@ def restore(file: Path, config: Settings, trial: bool, yes: bool) -> None:
     seen = mark.Witness(config.dir).read()
     if trial and seen and not seen.is_trial:
         raise BadInput(f"{config.dir} has served the live store: give the trial an empty `dir`")
+    _check_secret(file, config)
     _tell_of_lost_writes(file)
     click.echo(VOIDS.format(since="after the backup began"))
     click.echo(TRIAL if trial else REAL)
@@ -293,7 +308,9 @@ def restore(file: Path, config: Settings, trial: bool, yes: bool) -> None:
         return {}
 
     async def fill(store: Store) -> int:
-        return await backup.restore(store, file, seen, without_hosts, later, trial, ousted)
+        count = await backup.restore(store, file, seen, without_hosts, later, trial, ousted)
+        await endings.repeat(config.dir, store)
+        return count
 
     if is_embedded(config):
         _set_aside(config, fill)

@@ -9,9 +9,10 @@ import contextlib
 from shoal.config.secrets import Secrets, followed, key_digest, takes_unordered
 from shoal.config.settings import Settings
 from shoal.errors import BadInput
+from shoal.store import mark
 from shoal.store.base import Store, StoreAway
 
-PREFIX = "replaced-admin-key/"  # Before the key's digest.
+PREFIX = "replaced-admin-key/"  # Before the key's digest, or the trace of a whole secret.
 # Before 0.3.0 a rotation left no trace. Of its keys only the first to be seen counts, until a later rotation.
 LAST_UNORDERED, ALL_UNORDERED = "last-unordered", "all-unordered"
 LOOK_S = 1.0
@@ -32,7 +33,7 @@ async def is_replaced(store: Store, admin_key: str) -> bool:
 
 def notes_of(secrets: Secrets) -> set[tuple[str, str]]:
     """Each is a name and a value."""
-    notes = {(digest, "") for digest in secrets.replaced_keys}
+    notes = {(digest, "") for digest in (*secrets.replaced_keys, *secrets.traces[:-1])}
     if secrets.is_unordered:
         notes.add((LAST_UNORDERED, key_digest(secrets.admin_key)))
     elif secrets.retired_admins:
@@ -40,14 +41,24 @@ def notes_of(secrets: Secrets) -> set[tuple[str, str]]:
     return notes
 
 
+def notes_against(secrets: Secrets) -> list[str]:
+    """The keys of the notes that would show it to be outdated."""
+    return [PREFIX + key_digest(secrets.admin_key), PREFIX + secrets.traces[-1]]
+
+
 async def note_replaced_forever(store: Store, settings: Settings) -> None:
     """So that a key ends for good even if nobody uses the next one."""
     noted: set[tuple[str, str]] = set()
+    identity = ""
     while True:
         # Whoever next gives a key is told of a bad file. A store that is away must not hold up the next look.
         with contextlib.suppress(BadInput, StoreAway, TimeoutError):
-            new = notes_of(followed(settings)) - noted
+            notes = notes_of(followed(settings))
             async with asyncio.timeout(LOOK_S):
+                marked = await store.peek(mark.KEY) if notes else None
+                if marked and (found := mark.decode(marked.value).id) != identity:
+                    identity, noted = found, set()  # A restore or a forced start may have lost them.
+                new = notes - noted
                 await asyncio.gather(
                     *(store.put_if_absent(PREFIX + name, value.encode()) for name, value in new)
                 )

@@ -14,7 +14,7 @@ from shoal.store import election, forcing, mark, sqlite_file
 from shoal.store.base import Store
 from shoal.store.guard import Expectation, Guarded
 from shoal.store.mark import Witness
-from shoal.store.replicas import founding
+from shoal.store.replicas import founding, seat
 from shoal.store.replicas.mongod import MIN_FREE_BYTES
 from shoal.store.replicas.settings import MemberAddress, MemberSettings, TlsFiles
 from shoal.store.sqlite import SqliteStore
@@ -47,6 +47,7 @@ def open_guarded(settings: Settings, *, may_name: bool, process: str = "command"
         is_new=lambda: _is_new(settings),
         secret=lambda: secret_mark(settings),
         is_forced=lambda: bool(settings.count("store") and forcing.owed(settings.dir / MEMBER_FOLDER)),
+        is_put_back=lambda: bool(settings.count("store") and seat.is_put_back(settings.dir / MEMBER_FOLDER)),
         forced_start=lambda: forcing.named_by(store),
         tally=None if is_embedded(settings) else Tally(store, settings.dir, settings.name, process, BEATS),
         traces=lambda: in_use(settings.secret_file).traces if settings.store_uri else (),

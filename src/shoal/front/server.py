@@ -78,6 +78,7 @@ class Front:
         accounts = Accounts(store, role.settings.api_keys, role.secret("api keys"), lambda: role.bans)
         self._records = Records(store, self._gather)
         self._usage = Usage(store, role.name, role.settings.dir)
+        self._usage.adopt(role.index, role.settings.count("front"))
         prompts = Prompts(role.library, engines)
         role.load_versions(prompts.load)
         quotas = Quotas(self._usage.add, role.counts)
@@ -94,7 +95,7 @@ class Front:
         self._jobs = Jobs(role, store, accounts, self._gossip, requester, self._obstacle)
         self._completions.accept_job = self._jobs.responses.accept
         credits = Credits(store, lambda: role.bans)
-        self._attestations = Attestations(store, credits, role.secret("cluster id"))
+        self._attestations = Attestations(store, credits, role.secret("cluster id"), role.settings.dir)
 
         self._accounts = accounts
         self._port = PublicPort(Forwarding(role.settings.trusted_proxies, None), self._has_key)
@@ -245,6 +246,7 @@ class Front:
                 await asyncio.gather(
                     self._answers.finish_saving(LAST_WRITES_S), self._checkpoints.write(), self._usage.write()
                 )
+        await self._usage.save()
         self._engines.close()
         await self._store.close()
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 from collections.abc import Collection
 
@@ -12,13 +13,14 @@ from shoal.cluster.state import KEYS_ENDED_KEY, TERMS_KEY
 from shoal.cluster.stores import is_embedded, secret_mark
 from shoal.config.settings import Settings
 from shoal.durable import write_whole
-from shoal.store import cadence, election, mark
+from shoal.store import cadence, election, endings, mark
 from shoal.store.base import Record, Store, StoreAway, update, upsert
 from shoal.store.mark import Mark, Witness
 
 log = logging.getLogger(__name__)
 
 BEAT_S = 0.5
+BEATS_BETWEEN_SWEEPS = 7200
 MOST_BEATS_PER_S = 10  # Of all coordinators together, which contend for one record.
 
 
@@ -71,6 +73,8 @@ class MarkSync:
 
     async def _greet(self, found: Mark, saved_bans: bytes) -> None:
         async with self._turn:
+            if found.begun:
+                await endings.repeat(self._settings.dir, self._store)
             if found.begun and saved_bans:
                 kept = bans.read_bans(saved_bans)
                 await upsert(
@@ -104,7 +108,9 @@ class MarkSync:
 
     async def run(self) -> None:
         try:
-            while True:
+            for count in itertools.count(1):
+                if not count % BEATS_BETWEEN_SWEEPS:
+                    await asyncio.to_thread(endings.forget_spent, self._settings.dir)
                 with contextlib.suppress(StoreAway):
                     await self.beat()
                 await self._rest()

@@ -5,6 +5,7 @@ import contextlib
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from shoal.store.mark import RESTORING, Mark, Witness
 from shoal.store.tally import Tally
 
 TRUSTED_S = 1.0  # Less than it takes to put another store in the place of a running one.
+DELETED_BY_USERS = "jobs/head/"
 FORCE = "`shoal store force-start` goes on without what it lacks"
 LACKS_SECRET = (
     "the store has been served under a secret that this coordinator lacks. "
@@ -77,9 +79,9 @@ class Guarded:
         return await self._call(lambda: self._store.scan(prefix, after, limit))
 
     async def delete(self, key: str) -> None:
-        await self._call(
-            lambda: self._store.delete(key)
-        )  # Only what is spent is deleted, so none is counted.
+        """All other deletes are of what is spent, so they need no count."""
+        call = partial(self._store.delete, key)
+        await (self._write(key, call) if key.startswith(DELETED_BY_USERS) else self._call(call))
 
     async def close(self) -> None:
         if self._checking:

@@ -75,3 +75,25 @@ async def test_a_draining_front_goes_on_writing_use_and_checkpoints(rig: Rig):
             reader, store = Usage(rig.store, "reader", rig.folder), rig.store.real
             while await reader.read_all() != used or not await store.scan(checkpoints.PREFIX):
                 await asyncio.sleep(0.01)
+
+
+async def test_an_old_copy_of_a_fronts_file_adds_nothing_again(tmp_path):
+    front, file = Usage(store := MemoryStore(), "c0/front-0", tmp_path), tmp_path / "front-0.usage"
+    front.add("ada", requests=1)
+    while not file.exists():
+        await front.save()
+    old = file.read_bytes()
+    await front.write()
+    front.add("ada", requests=1)
+    await front.write()
+    file.write_bytes(old)
+    assert (await Usage(store, "c0/front-0", tmp_path).read_all())["ada"]["requests"] == 2
+
+
+async def test_the_use_of_a_front_that_no_longer_runs_is_added_once(tmp_path):
+    store = MemoryStore()
+    (tmp_path / "front-3.usage").write_text('{"ada": [[7, 1, 10]]}')
+    for index in 0, 1, 1:
+        (front := Usage(store, f"c0/front-{index}", tmp_path)).adopt(index, 2)
+        await front.write()
+    assert await front.read_all() == {"ada": {"requests": 1, "tokens": 10}}

@@ -7,6 +7,7 @@ They give any other key 409. GET gives 404 while no key holds the id.
 
 import re
 import time
+from pathlib import Path
 
 from aiohttp import web
 
@@ -16,6 +17,7 @@ from shoal.front.accounts.credits import Credits
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response, read_body
 from shoal.ledger import attestations
+from shoal.store import endings
 from shoal.store.base import Store
 from shoal.wire.credentials import id_of_secret, seal_attestation
 
@@ -26,7 +28,11 @@ UNEARNED_AT_ONCE, UNEARNED_PER_S = 64, 1 / 60
 
 
 class Attestations:
-    def __init__(self, store: Store, credits: Credits, cluster_secret: bytes) -> None:
+    def __init__(
+        self, store: Store, credits: Credits, cluster_secret: bytes, folder: Path | None = None
+    ) -> None:
+        """Moves are noted in `folder`."""
+        self._folder = folder
         self._store, self._credits, self._cluster_secret = store, credits, cluster_secret
         self._unearned = Allowance(UNEARNED_AT_ONCE, UNEARNED_PER_S, time.monotonic())
 
@@ -47,15 +53,21 @@ class Attestations:
         if not re.fullmatch(b"[0-9a-f]{64}", secret) or id_of_secret(secret) != device:
             raise BadInput("this is not the id's secret")
         if holder := await attestations.key_of(self._store, device):
-            return self._attestation(request, holder)
+            return await self._confirm(request, device, holder)
         if not await self._has_earned(device, request):
             if not self._unearned.spend(1, time.monotonic()):
                 message = "This id has no credit here, and many such are being moved. Try again in a minute."
                 raise ApiError(429, "overloaded", message, retry_after_s=60)
             await attestations.note_unearned(self._store, device, time.time())
-        return self._attestation(
-            request, await attestations.bind(self._store, device, request.match_info["key"])
-        )
+        holder = await attestations.bind(self._store, device, request.match_info["key"])
+        return await self._confirm(request, device, holder)
+
+    async def _confirm(self, request: web.Request, device: str, holder: str) -> web.Response:
+        """After a restore, whoever has the old secret could otherwise take the id's credit."""
+        response = self._attestation(request, holder)
+        if self._folder and await self._has_earned(device, request):
+            await endings.note(self._folder, endings.Taken(attestations.PREFIX + device, holder.encode()))
+        return response
 
     async def _has_earned(self, device: str, request: web.Request | None = None) -> bool:
         return (await self._credits.of(device, request)).total > 0

@@ -179,6 +179,8 @@ class Accounts:
             if record:
                 await upsert(self._store, KEYS_ENDED_KEY, later_time)
         await upsert(self._store, shares.KEY, lambda _: msgspec.json.encode(terms) if terms else b"")
+        if not terms:  # The next terms may be set in another store, which knows nothing of these.
+            await upsert(self._store, KEYS_ENDED_KEY, later_time)
         self._terms.clear()
         self._by_key.clear()
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-import secrets
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -17,6 +17,8 @@ PREFIX = "usage/"
 WRITE_EVERY_S = 10.0
 SAVE_PAUSE_S = 0.1  # Between writes to the disk, so a kill loses at most about this much.
 WRITES_AT_ONCE = 16
+LAST_SAVE_S = 2.0
+FIRST_ORDERED = 1 << 52  # Before 0.3.1, batches had random numbers below this.
 UNUSED = {"requests": 0, "tokens": 0}
 
 
@@ -33,13 +35,25 @@ class Usage:
         self._batches: dict[str, list[_Batch]] = {}  # By account, oldest first, until known to be added.
         self._open: dict[str, _Batch] = {}  # The last of those, if no write has had it yet.
         self._writing, self._has_changed = asyncio.Lock(), asyncio.Event()
+        self._adopted: list[Usage] = []
         self._disk = ThreadPoolExecutor(1)  # Its own, since the disk may hang.
         with contextlib.suppress(OSError, msgspec.DecodeError):
             self._batches = msgspec.json.decode(self._path.read_bytes(), type=dict[str, list[_Batch]])
+        self._inherited = {batch.number for batches in self._batches.values() for batch in batches}
+        self._number = max([FIRST_ORDERED, *self._inherited])
+
+    def adopt(self, index: int, count: int) -> None:
+        """Takes on this front's share of the files of fronts that the coordinator no longer runs."""
+        family = self._mark.removeprefix("batch of ").rpartition("-")[0]
+        for path in self._path.parent.glob("front-*.usage"):
+            other = path.stem.removeprefix("front-")
+            if other.isdecimal() and int(other) >= count and int(other) % count == index:
+                self._adopted.append(Usage(self._store, f"{family}-{other}", path.parent))
 
     def add(self, account: str, requests: int = 0, tokens: int = 0) -> None:
         if (batch := self._open.get(account)) is None:
-            batch = self._open[account] = _Batch(secrets.randbits(52))
+            self._number = max(self._number + 1, time.time_ns())
+            batch = self._open[account] = _Batch(self._number)
             self._batches.setdefault(account, []).append(batch)
         batch.requests += requests
         batch.tokens += tokens
@@ -66,6 +80,16 @@ class Usage:
         async with self._writing:
             accounts = iter(list(self._batches))
             await asyncio.gather(*(write_each(accounts) for _ in range(WRITES_AT_ONCE)))
+            for other in self._adopted:
+                await other.write()
+                await other.save()
+            self._adopted = [other for other in self._adopted if other._batches]
+
+    async def save(self) -> None:
+        """After the last write, so that the file holds just what the store lacks."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(LAST_SAVE_S):
+                await self._save_on_thread()
 
     async def _write_batches(self, account: str) -> None:
         self._open.pop(account, None)
@@ -82,6 +106,11 @@ class Usage:
         new = (
             batches[numbers.index(stored[self._mark]) + 1 :] if stored.get(self._mark) in numbers else batches
         )
+        # An old file may hold batches from before that one. New ones count whatever the clock has done.
+        added = range(FIRST_ORDERED, stored.get(self._mark, 0))
+        new = [batch for batch in new if not (batch.number in self._inherited and batch.number in added)]
+        if not new:
+            return value
         stored["requests"] += sum(batch.requests for batch in new)
         stored["tokens"] += sum(batch.tokens for batch in new)
         return msgspec.json.encode(stored | {self._mark: numbers[-1]})
@@ -90,8 +119,11 @@ class Usage:
         while True:
             await self._has_changed.wait()
             self._has_changed.clear()
-            await asyncio.wrap_future(self._disk.submit(self._save, msgspec.json.encode(self._batches)))
+            await self._save_on_thread()
             await asyncio.sleep(SAVE_PAUSE_S)
+
+    async def _save_on_thread(self) -> None:
+        await asyncio.wrap_future(self._disk.submit(self._save, msgspec.json.encode(self._batches)))
 
     def _save(self, data: bytes) -> None:
         try:

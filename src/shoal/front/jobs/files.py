@@ -258,7 +258,7 @@ class Files:
             return replace(batch, results={k: v for k, v in batch.results.items() if v != file.content})
 
         if file.purpose == "batch":
-            await self._storage.delete(file.name)
+            await self._storage.delete_for_good(file.name)
         else:
             await self._storage.change(BatchJob, file.name, without_it)
         await self._storage.delete_parts(file.name, file.content)

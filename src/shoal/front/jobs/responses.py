@@ -95,7 +95,7 @@ class Responses:
 
     async def delete(self, request: web.Request, account: Account) -> web.StreamResponse:
         async def remove() -> None:
-            await self._storage.delete(job.name)
+            await self._storage.delete_for_good(job.name)
             await self._runner.retire(job.name)
 
         job = await self._find(request, account)

@@ -40,7 +40,7 @@ class Jobs:
         obstacle: Callable[[], str | None],
     ) -> None:
         self._accounts, self._requester = accounts, requester
-        self.storage = storage = Storage(store, role.secrets.derive_all("jobs"))
+        self.storage = storage = Storage(store, role.secrets.derive_all("jobs"), role.settings.dir)
         self.runner = runner = Runner(role.name, storage, gossip.tell_of_jobs, obstacle)
         gossip.on_jobs = runner.hear
         room = Room(storage)

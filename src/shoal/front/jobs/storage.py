@@ -11,6 +11,7 @@ import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 from functools import partial
+from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
@@ -22,6 +23,7 @@ from shoal.front.errors import ApiError
 from shoal.front.ids.records import patiently
 from shoal.front.ids.sealing import Seal
 from shoal.front.jobs.records import Content, Envelope, Head, Kind, Name, Ticket
+from shoal.store import endings
 from shoal.store.base import Store, scan_all, update
 
 TICKETS, HEADS, PARTS = "jobs/active/", "jobs/head/", "jobs/part/"
@@ -60,9 +62,9 @@ def _part_key(name: Name, part: str) -> str:
 
 
 class Storage:
-    def __init__(self, store: Store, secrets: list[bytes]) -> None:
-        """The first of `secrets` seals. The others are from before rotations."""
-        self._store = store
+    def __init__(self, store: Store, secrets: list[bytes], folder: Path | None = None) -> None:
+        """The first of `secrets` seals, and the others are retired. It notes deletes in `folder`."""
+        self._store, self._folder = store, folder
         self._seals = [Seal(hashlib.sha512(secret).digest()) for secret in secrets]
 
     async def create(self, head: H, ticket: Ticket | None = None) -> H:
@@ -104,6 +106,14 @@ class Storage:
             return None
 
         return await patiently(swap)
+
+    async def delete_for_good(self, name: Name) -> None:
+        """At its owner's word, which no restore may undo."""
+        if self._folder:
+            parts = _part_key(name, "").removesuffix(f"/{name.key}")
+            deleted = endings.Deleted(HEADS + name.key, name.nonce.encode(), parts)
+            await endings.note(self._folder, deleted, name.expires_s)
+        await self.delete(name)
 
     async def delete(self, name: Name) -> None:
         record = await self._store.get(HEADS + name.key)

@@ -1,0 +1,76 @@
+"""What a user has ended stays ended: the front notes it in its folder before it confirms that.
+
+A store that is restored or forced gets these changes again, from each folder that meets it.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import time
+from pathlib import Path
+
+import msgspec
+
+from shoal.durable import write_private
+from shoal.store import summed
+from shoal.store.base import Store, StoreAway, scan_large
+
+FOLDER = "endings"
+FOR_GOOD = 10**12 - 1
+SPARE_S = 30 * 86_400  # A note outlives its use by this, so that a clock that is ahead drops none.
+
+
+class Deleted(msgspec.Struct, frozen=True, tag=True):
+    key: str
+    holding: bytes  # Tells the record from a later one under that key.
+    dependants: str  # The prefix of the records that go with it.
+
+    async def repeat(self, store: Store) -> None:
+        if (record := await store.get(self.key)) and self.holding in record.value:
+            await store.delete(self.key)
+        async for key, _ in scan_large(store, self.dependants):
+            await store.delete(key)
+
+
+class Taken(msgspec.Struct, frozen=True, tag=True):
+    """A record that its first writer keeps."""
+
+    key: str
+    value: bytes
+
+    async def repeat(self, store: Store) -> None:
+        await store.put_if_absent(self.key, self.value)
+
+
+async def note(folder: Path, ending: Deleted | Taken, until_s: int = FOR_GOOD) -> None:
+    value = msgspec.msgpack.encode(ending)
+    path = folder / FOLDER / f"{until_s:012d}-{hashlib.sha256(value).hexdigest()[:32]}"
+    try:
+        if not path.exists():
+            await asyncio.to_thread(write_private, path, summed.with_sum(value))
+    except OSError as error:
+        raise StoreAway(f"this coordinator cannot save that: {error.strerror}") from None
+
+
+async def repeat(folder: Path, store: Store) -> None:
+    async def repeat_each() -> None:
+        for ending in noted:
+            await ending.repeat(store)
+
+    noted = iter(await asyncio.to_thread(_read, folder))
+    await asyncio.gather(*(repeat_each() for _ in range(16)))
+
+
+def forget_spent(folder: Path) -> None:
+    for path in (folder / FOLDER).glob("*"):
+        if path.name < f"{int(time.time()) - SPARE_S:012d}":
+            with contextlib.suppress(OSError):
+                path.unlink()
+
+
+def _read(folder: Path) -> list[Deleted | Taken]:
+    noted = []
+    for path in (folder / FOLDER).glob("*"):
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            noted.append(msgspec.msgpack.decode(summed.checked(path.read_bytes()), type=Deleted | Taken))
+    return noted
