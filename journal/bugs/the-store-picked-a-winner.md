@@ -21,6 +21,8 @@ Looking for the same mistake showed that a member deleted its earlier `set-aside
 In `tests/store/`, `test_undoing.py` kills an SQLite restore after each commit and rename, and then both undoes and repeats it. `test_growth.py` brings another store's disk to real members.
 `test_histories.py` draws orders of hosts, restores and trials, with real folders but stores in memory. See also `test_trials.py`, `test_trial_devices.py`, `test_backed_up_jobs.py` and `test_replacing.py`.
 
+An older check, of a backup made after half a restore, watched the WAL in the store's place to time its interruption. Its copy watches the draft's, and has had no second reader yet.
+
 ## Wrong turns
 
 Our first try read the present store's mark with SQLite's `immutable=1`, which creates a missing file. That empty file made a resumed move take the half-moved store for another one. An existing test caught it.
