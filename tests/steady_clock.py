@@ -1,7 +1,7 @@
 """Clocks that stand still while this process is stopped, starved or collecting garbage.
 
-A test whose parties all run in one process can then set a short deadline, and no pause uses it up. All that
-the code itself spends still counts: sleeping, blocking and computing.
+A test whose parties all run in one process can then set a short deadline, and no pause uses it up.
+Sleeping and computing still count, and so does blocking that lets other threads run.
 """
 
 import contextlib

@@ -6,3 +6,5 @@ Start saved the tab's whole form, which had been filled once, when the page open
 So a choice also outlasts a reload before any Start.
 
 `test_a_tab_changes_only_the_choices_that_were_changed_in_it` and `test_a_choice_outlasts_a_reload_before_any_start` failed before.
+
+An independent test of that fix (model-run) found a bug that it had caused. After Back, the browser put an old choice into the form, while Start used the saved one. The form now turns that off, and is filled whenever the page is shown.

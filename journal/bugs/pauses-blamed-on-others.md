@@ -24,3 +24,6 @@ Both now follow the steady clock.
 
 That run's other failure was `test_a_silent_origin_is_waited_for_once_and_not_for_each_slice`. By reading, the scripted dispatcher shares the test's process, so a pause of about 2 s makes the tab dial again, rightly, while the test listens to the old connection.
 Any test of the join page could meet that, and it is not mended. The usual source of such pauses is gone: a test process now freezes its heap once the tests are collected.
+
+A second reader (model-run) found the steady clock slightly laxer: it also hides the product's own collections, and `time.time_ns` stays real. It noted two costs of the fixes, by reading.
+A leader whose rounds take a second waits 30 s for a dead dispatcher. And on a link so slow that one read takes over 0.1 s, a download yields less to calls.

@@ -13,3 +13,6 @@ Two more finds were mended with it:
 - Every reply ended by flashing "Still Server-Timing", because that comment was read as a wait.
 
 Five tests in `tests/browser/test_chat.py` failed before, from `test_markup_that_could_be_plain_text_is_shown_as_written` on.
+
+An independent test of that fix (model-run) found that Granite's Python, written without a fence, lost its indentation. Our test compared words, and could not see that. It also lost marks in `f(**kw): x**.5`, a masked `**34` and a row of tildes.
+Spaces are now kept, and so are those marks. So bold that begins with a digit shows its asterisks. `test_code_outside_a_fence_keeps_its_indentation` and three more plain texts failed before.

@@ -319,6 +319,9 @@ PLAIN_TEXTS = [
     "1990. a\n2005. b\n007) c",
     "12\n+ 3\n- 5\n---\nx\n=",
     "> 5\n>>> 1",
+    "def f(x, **kw): return x**.5",
+    "Card **34, PIN 12**.",
+    "Title\n~~~~~\ntext",
     "# of items: 3\n\n***",
 ]
 
@@ -330,6 +333,13 @@ async def test_markup_that_could_be_plain_text_is_shown_as_written(fronts, page)
         await ends_with(page, "digest")
         shown.append((await page.locator(".answer").last.inner_text()).replace("Copy code", "").split())
     assert shown == [written.split() for written in PLAIN_TEXTS]
+
+
+async def test_code_outside_a_fence_keeps_its_indentation(fronts, page):
+    written = "def f(x):\n    if x:\n        x  =  1\n\n    return x"
+    await fronts.say(page, "hello", reply(text(written)))
+    await ends_with(page, "digest")
+    assert set(written.split("\n")) <= {"", *(await page.inner_text(".answer")).split("\n")}
 
 
 async def test_markup_hides_no_words(fronts, page):

@@ -533,3 +533,13 @@ async def test_a_long_name_does_not_widen_the_page(phone, script):
     page = await join(phone, script.url)
     await shows(page, "#labels", "WWW")
     assert await page.evaluate("() => document.documentElement.scrollWidth") <= 390
+
+
+async def test_going_back_to_the_page_shows_the_choices_that_it_would_use(phone, script):
+    first, second = await open_page(phone, script), await open_page(phone, script)
+    await first.get_by_text("5 GB", exact=True).tap()
+    await first.goto(f"{script.url}/web/logo.svg")
+    await second.get_by_text("No cap", exact=True).tap()
+    await first.go_back()
+    await first.wait_for_selector("#start:enabled")
+    assert await first.input_value("[name=cap]:checked") == "Infinity"

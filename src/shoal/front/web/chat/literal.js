@@ -1,16 +1,16 @@
 // A plugin that keeps Markdown from changing what a reply says. What could be plain text stays as it was written.
 
-// Each of these takes characters out of ordinary text, such as C:\.ssh, &amp; or > 5.
-const LOSSY_RULES = ["escape", "entity", "strikethrough", "autolink", "reference", "blockquote", "lheading", "hr"];
+// Each of these takes characters out of ordinary text, such as C:\.ssh, &amp;, > 5 or an indent.
+const LOSSY_RULES = ["escape", "newline", "entity", "strikethrough", "autolink", "reference", "blockquote", "lheading", "hr"];
 
 /** Only two asterisks around whole words are emphasis. Any other run of marks is taken as text. */
 function plainMarks(state, silent) {
   const { src, pos } = state;
   if (!"*_".includes(src[pos])) return false;
   const { length } = state.scanDelims(pos, true);
-  const [before, after] = [src[pos - 1] ?? " ", src[pos + length] ?? " "];
-  const opens = /\s/.test(before) && /[^\s/.]/.test(after);
-  const closes = /[^\s/]/.test(before) && /[\s.,:;!?)"'。，：]/.test(after) && state.delimiters.length > 0;
+  const [before, after] = [src[pos - 1] ?? " ", src.slice(pos + length, pos + length + 4)];
+  const opens = /\s/.test(before) && /^[^\s/.\d]/.test(after);
+  const closes = /[^\s/]/.test(before) && /^([.,:;!?)"']*(\s|$)|[。，：])/.test(after) && state.delimiters.length > 0;
   if (src[pos] === "*" && length === 2 && (opens || closes)) return false;
   if (!silent) state.pending += src.slice(pos, pos + length);
   state.pos += length;
@@ -32,6 +32,10 @@ function plainBlocks({ src, tokens, Token }) {
       const title = tokens[at + 1];
       const last = title.content && (lines[map[0]].match(/\s#+\s*$/)?.[0] ?? "");
       title.content = `${markup === "#" || !title.content ? `${markup} ` : ""}${title.content}${last}`;
+    } else if (type === "code_block" || markup.startsWith("~")) {
+      Object.assign(tokens[at], { info: "", content: lines.slice(...map).join("\n") });
+    } else if (type === "paragraph_open" && !tokens[at].level) {
+      tokens[at + 1].content = lines.slice(...map).join("\n");
     } else if (type === "table_open" && !isWholeTable(lines.slice(...map))) {
       const size = tokens.slice(at).findIndex((token) => token.type === "table_close") + 1;
       tokens.splice(at, size, Object.assign(new Token("code_block", "code", 0), { content: lines.slice(...map).join("\n") }));
@@ -46,6 +50,7 @@ export function literal(markdown) {
   markdown.normalizeLinkText = (url) => url;
   markdown.inline.ruler.before("emphasis", "plain_marks", plainMarks);
   markdown.core.ruler.after("block", "plain_blocks", plainBlocks);
+  rules.text = (tokens, at) => `<span class="spaced">${escapeHtml(tokens[at].content)}</span>`;
   // A browser would number the items itself, and hang the numbers in a margin that may be too narrow.
   rules.list_item_open = (tokens, at) => `<li><span>${tokens[at].info}${tokens[at].markup} </span><div>`;
   rules.list_item_close = () => "</div></li>";

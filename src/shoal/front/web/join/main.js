@@ -186,6 +186,7 @@ async function obstacle() {
 
 async function open() {
   showChoices();
+  addEventListener("pageshow", () => showChoices());
   form.onchange = ({ target }) => takeChoices(target.name);
   addEventListener("storage", ({ key }) => key === "shoal.choices" && showChoices());
   byId("mobile").hidden = !seesMobileData();
