@@ -73,7 +73,7 @@ def test_a_layer_that_only_shirkers_hold_is_not_covered(rig, late_s):
         rig.run(1)
         assert asker.health is None
         assert all(as_the_market_sees(rig, device).slow for device in shirkers)
-    assert asker.stuck
+    assert bool(asker.stuck) == (not late_s), "a slice is called missing only if its holders never answer"
     assert bool(asker.checked_at) == bool(late_s), "late answers are better than none"
     rig.device(delay_s=0.01)
     rig.run(8)

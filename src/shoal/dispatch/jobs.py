@@ -130,18 +130,21 @@ class Jobs:
                 client.flush()
 
     def tell_stuck(self, now: float) -> None:
-        """Also tells when a slice that was named is held again."""
+        """Also tells when a slice that was named is held again. A slow holder that answers is a holder."""
         rows, self.has_stuck = self._tables.rows, False
         for client in self.clients.values():
             for job in client.jobs.values():
                 if job.arrived_at > now - self._rules.least_patience_s:
                     break
                 ranking = job.pool.ranking
-                if ranking.lacks_holders if job.lacks is None else not ranking.uncovered[job.lacks]:
+                if job.lacks is None and not ranking.lacks_holders:
+                    continue
+                unheld = ranking.worked_at < max(job.arrived_at, now - self._rules.slow_holder_s)
+                if unheld.any() if job.lacks is None else not unheld[job.lacks]:
                     span = slice(job.head, job.head + job.count)
                     lacking = (rows.unsummed[span] | rows.unproved[span]) & rows.unchecked[span]
                     slices = rows.slices[span][each_pick(lacking, rows.width)]
-                    if len(uncovered := slices[ranking.uncovered[slices]]):
+                    if len(uncovered := slices[unheld[slices]]):
                         job.lacks = int(uncovered.min())
                         client.send(Stuck(job.id, job.pool.layer.slices[job.lacks].name))
                     elif job.lacks is not None:

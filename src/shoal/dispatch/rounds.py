@@ -135,9 +135,25 @@ class Rounds:
         if device.state not in TAKING_CALLS:
             silent_s = now - max(device.state_since, self._patience.stalled_until)
             if device.ping is None:  # One that is doubted waits for this, and so gets few calls to miss.
-                device.on(Event.BACK, now)
+                self._results.resume(device, now)
+                self._ask_if_lost(device, now)
             elif silent_s > rules.most_patience_s and (is_unheard or not lags):
                 device.on(Event.LOST, now)
+
+    def _ask_if_lost(self, device: ConnectedDevice, now: float) -> None:
+        """A probe queues behind calls that are being computed, and overtakes those that were dropped."""
+        if (call := self._results.stuck_at(device)) and self._lease_manager.holders[device]:
+            called_at = self._seats.called_at.item(device.seat)
+            if now - called_at > max(self._patience.seconds, called_at - self._results.sent_at(call)):
+                if self._patience.is_over(
+                    called_at, 0.0, now
+                ):  # Or one that only pongs would go on counting.
+                    device.conduct.on_missed(call.wants, called_at, now)
+                self._probe(device, now)
+
+    def _probe(self, device: ConnectedDevice, now: float) -> None:
+        holder = next(iter(self._lease_manager.holders[device].values()))
+        self._lease_manager.probe(holder, sorted(holder.slices)[: holder.pool.layer.max_pieces], now)
 
     def _is_watched(self, device: ConnectedDevice, quiet_s: float, now: float) -> bool:
         """Whether the market should hear of its loss before its heartbeat is missed."""
@@ -173,6 +189,5 @@ class Rounds:
             return False
         if idle_s > self._rules.least_patience_s:
             device.pace.probes_left -= 1
-            holder = next(iter(holders.values()))
-            self._lease_manager.probe(holder, sorted(holder.slices)[: holder.pool.layer.max_pieces], now)
+            self._probe(device, now)
         return True

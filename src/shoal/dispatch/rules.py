@@ -110,6 +110,7 @@ class Rules:
     patience_units: float = 16.0
     least_patience_s: float = 0.5
     most_patience_s: float = 2.0
+    slow_holder_s: float = 10.0  # For so long after a sign of work, its slices are not called missing.
     most_misses: float = 3.0
     miss_decay: float = 0.75  # For each call that is answered in time.
     mending_share: float = 0.75  # A trial that takes less of its prediction is followed by another at once.

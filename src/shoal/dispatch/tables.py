@@ -130,6 +130,7 @@ class Seats(Table):
     handicap_s: Floats = column(float)
     counts: Flags = column(bool, True)
     heard_at: Floats = column(float)
+    worked_at: Floats = column(float, -inf)  # Its last late answer, or its last pong while it counted.
     restless: Flags = column(bool)  # The next round must look at it.
 
 

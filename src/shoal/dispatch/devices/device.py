@@ -94,6 +94,8 @@ class ConnectedDevice:
             handicap_s = 0.0 if state is State.SERVING else self._rules.most_patience_s
             self._seats.handicap_s[self.seat] = handicap_s if state in TAKING_CALLS else inf
             self._seats.counts[self.seat] = state in COUNTING
+            if state is State.ABSENT:
+                self._seats.worked_at[self.seat] = -inf
             self.needs_a_visit()
         if event is Event.SILENT:  # A pong will show if it was only one call.
             self.send_ping(now)
@@ -101,7 +103,7 @@ class ConnectedDevice:
             self.grade(now)
 
     def grade(self, now: float) -> None:
-        is_slow = self.pace.measured and self.pace.unit_s > self._patience.seconds
+        is_slow = self.pace.measured and self.pace.row_s > self._patience.seconds
         self.on(
             Event.FIT if self.conduct.is_fit(self.state in COUNTING) and not is_slow else Event.UNFIT, now
         )

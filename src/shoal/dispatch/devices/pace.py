@@ -42,6 +42,12 @@ class Pace:
         return seats.trip_s.item(seat) + seats.proof_s.item(seat) + seats.expert_s.item(seat)
 
     @property
+    def row_s(self) -> float:
+        """Its unit, with a sum in place of the proof if that takes longer."""
+        seats, seat = self._seats, self._seat
+        return self.unit_s + max(seats.sum_s.item(seat) - seats.proof_s.item(seat), 0.0)
+
+    @property
     def speed(self) -> Speed:
         seats, seat = self._seats, self._seat
         busy_s = seats.sum_s.item(seat), seats.proof_s.item(seat) + seats.expert_s.item(seat)

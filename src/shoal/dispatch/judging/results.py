@@ -98,15 +98,28 @@ class Results:
 
     def on_pong(self, device: ConnectedDevice, pinged_at: float, now: float) -> None:
         """It is there, so it has missed whatever was overdue when it was pinged."""
+        if device.state in COUNTING:
+            self._tables.seats.worked_at[device.seat] = now
         for call in list(device.owed.values()):
-            if call.overdue and self._patience.stalled_until < self._sent_at(call) < pinged_at:
+            if call.overdue and self._patience.stalled_until < self.sent_at(call) < pinged_at:
                 self._on_missed(call, now)
         is_late = self._patience.is_over(pinged_at, 0.0, now) and not device.shelf.loading
         device.conduct.pong_s = now - pinged_at if is_late else 0.0
         if device.state is not State.SUSPENDED or not device.conduct.misses:  # Or it waits for its round.
-            device.on(Event.BACK, now)
+            self.resume(device, now)
         if is_late:  # If it only stalled, the next pong clears it.
             device.send_ping(now)
+
+    def resume(self, device: ConnectedDevice, now: float) -> None:
+        """It answers pings. So does one that is still computing, and it would be given what it owes."""
+        if device.state is State.ABSENT or self.stuck_at(device) is None:
+            device.on(Event.BACK, now)
+
+    def stuck_at(self, device: ConnectedDevice) -> Call | None:
+        """Its oldest overdue call. One that a later call has overtaken is taken for lost."""
+        answered, numbers = self._tables.seats.answered[device.seat], self._tables.calls.number
+        late = (call for call in device.owed.values() if call.overdue and numbers[call.slot] > answered)
+        return next(late, None)
 
     def on_path_pong(self, device: ConnectedDevice, took_s: float) -> None:
         self._caller.lag.on_path_pong(device.seat, took_s - self._tables.seats.quickest_s.item(device.seat))
@@ -125,7 +138,7 @@ class Results:
         for call in list(device.owed.values()):
             if not device.connected:
                 self._withdraw(call, now)
-            elif self._sent_at(call) < now - self._rules.call_timeout_s:
+            elif self.sent_at(call) < now - self._rules.call_timeout_s:
                 self._withdraw(call, now)
                 self._credit.give_up(device, call.id)
             elif not device.leases.honours(call.holder.lease_ids, now):
@@ -141,29 +154,32 @@ class Results:
         calls.misleads[slot] = call.purpose is PROBE or (call.overdue and not is_newest)
         if call.purpose is PROBE:
             device.pace.on_probe(took_s, calls.pieces.item(slot), holder.pool.layer.proofs_a_sum)
+            if device.state not in TAKING_CALLS:
+                self.resume(device, now)
             return
+        self._tables.seats.worked_at[device.seat] = now
         if self._is_missed(call, now):
             self._on_missed(call, now)
         else:
             device.conduct.on_served(call.wants)
-        if is_newest and call.overdue:
-            device.on(Event.BACK, now)
-        elif device.state not in COUNTING:
+        if is_newest and (call.overdue or device.state is State.STOPPED):
+            self.resume(device, now)
+        if device.state not in COUNTING:
             device.grade(now)
         if call.purpose is TRIAL and (policy := self._planner.policy_of(holder.pool)):
             was_quick = took_s < calls.expected_s[slot] * self._rules.mending_share
             if was_quick or (device.state in IN_DOUBT and device.conduct.misses and not call.overdue):
                 policy.trials.press(holder)
 
-    def _sent_at(self, call: Call) -> float:
+    def sent_at(self, call: Call) -> float:
         return self._tables.calls.sent_at.item(call.slot)
 
     def _is_missed(self, call: Call, now: float) -> bool:
         expected_s = self._tables.calls.expected_s.item(call.slot)
-        return call.overdue and self._patience.is_over(self._sent_at(call), expected_s, now)
+        return call.overdue and self._patience.is_over(self.sent_at(call), expected_s, now)
 
     def _on_missed(self, call: Call, now: float) -> None:
-        call.holder.device.conduct.on_missed(call.wants, self._sent_at(call), now)
+        call.holder.device.conduct.on_missed(call.wants, self.sent_at(call), now)
         call.holder.device.grade(now)
 
     def _withdraw(self, call: Call, now: float) -> None:

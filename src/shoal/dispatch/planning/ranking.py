@@ -58,6 +58,12 @@ class Ranking:
         holders = self.holds.compress(self._ready, 0).sum(0)
         return frozenset(np.flatnonzero(holders > ENOUGH_HOLDERS).tolist())
 
+    @cached_property
+    def worked_at(self) -> Floats:
+        """For each slice, when a holder last gave a sign of work. It is infinite if one serves."""
+        worked_at = np.where(self._ready, inf, self._table.worked_at[self.seats])
+        return np.asarray(np.where(self.holds, worked_at[:, None], -inf).max(0, initial=-inf))
+
     def slices_without(self, holders: Flags) -> Flags:
         return np.asarray(~self.holds.compress(holders, 0).any(0))
 
