@@ -17,3 +17,8 @@ def test_a_baseline_serves_with_and_without_a_holder_of_the_whole_layer(policy):
     rig.finish(rig.chat(range(6, 46), seed=2))
     whole.wake()
     rig.settle()
+
+
+@pytest.mark.parametrize("policy", [RandomPolicy, WholeProofPolicy])
+def test_each_public_method_of_a_baseline_overrides_one_that_dispatch_calls(policy):
+    assert {name for name in vars(policy) if not name.startswith("_")} <= set(dir(policy.__base__))

@@ -21,7 +21,7 @@ UNHEDGED = Rules(least_slack_s=5.0)
 
 
 class RandomPolicy(WholeProofPolicy):
-    def plan_decode(self, rows: Slots, avoided_seat: int, now: float) -> Plan:
+    def plan_replies(self, rows: Slots, avoided_seat: int, now: float) -> Plan:
         table, ranking, calls, placed = self.tables.rows, self.pool.ranking, [], 0
         takes_calls = np.isfinite(self.tables.seats.handicap_s[ranking.seats]) & (
             ranking.seats != avoided_seat
@@ -35,8 +35,8 @@ class RandomPolicy(WholeProofPolicy):
                 table.unplaced[row], placed = 0, placed + 1
         return calls, placed
 
-    def plan_prefill(self, rows: Slots, now: float) -> Plan:
-        return self.plan_decode(rows[: self.rules.most_rows_a_serve], NOBODY, now)
+    def plan_prompts(self, rows: Slots, now: float) -> Plan:
+        return self.plan_replies(rows[: self.rules.most_rows_a_serve], NOBODY, now)
 
 
 if __name__ == "__main__":
