@@ -252,6 +252,9 @@ class Follower:
                     return
             if time.monotonic() - self._asked_s < PATIENCE_S:
                 return
+            if self._parsers.are_computing():  # On a crowded core, to begin again would never end.
+                self._asked_s = time.monotonic()
+                return
             self._parsers.start_over()
             self._freezes += 1
         except Lost:

@@ -9,6 +9,7 @@ import weakref
 from collections.abc import Callable, Iterator
 
 import msgspec
+import psutil
 
 from shoal.model.text.parsing.messages import LENGTH, Ask, Mask, Tokens, framed
 from shoal.threads import WatchedThreads
@@ -69,6 +70,17 @@ class Parsers:
         self._thread.submit(self._tree.attach, grammar, far)
         return Line(near)
 
+    def are_computing(self) -> bool:
+        """Whether one of the processes runs or waits for a core, and none is stopped."""
+        statuses = set()
+        for root in self._tree.roots:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                parent = psutil.Process(root.pid)
+                for process in (parent, *parent.children(recursive=True)):
+                    with contextlib.suppress(psutil.NoSuchProcess):
+                        statuses.add(process.status())
+        return psutil.STATUS_RUNNING in statuses and psutil.STATUS_STOPPED not in statuses
+
     def start_over(self) -> None:
         """One of the processes may be frozen."""
         self._thread.submit(self._tree.drop)
@@ -79,7 +91,7 @@ class _Tree:
         self._tokens = tokens
         self._root: socket.socket | None = None
         self._grammars: dict[str, socket.socket] = {}  # The least recently used first.
-        self._roots: list[subprocess.Popen[bytes]] = []
+        self.roots: list[subprocess.Popen[bytes]] = []
         self._close: Callable[[], object] = lambda: None
 
     def attach(self, grammar: str, reply: socket.socket) -> None:
@@ -111,12 +123,12 @@ class _Tree:
         self.drop()
         self._root, far = _pair()
         self._close = weakref.finalize(self, _close_all, self._root, self._grammars)
-        self._roots = [root for root in self._roots if root.poll() is None]
+        self.roots = [root for root in self.roots if root.poll() is None]
         with far:
             command = [sys.executable, "-P", "-m", "shoal.model.text.parsing.process"]
             # What a crash prints could quote a schema.
             quiet = subprocess.DEVNULL
-            self._roots.append(subprocess.Popen(command, stdin=far.fileno(), stdout=quiet, stderr=quiet))
+            self.roots.append(subprocess.Popen(command, stdin=far.fileno(), stdout=quiet, stderr=quiet))
         self._root.sendall(framed(self._tokens()))
         return self._root
 
