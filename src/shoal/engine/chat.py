@@ -209,6 +209,7 @@ class Pass(msgspec.Struct, eq=False):
     failed: bool = False  # Its grammar did. That counts only once the logits are checked.
     is_engines_fault: bool = False  # If it failed, then for another cause.
     refusal: str = ""  # Or because the schema refuses a value of the model's. It says which.
+    is_owed: bool = False  # It is batch work within its promised share, so its rows go as a reply's.
     live: bool = True
     # A pass may enter a layer only when the one before it has left that layer.
     previous: "Pass | None" = None

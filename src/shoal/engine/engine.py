@@ -84,7 +84,7 @@ class Engine:
         self._report()
 
     def limit_memory(self, kv_bytes: int) -> None:
-        self._chats.pages.budget_bytes = kv_bytes
+        self._chats.limit_memory(kv_bytes)
 
     def follow(self, versions: set[str], cells: list[Cell], engines: int, now: float) -> None:
         """The cluster's map has changed."""

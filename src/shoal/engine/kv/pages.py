@@ -5,7 +5,7 @@ A page is never used again once it is let go, so a batch that still runs for a d
 """
 
 from collections import OrderedDict
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable
 from itertools import chain
 from math import inf
 
@@ -20,7 +20,8 @@ HOLDER_BYTES = 100 * PAGE_TOKENS  # The tokens and digests of a page, which each
 
 class Pages:
     def __init__(self, budget_bytes: int) -> None:
-        self.budget_bytes = budget_bytes
+        self.share_bytes = budget_bytes  # Of its coordinator's memory.
+        self.budget_bytes = budget_bytes  # More than that while a chat from before the share fell needs it.
         self.used_bytes = 0
         self.promised_bytes = 0  # What running sequences hold, and what they may still take.
         self.prefixes = Prefixes()
@@ -33,7 +34,13 @@ class Pages:
 
     def context(self, version: Version) -> int:
         """The most tokens that a chat can have, with the engine to itself."""
-        return min(self.budget_bytes // _new_page_bytes(version) * PAGE_TOKENS, version.shape.context)
+        return min(self.share_bytes // _new_page_bytes(version) * PAGE_TOKENS, version.shape.context)
+
+    def follow_share(self, accepted: Iterable[tuple[Version, int]]) -> None:
+        """The budget comes as near to the share as lets each accepted chat reach its most tokens."""
+        needs_bytes = [pages_for(tokens) * _new_page_bytes(version) for version, tokens in accepted]
+        self.budget_bytes = max([self.share_bytes, *needs_bytes])
+        self._make_room(0, None)
 
     def reuse(self, sequence: Sequence, now: float) -> None:
         """Gives an idle sequence the longest prefix that is known."""
@@ -153,8 +160,8 @@ class Pages:
         for sequence in [sequence for sequence in self._idle if sequence.version.id not in kept]:
             self.forget(sequence)
 
-    def _make_room(self, more_bytes: int, sequence: Sequence, unused_since: float = inf) -> bool:
-        while self.used_bytes + more_bytes > self.budget_bytes:
+    def _make_room(self, more_bytes: int, sequence: Sequence | None, unused_since: float = inf) -> bool:
+        while self.used_bytes + more_bytes > max(self.budget_bytes, self.promised_bytes):
             idle = chain(self._idle_batch, self._idle)
             oldest = next((other for other in idle if other is not sequence), None)
             if oldest is None or (oldest.used_at > unused_since and not oldest.is_batch):

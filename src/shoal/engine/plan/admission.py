@@ -34,6 +34,9 @@ class Admission:
         self.recomputed_tokens = 0  # Whose KV was not here when a reply under way was let in.
         self._rules, self._pages, self._passes, self._budget = rules, pages, passes, budget
         self._queues: dict[str, Queues] = {}  # By version, so that one without holders holds up no other.
+        self._stalled: dict[
+            str, str
+        ] = {}  # Versions whose running chats all lack a slice, with one of those.
         self._sharing: list[Chat] = []  # Those that await a prefix.
         self._kept: dict[bytes, tuple[float, Turn]] = {}  # For a retry, each with its expiry.
         self._running: set[Chat] = set()
@@ -116,8 +119,26 @@ class Admission:
         queue = self._queue(chat)
         if chat.status is Status.AWAITS_PREFIX:
             return self._time_s(queue, chat.uncomputed_tokens)
-        prefill_s = self._time_s(queue, queue.tokens_ahead(chat.turn.due) - chat.new_tokens)
+        prefill_s = self._time_s(queue, queue.tokens_ahead(chat.turn.due) - queue.own_tokens[chat])
         return max(prefill_s, self._memory_waits_s(queue)[queue.place(chat)])
+
+    def held_up_by(self, missing: dict[Chat, str]) -> dict[Chat, str]:
+        """Takes note of the slices that running chats lack. Returns those that waiting ones stand behind."""
+        moving = {chat.version.id for chat in (*self._running, *self._batch) if chat not in missing}
+        self._stalled = {
+            chat.version.id: name for chat, name in missing.items() if chat.version.id not in moving
+        }
+        if not missing:
+            return {}
+        by_queue = {
+            queue: missing[next(iter(queue.flying))]
+            for queue in self._every_queue()
+            if queue.flying and queue.flying.keys() <= missing.keys()
+        }
+        return {
+            chat: by_queue.get(self._queue(chat)) or self._stalled.get(chat.version.id, "")
+            for chat in self.waiting
+        }
 
     def admit(self, now: float) -> None:
         self.due_at, moved = math.inf, self._passes.moved
@@ -147,11 +168,14 @@ class Admission:
             ):
                 if self.waiting[chat] <= stale_at:
                     self._tell(chat, max(self._time_s(queue, ahead), memory_s), now)
-                    # This keeps its prefix from being let go. If more is known by now, it may be short.
+                    # This keeps its prefix from being let go. What is known by now may suit another queue.
                     self._reuse(chat, now)
-                    if chat.uncomputed_tokens < chat.new_tokens:
+                    has_changed = chat.uncomputed_tokens != chat.new_tokens
+                    if has_changed or self._pages.prefixes.is_being_prefilled(chat.sequence):
                         queue.leave(chat)
                         self._join(chat, now)
+                    else:
+                        queue.count_own_tokens(chat)
         for chat in self._sharing:
             if self.waiting[chat] <= stale_at:
                 self._tell(chat, self.wait_s(chat), now)
@@ -166,15 +190,21 @@ class Admission:
         least_tokens = rules.chunk_tokens * (2, 1, 0)[queue.kind]  # These never wait for the budget.
         while queue.waiting or queue.unfed:
             opens_at = allowance.opens_at(queue.flying_tokens)
-            if opens_at > now and queue.flying_tokens >= least_tokens:
+            is_owed = self._is_owed(queue)
+            if opens_at > now and queue.flying_tokens >= least_tokens and not is_owed:
                 self.due_at = min(self.due_at, opens_at)
                 return True
             if not (chat := self._next_to_prefill(queue, now)):
                 break
-            fed = self._passes.read(chat)
+            fed = self._passes.read(chat, is_owed)
+            self._budget.owed_batch_tokens -= is_owed * fed
             queue.on_fed(chat, fed)
             allowance.spend(fed, now)
         return False
+
+    def _is_owed(self, queue: WaitingQueue) -> bool:
+        """Batch work has a small share however full the fleet is."""
+        return queue.kind is Kind.BATCH and self._budget.owed_batch_tokens >= 1
 
     def _next_to_prefill(self, queue: WaitingQueue, now: float) -> Chat | None:
         """A long prompt that waits for the trunk is not passed, since that would not be any quicker."""
@@ -189,7 +219,9 @@ class Admission:
             short, long, batch = self._queues[chat.version.id]
             if queue is batch and any(other.lacks_memory for other in self._chats_queues()):
                 break
-            if self.running + 1 > self.headroom.most_chats and not chat.is_under_way:
+            if self.running + 1 > self.headroom.most_chats and not (
+                chat.is_under_way or self._is_owed(queue)
+            ):
                 break
             if queue is short and long.lacks_memory and self._is_starving(long) and not chat.is_under_way:
                 break
@@ -200,11 +232,18 @@ class Admission:
             if self._pages.prefixes.is_being_prefilled(chat.sequence):
                 queue.leave(chat)
                 self._await_prefix(chat)
-            elif self._let_in(chat, now):
+            elif queue is short and self._kind(chat) is Kind.LONG:  # Its KV was taken while it waited.
+                queue.leave(chat)
+                self._join(chat, now)
+                self._fill(long, now)
+            elif not self._is_another_versions_turn(chat) and self._let_in(chat, now):
                 queue.leave(chat)
                 del self.waiting[chat]
                 queue.passed_tokens = 0
                 long.passed_tokens += long.lacks_memory * self._tokens_to_promise(chat)
+                for other in self._short_of_memory():
+                    if other is not short and other is not long:
+                        other.passed_tokens += self._tokens_to_promise(chat)
                 return chat
             else:
                 queue.lacks_memory, chat.status = True, Status.NEEDS_MEMORY
@@ -217,17 +256,30 @@ class Admission:
         if chat.tape.released > released:
             chat.tell()
 
-    def _is_starving(self, long: WaitingQueue) -> bool:
-        """Whether short chats must stop taking the memory that the first long one waits for."""
-        if not long.waiting:
+    def _short_of_memory(self) -> list[WaitingQueue]:
+        return [queue for queue in self._chats_queues() if queue.first_needs_memory]
+
+    def _is_another_versions_turn(self, chat: Chat) -> bool:
+        """All versions share the memory. One starving chat is first, so no two yield to each other."""
+        starving = [queue.waiting[0] for queue in self._short_of_memory() if self._is_starving(queue)]
+        first = min(
+            (other for other in starving if other.version.id not in self._stalled),
+            key=lambda other: (not other.is_under_way, other.turn.since),
+            default=chat,
+        )
+        return first.version.id != chat.version.id
+
+    def _is_starving(self, queue: WaitingQueue) -> bool:
+        """Whether other queues must stop taking the memory that its first chat waits for."""
+        if not queue.waiting:
             return False
-        first = long.waiting[0]
-        is_passed = long.passed_tokens * self._rules.long_share > self._tokens_to_promise(first)
+        first = queue.waiting[0]
+        is_passed = queue.passed_tokens * self._rules.long_share > self._tokens_to_promise(first)
         return is_passed or first.is_under_way
 
     def _must_yield(self, long: WaitingQueue, short: WaitingQueue) -> bool:
         """The same the other way round. A chat with few new tokens may need the most memory of all."""
-        if not (short.waiting and short.waiting[0].status is Status.NEEDS_MEMORY):
+        if not short.first_needs_memory:
             return False
         return short.waiting[0].is_under_way or not self._is_starving(long)
 
@@ -320,7 +372,7 @@ class Admission:
     def _memory_waits_s(self, queue: WaitingQueue) -> list[float]:
         """For each place in it. While memory is short, a chat is taken to start as another ends."""
         waits_s = [0.0] * len(queue.waiting)
-        if not (queue.waiting and queue.waiting[0].status is Status.NEEDS_MEMORY):
+        if not queue.first_needs_memory:
             return waits_s
         most = self._rules.promised_tokens
         # For each running reply, in tokens: when it ends, and how long each that follows it will be.

@@ -66,6 +66,7 @@ class Budget:
         self.engines = 1  # Those that share the fleet.
         self.fleet = FleetUnits()
         self.allowances = {kind: Allowance(rules) for kind in Kind}
+        self.owed_batch_tokens = 0.0  # What is left of its share of replies' tokens.
         self.drafts_a_pass = float(rules.most_drafts)
         self.slowdown = 0.0  # Its replies' time at a layer, over an idle fleet's. 0 without replies.
         self._held_reviews = 0  # Through so many in a row, prompts have waited for it here,
@@ -100,6 +101,8 @@ class Budget:
         last, self._usage, layers = self._usage, usage, self.fleet.layers
         jobs, jobs_s = usage.reply_jobs - last.reply_jobs, usage.reply_jobs_s - last.reply_jobs_s
         self._replies_per_s = jobs / layers / elapsed_s if layers else 0.0
+        earned_tokens = self._rules.batch_of_replies * self._replies_per_s * elapsed_s
+        self.owed_batch_tokens = min(self.owed_batch_tokens + earned_tokens, self._rules.chunk_tokens)
         if jobs and usage.idle_decode_s:
             idle_decode_s = max(usage.idle_decode_s, self._rules.least_idle_decode_s)
             slowdown = min(layers * jobs_s / jobs / idle_decode_s, PAUSE_DECODES)

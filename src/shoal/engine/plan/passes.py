@@ -65,7 +65,7 @@ class Passes:
         """Not while two of its passes still wait for the trunk."""
         return len(chat.passes) < 2 or chat.passes[-2].layer > 0
 
-    def read(self, chat: Chat) -> int:
+    def read(self, chat: Chat, is_owed: bool) -> int:
         """Starts the prompt's next pass, if it has one. Returns its tokens."""
         if chat.fed >= chat.feed_until:
             return 0
@@ -73,6 +73,7 @@ class Passes:
         # A scored prompt's tokens go on the tape like drafts that are always right.
         chat.tape.tokens += chat.sequence.given[chat.tape.drafted : end + 1]
         self._start_pass(chat, end)
+        chat.passes[-1].is_owed = is_owed
         return end - start
 
     def stop(self, chat: Chat) -> None:

@@ -15,7 +15,9 @@ from collections.abc import Iterator
 from operator import attrgetter
 
 from shoal.engine.chat import Chat, Kind, Status
+from shoal.engine.kv.sequence import pages_for
 from shoal.engine.rules import REMEMBERED_S
+from shoal.model.trunk.forward import PAGE_TOKENS
 from shoal.wire.chat_messages import Start
 
 _turn_of = attrgetter("turn")
@@ -23,6 +25,12 @@ _turn_of = attrgetter("turn")
 
 def _unfed_tokens(chat: Chat) -> int:
     return max(chat.feed_until - chat.fed, 0) if chat.status is Status.RUNNING else chat.new_tokens
+
+
+def _whole_pages(chat: Chat, first: int = 0) -> list[tuple[str, bytes]]:
+    sequence = chat.sequence
+    pages = range(first, (len(sequence.given) - 1) // PAGE_TOKENS)
+    return [(sequence.account, sequence.prefix(page + 1)) for page in pages]
 
 
 class Clock:
@@ -42,9 +50,11 @@ class WaitingQueue:
         self.waiting: list[Chat] = []  # By their turns.
         self.unfed: list[Chat] = []  # The same for those that were let in, until their last pass has started.
         self.flying_tokens = 0  # Fed, and not yet settled.
-        self.passed_tokens = 0  # Of the other queue, let in while its first has lacked memory.
+        self.passed_tokens = 0  # Of other queues, let in while its first has lacked memory.
         self.lacks_memory = False
-        self._flying: dict[Chat, int] = {}
+        self.flying: dict[Chat, int] = {}
+        self.own_tokens: dict[Chat, int] = {}  # Of each that waits: those that none before it will read.
+        self._readers: dict[tuple[str, bytes], Chat] = {}  # The first that waits with each page.
         self._clock = Clock()  # Of parties, and of accounts that are in none.
         self._party_clocks = defaultdict[str, Clock](Clock)  # Of each party's owners.
         self._fed_tokens = 0.0
@@ -56,6 +66,10 @@ class WaitingQueue:
     def token_s(self) -> float:
         """How long the queue has lately taken for each token."""
         return self._busy_s / (self._fed_tokens + 1)
+
+    @property
+    def first_needs_memory(self) -> bool:
+        return bool(self.waiting) and self.waiting[0].status is Status.NEEDS_MEMORY
 
     def next_dues(self, request: Start, tokens: int) -> tuple[float, float]:
         """On the queue's clock, and on its party's."""
@@ -81,9 +95,24 @@ class WaitingQueue:
             self._charge_owner(chat)
         chat.new_tokens = chat.uncomputed_tokens
         insort(self.waiting, chat, key=_turn_of)
+        self.count_own_tokens(chat)
+
+    def count_own_tokens(self, chat: Chat) -> None:
+        """A prefix that several wait with is read once."""
+        shared_tokens = 0
+        for page in _whole_pages(chat, pages_for(chat.sequence.settled)):
+            reader = self._readers.get(page, chat)
+            if reader is chat or chat.turn < reader.turn:
+                self._readers[page] = chat
+            else:
+                shared_tokens += PAGE_TOKENS
+        self.own_tokens[chat] = chat.new_tokens - shared_tokens
 
     def leave(self, chat: Chat) -> None:
-        del self.waiting[self.place(chat)]
+        del self.waiting[self.place(chat)], self.own_tokens[chat]
+        for page in _whole_pages(chat):
+            if self._readers.get(page) is chat:
+                del self._readers[page]
 
     def place(self, chat: Chat) -> int:
         return self.waiting.index(chat, bisect_left(self.waiting, chat.turn, key=_turn_of))
@@ -91,21 +120,21 @@ class WaitingQueue:
     def tokens_ahead(self, due: float) -> int:
         """Those that would be fed before a chat that joined with this."""
         ahead = sum(chat.feed_until - chat.fed for chat in self.unfed if chat.turn.due <= due)
-        return ahead + sum(chat.new_tokens for chat in self.waiting if chat.turn.due <= due)
+        return ahead + sum(self.own_tokens[chat] for chat in self.waiting if chat.turn.due <= due)
 
     def with_tokens_ahead(self) -> Iterator[tuple[Chat, int]]:
         ahead = sum(chat.feed_until - chat.fed for chat in self.unfed)
         for chat in self.waiting.copy():
             yield chat, ahead
-            ahead += chat.new_tokens
+            ahead += self.own_tokens.get(chat, 0)  # It may have left meanwhile.
 
     def recount(self, chat: Chat) -> None:
         """A chat that it has let in has been fed, has settled, has been cut back, or has stopped."""
         is_prefilling = chat.status is Status.RUNNING and chat.sequence.settled < chat.feed_until
         flying = min(chat.fed, chat.feed_until) - chat.sequence.settled if is_prefilling else 0
-        self.flying_tokens += flying - self._flying.pop(chat, 0)
+        self.flying_tokens += flying - self.flying.pop(chat, 0)
         if flying:
-            self._flying[chat] = flying
+            self.flying[chat] = flying
         is_unfed = is_prefilling and chat.fed < chat.feed_until
         if is_unfed and chat not in self.unfed:
             insort(self.unfed, chat, key=_turn_of)

@@ -179,9 +179,10 @@ class Jobs:
         peer, job.cell = route
         job.peers += peer.alone
         pass_, version = job.pass_, job.pass_.version.id
-        priority = REPLY if pass_.is_reply and job.unchecked is None else PROMPT
+        is_urgent = pass_.is_reply or pass_.is_owed
+        priority = REPLY if is_urgent and job.unchecked is None else PROMPT
         rows = Rows(job.id, version, job.cell, priority, may_run_ahead, job.rows, 0, sent_at)
-        if not pass_.is_reply:
+        if not is_urgent:
             rows.prompt_tokens, rows.is_batch = pass_.chat.rank_tokens, pass_.chat.request.is_batch
         peer.send(rows)
         if peer.held:
