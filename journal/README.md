@@ -109,6 +109,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [Values that are written twice](values-written-twice.md)
 - [Keeping every wanted value](every-wanted-value.md)
 - [A reply is built from the model's own answer](the-models-own-answer.md)
+- [A reply has only the model's tokens](only-the-models-tokens.md)
 
 ### Volunteers and credit
 

@@ -29,6 +29,10 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [What a constraint cannot tell (open)](what-a-constraint-cannot-tell.md)
 - [Settings, templates and request values were taken and ignored](values-taken-and-ignored.md)
 - [Another field's bound cut a listed 150% to 1](a-bound-cut-a-listed-number.md)
+- [Calls were invented or dropped](calls-were-invented-or-dropped.md)
+- [One request's schema or tools stalled everybody](one-schema-stalled-everybody.md)
+- [The prompt said false things, and left true ones out](the-prompt-said-false-things.md)
+- [Values changed, broke their schema, or were refused though valid](values-changed-or-broke-their-schema.md)
 
 ## Request ids and stored answers
 
@@ -72,6 +76,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Requests with a key were dropped in a burst](keyed-bursts-dropped.md)
 - [The default deadline cut a steady reply](default-deadline-cuts-replies.md)
 - [The line refused bursts that a front could serve](servable-bursts-refused.md)
+- [A herd without keys got keyed chats refused](keyless-herd-shed-keyed-chats.md)
+- [A stranger stopped all chats, or filled a process](strangers-work-was-not-counted.md)
+- [An account's use was counted twice, or dropped](use-was-counted-twice-or-dropped.md)
 
 ## Streams, errors and clients
 
@@ -95,6 +102,10 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Four slips between a front and its clients](four-slips-of-the-clients.md)
 - [A large stream was cut while it was being read](steady-reader-cut.md)
 - [A proxy's `Retry-After` kept the client from a healthy front](a-proxys-wait-held-every-front.md)
+- [A HEAD sent a file's bytes](head-sent-a-body.md)
+- [The chat page changed what replies said](the-chat-page-changed-replies.md)
+- [The chat page lost drafts, typing and finished replies](the-chat-page-lost-drafts-and-replies.md)
+- [`shoal chat` and its client sent other text, or sent it elsewhere](the-terminal-chat-sent-other-text-elsewhere.md)
 
 ## Engines
 
@@ -123,6 +134,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A doubt never ended once a device's link had changed](a-doubt-never-ended.md)
 - [A limping dispatcher made more work for itself](limping-dispatcher.md)
 - [A restarted standby issued no leases for 3 s](standby-without-leases.md)
+- [Bars did not follow a device, and a failed probe entered the ledger](bars-did-not-follow-a-device.md)
 
 ## Publishing, rollouts and the market
 
@@ -144,6 +156,11 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A rollout waited for a still fleet](a-rollout-waited-for-a-still-fleet.md)
 - [A waiting rollout closed fronts that could serve](a-rollout-stranded-working-fronts.md)
 - [Publishes that never ended, and a `shoal up` that waited for one](publishes-that-never-ended.md)
+- [A model that nobody chose served](a-model-that-nobody-chose-served.md)
+- [An import deleted the only good slice, and uploads failed on ordinary settings](an-import-deleted-the-only-good-slice.md)
+- [An import dropped a setting, and every reply differed](an-import-dropped-settings.md)
+- [An ordinary slice store stopped a publish, or was called damaged](an-ordinary-slice-store-stopped-a-publish.md)
+- [Rollouts and staging took the service down](rollouts-took-the-service-down.md)
 
 ## Workers and the join page
 
@@ -163,6 +180,10 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The pages failed behind a proxy, and said too little](pages-behind-a-proxy.md)
 - [The worker's commands said what was untrue](worker-commands-that-misreported.md)
 - [Workers ignored their cell's new dispatchers](workers-ignore-new-dispatchers.md)
+- [A failed install deleted the service, and `shoal credits` cut its list in silence](a-failed-install-and-a-cut-list.md)
+- [A second tab erased the owner and raised the data cap](a-second-tab-undid-choices.md)
+- [A worker passed its volunteer's limits](a-worker-passed-its-volunteers-limits.md)
+- [Small faults of the join page, and an alert that could not fire](small-faults-of-the-join-page-and-an-alert.md)
 
 ## Credit and receipts
 
@@ -179,6 +200,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Honest workers were barred after the secret was replaced](barred-after-a-rotation.md)
 - [Identities that computed nothing filled the ledger](idle-identities-filled-the-ledger.md)
 - [Replacing the secret forfeited unsettled work](work-forfeited-by-a-rotation.md)
+- [A device's credit went back to its former owner](a-former-owner-came-back.md)
+- [A resting worker overlooked its receipts](a-resting-worker-overlooked-receipts.md)
+- [Credit on a coordinator's disk was changed, or left behind](credit-on-a-coordinators-disk.md)
 
 ## The store
 
@@ -207,6 +231,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Three hosts had a store of two members](three-hosts-had-two-members.md)
 - [A primary took no new connection, and calls waited for one](a-primary-took-no-new-connection.md)
 - [A primary whose disk hung stopped the store's writes](a-hung-disk-kept-its-primary.md)
+- [The driver shunned a primary with a lower term](the-driver-shunned-a-lower-term.md)
 
 ## Backups and restores
 
@@ -236,6 +261,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [What the operator had ended came back](what-was-ended-came-back.md)
 - [A restore undid a last ban, or an `--off` that new terms had followed](a-restore-undid-a-last-ban-or-ended-keys.md)
 - [A restore into three members was slow](a-slow-restore.md)
+- [Restores and trials let a program choose between two stores](the-store-picked-a-winner.md)
 
 ## Leaders, coordinators and bans
 
@@ -271,6 +297,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`shoal init` replaced a site's authority](init-replaced-the-authority.md)
 - [`shoal up` overwrote handwritten settings](up-overwrote-handwritten-settings.md)
 - [An old MongoDB, differing slice stores, NaN and an unread ledger went unreported](mistakes-that-went-unreported.md)
+- [Another cluster got a volunteer's key](key-went-to-another-cluster.md)
+- [A keyless cluster was open to other sites' pages, and listed its files to anyone](keyless-cluster-open-to-other-sites.md)
+- [Open requests outlived their keys](open-requests-outlived-their-keys.md)
 
 ## Upgrades
 
@@ -283,9 +312,13 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [An old id lost its answer to a stricter parser](old-ids-read-otherwise.md)
 - [After an upgrade, a stored call was replayed as thinking](stored-call-replayed-as-thinking.md)
 - [An id was freed after an older front had answered it](an-id-was-freed-behind-an-older-front.md)
+- [A rolling upgrade refused every publish](an-upgrade-refused-every-publish.md)
+- [The first upgraded coordinator shut 0.3.0 out of the store](an-upgrade-shut-0.3.0-out.md)
+- [Renames reached the wire and the metrics](renames-reached-the-wire.md)
 
 ## Tests and benchmarks
 
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [Tests that were loosened or dropped](loosened-tests.md)
 - [The bench's way to the devices read below zero (partly open)](a-way-that-took-less-than-no-time.md)
+- [A process blamed its own pauses on others](pauses-blamed-on-others.md)
