@@ -27,6 +27,8 @@ An older check, of a backup made after half a restore, watched the WAL in the st
 
 Our first try read the present store's mark with SQLite's `immutable=1`, which creates a missing file. That empty file made a resumed move take the half-moved store for another one. An existing test caught it.
 
+A live worker still joined a trial in one run of the new test. A restored map names no coordinator at first, and that empty directory made it forget its live fronts. It now keeps them.
+
 We did not let a backup hold parts back from deletion, since a deleted file would then outlive its delete.
 
 ## Costs

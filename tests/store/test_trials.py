@@ -1,11 +1,14 @@
 """A trial is declared. Clocks, addresses and beats make none of a real restore."""
 
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
 
 from shoal.store import guard, mark, summed
+from shoal.wire.messages import Directory
+from shoal.worker import machine
 from tests.store.test_mark import Coordinator, used_store
 from tests.store.test_restores import is_served, restored_copy, serve_as_before
 
@@ -97,3 +100,20 @@ async def test_of_two_restores_that_know_nothing_of_each_other_no_clock_picks_on
     assert not await is_served(Coordinator(tmp_path, visitor, stores[host]))
     assert not await is_served(served[host])
     assert await is_served(served[visitor])
+
+
+async def test_a_trial_that_has_no_map_yet_makes_no_worker_forget_its_live_cluster(monkeypatch):
+    answers = [Directory(["ws://c"], ["http://c"]), Directory([], []), Directory([], [], ["ws://c/trial"])]
+    monkeypatch.setattr(machine, "get_json", AsyncMock(side_effect=[*answers, answers[-1]]))
+    host = machine.Machine.__new__(machine.Machine)
+    host._urls, host.fronts, host.earlier_fronts, host._session, host._enrol = (
+        ["http://c"],
+        [],
+        [],
+        None,
+        None,
+    )
+    for _ in range(2):
+        await host.find_dispatchers()
+    with pytest.raises(OSError, match="trial"):
+        await host.find_dispatchers()

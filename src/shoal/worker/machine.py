@@ -174,7 +174,7 @@ class Machine:
             if await self._knows_live_cluster():
                 raise OSError(f"{url} runs the trial of a restore, where work earns nothing")
             return directory.trial_dispatchers
-        self.fronts = directory.coordinators
+        self.fronts = directory.coordinators or self.fronts  # A restored map begins with none.
         if self._enrol:
             await self._enrol(url)
         return directory.dispatchers
