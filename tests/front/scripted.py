@@ -231,6 +231,7 @@ class Rig:
         self.serve(self.models[0])
         await self.until_metric("engines_reached", 3)
         await until(lambda: all(front._versions.may_sign for front in self.fronts))
+        await until(lambda: all(len(front._engines.remembered or ()) == 3 for front in self.fronts))
 
     async def close(self) -> None:
         await self.session.close()

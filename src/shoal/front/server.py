@@ -22,6 +22,7 @@ from shoal.front.accounts.quotas import Quotas
 from shoal.front.accounts.usage import Usage
 from shoal.front.accounts.volunteer_keys import VolunteerKeys
 from shoal.front.collector import collect_forever
+from shoal.front.engines import contexts
 from shoal.front.engines.chat import ChatSurroundings
 from shoal.front.engines.gossip import Gossip
 from shoal.front.engines.isolation import Isolation
@@ -29,6 +30,7 @@ from shoal.front.engines.links import Engines
 from shoal.front.errors import ApiError
 from shoal.front.ids.answers import Answers
 from shoal.front.ids.checkpoints import Checkpoints
+from shoal.front.ids.orphans import Claims
 from shoal.front.ids.records import Records
 from shoal.front.jobs.requester import Requester
 from shoal.front.jobs.service import Jobs
@@ -90,8 +92,9 @@ class Front:
         self._replies = Replies(
             role, around, admission, self._records, answers, checkpoints, quotas, isolation
         )
-        self._completions = Completions(role, around, accounts, self._replies, quotas, line)
-        requester = Requester(role, accounts, quotas, self._replies)
+        self._claims = Claims(store)
+        self._completions = Completions(role, around, accounts, self._replies, quotas, line, self._claims)
+        requester = Requester(role, accounts, quotas, admission, self._replies)
         self._jobs = Jobs(role, store, accounts, self._gossip, requester, self._obstacle)
         self._completions.accept_job = self._jobs.responses.accept
         credits = Credits(store, lambda: role.bans)
@@ -136,7 +139,9 @@ class Front:
         role = self._role
         role.follow_map(self._follow)
         role.report_metrics(self._metrics)
-        role.busy_versions = self._replies.busy_versions
+        role.busy_versions = lambda: list(
+            {*self._replies.busy_versions(), *self._jobs.runner.roster.versions}
+        )
         self._answers.resume()
         await self._runner.setup()
         listen = role.public_socket(), role.public_tls, role.x25519_tls
@@ -148,6 +153,7 @@ class Front:
                 tasks.create_task(self._sweep_forever())
                 tasks.create_task(self._versions.watch_forever(self._store))
                 tasks.create_task(self._jobs.runner.scan_forever())
+                tasks.create_task(contexts.remember_forever(self._store, self._engines, self._jobs.clock.now))
                 while True:
                     await self._tick()
 
@@ -225,9 +231,9 @@ class Front:
             if min(fronts, default=None) == self._role.settings.name and self._role.index == 0:
                 with contextlib.suppress(StoreAway, ApiError):
                     await self._answers.sweep(time.time(), elapsed_s)
-                    await self._checkpoints.sweep(steady_s)
-                    await self._attestations.sweep(steady_s)
-                    await self._jobs.storage.sweep(steady_s)
+                for each in self._checkpoints, self._attestations, self._jobs.storage, self._claims:
+                    with contextlib.suppress(StoreAway, ApiError):
+                        await each.sweep(steady_s)
 
     async def _drain(self) -> None:
         self._completions.draining = True

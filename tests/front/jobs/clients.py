@@ -37,7 +37,7 @@ async def take(stream, count=None):
 
 async def sweep_after(rig, passed_s):
     await rig.store.delete(SWEPT)
-    await Storage(rig.store, []).sweep(time.time() + passed_s)
+    await Storage(rig.store, [], now=lambda: time.time() + passed_s).sweep(time.time() + passed_s)
 
 
 def line(custom_id, text="hello", **more):

@@ -155,7 +155,7 @@ async def test_the_store_shows_no_text_and_nothing_is_left_after_the_expiry(rig,
 async def test_a_clock_that_jumps_ahead_deletes_nothing(rig, here):
     done = await once(here.responses.retrieve, (await here.responses.create(**job())).id, "incomplete")
     for ahead_s in 0, 1e8, 1e8, 0:
-        await Storage(rig.store, []).sweep(time.time() + ahead_s)
+        await Storage(rig.store, [], now=lambda: 1e12).sweep(time.time() + ahead_s)
     assert await here.responses.retrieve(done.id) == done
 
 

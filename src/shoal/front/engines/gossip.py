@@ -43,7 +43,7 @@ class _News(msgspec.Struct, omit_defaults=True):
     jobs: bytes = b""
 
 
-def _coordinator(front: str) -> str:
+def coordinator_of(front: str) -> str:
     return front.partition("/")[0]
 
 
@@ -92,7 +92,7 @@ class Gossip:
         """A front of each other coordinator. The next is always the one that was heard last."""
         left = set(self._windows)
         name = self._front  # Siblings share a disk, and a fate.
-        while left := {each for each in left if _coordinator(each) != _coordinator(name)}:
+        while left := {each for each in left if coordinator_of(each) != coordinator_of(name)}:
             name = max(left, key=lambda each: self._windows[each][0])
             if self._windows[name][0] < time.monotonic():
                 return
@@ -125,7 +125,7 @@ class Gossip:
     def _tell(self, news: _News) -> None:
         """A bequest goes by its heir's own engine, so that no third coordinator's freeze can lose it."""
         if ranked := self._engines.ranked(self._front.encode()):
-            news.revision, heir = REVISION, news.bequest and _coordinator(news.bequest.heir)
+            news.revision, heir = REVISION, news.bequest and coordinator_of(news.bequest.heir)
             engine = next((each for each in ranked if each.coordinator == heir), ranked[0])
             engine.send(GossipMessage(msgspec.msgpack.encode(news)))
 

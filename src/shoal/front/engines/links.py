@@ -152,6 +152,8 @@ class RemoteEngine(EngineLoad):
 class Engines:
     def __init__(self, coordinator: str, security: Security) -> None:
         self.on_gossip: Callable[[bytes], None] = lambda data: None
+        # By engine and version, also of those that have left the map. None until the store has said.
+        self.remembered: dict[str, dict[str, int]] | None = None
         self._coordinator = coordinator
         self._security = security
         self._engines: dict[Process, RemoteEngine] = {}
@@ -160,7 +162,10 @@ class Engines:
     def follow(self, cluster_map: ClusterMap) -> None:
         self._serving = cluster_map.serving
         for process in self._engines.keys() - set(cluster_map.engines):
-            self._engines.pop(process).close()
+            gone = self._engines.pop(process)
+            gone.close()
+            if self.remembered is not None and gone.contexts:
+                self.remembered[gone.name] = gone.contexts
         for process in cluster_map.engines:
             if process not in self._engines:
                 self._engines[process] = RemoteEngine(process, self._security, self.on_gossip)
@@ -182,8 +187,15 @@ class Engines:
 
     def possible_context(self, model: Model) -> int:
         """More can surely never fit. An engine that has yet to load the model may hold all of its context."""
-        have_said = all(model.version in engine.contexts for engine in self._engines.values())
-        return self.context(model) if have_said else model.manifest.architecture.context
+        most = model.manifest.architecture.context
+        if self.remembered is None:
+            return most
+        known = self.remembered | {engine.name: engine.contexts for engine in self._engines.values()}
+        return min(max((each.get(model.version, most) for each in known.values()), default=most), most)
+
+    @property
+    def said_contexts(self) -> dict[str, dict[str, int]]:
+        return {engine.name: dict(engine.contexts) for engine in self._engines.values() if engine.contexts}
 
     @property
     def reached(self) -> list[RemoteEngine]:

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from shoal.durable import write_private
 from shoal.front import errors
 from shoal.front.cache import Cache
-from shoal.front.ids.records import STORE_RETRY_S, Binding, Gather, patiently
+from shoal.front.ids.records import STORE_PATIENCE_S, STORE_RETRY_S, Binding, Gather, patiently
 from shoal.front.ids.sealing import Seal
 from shoal.front.weights import echoed_bytes
 from shoal.model.text.transcript import ChoiceAnswer
@@ -57,6 +57,20 @@ class _Large(msgspec.Struct, frozen=True, array_like=True):
 
 _Unsaved = list[tuple[str, _Kept]]  # By key, in the order of writing.
 Heir = Callable[[bytes, float], Awaitable[bool]]  # Whether it has a record safe, within so many seconds.
+
+
+class _Safety:
+    def __init__(self) -> None:
+        self.is_reached = False  # The store or some disk has the answer.
+        self._is_known = asyncio.Event()
+
+    def note(self, is_reached: bool) -> None:
+        self.is_reached |= is_reached
+        self._is_known.set()
+
+    async def wait(self) -> bool:
+        await self._is_known.wait()
+        return self.is_reached
 
 
 def _answer_key(key: str, created_s: float) -> str:
@@ -104,7 +118,7 @@ class Answers:
         self._store, self._unsaved_dir, self._heirs, self._gather = store, unsaved_dir, heirs, gather
         self._confirming: set[asyncio.Task[None]] = set()
         self._saving: dict[asyncio.Task[None], int] = {}  # Each with its size in bytes.
-        self._safe: dict[str, asyncio.Event] = {}  # Of those, by key.
+        self._safe: dict[str, _Safety] = {}  # Of those, by key.
         self._clock: Cache[float] = Cache(CLOCK_READ_KEPT_S)
         self._unsaved_bytes = 0
         self._disk = ThreadPoolExecutor()  # Its own, since a disk that hangs takes every thread.
@@ -143,7 +157,8 @@ class Answers:
             unsaved = _close(store_key, seal, answers, binding if with_binding else None)
             patience_s = min(WAIT_S + WAIT_S_PER_BYTE * _size_bytes(unsaved), most_s)
             self._begin(unsaved, patience_s, heir_s=most_s - patience_s)
-        await self._safe[store_key].wait()
+        if not await self._safe[store_key].wait():
+            raise errors.store_away()
 
     def inherit(self, data: bytes, confirm: Callable[[], None]) -> None:
         """Saves another front's answer too, in case that one dies before the store is back."""
@@ -156,8 +171,8 @@ class Answers:
         safe = self._safe[store_key]
 
         async def confirm_once_safe() -> None:
-            await safe.wait()
-            confirm()
+            if await safe.wait():
+                confirm()
 
         self._confirming.add(task := asyncio.create_task(confirm_once_safe()))
         task.add_done_callback(self._confirming.discard)
@@ -210,13 +225,13 @@ class Answers:
     ) -> None:
         """With `heir_s`, another front gets it too if the store does not, and has so long to say so."""
         store_key, _ = unsaved[-1]
-        safe = self._safe[store_key] = asyncio.Event()
+        safe = self._safe[store_key] = _Safety()
         task = asyncio.create_task(self._save(unsaved, safe, patience_s, path, heir_s))
         self._saving[task] = _size_bytes(unsaved)
         self._unsaved_bytes += self._saving[task]
 
         def end(_: object) -> None:
-            safe.set()
+            safe.note(False)
             self._safe.pop(store_key, None)
             self._unsaved_bytes -= self._saving.pop(task)
 
@@ -225,7 +240,7 @@ class Answers:
     async def _save(
         self,
         unsaved: _Unsaved,
-        safe: asyncio.Event,
+        safe: _Safety,
         patience_s: float,
         path: Path | None,
         heir_s: float | None,
@@ -234,19 +249,22 @@ class Answers:
             if self._gather:
                 await self._gather()
             await self._write(unsaved)
-            safe.set()  # Also while this disk hangs.
+            safe.note(True)  # Also while this disk hangs.
 
         writing = asyncio.create_task(write())
         await asyncio.wait([writing], timeout=patience_s)
+        is_handed_on = False
         if path is None and (not writing.done() or writing.exception()):
-            copying = asyncio.sleep(0) if heir_s is None else self._hand_on(unsaved, heir_s, writing)
-            path, _ = await asyncio.gather(self._set_aside(_encode(unsaved)), copying)
-        safe.set()
+            copying = asyncio.sleep(0, False) if heir_s is None else self._hand_on(unsaved, heir_s, writing)
+            path, is_handed_on = await asyncio.gather(self._set_aside(_encode(unsaved)), copying)
+        if not (is_on_a_disk := bool(path or is_handed_on)):
+            await asyncio.wait([writing], timeout=STORE_PATIENCE_S)
+        safe.note(is_on_a_disk)
         await writing
         if path:
             await asyncio.wrap_future(self._disk.submit(path.unlink, missing_ok=True))
 
-    async def _hand_on(self, unsaved: _Unsaved, most_s: float, writing: asyncio.Task[None]) -> None:
+    async def _hand_on(self, unsaved: _Unsaved, most_s: float, writing: asyncio.Task[None]) -> bool:
         """One record at a time, since tokens share the links. An heir gets the head only after all parts."""
         ends_s = time.monotonic() + most_s
 
@@ -259,8 +277,11 @@ class Answers:
             return True
 
         for heir in itertools.islice(self._heirs(), MOST_HEIRS):
-            if await is_safe_with(heir) or time.monotonic() >= ends_s:
-                return
+            if await is_safe_with(heir):
+                return True
+            if time.monotonic() >= ends_s:
+                break
+        return False
 
     async def _set_aside(self, data: bytes) -> Path | None:
         path = self._unsaved_dir / f"{uuid.uuid4().hex}.answer"

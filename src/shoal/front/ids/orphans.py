@@ -1,22 +1,53 @@
-"""Whole replies whose clients hung up, and gave no request id to find them by. No I/O.
+"""Whole replies whose clients hung up, and gave no request id to find them by.
 
 Clients that time out send the same body again, again without an id. Nobody has seen the first reply,
 so the new request may as well adopt its id, and go on from where it had got to.
 """
 
+import asyncio
 import hashlib
+import secrets
 
 import msgspec
 
 from shoal.model.text.body import REVISION
+from shoal.store.base import Store, StoreAway, scan_all
 
 KEPT_S = 60.0
 MAX_ORPHANS = 10_000
+CLAIMS = "adopted/"
+CLAIM_S, CLAIM_KEPT_S = 1.0, 3600
 
 
 class Orphan(msgspec.Struct, frozen=True, array_like=True):
     likeness: bytes
     request_id: str
+    name: str = ""  # Of this hang-up, among the claims. It begins with its time.
+
+    @classmethod
+    def new(cls, likeness: bytes, request_id: str, now_s: float) -> "Orphan":
+        return cls(likeness, request_id, f"{int(now_s):012d}/{secrets.token_hex(8)}")
+
+
+class Claims:
+    """Fronts hear of each other's adoptions too late, so the store gives each orphan to one request."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    async def win(self, orphan: Orphan) -> bool:
+        own = secrets.token_bytes(8)
+        try:
+            async with asyncio.timeout(CLAIM_S):
+                return (await self._store.put_if_absent(CLAIMS + orphan.name, own)).value == own
+        except (StoreAway, TimeoutError):
+            return False
+
+    async def sweep(self, now_s: float) -> None:
+        async for key, _ in scan_all(self._store, CLAIMS):
+            if key >= f"{CLAIMS}{int(now_s) - CLAIM_KEPT_S:012d}":
+                return
+            await self._store.delete(key)
 
 
 def likeness(account: str, version: str, route: str, body: bytes) -> bytes:

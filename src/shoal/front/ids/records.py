@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from shoal.front import errors
 from shoal.model.format import Model
-from shoal.model.text.body import Defaults
+from shoal.model.text.body import REVISION, Defaults
 from shoal.patience import patience
 from shoal.store.base import Store, StoreAway
 from shoal.tracebacks import drop_locals
@@ -41,6 +41,10 @@ class Binding(msgspec.Struct, frozen=True, omit_defaults=True):
     defaults: Defaults = Defaults()  # The version's, which a retry needs even after it has retired.
     is_retried: bool = False  # See `Records.pin`.
     read_as: int = 0  # The revision of the front that read its body. Not said before 0.2.1.
+    effort: str | None = None  # `content` has it only from revision 4. Not said before 0.3.1.
+    # A job's id has its content from its acceptance, and a version only once an engine takes it.
+    is_reserved: bool = False
+    pinned: str = ""  # How that version must then begin.
 
     @classmethod
     def of(
@@ -51,10 +55,26 @@ class Binding(msgspec.Struct, frozen=True, omit_defaults=True):
             content, model.version, model.manifest.name, seed, created_s, "", None, defaults, False, read_as
         )
 
+    @classmethod
+    def reserved(cls, content: bytes, created_s: float, defaults: Defaults, pinned: str) -> "Binding":
+        return cls(
+            content,
+            "",
+            "",
+            0,
+            created_s,
+            "",
+            None,
+            defaults,
+            read_as=REVISION,
+            is_reserved=True,
+            pinned=pinned,
+        )
+
     @property
     def is_void(self) -> bool:
         """0.2.1 bound an id before it asked an engine, and left this after a refusal. The id is free."""
-        return not self.version
+        return not (self.version or self.is_reserved)
 
     def has_same_chat(self, other: "Binding") -> bool:
         return self == replace(other, created_s=self.created_s, mirror=self.mirror)
@@ -112,14 +132,14 @@ class Records:
         record = await patiently(lambda: self._store.peek(PREFIX + key))
         return None if record is None or (found := _decode(record.value)).is_void else found
 
-    async def bind(self, key: str, binding: Binding) -> Binding:
-        """Returns the binding that won, which is an earlier one if there is one."""
+    async def bind(self, key: str, binding: Binding, reserved: Binding | None = None) -> Binding:
+        """Returns the binding that won, which is an earlier one if there is any but `reserved`."""
         value = msgspec.msgpack.encode(binding)
 
         async def put() -> Binding:
             while True:
                 record = await self._store.put_if_absent(PREFIX + key, value)
-                if not (found := _decode(record.value)).is_void:
+                if not (found := _decode(record.value)).is_void and found != reserved:
                     return found
                 await self._store.cas(PREFIX + key, record.revision, value)
 

@@ -13,15 +13,22 @@ from shoal.model.text.transcript import Transcript
 
 STARTING, ACCOUNT_STARTING = 16, 4  # Attempts at once that no engine has taken yet.
 FIRST_PAUSE_S, MAX_PAUSE_S = 1.0, 8.0
-MAX_INTERNAL_ERRORS = 3
+# Only these end a job at once. No wait would change them.
+FINAL_CODES = {
+    "bad_input",
+    "context_length_exceeded",
+    "id_reused",
+    "invalid_api_key",
+    "model_not_found",
+    "value_outside_schema",
+    "version_gone",
+}
+PASSING_STATUSES = {429, 503}
+MAX_OTHER_ERRORS = 3  # Such as a crash, which may be the job's own doing, or another's.
 TURN = "turn"  # What a job waits for before its attempts at this front, and between them.
 STOPPED = "stopped"  # The outcome of one that was cancelled, or that another front ends.
 
 T = TypeVar("T")
-
-
-def is_final(error: ApiError) -> bool:
-    return error.status < 500 and error.status != 429
 
 
 def outcome_name(outcome: object) -> str:
@@ -36,6 +43,8 @@ class Progress:
         self.started = asyncio.Event()  # An engine has let some attempt in.
         self.transcript: Transcript | None = None  # A later attempt's may be shorter, but never differs.
         self.note: Callable[[], str] = str  # What its present attempt waits for, if anything.
+        self.version = ""  # Once its id is bound.
+        self.due_s: float | None = None  # By the monotonic clock, in the process that accepted it.
         self.refusal = ""  # The last, until an engine takes it.
         self.listeners: set[asyncio.Event] = set()
         self.trace = Trace(TURN, time.monotonic())
@@ -70,7 +79,7 @@ class Turns:
     ) -> T | ApiError:
         """An error is one that every attempt would get."""
         own = _Slot(self._own_slots.setdefault(account, asyncio.Semaphore(ACCOUNT_STARTING)))
-        common, pause_s, internal_errors = _Slot(self._slots), FIRST_PAUSE_S, 0
+        common, pause_s, other_errors = _Slot(self._slots), FIRST_PAUSE_S, 0
 
         def free_both() -> None:
             own.free()
@@ -90,8 +99,9 @@ class Turns:
                 except Exception as failure:
                     error = as_api_error(failure)
                 progress.trace.wait_for(TURN)
-                progress.refusal, internal_errors = str(error), internal_errors + (error.status == 500)
-                if is_final(error) or internal_errors >= MAX_INTERNAL_ERRORS:
+                progress.refusal = str(error)
+                other_errors += error.status not in PASSING_STATUSES
+                if error.code in FINAL_CODES or other_errors >= MAX_OTHER_ERRORS:
                     return error
                 await asyncio.sleep(FIRST_PAUSE_S)
                 if error.code != "overloaded":  # The next in line may fare better.

@@ -4,21 +4,20 @@ import asyncio
 import contextlib
 import time
 import weakref
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable
 from functools import partial
 
 from shoal.api.response import format_of
 from shoal.front.errors import ApiError
-from shoal.front.http import as_api_error
 from shoal.front.jobs import objects
 from shoal.front.jobs.attempts import STOPPED, Progress, Turns, outcome_name
-from shoal.front.jobs.files import Room, read_lines
-from shoal.front.jobs.lines import Entries, Entry
-from shoal.front.jobs.records import BatchJob, Ticket
+from shoal.front.jobs.files import Room
+from shoal.front.jobs.lines import Entries, Entry, Line, Splitter
+from shoal.front.jobs.records import BatchJob, File, Ticket
 from shoal.front.jobs.requester import Reply, Requester
-from shoal.front.jobs.storage import PART_BYTES, Storage, not_found
+from shoal.front.jobs.runner import Runner
+from shoal.front.jobs.storage import PART_BYTES, Storage, not_found, persistently
 from shoal.model.text.body import Kind
-from shoal.store.base import StoreAway
 
 MAX_RUNNING_LINES = 256  # Of one account, if its limit on chats is no lower.
 # Results are stored this often, and ever less often: each write lists all of the batch's parts.
@@ -35,13 +34,23 @@ _CANCELLED = ApiError(409, "batch_cancelled", "The batch was cancelled before th
 _EXPIRED = ApiError(504, "batch_expired", "The batch's time ran out before this line had ended.")
 
 
+async def _read_lines(storage: Storage, file: File) -> AsyncIterator[Line]:
+    splitter = Splitter()
+    for part in (*file.content.parts, None):
+        for line in splitter.feed(
+            await persistently(partial(storage.part, file.name, part)) if part else b""
+        ):
+            yield line
+
+
 class BatchRuns:
-    def __init__(self, storage: Storage, requester: Requester, room: Room) -> None:
+    def __init__(self, storage: Storage, runner: Runner, requester: Requester, room: Room) -> None:
+        self.runner = runner
         self.storage, self.requester, self.room, self.turns = storage, requester, room, Turns()
         self._slots = weakref.WeakValueDictionary[tuple[str, int], asyncio.Semaphore]()
 
-    async def work(self, ticket: Ticket, progress: Progress) -> BatchJob | None:
-        batch = await self.storage.read(BatchJob, ticket.name)
+    async def work(self, job: Ticket | BatchJob, progress: Progress) -> BatchJob | None:
+        batch = await persistently(lambda: self.storage.read(BatchJob, job.name))
         if batch is None or batch.ended_s:
             return batch
         run = _Run(self, batch)
@@ -52,12 +61,13 @@ class BatchRuns:
             progress.listeners.remove(run.has_news)
 
     async def slots(self, account: str) -> asyncio.Semaphore:
-        count = min((await self.requester.account(account)).chats or MAX_RUNNING_LINES, MAX_RUNNING_LINES)
+        chats = (await persistently(lambda: self.requester.account(account))).chats
+        count = min(chats or MAX_RUNNING_LINES, MAX_RUNNING_LINES)
         return self._slots.setdefault((account, count), asyncio.Semaphore(count))
 
 
 class _Run:
-    """If it fails or is cancelled, the next begins from what is stored."""
+    """It waits out the store at every call. If it is cancelled, the next begins from what is stored."""
 
     def __init__(self, runs: BatchRuns, batch: BatchJob) -> None:
         self.has_news = asyncio.Event()
@@ -70,37 +80,31 @@ class _Run:
         await self._save()
         if stop:
             await self._give_up_rest(stop)
-        ended = await self._storage.change(
-            BatchJob, self._batch.name, lambda batch: batch.ended(stop is _EXPIRED, time.time())
-        )
-        return ended or self._batch
+        await self._change(lambda batch: batch.ended(stop is _EXPIRED, self._runs.runner.clock.now()))
+        return self._batch
 
     async def _compute(self) -> ApiError | None:
         """Returns why it stopped, unless every line has a result."""
-        batch, looked_s, counted_bytes = self._batch, time.time(), self._batch.size_bytes
-        ends_s = batch.ends_s
+        batch, looked_s, counted_bytes = self._batch, time.monotonic(), self._batch.size_bytes
         running = asyncio.create_task(self._run_lines())
         running.add_done_callback(lambda _: self.has_news.set())
         try:
-            while not (self._batch.cancelling_s or time.time() >= ends_s):
+            while not self._batch.cancelling_s and (left_s := await self._runs.runner.left_s(batch)) > 0:
                 parts = sum(len(content.parts) for content in self._batch.results.values())
                 with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(
-                        min(max(SAVE_S, SAVE_S_PER_PART * parts), ends_s - time.time())
-                    ):
+                    async with asyncio.timeout(min(max(SAVE_S, SAVE_S_PER_PART * parts), left_s)):
                         await self.has_news.wait()
                 if running.done():
                     return running.result()
-                must_look = self.has_news.is_set() or time.time() > looked_s + LOOK_S
+                must_look = self.has_news.is_set() or time.monotonic() > looked_s + LOOK_S
                 self.has_news.clear()
-                with _riding_out_the_store():
-                    await self._save()
-                    if must_look:
-                        looked_s = time.time()
-                        self._note(await self._storage.read(BatchJob, batch.name))
-                    if self._batch.size_bytes > counted_bytes + PART_BYTES:
-                        await self._runs.room.check(batch.account, 0)
-                        counted_bytes = self._batch.size_bytes
+                await self._save()
+                if must_look:
+                    looked_s = time.monotonic()
+                    await self._change(lambda stored: stored)
+                if self._batch.size_bytes > counted_bytes + PART_BYTES:
+                    await persistently(lambda: self._runs.room.check(batch.account, 0))
+                    counted_bytes = self._batch.size_bytes
         except ApiError as error:
             if error.status >= 500:
                 raise
@@ -113,7 +117,7 @@ class _Run:
     async def _left(self) -> AsyncIterator[tuple[int, Entry]]:
         """The lines without a result."""
         entries, index, turn_s = Entries(self._batch.endpoint), 0, time.monotonic()
-        async for line in read_lines(self._storage, self._batch.input):
+        async for line in _read_lines(self._storage, self._batch.input):
             entry = entries.read(line)
             if not self._batch.is_done(index):
                 yield index, entry
@@ -187,15 +191,15 @@ class _Run:
         for which, unsaved in self._unsaved.items():
             ready = sorted(unsaved)
             while indexes := [index for index in ready if not self._batch.is_done(index)]:
-                content = await self._storage.put_parts(
-                    self._batch.name, b"".join(unsaved[i] for i in indexes)
-                )
+                data = b"".join(unsaved[index] for index in indexes)
+                content = await persistently(partial(self._storage.put_parts, self._batch.name, data))
                 add = partial(BatchJob.with_results, which=which, indexes=indexes, content=content)
-                self._note(await self._storage.change(BatchJob, self._batch.name, add))
+                await self._change(add)
             for index in ready:
                 del unsaved[index]
 
-    def _note(self, batch: BatchJob | None) -> None:
+    async def _change(self, change: Callable[[BatchJob], BatchJob]) -> None:
+        batch = await persistently(lambda: self._storage.change(BatchJob, self._batch.name, change))
         if batch is None:
             raise not_found("batch")
         self._batch = batch
@@ -203,13 +207,3 @@ class _Run:
 
 def _free(slots: asyncio.Semaphore, _: object) -> None:
     slots.release()
-
-
-@contextlib.contextmanager
-def _riding_out_the_store() -> Iterator[None]:
-    """Running lines go on while it is away, and their results wait."""
-    try:
-        yield
-    except (ApiError, StoreAway) as failure:
-        if as_api_error(failure).code != "store_away":
-            raise

@@ -1,6 +1,9 @@
 """/v1/batches: accepts a file of requests as one job, and tells how far it has come."""
 
-import time
+import asyncio
+import hashlib
+import math
+from functools import partial
 from typing import Annotated, Literal
 
 import msgspec
@@ -9,17 +12,24 @@ from msgspec import Meta
 
 from shoal.client import MAX_DEADLINE_S
 from shoal.front.accounts.keys import Account
+from shoal.front.cache import Cache
+from shoal.front.errors import ApiError
 from shoal.front.http import json_response, read_json
+from shoal.front.ids.records import Binding, patiently
 from shoal.front.jobs import objects
-from shoal.front.jobs.files import LEAST_BYTES, Expiry, Files, Room
-from shoal.front.jobs.records import BatchJob, Name, key_of, keys_of, new_id
-from shoal.front.jobs.runner import Runner
-from shoal.front.jobs.storage import Storage, not_found
-from shoal.front.requests.exchange import _deadline_s as deadline_of
+from shoal.front.jobs.attempts import Progress
+from shoal.front.jobs.batch_runs import BatchRuns
+from shoal.front.jobs.files import LEAST_BYTES, Expiry, Files
+from shoal.front.jobs.records import BatchJob, File, Name, key_of, keys_of, new_id
+from shoal.front.jobs.runner import MAX_JOBS
+from shoal.front.jobs.storage import even_if_cancelled, not_found
+from shoal.front.requests.exchange import deadline_of, id_of
 from shoal.model.text.fields import RequestError
 
 DEFAULT_PAGE = 20
 CLOSING_SHARE, MAX_CLOSING_S = 0.25, 120.0  # Of its deadline, kept for the errors of the lines that are left.
+# The shortest deadline leaves time for that.
+CLOSED_BYTES_PER_S, CLOSED_LINES_PER_S = 10 << 20, 5000
 
 _Metadata = Annotated[
     dict[Annotated[str, Meta(max_length=64)], Annotated[str, Meta(max_length=512)]], Meta(max_length=16)
@@ -34,34 +44,58 @@ class _Order(msgspec.Struct, forbid_unknown_fields=True):
     output_expires_after: Expiry | None = None
 
 
+def _id(bound: Binding, order: bytes) -> str:
+    return new_id("batch_", bound.created_s, hashlib.sha256(bound.content + order).digest())
+
+
+def _check_deadline(file: File, deadline_s: float) -> None:
+    least_s = (file.size_bytes / CLOSED_BYTES_PER_S + file.lines / CLOSED_LINES_PER_S) / CLOSING_SHARE
+    if deadline_s < least_s:
+        message = f"a batch of this size needs a deadline of at least {math.ceil(least_s)} s"
+        raise RequestError(message, "X-Deadline-Seconds")
+
+
 class Batches:
-    def __init__(self, storage: Storage, runner: Runner, files: Files, room: Room) -> None:
-        self._storage, self._runner, self._files, self._room = storage, runner, files, room
+    def __init__(self, runs: BatchRuns, files: Files) -> None:
+        self._runs, self._storage, self._runner, self._files = runs, runs.storage, runs.runner, files
+        self._closing: Cache[BatchJob | None] = Cache(0.0, MAX_JOBS["batch"])
 
     async def create(self, request: web.Request, account: Account) -> web.Response:
-        order = await read_json(request, _Order)
-        file = await self._files.find(account.name, order.input_file_id)
-        if file.purpose != "batch":
-            raise RequestError("that file holds a batch's results, and no requests", "input_file_id")
-        self._runner.check_room("batch", account.name)
-        now_s, deadline_s = time.time(), deadline_of(request)
-        id, kept_s = new_id("batch_", now_s), (order.output_expires_after or Expiry()).seconds
-        batch = BatchJob(
-            id=id,
-            name=Name.new(key_of("batch", account.name, id), now_s + MAX_DEADLINE_S + kept_s),
-            account=account.name,
-            created_s=now_s,
-            endpoint=order.endpoint,
-            input=file,
-            metadata=order.metadata,
-            deadline_at_s=now_s + deadline_s,
-            ends_s=now_s + deadline_s - min(CLOSING_SHARE * deadline_s, MAX_CLOSING_S),
-        )
-        await self._room.check(account.name, LEAST_BYTES)
-        return json_response(objects.batch_object(await self._runner.accept("batch", batch)))
+        order, request_id, deadline_s = await read_json(request, _Order), id_of(request), deadline_of(request)
+        order.output_expires_after = order.output_expires_after or Expiry()
+        admission, content = self._runs.requester.admission, msgspec.json.encode(order, order="sorted")
+        lasts_s, batch = MAX_DEADLINE_S + order.output_expires_after.seconds, None
+        if request_id and (bound := await admission.of_batch(account.name, request_id, content)):
+            batch = await self._storage.find(BatchJob, key_of("batch", account.name, _id(bound, content)))
+            if not batch and self._storage.now() >= int(bound.created_s + lasts_s):
+                raise ApiError(409, "id_reused", "This Idempotency-Key's batch has expired. Use a new one.")
+        is_new = False
+        if not batch:
+            file = await self._input(account.name, order, deadline_s)
+            now_s = self._runner.clock.now()
+            id = new_id("batch_", now_s)
+            if request_id:
+                id = _id(await admission.reserve_for_batch(account.name, request_id, content, now_s), content)
+            own = BatchJob(
+                id=id,
+                name=Name.new(key_of("batch", account.name, id), now_s + lasts_s),
+                account=account.name,
+                created_s=now_s,
+                endpoint=order.endpoint,
+                input=file,
+                metadata=order.metadata,
+                deadline_at_s=now_s + deadline_s,
+                ends_s=now_s + deadline_s - min(CLOSING_SHARE * deadline_s, MAX_CLOSING_S),
+            )
+            batch = await self._runner.accept("batch", own)
+            is_new = batch.name == own.name
+        if not batch.ended_s:
+            batch = await even_if_cancelled(self._hold_file(batch, is_new))
+        return json_response(objects.batch_object(await self._settle(batch)))
 
     async def list(self, request: web.Request, account: Account) -> web.Response:
-        batches = await self._storage.heads(BatchJob, keys_of("batch", account.name))
+        stored = await self._storage.heads(BatchJob, keys_of("batch", account.name))
+        batches = await asyncio.gather(*map(self._settle, stored))
         return json_response(objects.page([*map(objects.batch_object, batches)], request.query, DEFAULT_PAGE))
 
     async def fetch(self, request: web.Request, account: Account) -> web.Response:
@@ -69,7 +103,9 @@ class Batches:
 
     async def cancel(self, request: web.Request, account: Account) -> web.Response:
         name = (await self._find(request, account)).name
-        batch = await self._storage.change(BatchJob, name, lambda batch: batch.cancelling(time.time()))
+        batch = await self._storage.change(
+            BatchJob, name, lambda batch: batch.cancelling(self._runner.clock.now())
+        )
         if batch is None:
             raise not_found("batch")
         if ticket := self._runner.roster.tickets.get(name):
@@ -80,6 +116,36 @@ class Batches:
         batch = await self._storage.find(BatchJob, key_of("batch", account.name, request.match_info["id"]))
         if batch is None:
             raise not_found("batch")
-        if not batch.ended_s:
-            await self._runner.recall("batch", batch)
-        return batch
+        return await self._settle(batch)
+
+    async def _input(self, account: str, order: _Order, deadline_s: float) -> File:
+        """Raises whatever refuses a new batch."""
+        file = await self._files.find(account, order.input_file_id)
+        if file.purpose != "batch":
+            raise RequestError("that file holds a batch's results, and no requests", "input_file_id")
+        _check_deadline(file, deadline_s)
+        await self._files.make_room(account, LEAST_BYTES)
+        self._runner.check_room("batch", account)
+        return file
+
+    async def _hold_file(self, batch: BatchJob, is_new: bool) -> BatchJob:
+        """Afterwards, any delete of its file sees the batch. If a delete was first, the batch is refused."""
+        file = await self._storage.change(File, batch.input.name, lambda file: file.read_by(batch.id))
+        if file and not file.is_deleted:
+            return batch
+        if (latest := await self._storage.read(BatchJob, batch.name)) and latest.has_run:
+            return latest
+        if is_new:
+            await self._storage.delete(batch.name)
+            await self._runner.retire(batch.name)
+        raise not_found("file")
+
+    async def _settle(self, batch: BatchJob) -> BatchJob:
+        """So nobody sees a batch open after its deadline, whatever has become of its front."""
+        if batch.ended_s:
+            return batch
+        await self._runner.recall("batch", batch)
+        if await self._runner.left_s(batch) > batch.ends_s - batch.deadline_at_s:
+            return batch
+        close = partial(self._runs.work, batch, Progress())
+        return await patiently(lambda: self._closing.get(close, batch.name)) or batch

@@ -2,9 +2,8 @@
 
 import asyncio
 import contextlib
-import time
 from collections import Counter
-from collections.abc import AsyncIterator
+from functools import partial
 from typing import Annotated, Literal
 
 import msgspec
@@ -18,7 +17,8 @@ from shoal.front.cache import Cache
 from shoal.front.errors import ApiError
 from shoal.front.http import BODY_TIMEOUT_S, confirm, json_response
 from shoal.front.jobs import objects
-from shoal.front.jobs.lines import MAX_FILE_BYTES, Line, Splitter, check_format
+from shoal.front.jobs.clock import Clock
+from shoal.front.jobs.lines import MAX_FILE_BYTES, Splitter, check_format
 from shoal.front.jobs.records import BatchJob, Content, File, Name, key_of, keys_of, new_id
 from shoal.front.jobs.storage import PART_BYTES, Storage, even_if_cancelled, not_found
 from shoal.ingress.fair_queue import has_room
@@ -43,13 +43,6 @@ def _too_large() -> ApiError:
     return ApiError(413, "too_large", f"A file may have {MAX_FILE_BYTES >> 20} MiB.", param="file")
 
 
-async def read_lines(storage: Storage, file: File) -> AsyncIterator[Line]:
-    splitter = Splitter()
-    for part in (*file.content.parts, None):
-        for line in splitter.feed(await storage.part(file.name, part) if part else b""):
-            yield line
-
-
 class Room:
     """Fronts count apart, so together they may take a little more."""
 
@@ -61,15 +54,20 @@ class Room:
 
     async def check(self, account: str, size_bytes: int, holder: object = None) -> None:
         """Raises unless so many bytes fit. They count for a `holder` until it is released."""
+        if await self._fits(account, size_bytes, holder):
+            return
+        self._uses.clear()  # Some may have been deleted since, at any front.
+        if not await self._fits(account, size_bytes, holder):
+            raise ApiError(413, "storage_full", "The account's files take all their room. Delete some.")
+
+    async def _fits(self, account: str, size_bytes: int, holder: object) -> bool:
         party, uses = party_of(account) or account, (await self._uses.get(self._count)).copy()
         coming = self._coming | {holder: (party, size_bytes)}
         for owner, its_bytes in coming.values():
             uses[owner] += its_bytes
-        if not has_room(uses[party], uses.total(), MAX_STORED_BYTES):
-            self._uses.clear()  # Its client may now delete some, at any front.
-            raise ApiError(413, "storage_full", "The account's files take all their room. Delete some.")
-        if holder:
+        if (fits := has_room(uses[party], uses.total(), MAX_STORED_BYTES)) and holder:
             self._coming = coming
+        return fits
 
     def release(self, holder: object, is_stored: bool) -> None:
         party, size_bytes = self._coming.pop(holder, ("", 0))
@@ -88,8 +86,8 @@ class Room:
 class _Upload:
     """A form is stored as it comes, so a front holds one part of it at a time."""
 
-    def __init__(self, storage: Storage, room: Room, account: str) -> None:
-        self._storage, self._room, self._account, self._now_s = storage, room, account, time.time()
+    def __init__(self, storage: Storage, room: Room, account: str, now_s: float) -> None:
+        self._storage, self._room, self._account, self._now_s = storage, room, account, now_s
         self._id = new_id("file-", self._now_s)
         self._name, self._content = self._name_for(KEPT_S), Content()
         self._splitter = Splitter()
@@ -167,16 +165,21 @@ async def _read(field: BodyPartReader, enough_bytes: int) -> bytes:
 
 
 class Files:
-    def __init__(self, storage: Storage, room: Room) -> None:
-        self._storage, self._room = storage, room
+    def __init__(self, storage: Storage, room: Room, clock: Clock) -> None:
+        self._storage, self._room, self._clock = storage, room, clock
         self._uploads = Counter[str]()
 
     async def find(self, account: str, id: str) -> File:
+        if (file := await self._stored(account, id)).expires_s <= self._storage.now():
+            raise not_found("file")
+        return file
+
+    async def _stored(self, account: str, id: str) -> File:
         file = await self._storage.find(File, key_of("file", account, id))
         batch_id, _, which = id.removeprefix("file-").rpartition("-")
         if batch_id and (batch := await self._storage.find(BatchJob, key_of("batch", account, batch_id))):
             file = objects.result_files(batch).get(which)
-        if file is None or file.expires_s <= time.time():
+        if file is None:
             raise not_found("file")
         return file
 
@@ -185,10 +188,10 @@ class Files:
             raise _too_large()
         if request.content_type != "multipart/form-data":
             raise RequestError("a file must be sent as multipart/form-data", "file")
-        await self._room.check(account.name, LEAST_BYTES + (request.content_length or 0))
+        await self.make_room(account.name, LEAST_BYTES + (request.content_length or 0))
         if not has_room(self._uploads[account.name], self._uploads.total(), MAX_UPLOADS):
             raise ApiError(429, "rate_limit_exceeded", "Too many files are being uploaded at once.")
-        upload = _Upload(self._storage, self._room, account.name)
+        upload = _Upload(self._storage, self._room, account.name, self._clock.now())
 
         def end(storing: asyncio.Task[File]) -> None:
             self._uploads -= Counter([account.name])
@@ -222,7 +225,9 @@ class Files:
         for batch in await self._storage.heads(BatchJob, keys_of("batch", account.name)):
             files += objects.result_files(batch).values()
         purpose = request.query.get("purpose")
-        shown = [file for file in files if file.expires_s > time.time() and purpose in (None, file.purpose)]
+        shown = [
+            file for file in files if file.expires_s > self._storage.now() and purpose in (None, file.purpose)
+        ]
         return json_response(
             objects.page([*map(objects.file_object, shown)], request.query, objects.MAX_PAGE)
         )
@@ -246,19 +251,41 @@ class Files:
         return response
 
     async def delete(self, request: web.Request, account: Account) -> web.Response:
-        file = await self.find(account.name, request.match_info["id"])
-        for batch in await self._storage.heads(BatchJob, keys_of("batch", account.name)):
-            if batch.input.id == file.id and not batch.ended_s:
-                raise ApiError(409, "file_in_use", f"The batch {batch.id} still reads it. Cancel that first.")
+        file = await self._stored(account.name, request.match_info["id"])
         await even_if_cancelled(self._delete(file))
         return json_response({"id": file.id, "object": "file", "deleted": True})
+
+    async def make_room(self, account: str, size_bytes: int) -> None:
+        """Expired files stay for a day, for the batches that read them. The others give way."""
+        try:
+            return await self._room.check(account, size_bytes)
+        except ApiError as error:
+            if error.code != "storage_full":
+                raise
+        for file in await self._storage.heads(File, keys_of("file", account)):
+            if file.expires_s <= self._storage.now() and self._clock.is_sure.is_set():
+                with contextlib.suppress(ApiError):
+                    await even_if_cancelled(self._delete(file))
+        await self._room.check(account, size_bytes)
 
     async def _delete(self, file: File) -> None:
         def without_it(batch: BatchJob) -> BatchJob:
             return replace(batch, results={k: v for k, v in batch.results.items() if v != file.content})
 
         if file.purpose == "batch":
+            await self._withdraw(file)
             await self._storage.delete_for_good(file.name)
         else:
             await self._storage.change(BatchJob, file.name, without_it)
         await self._storage.delete_parts(file.name, file.content)
+
+    async def _withdraw(self, file: File | None) -> None:
+        """A batch is stored first, and then noted in its file. So either the scan or the swap meets it."""
+        while file and not file.is_deleted:
+            for batch in await self._storage.heads(BatchJob, keys_of("batch", file.account)):
+                if batch.input.id == file.id and not batch.ended_s:
+                    message = f"The batch {batch.id} still reads it. Cancel that first."
+                    raise ApiError(409, "file_in_use", message)
+            file = await self._storage.change(
+                File, file.name, partial(File.deleted, last_batch=file.last_batch)
+            )

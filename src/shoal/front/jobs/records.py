@@ -26,8 +26,8 @@ class Name(NamedTuple):
         return cls(key, secrets.token_hex(8), int(expires_s))
 
 
-def new_id(prefix: str, now_s: float) -> str:
-    return f"{prefix}{int(now_s * 1000):012x}{secrets.token_hex(12)}"
+def new_id(prefix: str, now_s: float, ending: bytes = b"") -> str:
+    return f"{prefix}{int(now_s * 1000):012x}{ending[:12].hex() or secrets.token_hex(12)}"
 
 
 def keys_of(kind: Kind, account: str) -> str:
@@ -50,6 +50,7 @@ class Ticket(msgspec.Struct, frozen=True, gc=False):
     ends_s: float
     weight: int  # As how many jobs it counts.
     has_started: bool = False  # An engine has let it in. This never goes back.
+    version: str = ""  # That it has started on, which must not retire.
 
 
 class Envelope(msgspec.Struct, frozen=True):
@@ -110,6 +111,18 @@ class File(Head, frozen=True, kw_only=True):
     content: Content
     expires_s: int  # Its name may last longer, for a batch that still reads it.
     lines: int = 0
+    last_batch: str = ""  # Each new batch writes its id here, so that no delete overlooks it.
+
+    def read_by(self, batch: str) -> "File":
+        return self if self.is_deleted else replace(self, last_batch=batch)
+
+    def deleted(self, last_batch: str) -> "File":
+        """Unchanged if another batch has come since."""
+        return replace(self, expires_s=0) if last_batch == self.last_batch else self
+
+    @property
+    def is_deleted(self) -> bool:
+        return not self.expires_s
 
     @property
     def size_bytes(self) -> int:
@@ -132,6 +145,10 @@ class BatchJob(Job, frozen=True, kw_only=True):
     @property
     def size_bytes(self) -> int:
         return sum(content.size_bytes for content in self.results.values())
+
+    @property
+    def has_run(self) -> bool:
+        return bool(self.completed) or self.status in ("cancelled", "expired")
 
     def is_done(self, index: int) -> bool:
         return index >> 3 < len(self.done) and bool(self.done[index >> 3] >> (index & 7) & 1)

@@ -16,12 +16,16 @@ from shoal.front import errors
 from shoal.front.accounts.keys import Account, Accounts
 from shoal.front.accounts.quotas import Quotas
 from shoal.front.engines.chat import OnPiece
-from shoal.front.jobs.attempts import Progress
+from shoal.front.errors import ApiError
+from shoal.front.jobs.attempts import FINAL_CODES, Progress
 from shoal.front.jobs.records import ResponseJob, Ticket
+from shoal.front.jobs.storage import persistently
+from shoal.front.requests.admission import Admission
 from shoal.front.requests.attempt import Attempt, Listener
 from shoal.front.requests.replies import Replies
 from shoal.front.requests.trace import Trace
 from shoal.model.text.body import Kind, Request
+from shoal.model.text.fields import RequestError
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
 from shoal.process.role import Role
 
@@ -38,6 +42,7 @@ class _Reporter(Listener):
         self._progress = progress
 
     async def open(self, heading: Heading) -> None:
+        self._progress.version = heading.version
         self._progress.on_taken()
 
     async def begin(self, index: int, so_far: Transcript | ChoiceAnswer) -> OnPiece | None:
@@ -54,7 +59,7 @@ def _parse(body: bytes, kind: Kind) -> Request:
     return replace(parse_request(body, kind), stream=False)
 
 
-def _attempt(
+def attempt_at(
     account: Account, request_id: str | None, request: Request, body: bytes, trace: Trace, is_batch: bool
 ) -> Attempt:
     ends_s = time.monotonic() + MAX_DEADLINE_S  # A job keeps its own time.
@@ -62,8 +67,10 @@ def _attempt(
 
 
 class Requester:
-    def __init__(self, role: Role, accounts: Accounts, quotas: Quotas, replies: Replies) -> None:
-        self.account = accounts.named
+    def __init__(
+        self, role: Role, accounts: Accounts, quotas: Quotas, admission: Admission, replies: Replies
+    ) -> None:
+        self.account, self.admission = accounts.named, admission
         self._role, self._quotas, self._replies = role, quotas, replies
         self._spare: dict[Attempt, asyncio.Timeout] = {}
         self._lines = weakref.WeakValueDictionary[str, asyncio.Lock]()
@@ -78,13 +85,17 @@ class Requester:
     def count_request(self, account: Account) -> None:
         self._quotas.count_request(account, time.monotonic())
 
-    async def check(
-        self, account: Account, request_id: str, request: Request, body: bytes, trace: Trace
-    ) -> Heading:
-        """Raises what no wait would mend. The heading has no version and no seed yet."""
-        attempt = _attempt(account, request_id, request, body, trace, False)
-        name = (await self._replies.check(attempt)).manifest.name
-        return Heading(request=request, request_id=request_id, created=0, model_name=name, version="", seed=0)
+    async def stored_reply(self, job: ResponseJob) -> Reply | None:
+        try:
+            request, trace = _parse(job.body, "response"), Progress().trace
+            plan = await self.admission.stored(
+                attempt_at(Account(job.account), job.request_id, request, job.body, trace, False)
+            )
+        except (ApiError, RequestError) as error:
+            if error.code not in FINAL_CODES:
+                raise
+            return None
+        return Reply(plan.heading, plan.stored) if plan else None
 
     @contextlib.asynccontextmanager
     async def as_chat(self, ticket: Ticket) -> AsyncIterator[None]:
@@ -94,7 +105,9 @@ class Requester:
             self._quotas.open_chat(account, ticket.name.key)
         else:
             async with self._lines.setdefault(ticket.account, asyncio.Lock()):
-                while not self._quotas.may_chat(account := await self.account(ticket.account)):
+                while not self._quotas.may_chat(
+                    account := await persistently(lambda: self.account(ticket.account))
+                ):
                     await asyncio.sleep(CHATS_POLL_S)
                 self._quotas.open_chat(account, ticket.name.key)
         try:
@@ -102,14 +115,20 @@ class Requester:
         finally:
             self._quotas.leave(account, ticket.name.key)
 
-    async def run_response(self, job: ResponseJob, progress: Progress) -> Reply:
-        account, request = await self.account(job.account), _parse(job.body, "response")
-        attempt = _attempt(account, job.request_id, request, job.body, progress.trace, False)
+    async def run_response(self, job: ResponseJob, progress: Progress, has_started: bool) -> Reply:
+        try:
+            account = await self.account(job.account)
+        except ApiError as error:
+            if error.status != 401 or not has_started:
+                raise
+            account = Account(job.account)  # As a running chat does, it outlives its key.
+        request = _parse(job.body, "response")
+        attempt = attempt_at(account, job.request_id, request, job.body, progress.trace, False)
         return await self._run(attempt, progress)
 
     async def run_line(self, name: str, kind: Kind, body: bytes, progress: Progress) -> Reply:
         """Nothing of it is shown until its batch has stored it, so it needs no id that is bound for good."""
-        attempt = _attempt(await self.account(name), None, _parse(body, kind), body, progress.trace, True)
+        attempt = attempt_at(await self.account(name), None, _parse(body, kind), body, progress.trace, True)
         try:
             async with asyncio.timeout(None) as timeout:
                 self._spare[attempt] = timeout

@@ -13,25 +13,42 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from shoal.allowance import Allowance
-from shoal.api.request import parse_request
+from shoal.api.completion import Heading
+from shoal.api.request import parse_as_before, parse_request
+from shoal.front import errors
 from shoal.front.accounts.keys import Account
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response
+from shoal.front.ids.records import patiently
 from shoal.front.jobs import objects
-from shoal.front.jobs.attempts import STOPPED, TURN, Progress, Turns, is_final, outcome_name
+from shoal.front.jobs.attempts import FINAL_CODES, STOPPED, TURN, Progress, Turns, outcome_name
 from shoal.front.jobs.records import Name, ResponseJob, Ticket, key_of
-from shoal.front.jobs.requester import Reply, Requester
+from shoal.front.jobs.requester import Reply, Requester, attempt_at
 from shoal.front.jobs.runner import Runner
-from shoal.front.jobs.storage import Storage, even_if_cancelled, not_found
+from shoal.front.jobs.storage import Storage, even_if_cancelled, not_found, persistently
 from shoal.front.jobs.streams import Streams
 from shoal.front.requests.completions import JobView
 from shoal.front.requests.exchange import Exchange
 from shoal.front.requests.trace import Trace
 from shoal.model.text.fields import RequestError
+from shoal.store.base import StoreAway
 
 KEPT_S = 2 * 86_400  # From its acceptance, so for at least a day after its end.
 # A response repeats parts of its request. Those take no work, so they could quickly fill the store.
 ORDINARY_BYTES, REPEATS_A_DAY_BYTES = 2048, 128 << 20
+FIRST_REVISION = 5  # That had jobs.
+
+
+def _first_hash(body: bytes) -> bytes:
+    """All that 0.3.0 compares, and all that is known of a waiting job that it accepted."""
+    content = parse_as_before(body, "response", FIRST_REVISION).content()
+    return hashlib.sha256(msgspec.json.encode(content)).digest()
+
+
+def _ended(job: ResponseJob, outcome: Reply | ApiError, now_s: float, timing: str = "") -> ResponseJob:
+    if isinstance(outcome, ApiError):
+        return replace(objects.failed(job, outcome), timing=timing)
+    return replace(objects.completed(job, outcome.heading, outcome.answers[0], now_s), timing=timing)
 
 
 def _overdue(progress: Progress) -> ApiError:
@@ -48,16 +65,34 @@ class Responses:
         runner.works["response"] = self._work
 
     async def accept(self, exchange: Exchange, account: Account, body: bytes) -> JobView:
-        parsed, request_id, now_s = parse_request(body, "response"), exchange.request_id, time.time()
+        parsed, request_id, now_s = (
+            parse_request(body, "response"),
+            exchange.request_id,
+            self._runner.clock.now(),
+        )
         ends_s = now_s + exchange.left_s
         # Where all share one account, a job is private because nobody can work out its id.
         owner = msgspec.json.encode([account.name, request_id])
         id = "resp_" + hmac.digest(self._id_secret, owner, "sha256")[:24].hex()
         key, exchange.trace.facts["job"] = key_of("response", account.name, id), id
-        content = hashlib.sha256(msgspec.json.encode(parsed.content())).digest()
-        if not (exchange.given_id and (job := await self._storage.find(ResponseJob, key))):
+        attempt = attempt_at(account, exchange.given_id, parsed, body, exchange.trace, False)
+        admission, content = self._requester.admission, _first_hash(body)
+        job = await self._storage.find(ResponseJob, key) if exchange.given_id else None
+        is_known = await admission.is_known(attempt)
+        if job and not is_known:
+            if job.content != content:
+                raise errors.id_reused()
+        elif not job:
             self._runner.check_room("response", account.name)
-            heading = await self._requester.check(account, request_id, parsed, body, exchange.trace)
+            model = await admission.check(attempt)
+            heading = Heading(
+                request=parsed,
+                request_id=request_id,
+                created=0,
+                model_name=model.manifest.name,
+                version="",
+                seed=0,
+            )
             queued = objects.queued_response(heading, id, now_s)
             self._charge_repeats(account, len(queued) - ORDINARY_BYTES, time.monotonic())
             job = ResponseJob(
@@ -72,9 +107,9 @@ class Responses:
                 body=body,
             )
             exchange.trace.wait_for("saving")
+            if exchange.given_id and not is_known:
+                await admission.reserve(attempt, model)
             job = await self._runner.accept("response", job)
-        if job.content != content:
-            raise ApiError(409, "id_reused", "This Idempotency-Key was used for a different request.")
         return partial(self._show, exchange.request, await self._settle(job), -1 if parsed.stream else None)
 
     async def fetch(self, request: web.Request, account: Account) -> web.StreamResponse:
@@ -124,9 +159,8 @@ class Responses:
 
     async def _settle(self, job: ResponseJob | None) -> ResponseJob:
         """So nobody sees a job open after its deadline, whatever has become of its front."""
-        if job and not job.final and time.time() >= job.ends_s:
-            overdue = _overdue(self._runner.progress(job.name))
-            job = await self._end(job.name, partial(objects.failed, error=overdue))
+        if job and not job.final and await self._runner.left_s(job) <= 0:
+            job = await patiently(partial(self._end_overdue, job.name))
         if job is None:
             raise not_found("response")
         if not job.final:
@@ -138,50 +172,74 @@ class Responses:
     async def _end(self, name: Name, end: Callable[[ResponseJob], ResponseJob]) -> ResponseJob | None:
         return await self._storage.change(ResponseJob, name, lambda job: job if job.final else end(job))
 
+    async def _end_overdue(self, name: Name, timing: str = "") -> ResponseJob | None:
+        """It may have finished in time, while the store was away."""
+        job = await self._storage.read(ResponseJob, name)
+        if job is None or job.final:
+            return job
+        reply = await self._requester.stored_reply(job)
+        if not reply and self._runner.roster.is_finished(name):
+            raise StoreAway("a front has yet to store the job's end")
+        outcome = reply or _overdue(self._runner.progress(name))
+        return await self._end(name, partial(_ended, outcome=outcome, now_s=job.ends_s, timing=timing))
+
     async def _work(self, ticket: Ticket, progress: Progress) -> ResponseJob | None:
-        age_s = max(time.time() - ticket.created_s, 0.0)
+        age_s = max(self._runner.clock.now() - ticket.created_s, 0.0)
         trace = progress.trace = Trace(TURN, time.monotonic() - age_s)
         trace.account = ticket.account
         noting = asyncio.create_task(self._note_start(ticket, progress))
         try:
-            async with asyncio.timeout(ticket.ends_s - time.time()):
-                outcome = await self._run(ticket, progress)
+            outcome = await self._run_in_time(ticket, progress)
         except asyncio.CancelledError:
             if trace.request_id:  # Otherwise it has had no turn here.
                 trace.write("job", STOPPED)
             raise
-        except TimeoutError:
-            outcome = _overdue(progress)
         except ApiError as error:
-            if not is_final(error):
+            if error.code not in FINAL_CODES:
                 raise
             outcome = error
         finally:
             noting.cancel()
-        if isinstance(outcome, ApiError):
-            end = partial(objects.failed, error=outcome)
-        else:
-            end = partial(
-                objects.completed, heading=outcome.heading, answer=outcome.answers[0], now_s=time.time()
-            )
-        timing = trace.server_timing()
+        if not isinstance(outcome, Reply | ApiError):
+            return outcome
         try:
-            async with self._runner.writing:
-                job = await self._end(ticket.name, lambda job: replace(end(job), timing=timing))
+            job = await self._store_end(ticket.name, outcome, trace.server_timing())
             if job:  # It may have had no turn, and a ticket has neither id.
                 trace.request_id, trace.facts["job"] = job.request_id, job.id
             return job
         finally:
             trace.write("job", outcome_name(outcome))
 
-    async def _run(self, ticket: Ticket, progress: Progress) -> Reply | ApiError:
-        async def attempt() -> Reply:
+    async def _store_end(self, name: Name, outcome: Reply | ApiError, timing: str) -> ResponseJob | None:
+        if isinstance(outcome, ApiError) and outcome.code == "deadline":
+            async with self._runner.writing:
+                return await persistently(partial(self._end_overdue, name, timing))
+        end = partial(_ended, outcome=outcome, now_s=self._runner.clock.now(), timing=timing)
+        self._runner.roster.finished.add(name)
+        try:
+            async with self._runner.writing:
+                return await persistently(partial(self._end, name, end))
+        finally:
+            self._runner.roster.finished.discard(name)
+
+    async def _run_in_time(self, ticket: Ticket, progress: Progress) -> Reply | ApiError | ResponseJob | None:
+        while (left_s := await self._runner.left_s(ticket)) > 0:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(left_s):
+                    return await self._run(ticket, progress)
+        return _overdue(progress)
+
+    async def _run(self, ticket: Ticket, progress: Progress) -> Reply | ApiError | ResponseJob | None:
+        """Returns the head if that has ended, and None if there is none. One may yet come."""
+
+        async def attempt() -> Reply | ResponseJob | None:
             """It reads the body anew, since thousands may wait, each with 1 MiB."""
             job = await self._storage.read(ResponseJob, ticket.name)
             if job is None or job.final:
-                raise not_found("response")
+                return job
             progress.trace.facts["job"] = job.id
-            return await self._requester.run_response(job, progress)
+            has_started = ticket.has_started or progress.started.is_set()
+            return await self._requester.run_response(job, progress, has_started)
 
         turns = self._rejoining if ticket.has_started else self._turns
         async with self._requester.as_chat(ticket):
@@ -189,6 +247,7 @@ class Responses:
 
     async def _note_start(self, ticket: Ticket, progress: Progress) -> None:
         await progress.started.wait()
+        ticket = replace(ticket, version=progress.version)
         while not ticket.has_started:
             with contextlib.suppress(ApiError):
                 async with self._runner.writing:

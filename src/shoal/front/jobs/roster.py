@@ -16,6 +16,7 @@ import msgspec
 from shoal.front.jobs.records import Name, Ticket
 
 SILENT_S = 4.0  # Fronts send news every second.
+OUTDONE_S = 3.0  # Fronts notice an obstacle that they share, and its end, a few ticks apart.
 SCAN_S = 60.0  # For a write that took effect after its front had given it up.
 
 
@@ -24,19 +25,26 @@ class News(msgspec.Struct, frozen=True):
     serial: int  # One more than its last. A process begins with a random one.
     is_fit: bool
     changes: list[tuple[Name, Ticket | None]]  # None for a job that has ended.
+    is_hindered: bool = False  # It has an obstacle, though it may still count as fit.
+    clock_s: float = 0.0  # Its machine's time.
+    finished: list[Name] = []  # Jobs whose outcome it has, and has yet to store.
 
 
 class _Peer(NamedTuple):
     heard_s: float
     serial: int
     is_fit: bool
+    is_hindered: bool
+    finished: set[Name]
 
 
 class Roster:
     def __init__(self, front: str, serial: int) -> None:
         self.front = front
         self.tickets: dict[Name, Ticket] = {}
+        self.finished: set[Name] = set()  # As in its news.
         self._serial, self._is_fit = serial, False
+        self._is_hindered, self._outdone_s = False, math.inf  # Since when another has had no obstacle.
         self._peers: dict[str, _Peer] = {}
         self._untold: dict[Name, Ticket | None] = {}
         self._since_scan: dict[Name, Ticket | None] = {}  # These are newer than what a scan finds.
@@ -49,10 +57,12 @@ class Roster:
         self._note(name, ticket)
         self._untold[name] = ticket
 
-    def tell(self) -> News:
+    def tell(self, clock_s: float = 0.0) -> News:
         changes, self._untold = list(self._untold.items()), {}
         self._serial += 1
-        return News(self.front, self._serial, self._is_fit, changes)
+        return News(
+            self.front, self._serial, self._is_fit, changes, self._is_hindered, clock_s, [*self.finished]
+        )
 
     def hear(self, news: News, now_s: float) -> None:
         if news.front == self.front:
@@ -60,9 +70,25 @@ class Roster:
         last = self._peers.get(news.front)
         if last is None or news.serial != last.serial + 1:
             self.doubt()
-        self._peers[news.front] = _Peer(now_s, news.serial, news.is_fit)
+        self._peers[news.front] = _Peer(now_s, news.serial, news.is_fit, news.is_hindered, set(news.finished))
         for name, ticket in news.changes:
             self._note(name, ticket)
+
+    def stays_fit(self, is_hindered: bool, now_s: float) -> bool:
+        """A front gives its jobs up only to one that has for a while been better off."""
+        is_outdone = is_hindered and any(
+            each.is_fit and not each.is_hindered for each in self._peers.values()
+        )
+        self._is_hindered = is_hindered
+        self._outdone_s = min(self._outdone_s, now_s) if is_outdone else math.inf
+        return not is_hindered or (self._is_fit and now_s - self._outdone_s < OUTDONE_S)
+
+    def is_finished(self, name: Name) -> bool:
+        return name in self.finished or any(name in peer.finished for peer in self._peers.values())
+
+    @property
+    def versions(self) -> set[str]:
+        return {ticket.version for ticket in self.tickets.values() if ticket.version}
 
     def tick(self, is_fit: bool, now_s: float) -> None:
         if now_s - self._ticked_s > SILENT_S / 2:

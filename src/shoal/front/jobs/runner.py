@@ -12,6 +12,7 @@ import msgspec
 
 from shoal.front.errors import ApiError
 from shoal.front.jobs.attempts import Progress
+from shoal.front.jobs.clock import Clock
 from shoal.front.jobs.records import Job, Kind, Name, Ticket
 from shoal.front.jobs.roster import News, Roster
 from shoal.front.jobs.storage import Storage
@@ -34,26 +35,39 @@ Work = Callable[[Ticket, Progress], Awaitable[Job | None]]  # Returns once the j
 
 class Runner:
     def __init__(
-        self, front: str, storage: Storage, tell: Callable[[bytes], None], obstacle: Callable[[], str | None]
+        self,
+        front: str,
+        storage: Storage,
+        clock: Clock,
+        tell: Callable[[bytes], None],
+        obstacle: Callable[[], str | None],
     ) -> None:
         self.roster, self.obstacle = Roster(front, secrets.randbits(52)), obstacle
         self.works: dict[Kind, Work] = {}
         self.tasks: dict[Name, asyncio.Task[None]] = {}
         self.writing = asyncio.Semaphore(WRITES_AT_ONCE)
-        self._storage, self._send = storage, tell
+        self.clock, self._storage, self._send = clock, storage, tell
         self._progress = weakref.WeakValueDictionary[Name, Progress]()
         self._will_tell = self._has_stopped = False
 
     def progress(self, name: Name) -> Progress:
         return self._progress.setdefault(name, Progress())
 
+    async def left_s(self, job: Job | Ticket) -> float:
+        if (due_s := self.progress(job.name).due_s) is not None:
+            return due_s - time.monotonic()
+        if job.ends_s <= self.clock.earliest():
+            await self.clock.is_sure.wait()
+        return job.ends_s - self.clock.earliest()
+
     async def accept(self, kind: Kind, head: J) -> J:
         """Returns the job that has its id, which is an earlier one if there is one."""
-        ticket = self._ticket(kind, head)
+        ticket, progress = self._ticket(kind, head), self.progress(head.name)
+        progress.due_s = time.monotonic() + head.ends_s - self.clock.now()
         stored = await self._storage.create(head, ticket)
         if stored.name != head.name:
             await self.retire(head.name)
-        elif time.time() > head.created_s + HEADLESS_S / 2:  # After a pause, its ticket may be gone.
+        elif self.clock.now() > head.created_s + HEADLESS_S / 2:  # After a pause, its ticket may be gone.
             self.change(head.name, await self._storage.put_ticket(ticket))
         else:
             self.change(head.name, ticket)
@@ -85,11 +99,15 @@ class Runner:
     def hear(self, data: bytes) -> None:
         news = msgspec.msgpack.decode(data, type=News)
         self.roster.hear(news, time.monotonic())
+        if news.clock_s:
+            self.clock.hear(news.front, news.clock_s)
         for name, _ in news.changes:
             self._notice(name)
 
     def tick(self) -> None:
-        self.roster.tick(not self.obstacle(), time.monotonic())
+        is_hindered, now_s = bool(self.obstacle()), time.monotonic()
+        self.clock.tick(not is_hindered)
+        self.roster.tick(self.roster.stays_fit(is_hindered, now_s) and not self._has_stopped, now_s)
         self._tell()
         for name in [*self.roster.tickets, *self.tasks]:
             self.review(name)
@@ -98,7 +116,8 @@ class Runner:
         """A follower's attempt joins the chat at its engine. Before the start, it would jump the line."""
         ticket, progress = self.roster.tickets.get(name), self._progress.get(name)
         is_followed = ticket and ticket.has_started and progress and progress.listeners
-        if ticket and (self.roster.is_mine(ticket) or is_followed) and not self._has_stopped:
+        is_kept = is_followed or name in self.roster.finished
+        if ticket and (self.roster.is_mine(ticket) or is_kept) and not self._has_stopped:
             if name not in self.tasks:
                 self.tasks[name] = asyncio.create_task(self._work(ticket, self.progress(name)))
         elif task := self.tasks.pop(name, None):
@@ -132,13 +151,13 @@ class Runner:
 
     def _tell(self) -> None:
         self._will_tell = False
-        self._send(msgspec.msgpack.encode(self.roster.tell()))
+        self._send(msgspec.msgpack.encode(self.roster.tell(self.clock.own())))
 
     async def _work(self, ticket: Ticket, progress: Progress) -> None:
         while True:
             try:
                 head = await self.works[ticket.kind](ticket, progress)
-                if head or time.time() > ticket.created_s + HEADLESS_S:
+                if head or self.clock.earliest() > ticket.created_s + HEADLESS_S:
                     async with self.writing:
                         return await self.retire(ticket.name)
             except (ApiError, StoreAway) as error:

@@ -12,6 +12,7 @@ from shoal.front.errors import ApiError
 from shoal.front.http import authorize, refuse_proxied
 from shoal.front.jobs.batch_runs import BatchRuns
 from shoal.front.jobs.batches import Batches
+from shoal.front.jobs.clock import Clock
 from shoal.front.jobs.files import Files, Room
 from shoal.front.jobs.requester import Requester
 from shoal.front.jobs.responses import Responses
@@ -40,14 +41,18 @@ class Jobs:
         obstacle: Callable[[], str | None],
     ) -> None:
         self._accounts, self._requester = accounts, requester
-        self.storage = storage = Storage(store, role.secrets.derive_all("jobs"), role.settings.dir)
-        self.runner = runner = Runner(role.name, storage, gossip.tell_of_jobs, obstacle)
+        self.clock = clock = Clock(role.name)
+        self.storage = storage = Storage(
+            store, role.secrets.derive_all("jobs"), role.settings.dir, clock.earliest
+        )
+        self.runner = runner = Runner(role.name, storage, clock, gossip.tell_of_jobs, obstacle)
         gossip.on_jobs = runner.hear
         room = Room(storage)
         self.responses = Responses(storage, runner, requester, role.secret("seeds"))
-        self._files = Files(storage, room)
-        self._batches = Batches(storage, runner, self._files, room)
-        runner.works["batch"] = BatchRuns(storage, requester, room).work
+        self._files = Files(storage, room, clock)
+        runs = BatchRuns(storage, runner, requester, room)
+        self._batches = Batches(runs, self._files)
+        runner.works["batch"] = runs.work
 
     def routes(self) -> list[web.RouteDef]:
         responses, files, batches = self.responses, self._files, self._batches

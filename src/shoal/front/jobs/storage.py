@@ -9,7 +9,7 @@ import asyncio
 import hashlib
 import secrets
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -20,11 +20,12 @@ from msgspec.structs import replace
 from shoal.front import errors
 from shoal.front.accounts.shares import party_of
 from shoal.front.errors import ApiError
-from shoal.front.ids.records import patiently
+from shoal.front.ids.records import STORE_RETRY_S, patiently
 from shoal.front.ids.sealing import Seal
 from shoal.front.jobs.records import Content, Envelope, Head, Kind, Name, Ticket
 from shoal.store import endings
-from shoal.store.base import Store, scan_all, update
+from shoal.store.base import Store, StoreAway, scan_all, update
+from shoal.tracebacks import drop_locals
 
 TICKETS, HEADS, PARTS = "jobs/active/", "jobs/head/", "jobs/part/"
 PART_BYTES = 1 << 20
@@ -52,6 +53,18 @@ async def even_if_cancelled(writes: Coroutine[Any, Any, T]) -> T:
     return await asyncio.shield(task)
 
 
+async def persistently(call: Callable[[], Awaitable[T]]) -> T:
+    """Repeats an idempotent call for as long as the store is away. A running job so keeps all that it has."""
+    while True:
+        try:
+            return await call()
+        except (ApiError, StoreAway) as failure:
+            if isinstance(failure, ApiError) and failure.code != "store_away":
+                raise
+            drop_locals(failure)
+        await asyncio.sleep(STORE_RETRY_S)
+
+
 def _ticket_key(name: Name) -> str:
     return f"{TICKETS}{name.key}/{name.nonce}"
 
@@ -62,15 +75,22 @@ def _part_key(name: Name, part: str) -> str:
 
 
 class Storage:
-    def __init__(self, store: Store, secrets: list[bytes], folder: Path | None = None) -> None:
+    def __init__(
+        self,
+        store: Store,
+        secrets: list[bytes],
+        folder: Path | None = None,
+        now: Callable[[], float] = time.time,
+    ) -> None:
         """The first of `secrets` seals, and the others are retired. It notes deletes in `folder`."""
-        self._store, self._folder = store, folder
+        self._store, self._folder, self.now = store, folder, now
         self._seals = [Seal(hashlib.sha512(secret).digest()) for secret in secrets]
 
     async def create(self, head: H, ticket: Ticket | None = None) -> H:
         """Returns the head that its key now has, which is an earlier one if there is one."""
         sealed = self._close(head)
         first = {_part_key(head.name, ""): b""}  # By this empty part a sweep finds the head.
+        first[SWEPT] = b"%d" % self.now()  # So no sweep begins from a clock that has gone wrong since.
         first |= {_ticket_key(head.name): _encode(ticket)} if ticket else {}
 
         async def put() -> H:
@@ -78,7 +98,7 @@ class Storage:
             while True:
                 record = await self._store.put_if_absent(HEADS + head.name.key, sealed)
                 stored = self._open_head(type(head), head.name.key, record.value)
-                if stored.name.expires_s > head.created_s:
+                if stored.name.expires_s > min(self.now(), head.created_s):
                     return stored
                 await self._store.cas(HEADS + head.name.key, record.revision, sealed)
 
@@ -87,7 +107,7 @@ class Storage:
     async def find(self, kind: type[H], key: str) -> H | None:
         record = await patiently(lambda: self._store.get(HEADS + key))
         head = self._open_head(kind, key, record.value) if record else None
-        return head if head and head.name.expires_s > time.time() else None
+        return head if head and head.name.expires_s > self.now() else None
 
     async def read(self, kind: type[H], name: Name) -> H | None:
         return await self.change(kind, name, lambda head: head)
@@ -116,14 +136,17 @@ class Storage:
         await self.delete(name)
 
     async def delete(self, name: Name) -> None:
-        record = await self._store.get(HEADS + name.key)
-        if record and _envelope(record.value).nonce == name.nonce:
-            await self._store.delete(HEADS + name.key)
+        async def remove() -> None:
+            record = await self._store.get(HEADS + name.key)
+            if record and _envelope(record.value).nonce == name.nonce:
+                await self._store.delete(HEADS + name.key)
+
+        await patiently(remove)
 
     async def heads(self, kind: type[H], keys: str) -> list[H]:
         found = scan_all(self._store, HEADS + keys)
         heads = [self._open_head(kind, key.removeprefix(HEADS), record.value) async for key, record in found]
-        return [head for head in heads if head.name.expires_s > time.time()]
+        return [head for head in heads if head.name.expires_s > self.now()]
 
     async def envelopes(self, keys: str) -> AsyncIterator[Envelope]:
         async for _, record in scan_all(self._store, HEADS + keys):
@@ -170,6 +193,7 @@ class Storage:
             if await self._store.get(SWEPT):
                 await self._store.delete(SWEPT)
             return
+        now_s = min(now_s, self.now())
         swept = await self._store.put_if_absent(SWEPT, b"%d" % now_s)
         now_s = min(now_s, int(swept.value) + MAX_SWEEP_S)
         await self._store.cas(SWEPT, swept.revision, b"%d" % now_s)

@@ -94,7 +94,7 @@ class Streams:
         while not job.final:
             self._runner.review(job.name)
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(job.ends_s - time.time()):
+                async with asyncio.timeout(await self._runner.left_s(job)):
                     await self._send_while_open(stream, job)
             job = await self._refresh(job)
         if job.answer:

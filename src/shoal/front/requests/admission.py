@@ -1,6 +1,6 @@
 """From a valid request to a plan: its binding, with its stored answer or the means to compute one.
 
-It starts no chat and binds no id, so any of its refusals leaves nothing behind.
+A plan starts no chat and binds no id, so any of its refusals leaves nothing behind.
 """
 
 import contextlib
@@ -58,6 +58,7 @@ class Plan(NamedTuple):
     make_chat: Callable[[int], RemoteChat] | None = None  # or this, for the choice with that index.
     is_proposal: bool = False  # Nothing may be shown until the store has the binding.
     is_signed: bool = False  # Its id carries the binding instead.
+    reserved: Binding | None = None  # What the store has in the place of a proposal.
 
     @property
     def choices(self) -> int:
@@ -86,6 +87,23 @@ def _as_read(attempt: Attempt, read_as: int) -> Request:
     if attempt.refusal:
         raise attempt.refusal
     return attempt.request
+
+
+def _effort(request: Request, defaults: Defaults) -> str:
+    """One that only throws the model's switch is hashed as that."""
+    is_switch = request.effort == "none" and (defaults.can_skip_thinking or defaults.has_thinking_switch)
+    return "" if is_switch else request.effort or ""
+
+
+def _hash_of_batch(key: str, order: bytes) -> bytes:
+    """It needs no secret, since an order has its file's random id."""
+    return hashlib.sha256(key.encode() + order).digest()
+
+
+def _of_same_batch(binding: Binding, key: str, order: bytes) -> Binding:
+    if binding.content != _hash_of_batch(key, order):
+        raise errors.id_reused()
+    return binding
 
 
 def _may_be_large(request: Request) -> bool:
@@ -138,34 +156,23 @@ class Admission:
     async def plan(self, attempt: Attempt, bill: Bill) -> Plan:
         """The id comes first: what refuses a new request does not refuse one that was accepted before."""
         self._answers.check_room()
-        attempt.step = Step.LOOKUP
-        if attempt.request_id:
-            key = request_key(attempt.account.name, attempt.request_id)
-            signed = SignedId.read(attempt.request_id)
-            if binding := await (self._carried(attempt, key, signed) if signed else self._records.find(key)):
-                return await self.plan_retry(attempt, bill, binding)
+        if binding := await self._binding(attempt):
+            return await self.plan_retry(attempt, bill, binding)
         if attempt.refusal:
             raise attempt.refusal
         return await self._plan_new(attempt, bill)
 
     async def plan_retry(self, attempt: Attempt, bill: Bill, binding: Binding) -> Plan:
         assert attempt.request_id
+        if binding.is_reserved:
+            await self._same_request(attempt, binding)
+            return (await self._plan_new(attempt, bill))._replace(reserved=binding)
         attempt.step, attempt.version = Step.LOOKUP, binding.version
-        request_id, request = attempt.request_id, _as_read(attempt, binding.read_as)
-        request = replace(request, default_max_tokens=binding.defaults.max_tokens)
-        key = request_key(attempt.account.name, request_id)
-        seal = self._sealing.seal_of_retry(key, request.with_defaults(binding.defaults), binding.content)
-        if seal is None or not binding.version.startswith(request.pinned_version or ""):
-            raise errors.id_reused()
+        request_id, key = attempt.request_id, request_key(attempt.account.name, attempt.request_id)
+        request, seal = await self._same_request(attempt, binding)
         may_come = self.versions.are_fronts_mixed  # Another release may yet run it, or store its answer.
-        async with (
-            self._quotas.loading(attempt.account) if _may_be_large(request) else contextlib.nullcontext()
-        ):
-            stored = await self._answers.find(key, binding, seal)
-        if stored:
-            return Plan(
-                request_id, key, _as_answered(request, binding), binding, seal, weigh_stored(stored), stored
-            )
+        if replay := await self._replay(attempt, request, binding, seal):
+            return replay
 
         vocabulary = await self._prompts.load(await self.versions.runnable(binding.version))
         if not is_as_before(request, vocabulary.text, binding.defaults.revision):
@@ -186,8 +193,72 @@ class Admission:
         return plan._replace(make_chat=make_chat, is_signed=bool(SignedId.read(request_id)))
 
     async def check(self, attempt: Attempt) -> Model:
+        """Returns the serving version, or raises what that has against the request's content."""
         version = await self.versions.serving(attempt.request)
         return (await self._prepare(attempt, attempt.request, version)).vocabulary.model
+
+    async def is_known(self, attempt: Attempt) -> bool:
+        """Whether its id is in use. Raises if that is for another request."""
+        if binding := await self._binding(attempt):
+            await self._same_request(attempt, binding)
+        return bool(binding)
+
+    async def stored(self, attempt: Attempt) -> Plan | None:
+        if (binding := await self._binding(attempt)) is None or binding.is_reserved:
+            return None
+        request, seal = await self._same_request(attempt, binding)
+        return await self._replay(attempt, request, binding, seal)
+
+    async def reserve(self, attempt: Attempt, model: Model) -> None:
+        """Ties a job's id to its content for good. So it comes after all that may refuse the job."""
+        assert attempt.request_id
+        key, defaults = request_key(attempt.account.name, attempt.request_id), Defaults.of(model.manifest)
+        content = self._sealing.content(key, attempt.request.with_defaults(defaults))
+        own = Binding.reserved(content.hash, time.time(), defaults, attempt.request.pinned_version or "")
+        await self._same_request(attempt, await self._records.bind(key, own))
+
+    async def of_batch(self, account: str, request_id: str, order: bytes) -> Binding | None:
+        key = request_key(account, request_id)
+        bound = await self._records.find(key)
+        return _of_same_batch(bound, key, order) if bound else None
+
+    async def reserve_for_batch(self, account: str, request_id: str, order: bytes, now_s: float) -> Binding:
+        key = request_key(account, request_id)
+        own = Binding.reserved(_hash_of_batch(key, order), now_s, Defaults(), "")
+        return _of_same_batch(await self._records.bind(key, own), key, order)
+
+    async def _binding(self, attempt: Attempt) -> Binding | None:
+        attempt.step = Step.LOOKUP
+        if not attempt.request_id:
+            return None
+        key, signed = request_key(attempt.account.name, attempt.request_id), SignedId.read(attempt.request_id)
+        return await (self._carried(attempt, key, signed) if signed else self._records.find(key))
+
+    async def _same_request(self, attempt: Attempt, binding: Binding) -> tuple[Request, Seal]:
+        """The one comparison of requests. Returns this one as it was read then, or raises."""
+        assert attempt.request_id
+        request, defaults = _as_read(attempt, binding.read_as), binding.defaults
+        key, pinned = request_key(attempt.account.name, attempt.request_id), request.pinned_version or ""
+        seal = self._sealing.seal_of_retry(key, request.with_defaults(defaults), binding.content)
+        if seal is None or binding.effort not in (None, _effort(request, defaults)):
+            raise errors.id_reused()
+        if pinned != binding.pinned:
+            version = binding.version or await self.versions.serving(replace(request, model=None))
+            if not (version.startswith(pinned) and version.startswith(binding.pinned)):
+                raise errors.id_reused()
+        return replace(request, default_max_tokens=defaults.max_tokens), seal
+
+    async def _replay(self, attempt: Attempt, request: Request, binding: Binding, seal: Seal) -> Plan | None:
+        assert attempt.request_id
+        key = request_key(attempt.account.name, attempt.request_id)
+        async with (
+            self._quotas.loading(attempt.account) if _may_be_large(request) else contextlib.nullcontext()
+        ):
+            stored = await self._answers.find(key, binding, seal)
+        if not stored:
+            return None
+        request = _as_answered(request, binding)
+        return Plan(attempt.request_id, key, request, binding, seal, weigh_stored(stored), stored)
 
     async def _plan_new(self, attempt: Attempt, bill: Bill) -> Plan:
         account, most = attempt.account, self._role.settings.default_max_tokens or 0
@@ -215,6 +286,7 @@ class Admission:
         content = self._sealing.content(key, filled)
         seed = self._sealing.seed(key) if request.seed is None else request.seed
         binding = Binding.of(content.hash, model, seed, created_s, defaults, REVISION)
+        binding = replace(binding, effort=_effort(request, defaults))
         plan = Plan(
             request_id, key, request, binding, content.seal, weight, [], None, not is_signed, is_signed
         )

@@ -16,7 +16,7 @@ from shoal.front.accounts.quotas import Quotas
 from shoal.front.accounts.shares import party_of
 from shoal.front.engines.chat import ChatSurroundings
 from shoal.front.http import as_api_error, authorize, confirm, read_body
-from shoal.front.ids.orphans import Orphan, likeness
+from shoal.front.ids.orphans import Claims, Orphan, likeness
 from shoal.front.ids.signed import new_nonce
 from shoal.front.queue.deadlines import Deadlines
 from shoal.front.queue.line import Line
@@ -57,13 +57,14 @@ class Completions:
         replies: Replies,
         quotas: Quotas,
         line: Line,
+        claims: Claims,
     ) -> None:
         self.open: set[Exchange] = set()
         self.closing = 0  # Replies that have ended, and are still being read.
         self.draining = False
         self.accept_job: Callable[[Exchange, Account, bytes], Awaitable[JobView]]
         self._role, self._accounts, self._replies = role, accounts, replies
-        self._gossip, self._traffic = around.gossip, around.traffic
+        self._gossip, self._traffic, self._claims = around.gossip, around.traffic, claims
         self._quotas, self._line, self._deadlines = quotas, line, Deadlines()
 
     def routes(self) -> list[web.RouteDef]:
@@ -166,18 +167,28 @@ class Completions:
         if attempt.request_id or attempt.request.stream:
             await self._replies.run(attempt, sender)
         else:
-            await self._run_unnamed(attempt, sender)
+            await self._run_unnamed(exchange, attempt, sender)
         exchange.outcome = exchange.outcome or ("replayed" if attempt.is_replay else "completed")
         return sender.response
 
-    async def _run_unnamed(self, attempt: Attempt, sender: Listener) -> None:
+    async def _run_unnamed(self, exchange: Exchange, attempt: Attempt, sender: Listener) -> None:
         version = (self._role.map and self._role.map.serving) or ""
         looks = likeness(attempt.account.name, version, attempt.request.kind, attempt.body)
-        if orphan := self._gossip.adopt(looks):
-            attempt.request_id = orphan.request_id
         try:
+            if (orphan := self._gossip.adopt(looks)) and await self._claims.win(orphan):
+                attempt.request_id = orphan.request_id
+                try:
+                    await self._replies.run(attempt, sender)
+                    return
+                except errors.ApiError as refusal:
+                    # Its version may have retired. The client knows nothing of that id.
+                    if refusal.status not in (410, 503) or exchange.has_begun:
+                        raise
+                    drop_locals(refusal)
+                attempt.request_id = attempt.version = None
+                attempt.running.clear()
             await self._replies.run(attempt, sender)
         except asyncio.CancelledError:
             if attempt.request_id:
-                self._gossip.abandon(Orphan(looks, attempt.request_id))
+                self._gossip.abandon(Orphan.new(looks, attempt.request_id, time.time()))
             raise

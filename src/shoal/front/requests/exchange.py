@@ -54,7 +54,7 @@ class Stage(enum.Enum):
 _WAITS = {Stage.KEY: "key", Stage.BODY: "body", Stage.LINE: "line", Stage.START: "prompt"}
 
 
-def _deadline_s(request: web.Request) -> float:
+def deadline_of(request: web.Request) -> float:
     try:
         deadline_s = float(request.headers.get("X-Deadline-Seconds", MAX_DEADLINE_S))
     except ValueError:
@@ -65,7 +65,7 @@ def _deadline_s(request: web.Request) -> float:
     return deadline_s
 
 
-def _given_id(request: web.Request) -> str | None:
+def id_of(request: web.Request) -> str | None:
     request_id = request.headers.get("Idempotency-Key")
     if request_id is not None and not _REQUEST_ID.fullmatch(request_id):
         message = "Idempotency-Key must be 1 to 255 printable ASCII characters."
@@ -81,9 +81,9 @@ def allowed_s(deadline_s: float) -> float:
 class Exchange:
     def __init__(self, request: web.Request, line: Line, deadlines: Deadlines, trace: Trace) -> None:
         self.request, self.trace = request, trace
-        self.given_id = _given_id(request)
+        self.given_id = id_of(request)
         self.request_id = trace.request_id = self.given_id or uuid.uuid4().hex
-        self.deadline_s = _deadline_s(request)
+        self.deadline_s = deadline_of(request)
         self.outlet: OpenResponse | None = None
         self.stage = Stage.KEY
         self.outcome: str | None = None

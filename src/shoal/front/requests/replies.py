@@ -21,7 +21,6 @@ from shoal.front.ids.checkpoints import Checkpoints
 from shoal.front.ids.records import Records
 from shoal.front.requests.admission import Admission, Plan
 from shoal.front.requests.attempt import Attempt, Listener, Step, quota_key
-from shoal.model.format import Model
 from shoal.model.text.transcript import ChoiceAnswer
 from shoal.process.role import Role
 from shoal.tracebacks import drop_locals
@@ -168,7 +167,7 @@ class Replies:
                     attempt.step, (engine, mirror) = Step.BINDING, first.placement.copies
                     bound = own = replace(plan.binding, engine=engine or "", mirror=mirror)
                     if plan.is_proposal:
-                        bound = await self._records.bind(plan.key, own)
+                        bound = await self._records.bind(plan.key, own, plan.reserved)
                     if bound.has_same_chat(own):
                         return await self._compute(
                             attempt, plan._replace(binding=bound), listener, choices, first
@@ -182,10 +181,6 @@ class Replies:
             if choices:
                 choices.close()
             self._quotas.settle(bill, choices.used_tokens if choices else 0, time.monotonic())
-
-    async def check(self, attempt: Attempt) -> Model:
-        """Returns the serving version, or raises what that has against the request's content."""
-        return await self._admission.check(attempt)
 
     def busy_versions(self) -> list[str]:
         """A retry that is being prepared, or a choice that waits for its reader, is at no engine yet."""
