@@ -12,6 +12,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
+import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
@@ -30,6 +31,7 @@ STEPS = st.one_of(
     st.tuples(st.just("back_up"), WHICH),
     st.tuples(st.just("restore"), NAMES, WHICH, KINDS, st.booleans()),
     st.tuples(st.just("force"), NAMES, WHICH),
+    st.tuples(st.just("stray"), WHICH, st.booleans()),
     st.tuples(st.just("old_disk"), WHICH, st.integers(1, 3)),
 )
 
@@ -108,6 +110,15 @@ class World:
         await mark.set_back(disk.store, mark.new_id(), mark.Witness(self.folder / name).read())
         await self.serve(name, 0, 1)
 
+    async def stray(self, which, bootstrap):
+        """A new coordinator makes an empty store at a mistyped address, and is then given the right one."""
+        name, disk = next(self.keys).replace("/", "-"), self.disk(which)
+        await Coordinator(self.folder, name, MemoryStore(), bootstrap, process="front").serve()
+        before = dict(disk.store.records)
+        with pytest.raises(StoreAway):
+            await self.coordinator(name, disk).serve()
+        assert disk.store.records == before, "a stray folder stopped the others"
+
     async def old_disk(self, which, back):
         if len((disk := self.disk(which)).earlier) > back:
             disk.store.records = disk.earlier[-back]
@@ -141,6 +152,7 @@ def restores(*kinds, meanwhile):
 
 @settings(max_examples=150)
 @given(st.lists(STEPS, max_size=12))
+@example([("stray", 0, False), ("stray", 0, True)])
 @example(restores("trial", "trial", meanwhile=1))
 @example(restores("trial", "trial", "trial", meanwhile=1))
 @example(restores("real", "trial", meanwhile=5))

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import aiohttp
 import pytest
@@ -15,6 +16,8 @@ from shoal.config.ports import reserve_ports
 from shoal.config.secrets import Secrets
 from shoal.durable import write_private
 from shoal.origin import publishing
+from shoal.wire.messages import Directory
+from shoal.worker import machine
 from tests.clusters import chat, chat_body, eventually, status_when
 from tests.store.test_backup import shoal_store
 
@@ -73,10 +76,27 @@ async def test_only_a_new_worker_lends_to_a_trial(tmp_path):
         with coordinator("trial"):
             await publish()
             async with aiohttp.request("GET", f"{url}/v1/directory") as response:
-                assert not (await response.json())["dispatchers"]  # All that tabs and older workers read.
+                directory = await response.json()
+            assert (
+                directory["dispatchers"] == directory["coordinators"] == []
+            )  # Older devices read only these.
             await eventually(
                 lambda: "trial" in (tmp_path / "volunteer.log").read_text().replace(str(tmp_path), "")
             )
             with worker("rehearser"):
                 assert await reply() == live_reply
                 assert (await status_when(url))["devices"] == 1
+
+
+async def test_a_restarted_worker_whose_url_runs_a_trial_asks_the_fronts_that_it_knew(monkeypatch):
+    async def get_json(session, url, kind):
+        is_live = url.startswith("http://live")
+        return Directory(["ws://live"], ["http://live"]) if is_live else Directory([], [], ["ws://c/trial"])
+
+    monkeypatch.setattr(machine, "get_json", get_json)
+    monkeypatch.setattr(machine.random, "choice", min)
+    host = machine.Machine(["http://trial"], Mock(), Mock(), Mock(), Mock())
+    host.earlier_fronts = ["http://live", "http://trial"]
+    with pytest.raises(OSError, match="trial"):
+        await host.find_dispatchers()
+    assert await host.find_dispatchers() == ["ws://live"]

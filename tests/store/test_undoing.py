@@ -3,6 +3,7 @@
 # ruff: noqa: F811
 
 import asyncio
+import contextlib
 import itertools
 import multiprocessing
 import os
@@ -13,9 +14,11 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from shoal.cluster import stores
-from shoal.config.settings import parse_settings
+from shoal.cluster import stores, trials
+from shoal.config.settings import load_settings, parse_settings
 from shoal.deploy import replacing
+from shoal.durable import write_private
+from shoal.errors import BadInput
 from shoal.ledger import records
 from shoal.store import backup, mark, sqlite_file
 from shoal.store.base import StoreAway
@@ -31,7 +34,7 @@ from tests.store.test_restores import restored_copy
 KILLED = 9
 
 
-def restore_until(step, arguments):
+def run_until(step, arguments):
     """Dies without any clean-up, after that many commits and renames."""
     steps = itertools.count()
 
@@ -45,7 +48,16 @@ def restore_until(step, arguments):
         return call
 
     Path.rename, sqlite_file.commit = dying(Path.rename), dying(sqlite_file.commit)
-    os._exit(shoal_store("restore", *arguments).exit_code)
+    os._exit(shoal_store(*arguments).exit_code)
+
+
+def ends_within(step, *arguments):
+    processes = multiprocessing.get_context("forkserver")
+    processes.set_forkserver_preload(["shoal.cli.store"])
+    (command := processes.Process(target=run_until, args=(step, arguments))).start()
+    command.join()
+    assert command.exitcode in (0, KILLED)
+    return command.exitcode == 0
 
 
 @pytest.mark.parametrize("stopped_cleanly", [False, True])
@@ -56,13 +68,9 @@ def test_a_restore_that_is_killed_at_any_step_can_be_undone_or_repeated(
     if stopped_cleanly:
         sqlite_file.tidy(folder / "store.sqlite")
     folder.rename(original)
-    processes = multiprocessing.get_context("forkserver")
-    processes.set_forkserver_preload(["shoal.cli.store"])
     for step in itertools.count():
         shutil.copytree(original, folder)
-        (restore := processes.Process(target=restore_until, args=(step, (file, *crashed)))).start()
-        restore.join()
-        assert restore.exitcode in (0, KILLED)
+        has_ended = ends_within(step, "restore", file, *crashed)
         shutil.copytree(folder, killed)
         for kept in list(folder.glob("replaced*/*")):
             kept.rename(folder / kept.name)
@@ -74,7 +82,7 @@ def test_a_restore_that_is_killed_at_any_step_can_be_undone_or_repeated(
         assert answer_in(folder) == b"backed up"
         assert b"old" in map(answer_in, folder.glob("replaced*"))
         shutil.rmtree(folder)
-        if restore.exitcode == 0:
+        if has_ended:
             break
     assert step > 5
 
@@ -145,3 +153,47 @@ def test_no_copy_that_was_set_aside_gives_way_to_a_later_one(tmp_path, monkeypat
     assert sorted(path.name for path in contents(settings.dir)) == ["first", "second"]
     assert backup.read(tmp_path / "store.sqlite.moved", "first")
     assert backup.read(tmp_path / "store.sqlite.moved-2", "second")
+
+
+@pytest.mark.parametrize("has_bootstrap_file", [False, True])
+def test_no_start_founds_a_store_after_a_restore_on_a_new_disk_was_killed(tmp_path, file, has_bootstrap_file):
+    settings = load_settings(config := lone_coordinator(tmp_path, "new"))
+    for step in itertools.count():
+        settings.dir.mkdir()
+        if has_bootstrap_file:
+            settings.bootstrap_file.touch()
+        has_ended = ends_within(step, "restore", file, "--yes", "--config", config)
+        with contextlib.suppress(BadInput):
+            stores.take_bootstrap(settings, flag=False)
+            assert answer_in(settings.dir) == b"backed up"
+        shutil.rmtree(settings.dir)
+        if has_ended:
+            break
+    assert step > 3
+
+
+async def test_a_member_on_a_new_disk_names_no_store_that_awaits_its_backup(tmp_path, file, monkeypatch):
+    config = lone_coordinator(tmp_path, "a")
+    members = (
+        f'store_members.{name} = {{host = "127.0.0.1", first_port = {9000 + 50 * index}}}\n'
+        for index, name in enumerate("abc")
+    )
+    config.write_text(config.read_text() + "first_port = 9000\n" + "".join(members))
+    write_private(tmp_path / "secret", "s" * 32)
+    assert (await asyncio.to_thread(shoal_store, "set-aside", file, "--config", config)).exit_code == 0
+    monkeypatch.setattr(stores, "open_store", lambda _: MemoryStore())
+    with pytest.raises(StoreAway, match="is empty"):
+        await stores.open_guarded(load_settings(config), may_name=True).get("account/ada")
+
+
+def test_a_real_restore_refuses_the_folder_of_a_trial(tmp_path, file):
+    (tmp_path / "c").mkdir()
+    asyncio.run(mark.Witness(tmp_path / "c").save(mark.Mark("rehearsed").as_trial()))
+    done = shoal_store("restore", file, "--yes", "--config", lone_coordinator(tmp_path, "c"))
+    assert done.exit_code and "has served a trial" in done.output
+
+
+async def test_the_folder_of_a_trial_that_was_forced_onto_a_live_store_serves_live_devices(tmp_path):
+    store, _ = await used_store(tmp_path)
+    await mark.Witness(tmp_path).save(mark.Mark("rehearsed").as_trial())
+    assert not await trials.is_trial(tmp_path, store)

@@ -20,6 +20,7 @@ from shoal.cluster.library import Library
 from shoal.cluster.state import STATE_KEY, published_since, read_saved, without_hosts
 from shoal.cluster.stores import (
     EMBEDDED_NAME,
+    begin_restore,
     is_embedded,
     lacks_embedded,
     member_settings,
@@ -212,6 +213,7 @@ def set_aside(file: Path, config: Settings) -> None:
     _check_own(file, config)
     _check_secret(file, config)
     _tell_of_lost_writes(file)
+    begin_restore(config)
     _set_aside(config)
 
 
@@ -290,12 +292,18 @@ def restore(file: Path, config: Settings, trial: bool, yes: bool) -> None:
     seen = mark.Witness(config.dir).read()
     if trial and seen and not seen.is_trial:
         raise BadInput(f"{config.dir} has served the live store: give the trial an empty `dir`")
+    if seen and seen.is_trial and not trial:
+        raise BadInput(
+            f"{config.dir} has served a trial, whose credit, bans and deletes must not reach the live store: "
+            "give the restore an empty `dir`, or the live one"
+        )
     _check_secret(file, config)
     _tell_of_lost_writes(file)
     click.echo(VOIDS.format(since="after the backup began"))
     click.echo(TRIAL if trial else REAL)
     if not yes:
         click.confirm("Restore?", abort=True)
+    begin_restore(config)
     ousted = _run(replacing.present_mark(config))
 
     def later() -> dict[str, bytes]:

@@ -8,7 +8,7 @@ from pathlib import Path
 from shoal.cluster.state import MEMBERS_PREFIX, SAVED_NAME
 from shoal.config.secrets import derive, in_use
 from shoal.config.settings import GATE, MONGOD, Settings
-from shoal.durable import sync
+from shoal.durable import sync, write_private
 from shoal.errors import BadInput
 from shoal.store import election, forcing, mark, sqlite_file
 from shoal.store.base import Store
@@ -24,6 +24,7 @@ from shoal.watchdog import ask_for_time
 log = logging.getLogger(__name__)
 
 EMBEDDED_NAME, MEMBER_FOLDER = "store.sqlite", "store"
+RESTORE_NOTE = "restore-begun"
 EMBEDDED_SPARE_BYTES, MEMBER_SPARE_BYTES = 64 << 20, 2 * MIN_FREE_BYTES
 BEATS = mark.KEY, election.KEY, MEMBERS_PREFIX
 
@@ -117,10 +118,21 @@ def take_bootstrap(settings: Settings, flag: bool) -> None:
         make_embedded(settings)
 
 
+def begin_restore(settings: Settings) -> None:
+    """If it is broken off, the next start must found no store, even on a new disk."""
+    try:
+        settings.dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+        settings.bootstrap_file.unlink(missing_ok=True)
+        Witness(settings.dir).allow_founding(False)
+        write_private(settings.dir / RESTORE_NOTE, "")
+    except OSError as error:
+        raise BadInput(f"cannot use the folder {settings.dir}: {error.strerror}") from None
+
+
 def _is_new(settings: Settings) -> bool:
     """Before release 0.2.1, only the steward's saved state and the model showed that there was a store."""
     traces = Witness(settings.dir).path, settings.dir / SAVED_NAME, *settings.library_dir.glob("files/*")
-    return not any(map(os.path.exists, traces))
+    return not any(map(os.path.exists, (*traces, settings.dir / RESTORE_NOTE)))
 
 
 def member_settings(settings: Settings) -> MemberSettings:

@@ -16,9 +16,10 @@ RETRY_S = 0.1
 
 
 async def is_trial(folder: Path, store: Store) -> bool:
-    """Only a folder that has served no store yet needs to ask one."""
-    known = mark.Witness(folder).read() or await mark.read(store)
-    return bool(known and known.is_trial)
+    """A live folder follows no trial, so it need not ask the store."""
+    if (seen := mark.Witness(folder).read()) and not seen.is_trial:
+        return False
+    return bool((found := await mark.read(store)) and found.is_trial)
 
 
 async def path_once_known(folder: Path, store: Store) -> str:

@@ -266,5 +266,6 @@ class Guarded:
     def _another(self) -> NotTheLatest:
         return NotTheLatest(
             f"the store is not the one that {self._expected.witness.path} names. "
-            f"Check the settings and put that one back, or {FORCE}"
+            "Check the settings and put that one back. If that one was made by mistake, stop this "
+            f"coordinator and empty its folder. Otherwise {FORCE}"
         )

@@ -8,6 +8,7 @@ These hold for any history of a shared store, as `tests/store/test_histories.py`
 - A folder never serves a store that lacks a write which it confirmed there, or one that it has moved on from.
 - It follows only a store that names its last one. If it meets any other live store of its cluster, nobody
   serves that until it is forced: no clock says which of two is the right one.
+- But a folder that knows only a store which began empty stops no other.
 - No live folder follows a trial, and no trial stops a live coordinator.
 """
 
@@ -90,8 +91,12 @@ class Seen(Mark, frozen=True):
     replaced: frozenset[str] = frozenset()  # The `past` of the last store that it served, trials aside.
 
     def may_accuse(self, found: Mark, name: str) -> bool:
-        """Not if the folder of the coordinator `name` is a clone's, a trial's or another cluster's."""
-        is_rival = not self.is_trial and found.secret == self.secret
+        """Not if the folder of the coordinator `name` is a clone's, a trial's or another cluster's.
+
+        A store that began empty, as after a mistyped address, has replaced only those that its folder knew.
+        """
+        is_kin = not self.founded or not self.replaced.isdisjoint(found.past)
+        is_rival = is_kin and not self.is_trial and found.secret == self.secret
         return name in self.beats and (found.id == self.id or found.id in self.replaced or is_rival)
 
 

@@ -153,7 +153,7 @@ class Directory(msgspec.Struct, omit_defaults=True):
 
     dispatchers: list[str]
     coordinators: list[str]
-    trial_dispatchers: list[str] = []  # In place of `dispatchers`, in the trial of a restore.
+    trial_dispatchers: list[str] | None = None  # In place of both, in the trial of a restore.
 
 
 class KeyRequest(msgspec.Struct):

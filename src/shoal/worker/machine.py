@@ -167,12 +167,12 @@ class Machine:
         url = self._any_coordinator()
         try:
             directory = await get_json(self._session, f"{url}/v1/directory", Directory)
+            if directory.trial_dispatchers is not None and await self._knows_live_cluster():
+                raise OSError(f"{url} runs the trial of a restore, where work earns nothing")
         except OSError:
             self.fronts = self.fronts or self.earlier_fronts
             raise
-        if directory.trial_dispatchers:
-            if await self._knows_live_cluster():
-                raise OSError(f"{url} runs the trial of a restore, where work earns nothing")
+        if directory.trial_dispatchers is not None:
             return directory.trial_dispatchers
         self.fronts = directory.coordinators or self.fronts  # A restored map begins with none.
         if self._enrol:

@@ -25,6 +25,7 @@ from shoal.front.status.totals import Totals
 from shoal.front.traffic import GAP_BOUNDS_S
 from shoal.process.role import Role
 from shoal.store.base import StoreAway
+from shoal.store.mark import Witness
 from shoal.wire.messages import Directory
 
 STATUS_FRESH_S = 0.25
@@ -132,8 +133,11 @@ class ReadRoutes:
         dispatchers = [process.device_url for process in cluster_map.dispatchers]
         few = random.sample(dispatchers, min(DIRECTORY_DISPATCHERS, len(dispatchers)))
         fronts = [each.url for each in cluster_map.coordinators if each.url]
-        is_trial = any(url.endswith(trials.PATH) for url in few)
-        return json_response(Directory([], fronts, few) if is_trial else Directory(few, fronts))
+        if few:
+            is_trial = few[0].endswith(trials.PATH)
+        else:
+            is_trial = bool((seen := Witness(self._role.settings.dir).read()) and seen.is_trial)
+        return json_response(Directory([], [], few) if is_trial else Directory(few, fronts))
 
     async def _metrics(self, request: web.Request) -> web.Response:
         status: dict[str, Any] = {}

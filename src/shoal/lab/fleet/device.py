@@ -106,7 +106,7 @@ class EmulatedDevice:
         url = self._world.rng.choice(self._world.urls).rstrip("/")
         body = await http_get(self._world.http, f"{url}/v1/directory")
         directory = msgspec.json.decode(body, type=Directory)
-        return directory.dispatchers or directory.trial_dispatchers
+        return directory.dispatchers or directory.trial_dispatchers or []
 
     async def dial(self, url: str, listener: Listener) -> Connection:
         await self.sleep(HANDSHAKE_ROUND_TRIPS * self.timeline.rtt_s)

@@ -85,5 +85,7 @@ export function ask(path, options) {
 }
 
 export function learnFronts() {
-  ask("/v1/directory").then(({ coordinators }) => remember("fronts", coordinators), console.warn);
+  ask("/v1/directory").then(({ coordinators }) => {
+    if (coordinators.length) remember("fronts", coordinators); // The trial of a restore names none.
+  }, console.warn);
 }

@@ -131,7 +131,7 @@ export class Volunteer {
     try {
       const coordinator = choice([OWN_URL, ...this.#fronts]);
       const { dispatchers, coordinators } = await getJson(`${coordinator}/v1/directory`);
-      this.#fronts = coordinators;
+      if (coordinators.length) this.#fronts = coordinators; // The trial of a restore names none.
       this.#attestation = await this.#credentials.fetchAttestation().catch((error) => {
         if (error instanceof IdTaken || !this.#attestation) throw error;
         return this.#attestation; // The store is away, and devices are admitted without it.
