@@ -17,3 +17,7 @@ the offer names another host would have been simpler, but a coordinator behind `
 
 **Cost.** Asking under a name that the cluster does not know as its own now fails. The signed text is unchanged, so an earlier
 command still works, and stays open to this until it is upgraded.
+
+**The first fix opened a hole,** which an independent test of it found (model-run). A front on loopback behind a proxy took a
+signature for its inner URL, so a host that a volunteer reached through a tunnel at that port got her key. With a `front_url`, an
+inner loopback URL no longer counts (`test_a_front_behind_a_proxy_takes_no_signature_for_loopback`).

@@ -19,3 +19,7 @@ an id himself. Two tests in `tests/front/jobs/test_batches.py` now list with a k
 
 **Cost.** A program that lists files or batches on a keyless cluster needs a key. A join page that was opened under a name that
 a keyless cluster does not know goes through the front's relay.
+
+**The first fix had two faults,** which an independent test of it found (model-run). Such a page never joined, since it dialled
+the relay under the directory's name. It now tries its own URL last, and then fetches slices there too. And another site's page
+could fill its browser's cache by a fetch without `Origin`, and read the slice from there. The origin now sends `Vary: Origin`.

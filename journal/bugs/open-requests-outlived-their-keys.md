@@ -25,3 +25,6 @@ open. It fails for a new route that it has no body for. `tests/origin/test_repla
 
 **Cost.** One more look at the cache for each reply. A request that has waited over 5 s may cost one more read of the store, and
 gets 503 if the store is away then.
+
+**Missed at first,** and found by an independent test of the fix (model-run): a replaced admin key could drip a file's body, and
+so block the operator's publish of that file. The origin now checks the key at each chunk.

@@ -29,3 +29,9 @@ connection for any key with a good seal, and took that back only after a 401.
 
 **Cost.** A dispatcher runs one small Python function for each read of a device's socket; that was not timed. A herd whose
 unfinished claims pass 256 MiB loses some connections, and claims again. A chain of over 16 trusted proxies no longer works.
+
+**Missed at first,** and found by an independent test of the fix (model-run): a request with a revoked key that failed before the
+key was checked was neither charged nor paced, and a flood of them slowed chats a hundredfold. It now costs what a 401 does.
+The first form of that also charged for 429 and 503, which would have held up an honest herd at a front that stops.
+And a revoked key's finished headers counted for nobody while its connection stayed open. They now count for its address.
+The last two tests of `tests/ingress/test_strangers.py` show both.

@@ -9,7 +9,7 @@ import pytest
 
 from shoal.deploy.local import SHOAL
 from shoal.wire.credentials import id_of_secret
-from tests.browser.phone import browser_processes, join, shows
+from tests.browser.phone import browser_processes, join, open_phone, shows
 from tests.clusters import Reply, chat, chat_body, signal_each, status_when
 
 pytestmark = pytest.mark.cluster
@@ -59,6 +59,16 @@ async def test_a_tab_serves_earns_and_comes_back_without_downloading(up, phone, 
     assert (credit["name"], credit["owner"]) == ("<b>pocket</b>", "Ada")
     assert credit["total"] >= int((await page.inner_text("#total")).replace(",", "")) > 0
     assert not any(day["refused"] for day in credit["days"])
+
+
+async def test_a_tab_joins_a_keyless_cluster_under_a_name_that_the_cluster_does_not_know(up, tmp_path):
+    cluster = up("--workers", 0)
+    url = cluster.url.replace("127.0.0.1", "laptop")
+    flags = "--host-resolver-rules=MAP laptop 127.0.0.1", f"--unsafely-treat-insecure-origin-as-secure={url}"
+    async with open_phone(tmp_path / "profile", *flags) as phone:
+        page = await join(phone, url)
+        await shows(page, "#state", "Serving 16 slices")
+        await assert_serves(cluster, 1)
 
 
 async def test_a_tab_from_the_first_release_keeps_its_id_and_its_secret_counts_once(up, phone):

@@ -26,3 +26,5 @@ async def test_another_sites_page_neither_joins_nor_fetches_slices(up):
         assert await statuses(cluster.url) == await statuses("http://localhost:3000") == (200, 101)
         assert await statuses("http://other.example") == await statuses("null") == (403, 403)
         assert await statuses("http://rebound.example", Host="rebound.example") == (403, 403)
+        async with session.get(slice_url) as fetched:  # As any page may ask, to fill its browser's cache.
+            assert (fetched.status, fetched.headers.get("Vary")) == (200, "Origin")

@@ -54,6 +54,9 @@ async def served(tmp_path):
         served.met.append(Visit.of(request).stranger)
         return web.Response()
 
+    async def refuse(request):
+        return web.Response(status=int(request.match_info["status"]))
+
     async def send(request):
         response = slice_routes.send_to_stranger(request, tmp_path / "slice", True, Bans())
         served.chunks.append((request.remote, request.transport.get_write_buffer_limits()[1]))
@@ -71,6 +74,8 @@ async def served(tmp_path):
 
     app = web.Application(middlewares=[port.pace])
     app.add_routes([web.get("/", greet), web.get("/burn", burn), web.get("/slice", send)])
+    app.add_routes([web.get("/refused/{status}", refuse)])
+    port.was_authorized = lambda request: "status" not in request.match_info
     runner = web.AppRunner(app, shutdown_timeout=0.1)
     await runner.setup()
     served.dial, served.get = dial, get
@@ -376,3 +381,26 @@ async def test_a_key_buys_no_room_for_unfinished_headers(served, is_pipelined):
         assert b" 200 " in await reader.readuntil(b"\r\n\r\n")
         writer.write(endless * (not is_pipelined))
         await eventually(lambda: count_ended([reader]))
+
+
+@pytest.mark.parametrize("status", [400, 401, 503])
+@pytest.mark.parametrize("body", [b"", b"Content-Length: 9\r\n"])
+async def test_the_headers_of_requests_whose_keys_proved_nothing_hold_few_bytes(served, status, body):
+    head = b"GET /refused/%d HTTP/1.1\r\nHost: a\r\nKey: k\r\n%b" % (status, body)
+    head += b"X: %b\r\n" % (b"x" * 8000) * (100 if body else 7) + b"\r\n"
+    parked = []
+    while len(parked) * len(head) < 1.5 * strangers.MAX_UNFINISHED_BYTES:
+        parked.append(reader := await served.dial(GREEDY, head))
+        with contextlib.suppress(ConnectionError, asyncio.IncompleteReadError):
+            await reader.readuntil(b"\r\n\r\n")
+    assert await served.get(GREEDY) == 200
+    counted_bytes = len(head) - strangers.ORDINARY_REQUEST_BYTES
+    assert (len(parked) - count_ended(parked)) * counted_bytes <= strangers.MAX_UNFINISHED_BYTES
+
+
+@pytest.mark.parametrize(("status", "pays"), [(400, 1), (401, 1), (403, 1), (429, 0), (503, 0)])
+async def test_a_key_that_was_never_checked_pays_for_its_own_faults_alone(served, status, pays, monkeypatch):
+    charges = []
+    monkeypatch.setattr(strangers.Stranger, "charge", lambda self, cpu_s, now_s: charges.append(cpu_s))
+    assert await served.get(GREEDY, f"/refused/{status}", Key="k") == status
+    assert charges.count(public_port.WRONG_KEY_CPU_S) == pays

@@ -20,10 +20,11 @@ async def test_a_key_that_is_replaced_while_its_body_is_held_open_publishes_noth
     [coordinator] = (await status_when(cluster.url))["coordinators"]
     url, key = urlsplit(coordinator["publish_url"]), (cluster.folder / "admin.key").read_text()
 
-    def begin(path, data):
+    def begin(path, data, unsent_bytes=0):
         """Gives a function that sends the last byte."""
         link = http.client.HTTPConnection(url.netloc, timeout=60)
-        link.request("PUT", f"{url.path}/{path}", data[:-1], bearer(key) | {"Content-Length": str(len(data))})
+        headers = bearer(key) | {"Content-Length": str(len(data) + unsent_bytes)}
+        link.request("PUT", f"{url.path}/{path}", data[:-1], headers)
         return lambda: (link.send(data[-1:]), link.getresponse().status, link.close())[1]
 
     for model in sent, offered:
@@ -35,7 +36,8 @@ async def test_a_key_that_is_replaced_while_its_body_is_held_open_publishes_noth
         begin(new.version, new.manifest_bytes),
         begin(f"{offered.version}/{ends}", offered.read(ends)),
         begin(f"{sent.version}/wanted", b"{}"),
+        begin("0" * 64, b"  ", unsent_bytes=1000),
     ]
     subprocess.run([sys.executable, "-m", "shoal", "rotate", "admin-key", cluster.folder], check=True)
-    assert [finish() for finish in held] == [401] * 3
+    assert [finish() for finish in held] == [401] * 4
     assert (await status_when(cluster.url))["wanted"] != sent.version

@@ -38,6 +38,8 @@ BEHIND = 64  # Steps and handshakes that wait.
 # What the process spends outside the code that is timed.
 HANDSHAKE_CPU_S, CONNECTION_CPU_S, RESPONSE_CPU_S = 0.0003, 0.00005, 0.00005
 WRONG_KEY_CPU_S = 0.003
+# What a caller can get at will, with no good key. A herd that a busy front turns away has done no wrong.
+OWN_FAULTS = HTTPStatus.BAD_REQUEST, HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN
 MAX_ASKED_FOR_X25519 = 512  # Of one address at a time, since their second hellos could all come in one turn.
 
 
@@ -83,13 +85,13 @@ class PublicPort:
             visit.count_for(None)
             with self._counting_keyed(block_of(visit.address)):
                 response = await handler(request)
-            if response.status == HTTPStatus.UNAUTHORIZED:
+            is_refused = response.status == HTTPStatus.UNAUTHORIZED
+            if is_refused or (visit.is_open and not self.was_authorized(request)):
                 stranger = self._stranger(visit.address)
-                stranger.charge(WRONG_KEY_CPU_S, time.monotonic())
-                Visit.of(request).count_for(stranger)
-                await stranger.turn()
-            elif visit.is_open and not self.was_authorized(request):
-                visit.count_for(self._stranger(visit.address))
+                Visit.of(request).count_again_for(stranger, request)
+                if response.status in OWN_FAULTS:
+                    stranger.charge(WRONG_KEY_CPU_S, time.monotonic())
+                    await stranger.turn()
             if visit.has_surplus(request):
                 response.force_close()
             return response

@@ -192,6 +192,13 @@ class Visit(asyncio.Protocol):
         if stranger:
             stranger.visits.add(self)
 
+    def count_again_for(self, stranger: Stranger, request: web.Request) -> None:
+        """Its key has proved nothing. aiohttp keeps a request's headers until the next one comes."""
+        self.count_for(stranger)
+        head_bytes = sum(len(name) + len(value) for name, value in request.raw_headers)
+        self.unfinished_bytes = max(head_bytes - ORDINARY_REQUEST_BYTES, 0)
+        stranger.hold(self.unfinished_bytes)
+
     def advance(self, size_bytes: int) -> None:
         """A message of at most this size has been dealt with."""
         size_bytes = min(size_bytes, self.unfinished_bytes)

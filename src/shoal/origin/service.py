@@ -38,7 +38,10 @@ def _file_server(role: Role, may_send: Callable[[str], bool] | None, guard: Midd
             return send_file(path, allowed=True)
         if refusal := sites.refusal(request.headers.get("Host", ""), request.headers.get("Origin")):
             raise web.HTTPForbidden(text=refusal)
-        return send_to_stranger(request, path, may_send(name), role.bans)
+        response = send_to_stranger(request, path, may_send(name), role.bans)
+        if not sites.allows_all:
+            response.headers["Vary"] = "Origin"  # Or a browser's cache would answer a page that is refused.
+        return response
 
     async def allow(request: web.Request) -> web.Response:
         return web.Response(headers=CORS)

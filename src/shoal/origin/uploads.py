@@ -3,7 +3,7 @@
 import asyncio
 import hmac
 import os
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 
 import aiohttp
 import msgspec
@@ -56,13 +56,20 @@ class Uploads:
         if await is_replaced(self._store, request.headers["Authorization"].removeprefix("Bearer ")):
             raise web.HTTPUnauthorized(text=REPLACED)
 
+    async def _chunks(self, request: web.Request) -> AsyncIterator[bytes]:
+        """A file has one transfer at a time, which an ended key must not keep."""
+        async for chunk in request.content.iter_chunked(CHUNK_BYTES):
+            if not _has_key(request, self._keys()):
+                raise web.HTTPUnauthorized(text=REPLACED)
+            yield chunk
+
     async def _offer(self, request: web.Request) -> web.Response:
         """Answers with the files that are missing, and how many bytes of each have arrived."""
         await self._authorize(request)
         version, writer = request.match_info["version"], self._writer
         self._replicator.offer(version)
         if not await writer.verify(version):
-            await writer.receive(version, 0, MAX_MANIFEST_BYTES, request.content.iter_chunked(CHUNK_BYTES))
+            await writer.receive(version, 0, MAX_MANIFEST_BYTES, self._chunks(request))
         manifest = self._manifest(request)
         manifest.check_servable()
         missing = [name for name in self._sent_files(manifest) if not await writer.verify(name)]
@@ -75,7 +82,7 @@ class Uploads:
         size_bytes = self._sent_files(self._manifest(request)).get(name)
         if size_bytes is None or not offset.isdecimal() or len(offset) > 20:
             raise BadInput("the file is not in this version, or the offset is not a number of bytes")
-        await self._writer.receive(name, int(offset), size_bytes, request.content.iter_chunked(CHUNK_BYTES))
+        await self._writer.receive(name, int(offset), size_bytes, self._chunks(request))
         await self._authorize(request)
         self._replicator.offer(request.match_info["version"])
         return web.Response()

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import random
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -15,6 +16,7 @@ from shoal.cluster.bans import Bans
 from shoal.config.secrets import admin_key
 from shoal.front.accounts import keys as accounts
 from shoal.front.accounts.shares import ACCOUNT_PREFIX, ShareTerms
+from shoal.front.accounts.volunteer_keys import VolunteerKeys
 from shoal.ledger.writer import CreditWriter
 from shoal.store import keys as suspension
 from shoal.store.base import update
@@ -204,3 +206,8 @@ async def test_the_join_page_gives_one(rig, tmp_path):
         assert asked == ["GET", "POST"]
         assert await page.evaluate("() => document.documentElement.scrollWidth <= innerWidth")
         assert await works(rig, await page.inner_text("#api-key"))
+
+
+def test_a_front_behind_a_proxy_takes_no_signature_for_loopback():
+    role = Mock(settings=Mock(front_url="https://a.example", url="http://127.0.0.1:8600"))
+    assert VolunteerKeys(role, Mock(), Mock(), Mock())._spellings == {"https://a.example"}

@@ -31,7 +31,9 @@ class VolunteerKeys:
     def __init__(self, role: Role, store: Store, accounts: Accounts, credits: Credits) -> None:
         self._role, self._store, self._accounts, self._credits = role, store, accounts, credits
         self._url = (role.settings.front_url or role.settings.url).rstrip("/")
-        own = {self._url, role.settings.url}
+        own = {self._url}
+        if not is_loopback(URL(role.settings.url).host or ""):  # Which, from elsewhere, names another host.
+            own.add(role.settings.url)
         local = {
             str(URL(url).with_host(name))
             for url in own

@@ -54,9 +54,11 @@ export class Line {
   /**
    * `relay` is the front to dial in place of the dispatcher, or "". `volunteer` has `receipts`, `greet(line)`,
    * `sign(url, relay, nonce)`, `compute(hashes, work, binding)` and `onAssignment(message)`.
+   * `relayAt` may be this page's own URL, which has the key anyway, and which the cluster may not know.
    */
-  constructor(url, relay, volunteer) {
-    const dialled = relay ? `${relay.replace("http", "ws")}/relay/${url.split("/")[2]}` : url;
+  constructor(url, relay, volunteer, relayAt = relay) {
+    const dialled = relay ? `${relayAt.replace("http", "ws")}/relay/${url.split("/")[2]}` : url;
+    this.isUnderAlias = relayAt !== relay;
     this.#sign = (nonce) => volunteer.sign(url, relay, nonce);
     this.#volunteer = volunteer;
     this.ended = new Promise((resolve) => (this.#onEnd = resolve));

@@ -114,7 +114,8 @@ export class Volunteer {
     const leased = this.#assignedLines().some((line) => line.leases.size);
     if (leased && precedes(assignment.order, this.assignment.order)) return;
     this.assignment = assignment;
-    this.#host.follow(this.leaving ? NO_SLICES : assignment, this.#fronts);
+    const fronts = this.welcomedLines.some((line) => line.isUnderAlias) ? [OWN_URL] : this.#fronts;
+    this.#host.follow(this.leaving ? NO_SLICES : assignment, fronts);
     for (const url of assignment.dispatchers) this.#dial(url);
   }
 
@@ -154,6 +155,8 @@ export class Volunteer {
       let line = await this.#converse(url, "");
       // This network may let only a front's port out.
       if (!line.reached && this.#fronts.length) line = await this.#converse(url, choice(this.#fronts));
+      // A keyless cluster serves this page only under the name that it was opened by.
+      if (!line.reached && this.#isUnderAlias) line = await this.#converse(url, this.#fronts[0], OWN_URL);
       const { welcomed, refusal } = line;
       if (refusal?.upgrade_to) this.#host.onOutdated();
       failures = welcomed && !refusal ? 0 : failures + 1;
@@ -164,9 +167,13 @@ export class Volunteer {
     this.#lines.delete(url);
   }
 
-  async #converse(url, relay) {
+  get #isUnderAlias() {
+    return this.#fronts.length > 0 && !this.#fronts.includes(OWN_URL);
+  }
+
+  async #converse(url, relay, relayAt) {
     if (this.#closed) await new Promise(() => {});
-    const line = new Line(url, relay, this);
+    const line = new Line(url, relay, this, relayAt);
     this.#lines.set(url, line);
     await line.ended;
     return line;
