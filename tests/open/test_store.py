@@ -4,14 +4,12 @@ import contextlib
 import json
 from unittest.mock import AsyncMock, Mock
 
-import aiohttp
 import msgspec
 import pytest
 
 from shoal.cli.loopback import LoopbackCluster
-from shoal.cluster import admin_keys, orders
+from shoal.cluster import admin_keys
 from shoal.cluster.library import Library
-from shoal.cluster.state import MEMBERS_PREFIX
 from shoal.config import secrets
 from shoal.config.secrets import Secrets
 from shoal.errors import BadInput
@@ -28,7 +26,6 @@ from tests.store.fakes import MemoryStore
 from tests.store.members import Members
 from tests.store.test_gate import log, running, stopped
 from tests.store.test_mark import used_store
-from tests.store.test_orders import ban, is_banned, restore_with
 from tests.store.test_restores import restored_copy
 
 # As two rotations by 0.2.1 leave them.
@@ -49,18 +46,6 @@ async def test_a_cancelled_job_stays_cancelled_after_a_restore(rig, tmp_path):
         await client.responses.cancel(accepted.id)
     await endings.repeat(rig.folder, restored)
     assert await restored.scan(HEADS) != backed_up
-
-
-@known_bug("an order is confirmed although no steward has saved it")
-async def test_a_confirmed_ban_outlasts_a_restore_although_the_steward_was_down(tmp_path, monkeypatch):
-    monkeypatch.setattr(orders, "PATIENCE_S", 0.1)
-    store, _ = await used_store(tmp_path)
-    await store.put_if_absent(MEMBERS_PREFIX + "a", b"")
-    restored = await restored_copy(store, tmp_path)
-    with contextlib.suppress(aiohttp.ClientResponseError):
-        await ban(store)
-        await restore_with(tmp_path, "a", restored)
-        assert await is_banned(restored)
 
 
 @known_bug("of two keys from rotations by 0.2.1, the first to be seen wins")

@@ -26,12 +26,16 @@ async def stores_left_by_kills(store, command):
 
 
 @pytest.mark.parametrize("runs_again", [1, 2])
-async def test_a_rebind_that_is_killed_at_any_step_still_bans_the_old_key_when_run_again(runs_again):
+async def test_a_rebind_that_is_killed_at_any_step_still_bans_the_old_key_when_run_again(
+    tmp_path, runs_again
+):
     store, device, thief, owner = MemoryStore(), "device", "aa" * 32, "bb" * 32
     await attestations.bind(store, device, thief)
-    async for left in stores_left_by_kills(store, lambda each: rebinding.rebind(each, device, owner)):
+    async for left in stores_left_by_kills(
+        store, lambda each: rebinding.rebind(tmp_path, each, device, owner)
+    ):
         for _ in range(runs_again):
-            await rebinding.rebind(left, device, owner)
+            await rebinding.rebind(tmp_path, left, device, owner)
         assert await attestations.key_of(left, device) == owner
         assert bans.read_bans(left.records[bans.KEY].value).devices == {attestation_name(device, thief)}
 

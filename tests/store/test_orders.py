@@ -5,7 +5,7 @@ import contextlib
 from unittest.mock import Mock
 
 import pytest
-from aiohttp import test_utils, web
+from aiohttp import ClientResponseError, test_utils, web
 
 from shoal.cluster import bans, orders, rebinding
 from shoal.cluster.state import MEMBERS_PREFIX, overwrite
@@ -40,15 +40,15 @@ async def store_with_a_key(folder):
     return store, await accounts(store).give_volunteer("d", await accounts(store).nonce("d"), 1, {})
 
 
-async def call_front(store, method, path, body=None):
+async def call_front(folder, store, method, path, body=None):
     app = web.Application()
-    app.add_routes(AdminRoutes(store, accounts(store), None, lambda: "admin").routes())
+    app.add_routes(AdminRoutes(store, accounts(store), None, lambda: "admin", folder).routes())
     async with test_utils.TestClient(test_utils.TestServer(app), raise_for_status=True) as client:
         await client.request(method, path, json=body, headers={"Authorization": "Bearer admin"})
 
 
-async def ban(store):
-    await call_front(store, "POST", "/v1/bans", {"subject": "192.0.2.1"})
+async def ban(folder, store):
+    await call_front(folder, store, "POST", "/v1/bans", {"subject": "192.0.2.1"})
 
 
 async def is_banned(store):
@@ -91,15 +91,18 @@ async def steward_of(folder, name, store, pause_s):
     return steward
 
 
-@pytest.mark.parametrize("kept", ["a", "b"])
-@pytest.mark.parametrize(
+each_order = pytest.mark.parametrize(
     ("order", "holds"),
     [
         (ban, is_banned),
-        (lambda store: rebinding.rebind(store, "device", OWNER), is_rebound),
-        (lambda store: call_front(store, "DELETE", "/v1/volunteer-terms"), has_no_terms),
+        (lambda *where: rebinding.rebind(*where, "device", OWNER), is_rebound),
+        (lambda *where: call_front(*where, "DELETE", "/v1/volunteer-terms"), has_no_terms),
     ],
 )
+
+
+@pytest.mark.parametrize("kept", ["a", "b"])
+@each_order
 async def test_an_order_from_just_before_a_kill_outlasts_a_restore(tmp_path, monkeypatch, order, holds, kept):
     monkeypatch.setattr(orders, "PATIENCE_S", 3600)
     store, _ = await store_with_a_key(tmp_path)
@@ -107,7 +110,7 @@ async def test_an_order_from_just_before_a_kill_outlasts_a_restore(tmp_path, mon
     stewards = [await steward_of(tmp_path, "a", store, 0.05), await steward_of(tmp_path, "b", store, 0.3)]
     restored = await restored_copy(store, tmp_path)
     visits = [asyncio.create_task(each._visit_store()) for each in stewards]
-    await order(store)
+    await order(tmp_path / "a", store)
     for steward, visit in zip(stewards, visits, strict=True):
         steward._follow_store = Mock(side_effect=StoreAway)  # A kill leaves no time for a last visit.
         visit.cancel()
@@ -117,12 +120,12 @@ async def test_an_order_from_just_before_a_kill_outlasts_a_restore(tmp_path, mon
 
 
 @pytest.mark.parametrize("store_goes_away", [False, True])
-async def test_an_order_succeeds_although_no_steward_saves_it(monkeypatch, store_goes_away):
+async def test_an_order_succeeds_although_no_steward_saves_it(tmp_path, monkeypatch, store_goes_away):
     monkeypatch.setattr(orders, "PATIENCE_S", 0.2)
     await (store := MemoryStore()).put_if_absent(MEMBERS_PREFIX + "dead", b"")
     if store_goes_away:
         monkeypatch.setattr(store, "scan", Mock(side_effect=StoreAway))
-    await ban(store)
+    await ban(tmp_path, store)
     assert await is_banned(store)
 
 
@@ -137,3 +140,32 @@ async def test_a_steward_that_sees_new_terms_late_ends_no_keys_of_theirs(tmp_pat
     restored = await restored_copy(store, tmp_path)
     await Coordinator(tmp_path, "a", store).serve()
     assert await works_after_a_restore(key, tmp_path, restored)
+
+
+@each_order
+async def test_an_order_outlasts_a_restore_although_every_steward_was_down(tmp_path, order, holds):
+    store, _ = await store_with_a_key(tmp_path)
+    await attestations.bind(store, "device", "aa" * 32)
+    restored = await restored_copy(store, tmp_path)
+    await order(tmp_path / "a", store)
+    await restore_with(tmp_path, "a", restored)
+    assert await holds(restored)
+
+
+@each_order
+async def test_an_order_that_its_folder_cannot_save_holds_but_is_not_confirmed(tmp_path, order, holds):
+    store, _ = await store_with_a_key(tmp_path)
+    await attestations.bind(store, "device", "aa" * 32)
+    with pytest.raises((StoreAway, ClientResponseError)):
+        await order(tmp_path / "gone", store)
+    assert await holds(store)
+
+
+async def test_a_ban_that_another_coordinator_lifted_does_not_return_from_its_note(tmp_path):
+    store, _ = await store_with_a_key(tmp_path)
+    restored = await restored_copy(store, tmp_path)
+    await ban(tmp_path / "a", store)
+    await call_front(tmp_path / "b", store, "DELETE", "/v1/bans", {"subject": "192.0.2.1"})
+    await (await steward_of(tmp_path, "a", store, 0))._follow_store()
+    await restore_with(tmp_path, "a", restored)
+    assert not await is_banned(restored)

@@ -59,7 +59,7 @@ async def test_a_restore_does_not_give_a_rebound_id_back_to_its_thief(tmp_path):
     device, thief, owner = "device", "aa" * 32, "bb" * 32
     await attestations.bind(store, device, thief)
     restored = await restored_copy(store, tmp_path)
-    await rebinding.rebind(store, device, owner)
+    await rebinding.rebind(tmp_path, store, device, owner)
     await Coordinator(tmp_path, "a", restored).serve((await store.get(bans.KEY)).value)
     assert await attestations.key_of(restored, device) == owner
 
@@ -71,7 +71,7 @@ async def test_of_two_rebinds_of_an_id_the_later_one_holds_after_a_restore(tmp_p
     await attestations.bind(store, device, owner)
     copies, lists = [], []
     for key in thief, owner:
-        await rebinding.rebind(store, device, key)
+        await rebinding.rebind(tmp_path, store, device, key)
         copies.append(await restored_copy(store, tmp_path / key))
         lists.append((await store.get(bans.KEY)).value)
     restored = copies[not folder_is_later]

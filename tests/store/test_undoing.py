@@ -15,19 +15,21 @@ import msgspec
 import pytest
 
 from shoal.cluster import stores, trials
-from shoal.config.settings import load_settings, parse_settings
+from shoal.cluster.state import SAVED_NAME, STATE_KEY
+from shoal.config.settings import Address, load_settings, parse_settings
 from shoal.deploy import replacing
 from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.ledger import records
+from shoal.steward.planner import FIRST_STATE
 from shoal.store import backup, mark, sqlite_file
-from shoal.store.base import StoreAway
+from shoal.store.base import Record, StoreAway
 from shoal.store.replicas.mongod import Mongod
 from shoal.store.sqlite import SqliteStore
 from tests.store.fakes import MemoryStore
 from tests.store.members import Members
 from tests.store.test_backup import lone_coordinator, put, put_in_file, shoal_store
-from tests.store.test_mark import used_store
+from tests.store.test_mark import Coordinator, used_store
 from tests.store.test_replacing import answer_in, contents, crashed, file  # noqa: F401
 from tests.store.test_restores import restored_copy
 
@@ -197,3 +199,27 @@ async def test_the_folder_of_a_trial_that_was_forced_onto_a_live_store_serves_li
     store, _ = await used_store(tmp_path)
     await mark.Witness(tmp_path).save(mark.Mark("rehearsed").as_trial())
     assert not await trials.is_trial(tmp_path, store)
+
+
+@pytest.mark.parametrize("command", [("set-aside",), ("restore", "--yes")])
+@pytest.mark.parametrize("has_noted_its_ledger", [True, False])
+@pytest.mark.parametrize("origin", ["ours", "theirs"])
+async def test_a_folder_knows_a_foreign_backup_without_a_mark_though_its_store_is_unreadable(
+    tmp_path, origin, has_noted_its_ledger, command
+):
+    def records_of(host):
+        state = msgspec.structs.replace(FIRST_STATE, addresses={"a": Address(host, 9000)})
+        values = {records.HEAD: records.Head(host.encode()), STATE_KEY: state}
+        return {key: Record(msgspec.msgpack.encode(value), 1) for key, value in values.items()}
+
+    coordinator = await Coordinator(tmp_path, "a", MemoryStore(ours := records_of("ours"))).serve()
+    if has_noted_its_ledger:
+        await coordinator._mark_sync._note_ledger()
+    else:
+        (tmp_path / "a" / SAVED_NAME).write_bytes(ours[STATE_KEY].value)
+    (tmp_path / "a" / "store.sqlite").write_bytes(b"damaged" * 1000)
+    await backup.back_up(MemoryStore(records_of(origin)), tmp_path / "backup", records.PREFIX, records.HEAD)
+    arguments = *command, tmp_path / "backup", "--config", lone_coordinator(tmp_path, "a")
+    write_private(tmp_path / "secret", "a" * 32)
+    done = await asyncio.to_thread(shoal_store, *arguments)
+    assert (done.exit_code == 0) == (origin == "ours") == any((tmp_path / "a").glob("replaced*"))

@@ -15,9 +15,9 @@ import click
 import msgspec
 
 from shoal.cli.paths import GivenPath
-from shoal.cluster import admin_keys, rebinding
+from shoal.cluster import admin_keys, ledgers, rebinding
 from shoal.cluster.library import Library
-from shoal.cluster.state import STATE_KEY, published_since, read_saved, without_hosts
+from shoal.cluster.state import STATE_KEY, published_since, read_saved, shares_a_host, without_hosts
 from shoal.cluster.stores import (
     EMBEDDED_NAME,
     begin_restore,
@@ -248,12 +248,16 @@ def _check_secret(file: Path, config: Settings) -> None:
 
 
 def _has_another_ledger(file: Path, config: Settings) -> bool:
-    """For a backup without a mark, which names no cluster. Each ledger begins with a random salt."""
-    heads = backup.read(file, records.HEAD), _run(replacing.read_present(config, records.HEAD))
-    if heads[0] and heads[1]:
-        return len({msgspec.msgpack.decode(head, type=records.Head).salt for head in heads if head}) > 1
-    seen = mark.Witness(config.dir).read()
-    return bool(seen and seen.founded)  # That store has always had a mark.
+    """For a backup without a mark. If no ledger tells, it must at least name one of these coordinators."""
+    own, known = backup.read(file, records.HEAD), ledgers.known(config.dir)
+    with contextlib.suppress(msgspec.DecodeError):
+        known.add(ledgers.name(_run(replacing.read_present(config, records.HEAD)) or b""))
+    if own and known:
+        return ledgers.name(own) not in known
+    if (seen := mark.Witness(config.dir).read()) and seen.founded:
+        return True  # That store has always had a mark.
+    stored, saved = backup.read(file, STATE_KEY), read_saved(config.dir)
+    return bool(stored and saved and not shares_a_host(stored, saved))
 
 
 def _set_aside(config: Settings, fill: Callable[[Store], Awaitable[int]] | None = None) -> None:
@@ -354,7 +358,7 @@ def rebind(device: str, key: str, config: Settings) -> None:
     """Give the id DEVICE, from release 0.1, to the public KEY. The device that is refused prints both."""
     if not re.fullmatch("[0-9a-f]{64}", key):
         raise BadInput("a key is 64 hexadecimal digits")
-    _with_store(config, lambda store: rebinding.rebind(store, device, key))
+    _with_store(config, lambda store: rebinding.rebind(config.dir, store, device, key))
     click.echo(f"That key holds {device} now. Start its device again.")
 
 

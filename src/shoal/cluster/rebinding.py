@@ -4,6 +4,7 @@ An attestation has no end, and dispatchers never read the store. So the old one 
 """
 
 import time
+from pathlib import Path
 
 import msgspec
 
@@ -14,7 +15,7 @@ from shoal.store.base import Store, upsert
 from shoal.wire.credentials import attestation_name
 
 
-async def rebind(store: Store, device: str, public_key: str) -> None:
+async def rebind(folder: Path, store: Store, device: str, public_key: str) -> None:
     """If it is interrupted, it can be run again."""
     if (holder := await attestations.key_of(store, device)) is None:
         raise BadInput(f"no key holds the id {device}")
@@ -29,14 +30,18 @@ async def rebind(store: Store, device: str, public_key: str) -> None:
 
     await upsert(store, bans.KEY, change)
     await attestations.rebind(store, device, public_key)
-    await orders.wait_until_saved(store)
+    await orders.save(folder, store, orders.Order(await _listed(store)))
 
 
 async def repeat(store: Store) -> None:
     """For a store that has gone back in time, and has been given the later bans."""
-    record = await store.get(bans.KEY)
-    listed = bans.read_bans(record.value if record else b"")
+    listed = await _listed(store)
     for attestation in listed.rebound:
         device, _, public_key = attestation.partition("/")
         if attestation_name(device, await attestations.bind(store, device, public_key)) in listed.devices:
             await attestations.rebind(store, device, public_key)
+
+
+async def _listed(store: Store) -> bans.Bans:
+    record = await store.get(bans.KEY)
+    return bans.read_bans(record.value if record else b"")

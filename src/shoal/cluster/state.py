@@ -82,6 +82,11 @@ def read_saved(folder: Path) -> State | None:
     return None
 
 
+def shares_a_host(stored: bytes, saved: State) -> bool:
+    addresses = msgspec.msgpack.decode(stored, type=State).addresses
+    return any(saved.addresses.get(name) == address for name, address in addresses.items())
+
+
 def published_since(
     stored: bytes | None, saved: State | None, is_on_disk: Callable[[str], bool] | None = None
 ) -> dict[str, bytes]:

@@ -110,7 +110,9 @@ class Front:
             [head.stop_at_headers, http.add_common_headers, self._close_if_draining]
         )
         self._replying = set(app.add_routes([*self._completions.routes(), *self._jobs.routes()]))
-        admin = self._admin = AdminRoutes(store, accounts, self._usage, lambda: admin_key(role.settings))
+        admin = self._admin = AdminRoutes(
+            store, accounts, self._usage, lambda: admin_key(role.settings), role.settings.dir
+        )
         self._reports = ReadRoutes(role, around, accounts, admin, prompts, self._completions, self._obstacle)
         app.add_routes(self._reports.routes())
         app.add_routes(DeviceRoutes(role, admin, credits).routes())

@@ -5,10 +5,11 @@ import contextlib
 import itertools
 import logging
 from collections.abc import Collection
+from pathlib import Path
 
 import msgspec
 
-from shoal.cluster import bans, rebinding
+from shoal.cluster import bans, ledgers, orders, rebinding
 from shoal.cluster.state import KEYS_ENDED_KEY, TERMS_KEY
 from shoal.cluster.stores import is_embedded, secret_mark
 from shoal.config.settings import Settings
@@ -37,7 +38,7 @@ class MarkSync:
             self._keys_ended_s = int(self._keys_note.read_bytes())
         self._vouched: list[Record | None] = []  # The mark was read after these.
         self._turn = asyncio.Lock()
-        self._failure = ""
+        self._failure = self._ledger_noted_for = ""
 
     @property
     def begun(self) -> int:
@@ -75,28 +76,38 @@ class MarkSync:
         async with self._turn:
             if found.begun:
                 await endings.repeat(self._settings.dir, self._store)
-            if found.begun and saved_bans:
-                kept = bans.read_bans(saved_bans)
+            kept, keys_ended_s = bans.read_bans(saved_bans), self._keys_ended_s
+            for order in self.noted_orders().values():
+                kept, keys_ended_s = kept | order.bans, max(keys_ended_s, order.keys_ended_s)
+            if found.begun and kept != bans.Bans():
                 await upsert(
                     self._store, bans.KEY, lambda now: msgspec.json.encode(bans.read_bans(now) | kept)
                 )
                 await rebinding.repeat(self._store)
             if found.begun:
-                await self._end_terms_again(found)
+                await self._end_terms_again(found, keys_ended_s)
             if found.begun and self._epoch:
                 await election.outrank(self._store, self._epoch)
             await self._save(found)
 
-    async def _end_terms_again(self, found: Mark) -> None:
+    def noted_orders(self) -> dict[Path, orders.Order]:
+        return orders.noted(self._settings.dir)
+
+    def forget_orders(self, noted: dict[Path, orders.Order]) -> None:
+        """For those from before a read whose bans are saved."""
+        for path, order in noted.items():
+            if order.keys_ended_s <= self._keys_ended_s:
+                with contextlib.suppress(OSError):
+                    path.unlink()
+
+    async def _end_terms_again(self, found: Mark, keys_ended_s: int) -> None:
         """Even if new ones followed: the next terms then end the keys that this store still has."""
-        missed_an_end = _seconds(await self._store.get(KEYS_ENDED_KEY)) < self._keys_ended_s
+        missed_an_end = _seconds(await self._store.get(KEYS_ENDED_KEY)) < keys_ended_s
         if not found.founded and (missed_an_end or self._terms_note.exists()):
             log.warning("the volunteers' terms were ended in the last store, so they are in this one")
             await update(self._store, TERMS_KEY, lambda _: b"")
         if missed_an_end:
-            await upsert(
-                self._store, KEYS_ENDED_KEY, lambda now: b"%d" % max(int(now or 0), self._keys_ended_s)
-            )
+            await upsert(self._store, KEYS_ENDED_KEY, lambda now: b"%d" % max(int(now or 0), keys_ended_s))
 
     def _note_terms(self, ended: bool, keys_ended_s: int) -> None:
         with contextlib.suppress(OSError):  # The next visit tries again.
@@ -113,11 +124,17 @@ class MarkSync:
                     await asyncio.to_thread(endings.forget_spent, self._settings.dir)
                 with contextlib.suppress(StoreAway):
                     await self.beat()
+                    await self._note_ledger()
                 await self._rest()
         finally:  # So that no copy from before a clean stop passes for the store.
             with contextlib.suppress(StoreAway, TimeoutError):
                 async with asyncio.timeout(BEAT_S):
                     await self.beat()
+
+    async def _note_ledger(self) -> None:
+        seen = self._seen
+        if seen and seen.id != self._ledger_noted_for and await ledgers.note(self._settings.dir, self._store):
+            self._ledger_noted_for = seen.id
 
     async def _rest(self) -> None:
         """Coordinators take turns by the clock, since beats that meet must be tried again."""

@@ -88,7 +88,7 @@ class Steward:
 
     async def _follow_store(self) -> bool:
         """False if the store was new to this folder, and must be read again."""
-        known, asked_at = self._state, time.monotonic()
+        known, asked_at, orders = self._state, time.monotonic(), self._mark_sync.noted_orders()
         if (records := await self._mark_sync.read([STATE_KEY, bans.KEY], self._bans)) is None:
             return False
         record, banned = records
@@ -98,6 +98,8 @@ class Steward:
         if record and self._state is known:  # Otherwise something newer came during the read.
             self._adopt_stored(msgspec.msgpack.decode(record.value, type=State))
         self._adopt_bans(banned.value if banned else b"")
+        if self._bans_are_saved:
+            self._mark_sync.forget_orders(orders)
         self._announce()
         self._hub.confirm(asked_at)
         return True

@@ -4,6 +4,7 @@ import hmac
 import logging
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
 import msgspec
 from aiohttp import web
@@ -11,6 +12,7 @@ from aiohttp import web
 from shoal.cluster import bans, orders
 from shoal.cluster.admin_keys import REPLACED, is_replaced
 from shoal.cluster.bans import Bans, read_bans
+from shoal.cluster.state import KEYS_ENDED_KEY
 from shoal.front.accounts.keys import Account, Accounts, Limits
 from shoal.front.accounts.shares import ShareTerms
 from shoal.front.accounts.usage import UNUSED, Usage
@@ -29,10 +31,12 @@ class _Named(msgspec.Struct, forbid_unknown_fields=True):
 class AdminRoutes:
     """The admin key is needed even on loopback, where any web page could otherwise call."""
 
-    def __init__(self, store: Store, accounts: Accounts, usage: Usage, admin_key: Callable[[], str]) -> None:
+    def __init__(
+        self, store: Store, accounts: Accounts, usage: Usage, admin_key: Callable[[], str], folder: Path
+    ) -> None:
         """The key is asked for each time, since it may be rotated."""
         self._store, self._accounts, self._usage = store, accounts, usage
-        self._admin_key = admin_key
+        self._admin_key, self._folder = admin_key, folder
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -88,7 +92,9 @@ class AdminRoutes:
             await self._accounts.set_terms(terms)
         response = json_response({"terms": await self._accounts.terms()})
         if is_order:
-            await orders.wait_until_saved(self._store)
+            ended = None if terms else await self._store.get(KEYS_ENDED_KEY)
+            order = orders.Order(keys_ended_s=int(ended.value)) if ended else None
+            await orders.save(self._folder, self._store, order)
         return response
 
     async def _list_bans(self, request: web.Request) -> web.Response:
@@ -107,5 +113,6 @@ class AdminRoutes:
         order = f"{'ban' if change is Bans.with_ban else 'blank'} {'added' if holds else 'lifted'}"
         events.add(log, logging.WARNING, order, {"subject": subject}, of_stranger=False)
         response = await self._list_bans(request)
-        await orders.wait_until_saved(self._store)
+        added = orders.Order(change(Bans(), subject, True)) if holds else None
+        await orders.save(self._folder, self._store, added)
         return response
