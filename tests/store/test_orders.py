@@ -156,8 +156,9 @@ async def test_an_order_outlasts_a_restore_although_every_steward_was_down(tmp_p
 async def test_an_order_that_its_folder_cannot_save_holds_but_is_not_confirmed(tmp_path, order, holds):
     store, _ = await store_with_a_key(tmp_path)
     await attestations.bind(store, "device", "aa" * 32)
+    (no_folder := tmp_path / "file").touch()
     with pytest.raises((StoreAway, ClientResponseError)):
-        await order(tmp_path / "gone", store)
+        await order(no_folder, store)
     assert await holds(store)
 
 

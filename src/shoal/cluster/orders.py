@@ -13,7 +13,7 @@ import msgspec
 
 from shoal.cluster.bans import Bans
 from shoal.cluster.state import MEMBERS_PREFIX
-from shoal.durable import write_whole
+from shoal.durable import make_folder, write_whole
 from shoal.store import summed
 from shoal.store.base import Store, StoreAway, scan_all
 
@@ -32,6 +32,7 @@ async def save(folder: Path, store: Store, order: Order | None) -> None:
     if order:
         path, value = folder / f"{NOTE_PREFIX}{secrets.token_hex(8)}", msgspec.json.encode(order)
         try:
+            make_folder(folder)
             await asyncio.to_thread(write_whole, path, summed.with_sum(value))
         except OSError as error:
             raise StoreAway(
