@@ -117,6 +117,8 @@ class Chat:
         self.turn = Turn()
         self.new_tokens = 0  # Those that had no KV when it joined its queue, or was let in.
         self.cached_tokens = 0
+        self.is_paid = False  # Some attempt has been told to pay for its prompt.
+        self._payer: Recipient | None = None
         self.prefill_until = 0  # Passes before this position are the prompt's.
         self.feed_until = 0
         self.said_read = 0  # How far its listeners know it to be read.
@@ -160,8 +162,10 @@ class Chat:
             link.send(message(stream))
 
     def say_started(self, read_tokens: int = 0) -> None:
-        for place, (link, stream) in enumerate(self.listeners):
-            link.send(Started(stream, self.cached_tokens, place > 0, read_tokens))
+        for each in self.listeners:
+            if not self.is_paid:
+                self.is_paid, self._payer = True, each
+            each.link.send(Started(each.stream, self.cached_tokens, each != self._payer, read_tokens))
 
     def say_progress(self) -> None:
         """So that a front can tell a slow prompt from one that stops its engines."""

@@ -38,6 +38,7 @@ from shoal.front.queue.line import Line, no_turn
 from shoal.front.relay import Relay
 from shoal.front.requests.admission import Admission
 from shoal.front.requests.completions import Completions
+from shoal.front.requests.events import until_read
 from shoal.front.requests.prompts import Prompts
 from shoal.front.requests.replies import Replies
 from shoal.front.status import devices
@@ -205,7 +206,7 @@ class Front:
     async def _close_if_draining(self, request: web.Request, response: web.StreamResponse) -> None:
         """A client's pool would otherwise bring each retry back here. Open replies still need relays."""
         if self._completions.draining and not isinstance(response, web.WebSocketResponse):
-            response.force_close()
+            # The client closes it. Closing it here would give a slow reader under TLS only 30 s.
             response.headers["Connection"] = "close"
 
     def _follow(self, cluster_map: ClusterMap) -> None:
@@ -245,6 +246,10 @@ class Front:
         async with self._writing():
             while (self._completions.open or self._completions.closing) and time.monotonic() < deadline_s:
                 await self._tick()
+            assert self._runner.server
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(deadline_s - time.monotonic()):
+                    await asyncio.gather(*map(until_read, self._runner.server.connections))
 
     async def _stop(self) -> None:
         self._completions.end_all()

@@ -42,11 +42,20 @@ def taken_bytes(connection: socket.socket) -> int:
 
 def room_bytes(connection: socket.socket) -> int:
     """What the kernel would take to send now, or 0 if it does not say."""
+    size_bytes, held_bytes = _send_buffer(connection)
+    return max(size_bytes - held_bytes, 0)
+
+
+def untaken_bytes(connection: socket.socket) -> int:
+    """What the kernel holds until the other end acknowledges it, or 0 if it does not say."""
+    return _send_buffer(connection)[1]
+
+
+def _send_buffer(connection: socket.socket) -> tuple[int, int]:
     with contextlib.suppress(AttributeError, OSError, struct.error):
         info = connection.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _SEND_BUFFER.size)
-        size_bytes, held_bytes = _SEND_BUFFER.unpack(info)
-        return max(int(size_bytes - held_bytes), 0)
-    return 0
+        return _SEND_BUFFER.unpack(info)
+    return 0, 0
 
 
 def check_open(connection: socket.socket) -> None:

@@ -1,15 +1,18 @@
 """A reply that is being read is not cut, however far its reader is behind."""
 
 import asyncio
+import http.client
+import json
 import socket
 import sys
 from types import SimpleNamespace
 
 import pytest
 
+from shoal.front import server
 from shoal.front.requests import events
 from shoal.ingress import arrival
-from tests.front.scripted import Rig, chat, until
+from tests.front.scripted import PATIENCE_S, Rig, chat, until
 
 LIMIT_S, STEPS = 0.01, 30
 
@@ -83,3 +86,58 @@ async def test_a_front_says_which_versions_its_open_requests_need(rig: Rig):
         stream.send()
         await response.read()
     await until(lambda: rig.roles[0].busy_versions() == [])
+
+
+async def ask_narrowly(rig: Rig, body: dict) -> http.client.HTTPConnection:
+    """The kernels hold only a few kB of its reply, and it reads nothing yet."""
+    link = http.client.HTTPConnection("127.0.0.1", rig.roles[0].public_port)
+    link.sock = socket.socket()
+    link.sock.settimeout(PATIENCE_S)
+    link.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
+    link.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+    link.sock.connect((link.host, link.port))
+    link.request("POST", "/v1/chat/completions", json.dumps(body), {"Idempotency-Key": "id"})
+    return link
+
+
+async def read_all(link: http.client.HTTPConnection) -> bytes:
+    try:
+        return await asyncio.to_thread(lambda: link.getresponse().read())
+    finally:
+        link.close()
+
+
+async def test_a_drain_waits_for_the_reader_of_a_whole_reply(rig: Rig, monkeypatch):
+    front, unsent, seen = rig.fronts[0], [], asyncio.Event()
+    end_all, until_read = front._completions.end_all, getattr(server, "until_read", None)
+
+    def unsent_bytes():
+        transports = [each.transport for each in front._runner.server.connections if each.transport]
+        return sum(each.get_write_buffer_size() for each in transports)
+
+    monkeypatch.setattr(server, "until_read", lambda each: seen.set() or until_read(each), raising=False)
+    front._completions.end_all = lambda: (unsent.append(unsent_bytes()), seen.set(), end_all())
+    link = await ask_narrowly(rig, chat(max_tokens=30_000))
+    await until(unsent_bytes)
+    rig.tasks[0].cancel()
+    await seen.wait()
+    assert json.loads(await read_all(link))["usage"]["completion_tokens"] == 30_000
+    await asyncio.wait(rig.tasks[:1])
+    assert unsent == [0]
+
+
+async def test_a_retry_that_catches_up_may_pause_as_a_first_attempt_may(rig: Rig, monkeypatch):
+    rig.script(automatic=False)
+    body = chat(max_tokens=5000, stream=True)
+    async with await rig.post(body, "id"):
+        (await rig.next_stream()).send(4000)
+        await until(lambda: rig.roles[0].read_metrics()["streamed_tokens_total"] == 4000)
+    await rig.until_metric("open_requests", 0)
+    with monkeypatch.context() as patch:
+        patch.setattr(events, "LAST_READ_S", LIMIT_S)
+        link = await ask_narrowly(rig, body)
+        stream = await rig.next_stream()
+        assert len(stream.start.reply) == 4000
+        await until(lambda: all(each.heading and each.running for each in rig.fronts[0]._replies.open))
+    stream.send()
+    assert (await read_all(link)).endswith(b"[DONE]\n\n")

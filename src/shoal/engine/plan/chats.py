@@ -1,6 +1,7 @@
 """An engine's chats, from their start to their end: joining, resuming, refusing and stopping them."""
 
 import math
+from collections import OrderedDict
 from collections.abc import Callable, Collection, Mapping
 from typing import Literal
 
@@ -22,6 +23,8 @@ from shoal.model.text.options import Options
 from shoal.model.text.sampler import Pick
 from shoal.wire.chat_messages import Failed, Load, Mirror, Queued, Start, Started, Stop
 
+MAX_PAID_KEYS = 50_000
+
 
 class Chats:
     def __init__(
@@ -39,6 +42,7 @@ class Chats:
         self.pace = Pace(rules)
         self._rules, self._wake = rules, wake
         self._listening: dict[Recipient, Chat] = {}
+        self._paid = OrderedDict[bytes, None]()  # Keys of ended chats. One may leave no sequence behind.
         self._refusals = 0
         self._copied_work_tokens = 0
 
@@ -227,7 +231,9 @@ class Chats:
         picks += [Pick(token, request.digest) for token in request.reply[-1:]]
         sequence.tape.restore(picks, 0)
         self.pages.reuse(sequence, now)
-        return Chat(request, sequence)
+        chat = Chat(request, sequence)
+        chat.is_paid = request.key in self._paid
+        return chat
 
     def _join(self, chat: Chat, listener: Recipient, request: Start) -> None:
         self._listen(chat, listener, request)
@@ -259,6 +265,10 @@ class Chats:
     def _end(self, chat: Chat, now: float) -> None:
         del self.by_key[chat.request.key]
         self.interactive.discard(chat)
+        if chat.is_paid:
+            self._paid[chat.request.key] = None
+            if len(self._paid) > MAX_PAID_KEYS:
+                self._paid.popitem(last=False)
         for listener in chat.listeners:
             del self._listening[listener]
         self.output.stop(chat)

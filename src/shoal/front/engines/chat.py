@@ -101,7 +101,7 @@ class RemoteChat:
         self._stream: _Stream | None = None  # None while it is unplaced, and once it has ended.
         self._failure: Exception | None = None  # Only once it has ended.
         self._changed: asyncio.Future[None] | None = None
-        self._losses, self._cost = Losses(), _Cost()
+        self._losses, self._cost = Losses(), _Cost(is_shared=bool(self.tokens))
         for token in self.tokens:
             transcript.push(token, b"")
         self._end_if_complete()
@@ -230,12 +230,12 @@ class RemoteChat:
         self._on_taken(Status.RUNNING, now_s)
         self._losses.on_started()
         if cost.cached_tokens is None:
-            cost.cached_tokens, cost.is_shared = started.cached_tokens, started.is_shared
+            cost.cached_tokens, cost.is_shared = started.cached_tokens, cost.is_shared or started.is_shared
             if self.on_free:
-                self.on_free(len(self.start.prompt) if started.is_shared else started.cached_tokens)
+                self.on_free(len(self.start.prompt) if cost.is_shared else started.cached_tokens)
         elif not self.tokens:  # After a move, the engine's cache also has what was read for this attempt.
             cost.cached_tokens = min(cost.cached_tokens, started.cached_tokens)
-            cost.is_shared = started.is_shared
+            cost.is_shared |= started.is_shared
 
     def on_token(self, token: Token, now_s: float) -> None:
         if self.waiting_for:

@@ -5,6 +5,7 @@ on another front's.
 """
 
 import asyncio
+import contextlib
 import itertools
 import logging
 import time
@@ -24,6 +25,7 @@ from shoal.front.ids.sealing import Seal
 from shoal.front.weights import echoed_bytes
 from shoal.model.text.transcript import ChoiceAnswer
 from shoal.store.base import MAX_VALUE_BYTES, Store, StoreAway, scan_large, upsert
+from shoal.tracebacks import drop_locals
 
 log = logging.getLogger(__name__)
 
@@ -60,7 +62,8 @@ Heir = Callable[[bytes, float], Awaitable[bool]]  # Whether it has a record safe
 
 
 class _Safety:
-    def __init__(self) -> None:
+    def __init__(self, head: _Kept) -> None:
+        self.head = head  # Of the first answer under its key, as far as is known.
         self.is_reached = False  # The store or some disk has the answer.
         self._is_known = asyncio.Event()
 
@@ -94,6 +97,10 @@ def _close(store_key: str, seal: Seal, answers: list[ChoiceAnswer], binding: Bin
         parts[name] = _Kept(now_s, sealed=seal.close(plain[start : start + PART_BYTES], name.encode()))
     head = _Kept(now_s, sealed=b"", parts=list(parts), binding=binding)
     return [*((store_key + name, part) for name, part in parts.items()), (store_key, head)]
+
+
+def _with_usage_of(first: list[ChoiceAnswer], answers: list[ChoiceAnswer]) -> list[ChoiceAnswer]:
+    return [replace(own, cached_tokens=kept.cached_tokens) for kept, own in zip(first, answers, strict=True)]
 
 
 def _size_bytes(unsaved: _Unsaved) -> int:
@@ -132,10 +139,13 @@ class Answers:
         kept = msgspec.msgpack.decode(record.value, type=_Kept)
         if kept.sealed is None:
             return [msgspec.msgpack.decode(record.value, type=ChoiceAnswer)]
+        return await self._open(store_key, kept, seal)
+
+    async def _open(self, store_key: str, kept: _Kept, seal: Seal) -> list[ChoiceAnswer]:
         if kept.parts:
             parts = [await self._part(store_key, name, seal) for name in kept.parts]
             return _open_large(b"".join(parts)) if all(parts) else []
-        plain = seal.open(kept.sealed, _PURPOSE)
+        plain = kept.sealed and seal.open(kept.sealed, _PURPOSE)
         return msgspec.msgpack.decode(plain, type=list[ChoiceAnswer]) if plain else []
 
     async def binding(self, key: str, created_s: float) -> Binding | None:
@@ -150,15 +160,27 @@ class Answers:
         answers: list[ChoiceAnswer],
         most_s: float,
         with_binding: bool = False,
-    ) -> None:
-        """Returns once they are safe. The store gets up to `most_s` first. Cancelling ends only the wait."""
-        store_key = _answer_key(key, binding.created_s)
+    ) -> list[ChoiceAnswer]:
+        """Returns them once they are safe, with the usage of the attempt that was kept first.
+
+        The store gets up to `most_s` first. Cancelling ends only the wait.
+        """
+        store_key, own, ends_s = _answer_key(key, binding.created_s), None, time.monotonic() + most_s
         if store_key not in self._safe:
             unsaved = _close(store_key, seal, answers, binding if with_binding else None)
             patience_s = min(WAIT_S + WAIT_S_PER_BYTE * _size_bytes(unsaved), most_s)
             self._begin(unsaved, patience_s, heir_s=most_s - patience_s)
-        if not await self._safe[store_key].wait():
+            _, own = unsaved[-1]
+        if not await (safe := self._safe[store_key]).wait():
             raise errors.store_away()
+        if safe.head is not own:
+            try:
+                async with asyncio.timeout(ends_s - time.monotonic()):
+                    first = await self._open(store_key, safe.head, seal)
+                return _with_usage_of(first, answers) if len(first) == len(answers) else answers
+            except (errors.ApiError, TimeoutError) as failure:
+                drop_locals(failure)
+        return answers
 
     def inherit(self, data: bytes, confirm: Callable[[], None]) -> None:
         """Saves another front's answer too, in case that one dies before the store is back."""
@@ -224,8 +246,8 @@ class Answers:
         self, unsaved: _Unsaved, patience_s: float, path: Path | None = None, heir_s: float | None = None
     ) -> None:
         """With `heir_s`, another front gets it too if the store does not, and has so long to say so."""
-        store_key, _ = unsaved[-1]
-        safe = self._safe[store_key] = _Safety()
+        store_key, head = unsaved[-1]
+        safe = self._safe[store_key] = _Safety(head)
         task = asyncio.create_task(self._save(unsaved, safe, patience_s, path, heir_s))
         self._saving[task] = _size_bytes(unsaved)
         self._unsaved_bytes += self._saving[task]
@@ -248,7 +270,7 @@ class Answers:
         async def write() -> None:
             if self._gather:
                 await self._gather()
-            await self._write(unsaved)
+            safe.head = await self._write(unsaved) or safe.head
             safe.note(True)  # Also while this disk hangs.
 
         writing = asyncio.create_task(write())
@@ -292,17 +314,26 @@ class Answers:
             return None
         return path
 
-    async def _write(self, unsaved: _Unsaved) -> None:
-        """An heir saves each record by itself. A head without its parts would keep other attempts out."""
+    async def _write(self, unsaved: _Unsaved) -> _Kept | None:
+        """Returns the head of an answer that was there first, if any.
+
+        An heir saves each record by itself. A head without its parts would keep other attempts out.
+        """
         for store_key, kept in unsaved:
             parts = [store_key + name for name in kept.parts]
-            while any(part in self._safe for part in parts) or not await self._put(store_key, kept):
+            while any(part in self._safe for part in parts) or not (won := await self._put(store_key, kept)):
                 await asyncio.sleep(STORE_RETRY_S)
+        return None if won is kept else won
 
-    async def _put(self, store_key: str, kept: _Kept) -> bool:
+    async def _put(self, store_key: str, kept: _Kept) -> _Kept | None:
+        """Returns `kept` itself, or the record that was there before it. None if the store is away."""
         try:
             clock_s = await self._clock.get(self._read_clock) + CLOCK_LAG_S
-            await self._store.put_if_absent(store_key, _encode(replace(kept, clock_s=clock_s)))
+            value = _encode(replace(kept, clock_s=clock_s))
+            record = await self._store.put_if_absent(store_key, value)
         except StoreAway:
-            return False
-        return True
+            return None
+        if record.value != value:
+            with contextlib.suppress(msgspec.DecodeError):
+                return msgspec.msgpack.decode(record.value, type=_Kept)
+        return kept

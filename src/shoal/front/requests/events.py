@@ -8,6 +8,7 @@ What is known already, such as a stored answer, is made only as fast as it is re
 import asyncio
 import socket
 import struct
+import time
 from collections.abc import Callable, Iterable, Iterator
 from functools import lru_cache
 from typing import Self, cast
@@ -16,7 +17,7 @@ import msgspec
 from aiohttp import HttpVersion11, web
 from aiohttp.http import StreamWriter
 
-from shoal.ingress.arrival import taken_bytes
+from shoal.ingress.arrival import taken_bytes, untaken_bytes
 from shoal.ingress.port import UNREAD_S
 from shoal.model.text.fields import Json
 from shoal.patience import patience
@@ -47,6 +48,21 @@ def _needs_chunks(request: web.Request, content_type: str) -> bool:
     is_like_nginx = request.headers.get("Connection", "").lower() == "close"
     is_harmless = content_type == EventStream.content_type
     return request.version < HttpVersion11 and request.secure and (is_like_nginx or is_harmless)
+
+
+async def until_read(handler: web.RequestHandler) -> None:
+    """Waits while its reader takes what has been written, at the pace that an ended reply asks for.
+
+    A transport does not count what it has encrypted, but the kernel is full while any of that waits.
+    """
+    if not (connection := handler.transport and handler.transport.get_extra_info("socket")):
+        return
+    began_s, before_bytes = time.monotonic(), taken_bytes(connection)
+    while handler.transport and (handler.transport.get_write_buffer_size() or untaken_bytes(connection)):
+        earned_s = (taken_bytes(connection) - before_bytes) / LAST_BYTES_PER_S
+        if time.monotonic() - began_s > LAST_READ_S + earned_s:
+            return
+        await asyncio.sleep(FLUSH_POLL_S)
 
 
 class OpenResponse:
@@ -98,17 +114,24 @@ class OpenResponse:
             self.write(b"".join(held))
             self._turn_bytes = turn_bytes
 
-    async def pace(self) -> None:
-        """After a turn's worth of writes, waits for the reader, and lets other replies go on."""
+    async def pace(self, is_live: bool = False) -> None:
+        """After a turn's worth of writes, waits for the reader, and lets other replies go on.
+
+        A reply that `is_live` waits only while its reader is full, and leaves it to `tick` to drop that.
+        """
         if self._turn_bytes < TURN_BYTES and not self.is_full:
             return
         self.flush()
         self._turn_bytes = 0
-        try:
-            async with patience(LAST_READ_S, self._taken_bytes):
-                await self._writer.drain()
-        except TimeoutError:
-            self._transport.abort()
+        if is_live:
+            while self.is_full and not self._transport.is_closing():
+                await asyncio.sleep(FLUSH_POLL_S)
+        else:
+            try:
+                async with patience(LAST_READ_S, self._taken_bytes):
+                    await self._writer.drain()
+            except TimeoutError:
+                self._transport.abort()
         async with _turnstile(asyncio.get_running_loop()):
             await asyncio.sleep(0)
         if self._transport.is_closing():

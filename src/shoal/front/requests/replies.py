@@ -222,7 +222,7 @@ class Replies:
         attempt.version, attempt.step = None, Step.SAVING
         answers = [choices.answers[index] for index in range(plan.choices)]
         most_s = max(attempt.ends_s - time.monotonic() - SAVE_S, SAVE_S)
-        await self._answers.keep(
+        answers = await self._answers.keep(
             plan.key, plan.binding, plan.seal, answers, most_s, with_binding=plan.is_signed
         )
         # Nothing is awaited from here to a stream's end, so no deadline can fail a reply that has ended.

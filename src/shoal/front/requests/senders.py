@@ -56,7 +56,7 @@ class _Backlog:
 
     def __init__(self, events: EventStream, send: OnPiece, so_far: Transcript | ChoiceAnswer) -> None:
         self._events, self._send, self._pieces, self._scores = events, send, so_far.pieces, so_far.scores
-        self._sent = 0
+        self._sent, self._is_live = 0, isinstance(so_far, Transcript)
 
     def on_piece(self, text: str, scored: Scored | None) -> None:
         if self._sent + 1 == len(self._pieces) and not self._events.is_full:
@@ -72,7 +72,7 @@ class _Backlog:
             if not self._events.is_full:
                 self._events.hold()
                 self._send_next()
-            await self._events.pace()
+            await self._events.pace(self._is_live)
 
     def _send_next(self) -> None:
         self._send(self._pieces[self._sent], self._scores[self._sent] if self._scores else None)

@@ -1,0 +1,13 @@
+# Two attempts under one id showed other usage
+
+Found by independent tests of the front and of clients' records (model-run).
+
+**How it showed.** Attempts that overlapped ended with different `cached_tokens`.
+
+**Cause.** Each sent its own count, even if the store had kept the other's answer.
+
+**Fix.** `Answers.keep` returns the usage of the answer that was kept first.
+
+**Test.** `test_attempts_that_overlap_show_the_usage_that_was_stored`.
+
+**Cost.** The later attempt reads a large answer's parts. Attempts that end at two fronts while the store is away can't learn which is first.
