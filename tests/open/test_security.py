@@ -1,23 +1,15 @@
 """Open bugs: what one account or address can still do to the others, and what a revoked key still gets."""
 
 import asyncio
-import json
 from functools import partial
 
 import pytest
 
-from shoal.api.request import parse_request
 from shoal.front.accounts import keys
 from shoal.front.accounts.keys import Account
-from shoal.front.accounts.quotas import Quotas
-from shoal.front.errors import ApiError
-from shoal.front.ids.signed import SignedId
 from shoal.front.jobs import files, runner
-from shoal.model.text.grammar import Vocabulary
-from shoal.model.text.request import resolve_batch
 from tests.front.conftest import *  # noqa: F403
 from tests.front.jobs.clients import job, jsonl, line, sdk
-from tests.front.scripted import chat
 from tests.promises.lies import add_to_sums
 from tests.promises.rig import Rig
 
@@ -53,31 +45,6 @@ async def test_a_revoked_keys_job_leaves_an_engines_line(rig, monkeypatch):
     assert queued.stopped
 
 
-@is_open(reason="attempts under one id are not counted, and each keeps its parsed body")
-def test_one_id_has_a_bounded_number_of_open_attempts():
-    quotas, eve = Quotas(), Account("eve", chats=1)
-    with pytest.raises(ApiError):
-        for second in range(1000):
-            quotas.enter(eve, "one id", second)
-
-
-@is_open(reason="each prompt has its own copy of the grammar")
-def test_the_prompts_of_one_request_share_their_grammar(two_versions):
-    schema = {"name": "a", "schema": {"type": "object", "description": "long"}}
-    body = {"prompt": ["a", "b"], "response_format": {"type": "json_schema", "json_schema": schema}}
-    model, request = two_versions[0], parse_request(json.dumps(body).encode(), "completion")
-    first, second = resolve_batch(request, Vocabulary(model))
-    assert first.options.grammar is second.options.grammar
-
-
-@is_open(reason="a free echo is stored once for each choice")
-async def test_a_free_echo_stores_no_more_than_was_sent(rig):
-    body = {"prompt": "the sea " * 1000, "echo": True, "max_tokens": 0, "n": 128}
-    await rig.ask(body)
-    stored_bytes = sum(len(record.value) for _, record in await rig.store.real.scan("answer/"))
-    assert stored_bytes < 10 * len(body["prompt"])
-
-
 @is_open(reason="each front counts an account's files by itself")
 async def test_an_accounts_room_holds_across_fronts(rig, monkeypatch):
     monkeypatch.setattr(files, "MAX_STORED_BYTES", 10 * files.LEAST_BYTES)
@@ -98,13 +65,3 @@ async def test_batches_that_come_at_once_keep_to_their_accounts_share(rig, monke
         batches = [eve.batches.create(**order) for _ in range(20)]
         outcomes = await asyncio.gather(*batches, return_exceptions=True)
     assert sum(not isinstance(each, Exception) for each in outcomes) <= 2
-
-
-@is_open(reason="a made id's nonce passes for a retry of that request")
-async def test_a_nonce_as_an_id_gives_no_second_chat(rig):
-    key = {"Authorization": f"Bearer {await rig.fronts[0]._accounts.create(Account('eve', chats=1))}"}
-    rig.script(automatic=False)
-    async with await rig.post(chat(stream=True), **key) as first:
-        nonce = SignedId.read(first.headers["X-Request-Id"]).nonce
-        async with await rig.post(chat(stream=True, seed=2), nonce, **key) as second:
-            assert second.status == 429

@@ -15,6 +15,7 @@ from shoal.model.text.transcript import ChoiceAnswer
 
 MAX_REQUEST_BYTES, MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES = 128 << 20, 256 << 20, 1 << 30
 PROMPT_TOKEN_BYTES, TOKEN_BYTES, SCORE_BYTES, ALTERNATIVE_BYTES = 40, 120, 250, 20
+CONTAINER_BYTES, ORDINARY_CONTAINERS = 100, 1 << 16  # The lists and objects of a parsed body.
 
 
 class Weight(NamedTuple):
@@ -46,6 +47,13 @@ def weigh(
             "max_tokens",
         )
     return Weight(ordinary, extra)
+
+
+def weigh_body(body: bytes) -> Weight:
+    """With what it is parsed into, before that is done. Brackets in strings count too."""
+    containers = body.count(b"[") + body.count(b"{")
+    extra = CONTAINER_BYTES * max(containers - ORDINARY_CONTAINERS, 0)
+    return Weight(2 * len(body) + CONTAINER_BYTES * containers - extra, extra)
 
 
 def weigh_stored(answers: list[ChoiceAnswer]) -> Weight:

@@ -55,16 +55,6 @@ class Counts:
         tag = self._tag(name)
         self._write(next(self._find(self._own, tag, tag), None), tag, value)
 
-    def append(self, name: str, value: float) -> None:
-        """For a name that lists several values in one process."""
-        self._write(None, self._tag(name), value)
-
-    def discard(self, name: str, value: float) -> None:
-        tag = self._tag(name)
-        for at in self._find(self._own, tag, tag):
-            if self._floats[_value(at)] == value:
-                self._write(at, tag, 0)
-
     def _find(self, start: int, tag: bytes, wanted: bytes) -> Iterator[int]:
         """Where `wanted` stands among the tags of that tag's bucket."""
         at = start + int.from_bytes(tag) % self._buckets * BUCKET_BYTES

@@ -14,6 +14,7 @@ from shoal.front.accounts.keys import Account, Accounts
 from shoal.front.accounts.quotas import Bill, Quotas
 from shoal.front.errors import ApiError
 from shoal.front.ids import records
+from shoal.front.ids.signed import SignedId
 from shoal.front.requests.prompts import Prompts
 from shoal.wire.chat_messages import Failed, Started, Token
 from tests.front.scripted import PATIENCE_S, Rig, chat, until
@@ -317,3 +318,12 @@ async def test_a_key_in_use_waits_for_no_look_up_and_is_still_trusted_for_only_f
     answers.put_nowait(None)
     with pytest.raises(ApiError, match="revoked"):
         await late
+
+
+async def test_a_nonce_as_an_id_gives_no_second_chat(rig):
+    key = {"Authorization": f"Bearer {await rig.fronts[0]._accounts.create(Account('eve', chats=1))}"}
+    rig.script(automatic=False)
+    async with await rig.post(chat(stream=True), **key) as first:
+        nonce = SignedId.read(first.headers["X-Request-Id"]).nonce
+        async with await rig.post(chat(stream=True, seed=2), nonce, **key) as second:
+            assert second.status == 429

@@ -70,7 +70,7 @@ def test_they_decide_as_one_front_would(fronts, seed):
 def test_large_replies_and_choices_count_at_every_front(fronts):
     ada, large = Account("ada", chats=4), Weight(0, MAX_ACCOUNT_BYTES)
     fronts[0].enter(ada, "a", 1)
-    with fronts[0].holding(ada, "a", large), fronts[0].slots(ada, 16):
+    with fronts[0].holding(ada, "a", large), fronts[0].slots(ada, "a", 16):
         assert verdict(fronts[1].enter, ada, "b", 1)[0] == "too_many_chats"
         assert verdict(fronts[1].holding(ada, "b", large).__enter__)[0] == "rate_limit_exceeded"
     fronts[1].enter(ada, "b", 1)
@@ -121,3 +121,54 @@ def test_totals_add_up_and_outlast_a_restart(counts):
     newcomer.refresh("completed", "had by another coordinator")
     assert (newcomer.outcomes, sum(newcomer.gaps.counts), newcomer.gaps.sum_s) == ({"completed": 3}, 3, 1.5)
     assert not sum(newcomer.window().gap_counts)
+
+
+@pytest.mark.parametrize("other", [0, 1])
+def test_the_choices_of_a_request_count_once_for_all_its_attempts(fronts, other):
+    ada = Account("ada", chats=10)
+    for front in fronts[0], fronts[other]:
+        front.enter(ada, "a", 1)
+    with fronts[0].slots(ada, "a", 9), fronts[other].slots(ada, "a", 9) as retry:
+        assert retry.count == 9
+        fronts[2].enter(ada, "b", 1)
+        assert verdict(fronts[2].enter, ada, "c", 1)[0] == "too_many_chats"
+    assert [bool(verdict(fronts[2].enter, ada, str(key), 1)) for key in range(9)] == [False] * 8 + [True]
+
+
+def test_hundreds_of_retries_at_another_front_count_as_no_chats(fronts):
+    ada = Account("ada", chats=251, requests_per_minute=0)
+    for front in fronts[:2]:
+        for key in range(250):
+            front.enter(ada, str(key), 1)
+    for key in range(0, 250, 2):
+        fronts[1].leave(ada, str(key))
+    fronts[2].enter(ada, "last", 1)
+    assert verdict(fronts[2].enter, ada, "one more", 1)[0] == "too_many_chats"
+
+
+def test_of_two_that_race_for_the_last_chat_the_later_to_step_back_gets_it(fronts):
+    ada, (own, sibling, _) = Account("ada", chats=1), fronts
+
+    def just_before(name):
+        def both(account, key):
+            delattr(own, name)
+            getattr(sibling, name)(account, "the sibling's")
+            getattr(own, name)(account, key)
+
+        setattr(own, name, both)
+
+    just_before("open_chat")
+    just_before("leave")
+    own.enter(ada, "own", 1)
+    assert verdict(sibling.enter, ada, "the sibling's", 1)[0] == "too_many_chats"
+
+
+def test_batch_lines_take_neither_the_chats_nor_the_memory_of_their_account(fronts):
+    ada, large, front = Account("ada", chats=2), Weight(0, MAX_ACCOUNT_BYTES), fronts[0]
+    with (
+        front.holding(ada, "line", large, is_batch=True),
+        front.slots(ada, "line", 16, is_batch=True) as line,
+    ):
+        front.enter(ada, "chat", 1)
+        with front.holding(ada, "chat", large), front.slots(ada, "next", 16, is_batch=True) as following:
+            assert (line.count, following.count) == (3, 1)

@@ -12,6 +12,7 @@ import pytest
 from aiohttp import web
 
 from shoal.api import completion
+from shoal.api.request import parse_request
 from shoal.front.accounts import quotas
 from shoal.front.accounts.keys import Account
 from shoal.front.engines.chat import RemoteChat
@@ -19,6 +20,9 @@ from shoal.front.errors import ApiError
 from shoal.front.ids.sealing import Seal
 from shoal.front.requests import admission, events, prompts, replies, senders
 from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
+from shoal.model.text.grammar import Vocabulary
+from shoal.model.text.request import resolve_batch
+from tests.front.jobs.test_one_id import charges  # noqa: F401
 from tests.front.scripted import PATIENCE_S, chat, until
 
 SCORED = {"logprobs": True, "top_logprobs": 20, "ignore_eos": True}
@@ -206,3 +210,42 @@ async def test_a_proxy_that_speaks_http_1_0_over_tls_is_sent_chunks(rig, monkeyp
             while size := int(await reader.readline(), 16):
                 chunks.append(await reader.readexactly(size + 2))
             assert chunks[-1] == b"data: [DONE]\n\n\r\n" and await reader.read() == b"\r\n"
+
+
+def test_one_id_has_a_bounded_number_of_open_attempts():
+    held, eve = quotas.Quotas(), Account("eve", chats=1)
+    with pytest.raises(ApiError):
+        for second in range(1000):
+            held.enter(eve, "one id", second)
+
+
+def test_the_prompts_of_one_request_share_their_grammar(two_versions):
+    schema = {"name": "a", "schema": {"type": "object", "description": "long"}}
+    body = {"prompt": ["a", "b"], "response_format": {"type": "json_schema", "json_schema": schema}}
+    model, request = two_versions[0], parse_request(json.dumps(body).encode(), "completion")
+    first, second = resolve_batch(request, Vocabulary(model))
+    assert first.options.grammar is second.options.grammar
+
+
+async def test_a_free_echo_stores_no_more_than_was_sent(rig):
+    body = {"prompt": "the sea " * 1000, "echo": True, "max_tokens": 0, "n": 128}
+    await rig.ask(body)
+    stored_bytes = sum(len(record.value) for _, record in await rig.store.real.scan("answer/"))
+    assert stored_bytes < 10 * len(body["prompt"])
+
+
+async def test_a_bare_echo_pays_for_its_prompt_once_and_is_replayed_whole(rig, charges):  # noqa: F811
+    body = {"prompt": [5] * 1000, "echo": True, "max_tokens": 0, "n": 8}
+    first = await rig.ask(body, "id")
+    assert first[0] == 200 and await rig.ask(body, "id", front=1) == first
+    assert sum(charges) == 1000
+
+
+async def test_further_attempts_count_their_parsed_bodies(rig, monkeypatch):
+    monkeypatch.setattr(quotas, "MAX_ACCOUNT_BYTES", 1 << 20)
+    rig.script(automatic=False)
+    async with await rig.post(chat(stream=True), "id"):
+        async with await rig.post(chat(stream=True, metadata="a" * 80_000), "id") as retry:
+            assert retry.status == 200
+        async with await rig.post(chat(stream=True, metadata=[[]] * 20_000), "id") as retry:
+            assert retry.status == 429

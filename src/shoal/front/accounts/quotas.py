@@ -8,7 +8,6 @@ import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass
-from functools import partial
 
 from shoal.front import errors
 from shoal.front.accounts.keys import ANONYMOUS, Account
@@ -20,6 +19,7 @@ from shoal.process.shared_counts import Counts, SharedCounts
 
 LOADS_AT_ONCE, READS_AT_ONCE = 2, 64
 MAX_OPEN_READS, READ_WAIT_S = 1024, 30.0
+MAX_OPEN_ATTEMPTS = 64  # At one request.
 CACHED_KNOWN_S = 2.0  # How long a request may wait to hear whether earlier ones have really overdrawn.
 SURE_POLL_S = 0.02
 
@@ -60,17 +60,40 @@ class _Debt:
 
 
 class ChoiceSlots:
-    """Those of one request. The first is the chat that the request itself counts as."""
+    """Those of one attempt. The first is the chat that the request itself counts as."""
 
-    def __init__(self, count_chats: Callable[[int], object], count: int) -> None:
-        self._count_chats, self.count = count_chats, count
-        if count > 1:
-            count_chats(count - 1)
+    def __init__(self, on_change: Callable[[], None], count: int) -> None:
+        self._on_change, self.count = on_change, count
 
     def close_one(self) -> None:
         if self.count > 1:
             self.count -= 1
-            self._count_chats(-1)
+            self._on_change()
+
+
+class _Retried:
+    """Requests that are open at several fronts. Each has its own name, since one holds few values."""
+
+    def __init__(self, counts: Counts) -> None:
+        self._counts = counts
+        self._places: dict[str, dict[int, int]] = {}  # By account and request.
+
+    def add(self, account: str, number: int) -> None:
+        places = self._places.setdefault(account, {})
+        places[number] = min(set(range(len(places) + 1)).difference(places.values()))
+        self._counts.set(f"retried {places[number]} {account}", number)
+        self._counts.set(f"retried places {account}", max(places.values()) + 1)
+
+    def discard(self, account: str, number: int) -> None:
+        if number in (places := self._places.get(account, {})):
+            self._counts.set(f"retried {places.pop(number)} {account}", 0)
+            if not places:
+                self._counts.set(f"retried places {account}", 0)
+                del self._places[account]
+
+    def numbers(self, account: str) -> set[int]:
+        places = range(int(max(self._counts.values(f"retried places {account}"), default=0)))
+        return {int(each) for place in places for each in self._counts.values(f"retried {place} {account}")}
 
 
 def _too_many_chats(account: Account) -> ApiError:
@@ -109,35 +132,43 @@ class Quotas:
         self._count_use, self._held, self._lasting = count_use, counts.held, counts.lasting
         self._loading = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(LOADS_AT_ONCE))
         self._reading = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(READS_AT_ONCE))
+        self._retried = _Retried(counts.held)
+        self._slots: dict[int, list[ChoiceSlots]] = {}  # By request.
 
     def enter(self, account: Account, key: str, now_s: float) -> None:
         """Count a request, or refuse it. A further attempt at an open request needs no chat of its own."""
-        is_limited = account.chats and not self._attempts(key)
-        if is_limited and not self.may_chat(account):
-            raise _too_many_chats(account)
-        self.open_chat(account, key)
-        try:
-            if is_limited and self._chats(account) > account.chats:  # A sibling has just let one in too.
+        if account.chats and self._attempts(key) >= MAX_OPEN_ATTEMPTS:
+            message = f"A request id may have {MAX_OPEN_ATTEMPTS} attempts open at once."
+            raise ApiError(429, "rate_limit_exceeded", message)
+        while True:
+            is_free, is_open = self.may_chat(account), self._attempts(key)
+            if not (is_free or is_open):
                 raise _too_many_chats(account)
+            self.open_chat(account, key)
+            if is_open or self._has_room(account, 0):
+                break
+            # A sibling has just let one in too. If both step back, the later one finds the chat free.
+            self.leave(account, key)
+        try:
             self.count_request(account, now_s)
         except ApiError:
             self.leave(account, key)
             raise
 
     def may_chat(self, account: Account) -> bool:
-        return not account.chats or self._chats(account) < account.chats
+        return self._has_room(account, 1)
 
     def open_chat(self, account: Account, key: str) -> None:
         number = _number(key)
         if self._held.add(f"attempts {number}", 1) == 1:
             self._held.add(f"chats {account.name}", 1)
             if account.chats and self._attempts(key) > 1:
-                self._held.append(f"retried {account.name}", number)
+                self._retried.add(account.name, number)
 
     def leave(self, account: Account, key: str) -> None:
         number = _number(key)
         if self._held.add(f"attempts {number}", -1) <= 0:
-            self._held.discard(f"retried {account.name}", number)
+            self._retried.discard(account.name, number)
             self._held.add(f"chats {account.name}", -1)
 
     def count_request(self, account: Account, now_s: float) -> None:
@@ -150,36 +181,67 @@ class Quotas:
     def _attempts(self, key: str) -> float:
         return self._held.total(f"attempts {_number(key)}")
 
+    def _has_room(self, account: Account, chats: int) -> bool:
+        most = account.chats - chats
+        return (
+            not account.chats
+            or self._held.total(f"chats {account.name}") <= most
+            or self._chats(account) <= most
+        )
+
     def _chats(self, account: Account) -> int:
-        """Attempts at the same request count as one chat, though each front that has one has counted it."""
-        retried = set(self._held.values(f"retried {account.name}"))
-        twice = sum(len(self._held.values(f"attempts {int(number)}")[1:]) for number in retried)
-        return int(self._held.total(f"chats {account.name}")) - twice
+        """Attempts at the same request share their chats, though each front that has one has counted them."""
+        twice = 0.0
+        for number in self._retried.numbers(account.name):
+            twice += len(self._held.values(f"attempts {number}")[1:])
+            twice += sum(sorted(self._held.values(f"slots {number}"))[:-1])
+        return int(self._held.total(f"chats {account.name}") - twice)
 
     @contextlib.contextmanager
-    def slots(self, account: Account, wanted: int) -> Iterator[ChoiceSlots]:
-        """How many of a request's choices may run at once. Each counts as a chat."""
-        free = account.chats - self._chats(account) if account.chats and wanted > 1 else wanted
-        slots = ChoiceSlots(
-            partial(self._held.add, f"chats {account.name}"), 1 + max(min(wanted - 1, free), 0)
-        )
+    def slots(self, account: Account, key: str, wanted: int, is_batch: bool = False) -> Iterator[ChoiceSlots]:
+        """How many of a request's choices may run at once. Each is one chat, for all its attempts.
+
+        The further choices of an account's batch lines have an allowance of their own, of the same size.
+        """
+        if wanted == 1:
+            yield ChoiceSlots(lambda: None, 1)
+            return
+        number, name = _number(key), f"{'batch slots' if is_batch else 'chats'} {account.name}"
+        if account.chats:
+            used = self._held.total(name) if is_batch else self._chats(account)
+            shared = max(self._held.values(f"slots {number}"), default=0)
+            wanted = min(wanted, int(1 + shared + max(account.chats - used, 0)))
+        attempts = self._slots.setdefault(number, [])
+
+        def count() -> None:
+            further = max((each.count - 1 for each in attempts), default=0)
+            self._held.add(name, further - self._held.add(f"slots {number}", 0))
+            self._held.set(f"slots {number}", further)
+
+        attempts.append(slots := ChoiceSlots(count, wanted))
+        count()
         try:
             yield slots
         finally:
-            while slots.count > 1:
-                slots.close_one()
+            attempts.remove(slots)
+            count()
+            if not attempts:
+                del self._slots[number]
 
     @contextlib.contextmanager
-    def holding(self, account: Account, key: str, weight: Weight) -> Iterator[None]:
-        """Further attempts at an open request count as no chat, so all of their bytes count."""
+    def holding(self, account: Account, key: str, weight: Weight, is_batch: bool = False) -> Iterator[None]:
+        """Further attempts at an open request count as no chat, so all of their bytes count.
+
+        Batch lines are counted apart from their account's chats, and leave half of the front to chats.
+        """
         if not (size_bytes := weight.extra_bytes + weight.ordinary_bytes * (self._attempts(key) > 1)):
             yield
             return
-        names = own, everyones = f"bytes {party_of(account.name) or account.name}", "bytes"
+        names = own, everyones = f"bytes {is_batch} {party_of(account.name) or account.name}", "bytes"
         if self._held.total(own) + size_bytes > MAX_ACCOUNT_BYTES:
             message = f"An account may have {MAX_ACCOUNT_BYTES >> 20} MiB of large replies open at once."
             raise ApiError(429, "rate_limit_exceeded", message)
-        if self._held.total(everyones) + size_bytes > MAX_FRONT_BYTES:
+        if self._held.total(everyones) + size_bytes > MAX_FRONT_BYTES / (2 if is_batch else 1):
             raise errors.overloaded(cause="This front holds as many large replies as it can")
         for name in names:
             self._held.add(name, size_bytes)

@@ -48,7 +48,7 @@ class _Kept(msgspec.Struct, frozen=True, omit_defaults=True):
     finished_s: float
     clock_s: float = 0.0
     sealed: bytes | None = None  # None in a record of release 0.1, which is itself one plain `ChoiceAnswer`.
-    parts: list[str] = []  # Of an answer that no one record holds: how the keys of its records end.
+    parts: list[str] = []  # Of an answer that is a `_Large`: how the keys of its records end.
     binding: Binding | None = None  # Of a signed id, which has no record of its own.
 
 
@@ -88,7 +88,8 @@ def _close(store_key: str, seal: Seal, answers: list[ChoiceAnswer], binding: Bin
         replace(each, pieces=each.pieces[1:]) if at in repeats else each for at, each in enumerate(answers)
     ]
     plain, now_s = _encode(_Large(lean, repeats)), time.time()
-    if len(plain) + echoed_bytes(echoes) <= WHOLE_BYTES:
+    repeated_bytes = echoed_bytes(echoes[at] for at in repeats)
+    if repeated_bytes <= len(plain) and len(plain) + repeated_bytes <= WHOLE_BYTES:
         return [(store_key, _Kept(now_s, sealed=seal.close(_encode(answers), _PURPOSE), binding=binding))]
     # Two attempts differ in their usage, so their parts must not mix.
     attempt, parts = uuid.uuid4().hex, {}

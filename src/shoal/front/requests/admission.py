@@ -28,7 +28,7 @@ from shoal.front.ids.checkpoints import Checkpoints, ReplyProgress
 from shoal.front.ids.records import Binding, Records, patiently, request_key
 from shoal.front.ids.sealing import Seal, Sealing
 from shoal.front.ids.signed import SignedId
-from shoal.front.requests.attempt import Attempt, Step
+from shoal.front.requests.attempt import Attempt, Step, shown_nonce
 from shoal.front.requests.prompts import Prompt, Prompts
 from shoal.front.requests.versions import Versions
 from shoal.front.weights import Weight, weigh, weigh_stored
@@ -279,7 +279,8 @@ class Admission:
         defaults = Defaults.of(model.manifest, REVISION if is_signed else revision, most)
         filled, created_s = request.with_defaults(defaults), time.time()
         if is_signed:
-            unsigned = SignedId(attempt.nonce, int(created_s), model.version, REVISION, most)
+            nonce = shown_nonce(account, attempt.nonce)
+            unsigned = SignedId(nonce, int(created_s), model.version, REVISION, most)
             attempt.request_id = self._sealing.sign(account.name, unsigned, filled).text
         request_id = attempt.request_id = attempt.request_id or attempt.nonce
         attempt.version, key = model.version, request_key(account.name, request_id)
@@ -345,7 +346,7 @@ class Admission:
         self, attempt: Attempt, bill: Bill, plan: Plan, prompt: Prompt, found: dict[bytes, ReplyProgress]
     ) -> Callable[[int], RemoteChat]:
         account, request, binding, n = attempt.account.name, plan.request, plan.binding, plan.request.extras.n
-        pack = functools.cache(Options.pack)  # A grammar can be long, and all choices share it.
+        pack = functools.lru_cache(1)(Options.pack)  # A grammar can be long, and all choices share it.
         every = choices(prompt.batch, n, binding.seed)
         revision = lowest_revision(request, prompt.vocabulary.text)
         is_batch = attempt.is_batch

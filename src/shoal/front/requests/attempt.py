@@ -10,7 +10,7 @@ from shoal.front.accounts.keys import Account
 from shoal.front.engines.chat import OnPiece, RemoteChat, Status
 from shoal.front.errors import ApiError
 from shoal.front.ids.records import request_key
-from shoal.front.ids.signed import SignedId, new_nonce
+from shoal.front.ids.signed import NONCE_BYTES, SignedId, new_nonce
 from shoal.front.requests.trace import Trace
 from shoal.front.weights import Weight
 from shoal.model.text.body import Request
@@ -35,10 +35,14 @@ class Step(enum.Enum):
 _WAITS = {step: step.name.lower() for step in Step}
 
 
-def quota_key(account: Account, request_id: str) -> str:
-    """The same for all attempts at a request, even the first, which has only the nonce of its signed id."""
+def shown_nonce(account: Account, request_id: str) -> str:
+    """The same for all attempts at a request. A signed id carries that of its first, and not what gave it."""
     signed = SignedId.read(request_id)
-    return request_key(account.name, signed.nonce if signed else request_id)
+    return signed.nonce if signed else request_key(account.name, request_id)[: 2 * NONCE_BYTES]
+
+
+def quota_key(account: Account, request_id: str) -> str:
+    return f"{shown_nonce(account, request_id)} {account.name}"
 
 
 class Attempt:
@@ -70,6 +74,10 @@ class Attempt:
         self.is_cut_off = False  # Then its front can't know which slices have holders.
         self.uncovered: Container[str] = ()  # The slices that have none, by the leader's word.
         self.step = Step.LOOKUP
+
+    @property
+    def quota_key(self) -> str:
+        return quota_key(self.account, self.request_id or self.nonce)
 
     @property
     def step(self) -> Step:

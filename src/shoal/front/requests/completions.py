@@ -26,6 +26,7 @@ from shoal.front.requests.exchange import Exchange, Stage
 from shoal.front.requests.replies import Replies
 from shoal.front.requests.senders import StreamSender, WholeSender
 from shoal.front.requests.trace import Trace
+from shoal.front.weights import weigh_body
 from shoal.ingress.strangers import Visit
 from shoal.model.text.body import Kind, Request
 from shoal.model.text.fields import RequestError
@@ -143,21 +144,22 @@ class Completions:
             body = body or await read_body(exchange.request)
             await exchange.wait_in_line(party, len(body))
             await confirm(exchange.request)
-            parsed, refusal = _read(body, kind, may_be_retry=exchange.given_id is not None)
-            if EARLY_HEADER in exchange.request.headers and not parsed.stream:
-                raise RequestError(f"{EARLY_HEADER} needs 'stream'", "stream")
-            times_s = exchange.deadline_s, exchange.ends_s
-            attempt = Attempt(
-                account,
-                exchange.given_id,
-                parsed,
-                body,
-                *times_s,
-                exchange.trace,
-                nonce=nonce,
-                refusal=refusal,
-            )
-            return await self._reply(exchange, attempt)
+            with self._quotas.holding(account, key, weigh_body(body)):
+                parsed, refusal = _read(body, kind, may_be_retry=exchange.given_id is not None)
+                if EARLY_HEADER in exchange.request.headers and not parsed.stream:
+                    raise RequestError(f"{EARLY_HEADER} needs 'stream'", "stream")
+                times_s = exchange.deadline_s, exchange.ends_s
+                attempt = Attempt(
+                    account,
+                    exchange.given_id,
+                    parsed,
+                    body,
+                    *times_s,
+                    exchange.trace,
+                    nonce=nonce,
+                    refusal=refusal,
+                )
+                return await self._reply(exchange, attempt)
         finally:
             self._quotas.leave(account, key)
 

@@ -20,7 +20,7 @@ from shoal.front.ids.answers import Answers
 from shoal.front.ids.checkpoints import Checkpoints
 from shoal.front.ids.records import Records
 from shoal.front.requests.admission import Admission, Plan
-from shoal.front.requests.attempt import Attempt, Listener, Step, quota_key
+from shoal.front.requests.attempt import Attempt, Listener, Step
 from shoal.model.text.transcript import ChoiceAnswer
 from shoal.process.role import Role
 from shoal.tracebacks import drop_locals
@@ -155,14 +155,14 @@ class Replies:
 
     async def run(self, attempt: Attempt, listener: Listener) -> list[ChoiceAnswer]:
         """Raises `ApiError` or `RequestError`. It keeps no time: its caller cancels it at the deadline."""
-        bill = Bill(attempt.account, quota_key(attempt.account, attempt.request_id or attempt.nonce))
+        bill = Bill(attempt.account, attempt.quota_key)
         choices = None
         self.open.add(attempt)
         try:
             plan = await self._admission.plan(attempt, bill)
             while not plan.stored:
                 choices = _Choices(attempt, plan, listener, self._checkpoints)
-                with self._quotas.holding(attempt.account, bill.key, plan.weight):
+                with self._quotas.holding(attempt.account, bill.key, plan.weight, attempt.is_batch):
                     first = await choices.offer_first()
                     attempt.step, (engine, mirror) = Step.BINDING, first.placement.copies
                     bound = own = replace(plan.binding, engine=engine or "", mirror=mirror)
@@ -216,11 +216,15 @@ class Replies:
         attempt.heading, attempt.weight, attempt.step = plan.heading, plan.weight, Step.READER
         if first.status is Status.ENDED and not first.tokens:
             await first.answer()  # So that its failure has a status of its own.
-        with self._quotas.slots(attempt.account, min(plan.choices, MAX_PARALLEL_CHOICES)) as slots:
+        wanted = min(plan.choices, MAX_PARALLEL_CHOICES)
+        with self._quotas.slots(attempt.account, attempt.quota_key, wanted, attempt.is_batch) as slots:
             await listener.open(plan.heading)
             await choices.run(slots)
         attempt.version, attempt.step = None, Step.SAVING
         answers = [choices.answers[index] for index in range(plan.choices)]
+        if plan.request.max_tokens == 0 and plan.request.extras.options.logprobs is None:
+            # No engine has read or cached a bare echo's prompts, but the store keeps them for a day.
+            choices.used_tokens = sum(each.prompt_tokens for each in answers[:: plan.request.extras.n])
         most_s = max(attempt.ends_s - time.monotonic() - SAVE_S, SAVE_S)
         answers = await self._answers.keep(
             plan.key, plan.binding, plan.seal, answers, most_s, with_binding=plan.is_signed

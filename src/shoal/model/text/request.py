@@ -53,9 +53,12 @@ class Resolved(NamedTuple):
 
 
 def resolve(
-    request: Request, text: Text, model: Model, index: int = 0, fitting: int | None = None
+    request: Request, text: Text, model: Model, index: int = 0, fitting: int | None = None, grammar: str = ""
 ) -> Resolved:
-    """For the prompt with this index in its batch. `fitting` is a context shorter than the model's."""
+    """For the prompt with this index in its batch. `fitting` is a context shorter than the model's.
+
+    The prompts of a batch are plain, so the later ones share the first one's `grammar`.
+    """
     if refusal := refusal_by_template(request, text):
         raise refusal
     variables = template_variables(request, text)
@@ -63,7 +66,7 @@ def resolve(
     request = replace(request, extras=replace(request.extras, variables=variables))
     shape, extras, given = model.manifest.architecture, request.extras, request.prompts[index]
     content, tools = _shapes(extras)
-    order = key_order([*filter(None, [content]), *tools.values()])
+    order = [] if grammar else key_order([*filter(None, [content]), *tools.values()])
     prompt = _prompt_tokens(request, given, text, order)
     if min(prompt) < 0 or max(prompt) >= shape.vocab:
         raise RequestError(f"token ids must be from 0 to {shape.vocab - 1}", request.prompt_param)
@@ -95,7 +98,9 @@ def resolve(
             is_loose=bool(model.manifest.stop_tokens),
         )
         ends = tuple(stop_tokens(request.stop, text))
-        options = replace(options, grammar=constraint.pack(), uncalled=_uncalled(request), stop_tokens=ends)
+        options = replace(
+            options, grammar=grammar or constraint.pack(), uncalled=_uncalled(request), stop_tokens=ends
+        )
     characters = 0
     if not request.messages and (extras.echo or options.logprobs is not None):
         shown = given if isinstance(given, str) else text.show(prompt)
@@ -111,7 +116,8 @@ def resolve(
 def resolve_batch(request: Request, vocabulary: Vocabulary, fitting: int | None = None) -> list[Resolved]:
     text, model = vocabulary.text, vocabulary.model
     try:
-        return [resolve(request, text, model, index, fitting) for index in range(len(request.prompts))]
+        first, later = resolve(request, text, model, 0, fitting), range(1, len(request.prompts))
+        return [first, *(resolve(request, text, model, at, fitting, first.options.grammar) for at in later)]
     except RecursionError:
         raise RequestError("the body is nested too deeply") from None
 
