@@ -10,25 +10,8 @@ from shoal.front.accounts.keys import Account
 from shoal.front.jobs import files, runner
 from tests.front.conftest import *  # noqa: F403
 from tests.front.jobs.clients import job, jsonl, line, sdk
-from tests.promises.lies import add_to_sums
-from tests.promises.rig import Rig
 
 is_open = partial(pytest.mark.xfail, strict=True, raises=(AssertionError, pytest.fail.Exception))
-
-
-@is_open(reason="rows that were rolled back go to the nearest holder, however new")
-def test_a_chat_ends_though_a_liar_keeps_taking_new_ids():
-    rig = Rig()
-    rig.phones()
-    liars = [rig.device() for _ in range(12)]
-    rig.warm_up()
-    reply = rig.chat()
-    while not reply.done:
-        assert rig.rollbacks < 30
-        liars = [rig.device() if rig.station.barred_s(liar) else liar for liar in liars]
-        for liar in liars:
-            liar.lie = add_to_sums(1)
-        rig.run(0.01)
 
 
 @is_open(reason="a job in an engine's line is not looked at again")

@@ -111,6 +111,8 @@ class Device(Actor):
 class Rig:
     """Every dispatcher serves every layer. The rig itself plays the market."""
 
+    network = None  # Of all devices. Otherwise each has its own.
+
     def __init__(self, dispatchers=1, policy=Policy, seed=0, models=None, drafter=None, rules=RULES):
         random.seed(seed)
         self.rules, self.after_tick = rules, lambda station: None

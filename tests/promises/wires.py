@@ -47,7 +47,8 @@ class Wire:
         self.open, self.heard = True, []
         self._calls, self._leases, self._expires_at = {}, {}, self.rig.now + LEASE_S
         self.far_end = SimpleNamespace(send=self._send_down, close=self.close)
-        self.session = station.dispatcher.connect(self.far_end, device.name, self.rig.now, device.chatter)
+        network = self.rig.network or device.name
+        self.session = station.dispatcher.connect(self.far_end, network, self.rig.now, device.chatter)
         station.wires.append(self)
 
     def send(self, frame):

@@ -298,7 +298,7 @@ class Dispatcher:
             calls.took_s[answered], calls.misleads[answered] = 0.0, False
 
     def _do_chore(self, now: float) -> Parts:
-        rules, crowding = self._rules, self._jobs.crowding
+        rules, crowding, probation = self._rules, self._jobs.crowding, self._planner.probation
         self._chores += 1
         self._chore_at = now + rules.review_s / CHORES_A_REVIEW
         if self._chores % CHORES_A_VISIT == CHORES_A_VISIT - 1:
@@ -312,7 +312,7 @@ class Dispatcher:
                 or now > pool.arranged_at + rules.round_s
             )
             if is_urgent or (at % CHORES_A_REVIEW == 0 and (is_due or lacks_holders)):
-                pool.arrange(now, max(crowding.network.level, self.lag.level), self._strain)
+                pool.arrange(now, max(crowding.network.level, self.lag.level), self._strain, probation)
                 policy.trials.review(now - self._lease_manager.heartbeat_s)
         if self._chores % CHORES_A_REVIEW == CHORES_A_REVIEW // 2:
             yield from self._sweep()

@@ -108,6 +108,7 @@ class LeaseManager:
     def on_lie(self, device: ConnectedDevice, now: float, offence: str = "a wrong result") -> None:
         if not self.bars.left_s(device.id, now):
             self.bars.offend(device.id, now)
+            self._planner.probation.on_lie(device, now)
             _remember(self.newly_barred, device.id, None)
             self.register.on_offence(device, offence, now)
         if current := self.devices.get(device.id):

@@ -117,6 +117,14 @@ class Rules:
     rows_a_trial: int = 32  # For idle holders.
     speed_change: float = 1.5  # The market is told of one this large.
 
+    # After failures, a device gets only trials until it has done so many right pieces. Each failure by one
+    # that had done enough raises that, from one piece.
+    probation_s: float = 600.0
+    probation_growth: int = 4
+    most_pieces_after_lies: int = 4096
+    most_pieces_after_drops: int = 64
+    lies_forgiven_a_fleet: int = 8
+
     # With fewer holders a slice, one outage can take them all. Those that are quiet so long are then pinged.
     thin_holders: int = 8
     thin_quiet_s: float = 1.5

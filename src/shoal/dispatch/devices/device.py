@@ -40,6 +40,7 @@ class ConnectedDevice:
         self.connected = True
         self.leaving = self.rests = False
         self.need = Need(now)  # As its last renewal said.
+        self.joined_at, self.right_pieces, self.has_dropped_a_call = now, 0, False
 
         self.grant: Grant | None = None
         self.grant_order: tuple[int, int] | None = None  # None until a market has confirmed the grant.

@@ -74,6 +74,7 @@ class Credit:
             if name != "probes":
                 self._writer.credit(device.id, its_run, its_first, count)
                 device.need.new_pieces += count
+                device.right_pieces += count
             self.pieces[name] += count
             self._recent[device, name, its_run] += ids[start:end]
 

@@ -181,7 +181,10 @@ class Results:
     def _on_missed(self, call: Call, now: float) -> None:
         call.holder.device.conduct.on_missed(call.wants, self.sent_at(call), now)
         call.holder.device.grade(now)
+        self._planner.probation.on_unanswered(call.holder.device, now)
 
     def _withdraw(self, call: Call, now: float) -> None:
+        if call.purpose is not PROBE:
+            self._planner.probation.on_unanswered(call.holder.device, now)
         self._caller.withdraw(call)
         self._planner.pass_on(call, now)

@@ -9,6 +9,7 @@ from shoal.dispatch.planning.calls import BATCH, REPLY, Call, Caller
 from shoal.dispatch.planning.layer import PoolKey, ServedLayer
 from shoal.dispatch.planning.policy import Policy
 from shoal.dispatch.planning.pool import Pool
+from shoal.dispatch.planning.probation import Probation
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Ints, Tables, Wait
 
@@ -21,7 +22,7 @@ NO_ROWS = np.zeros(0, np.int64)
 class Planner:
     def __init__(self, tables: Tables, caller: Caller, rules: Rules, make_policy: MakePolicy) -> None:
         self.policies: dict[PoolKey, Policy] = {}  # In the order of their pools' numbers.
-        self.caller = caller
+        self.caller, self.probation = caller, Probation(rules)
         self.rows_wait = False
         self.is_cut_short = False  # Some wait only to let the event loop turn.
         self.queued_s = 0.0  # How long replies' rows have waited for holders, in all.

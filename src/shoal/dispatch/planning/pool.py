@@ -9,6 +9,7 @@ from shoal.dispatch import _kernels
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.tickets import Tickets
 from shoal.dispatch.planning.layer import PoolKey, ServedLayer
+from shoal.dispatch.planning.probation import Probation
 from shoal.dispatch.planning.ranking import Members, Ranking
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Seats
@@ -104,7 +105,9 @@ class Pool:
     def __contains__(self, holder: Holder) -> bool:
         return holder in self._holders
 
-    def arrange(self, now: float, crowding: float = 0.0, strain: float = 0.0) -> None:
+    def arrange(
+        self, now: float, crowding: float = 0.0, strain: float = 0.0, probation: Probation | None = None
+    ) -> None:
         rules, holders, slices = self._rules, self._holders, len(self.layer.slices)
         if self.has_changed:
             holds = np.frombuffer(b"".join([each.holds for each in holders]), np.bool_).reshape(-1, slices)
@@ -112,7 +115,13 @@ class Pool:
             self._members = Members(np.fromiter(holders, object, len(holders)), seats, holds, holds.sum(1))
             self.has_changed = False
         demand = self.asked_per_s + self.asked_per_s.mean() / slices + 1
-        ranking = self.ranking = Ranking(self._members, self._seats, self.layer, rules, demand, strain)
+        members, self.on_probation = self._members, list[Holder]()
+        if probation and (aside := probation.set_aside(members, self._seats, now)).any():
+            self.on_probation = members.holders[aside].tolist()
+            members = Members._make(column[~aside] for column in members)
+        ranking = self.ranking = Ranking(members, self._seats, self.layer, rules, demand, strain)
+        if self.on_probation:  # Or engines would leave for a standby that has not met the liars.
+            ranking.strength = self._members.strength(self._seats)
         self._note_rates(now)
         if self.waiting_prompts:
             ranking.keep_nearest_for_replies(now)

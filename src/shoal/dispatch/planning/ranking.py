@@ -24,6 +24,10 @@ class Members(NamedTuple):
     holds: Flags  # By slice.
     sizes: Ints  # In slices.
 
+    def strength(self, seats: Seats) -> int:
+        counts = seats.counts[self.seats]
+        return int(self.sizes[counts].sum()) if self.holds.compress(counts, 0).any(0).all() else 0
+
 
 class Ranking:
     def __init__(
@@ -43,7 +47,7 @@ class Ranking:
         self.uncovered = self.slices_without(self._ready)  # No holder that counts takes calls now.
         self.unserved = self.slices_without(handicap_s < inf)  # Nor does any other.
         self.lacks_holders = bool(self.uncovered.any())
-        self.strength = 0 if self.slices_without(counts).any() else int(self._sizes[counts].sum())
+        self.strength = members.strength(seats)
         self._measure(counts if counts.any() else ~counts, demand / demand.sum())
 
         # Long batches of proofs save calls, and delay checks.

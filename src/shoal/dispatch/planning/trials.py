@@ -1,6 +1,6 @@
 """A holder that looks bad gets no work, so it could never show that it has mended. It gets copies.
 
-They are not marked as hedges. Idle holders get a few too.
+They are not marked as hedges. Holders on probation get them too, and idle ones a few.
 """
 
 from collections import OrderedDict
@@ -33,6 +33,8 @@ class Trials:
             if len(idle):
                 self.press(pool.ranking.holders[idle[seats.quickest_s[seat[idle]].argmin()]])
                 self._rows = 0.0
+        for holder in pool.on_probation:
+            self.press(holder)
         self.waiting = OrderedDict.fromkeys(holder for holder in self.waiting if holder in self._pool)
 
     def choose(self, summed_by: Holder, items: bytes) -> tuple[Holder, bytes] | None:

@@ -1,0 +1,87 @@
+"""Ids are free, so a bar alone stops nobody who keeps taking new ones."""
+
+import pytest
+
+from shoal.dispatch.planning.calls import BATCH, REPLY
+from tests.promises.lies import add_to_sums, flip_bit
+from tests.promises.rig import Rig
+
+
+def test_a_chat_ends_though_a_liar_keeps_taking_new_ids():
+    rig = Rig()
+    rig.phones()
+    liars = [rig.device() for _ in range(12)]
+    rig.warm_up()
+    reply = rig.chat()
+    while not reply.done:
+        assert rig.rollbacks < 30
+        liars = [rig.device() if rig.station.barred_s(liar) else liar for liar in liars]
+        for liar in liars:
+            liar.lie = add_to_sums(1)
+        rig.run(0.01)
+    reply.assert_exact()
+
+
+def false_sums(device):
+    device.lie = add_to_sums(1)
+
+
+def false_proofs(device):
+    device.lie = lambda work, sums, proofs: (sums, proofs and flip_bit(proofs, 77))
+
+
+def hanging_up(device):
+    device.withholds = lambda wants: device.wire.close() or True
+
+
+@pytest.mark.parametrize(
+    ("fail", "right_pieces"), [(false_sums, 0), (false_sums, 6), (false_proofs, 0), (hanging_up, 0)]
+)
+def test_a_networks_new_ids_stop_getting_work_that_chats_wait_for(fail, right_pieces, monkeypatch):
+    rig, spoilt = Rig(), set()
+    rig.network = "shared"
+    rig.phones()
+    rig.warm_up()
+    dispatcher, rogues = rig.station.dispatcher, [rig.device() for _ in range(8)]
+    manager, pass_on = dispatcher._lease_manager, dispatcher._planner.pass_on
+
+    def note(call, now):
+        if call.purpose in (REPLY, BATCH):
+            spoilt.add(call.holder.device)
+        pass_on(call, now)
+
+    monkeypatch.setattr(dispatcher._planner, "pass_on", note)
+    reply = rig.chat(max_tokens=20)
+    while len(rig.devices) < 150:
+        assert rig.rollbacks + len(spoilt) < 50 and len(rig.replies) < 50
+        if reply.done:
+            reply = rig.chat([len(rig.replies)], max_tokens=20)
+        for at, rogue in enumerate(rogues):
+            if rig.station.barred_s(rogue) or not rogue.wire.open:
+                rogue.alive, rogues[at] = False, rig.device()
+            elif (
+                manager.holders.get(seen := manager.devices.get(rogue.id))
+                and seen.right_pieces >= right_pieces
+            ):
+                fail(rogue)
+        rig.run(0.01)
+    rig.finish(*rig.replies)
+
+
+def test_a_liars_neighbours_keep_earning_and_a_new_one_gets_real_work():
+    rig = Rig()
+    rig.network = "shared"
+    phones, liars = rig.phones(), [rig.device() for _ in range(3)]
+    rig.warm_up()
+    for liar in liars:
+        false_sums(liar)
+    rig.finish(rig.chat())
+    assert all(map(rig.station.barred_s, liars))
+    pools = [policy.pool for policy in rig.station.dispatcher._planner.policies.values()]
+    newcomer = rig.device()
+    rig.warm_up()
+    assert all(newcomer.id in [holder.device.id for holder in pool.on_probation] for pool in pools)
+    rig.finish(rig.chat([5, 6], max_tokens=40))
+    assert all(pool.ranking.holders[0].device.id == newcomer.id for pool in pools)
+    rig.run(3)
+    assert all(rig.balances()[device.name] for device in (*phones, newcomer))
