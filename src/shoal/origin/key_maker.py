@@ -1,7 +1,8 @@
-"""Gets a slice's check keys, so that each is made once in a cluster and copied by the others.
+"""Gets a slice's check keys. Wrong ones would bar its honest holders, so no peer's are taken on its word.
 
-Every slice ranks the coordinators in an order of its own. Whoever needs its keys asks them in that order, and
-the first that can makes them. Nothing is agreed or stored: where views differ, a key is only made twice.
+Keys are the same wherever they are made. A coordinator keeps those that two coordinators have alike, or else
+its own. Every slice ranks the coordinators in an order of its own, and they are asked to make its keys in that
+order. So each is made twice in a cluster, and more often only where views or keys differ.
 """
 
 import asyncio
@@ -46,6 +47,7 @@ class KeyMaker:
         self._role, self._library, self._writer = role, role.library, writer
         self._session, self._peers = session, peers
         self._making: dict[str, asyncio.Task[Exception | None]] = {}
+        self._unconfirmed: set[str] = set()  # Made here, and not yet held against the peers'.
         self._turns = asyncio.Semaphore(PARALLEL_SLICES)
         self._silent_at: dict[str, float] = {}
 
@@ -61,19 +63,40 @@ class KeyMaker:
         return sorted(shuffled, key=lambda each: _ranked(names, each)[0] != own_name)
 
     async def obtain(self, version: str, info: SliceInfo) -> None:
-        """If no coordinator can make them, this raises what stopped this one."""
-        if await self._writer.verify_keys(info.hash):
+        """If it gets none, this raises what kept it from making them."""
+        if await self._writer.verify_keys(info.hash) and info.hash not in self._unconfirmed:
             return
-        own_name, failure = self._role.settings.name, None
-        peers = self._peers() if self._role.settings.slice_store else {}
-        for name in _ranked([own_name, *peers], info.hash):
-            if name != own_name:
-                if await self._ask("POST", peers[name], info.hash, f"/of/{version}"):
-                    return
-            elif not (failure := await asyncio.shield(self._start(version, info))):
-                return
-        assert failure
-        raise failure
+        own_name, peers, failure = self._role.settings.name, self._peers(), None
+        makers = _ranked([own_name, *(peers if self._role.settings.slice_store else ())], info.hash)
+        copies: dict[str, bytes] = {}
+        for name, is_to_make in [*((name, False) for name in peers), *((name, True) for name in makers)]:
+            if name in copies:
+                continue
+            if name == own_name:
+                failure = await asyncio.shield(self._start(version, info))
+                keys = None if failure else await asyncio.to_thread(self._library.keys, info.hash)
+            else:
+                keys = await self._ask(peers[name], info.hash, version if is_to_make else None)
+            if keys and keys in copies.values():
+                await asyncio.to_thread(self._adopt, info, keys, copies)
+                break
+            if keys:
+                copies[name] = keys
+        else:
+            if failure:
+                raise failure
+            if len(copies) > 1:
+                log.error("%s differ in the check keys of %s: a machine is faulty", sorted(copies), info.name)
+        self._unconfirmed.discard(info.hash)
+        self.failed.discard(info.hash)
+
+    def _adopt(self, info: SliceInfo, agreed: bytes, copies: Mapping[str, bytes]) -> None:
+        own = self._library.keys(info.hash)
+        for name, keys in {**copies, self._role.settings.name: own or agreed}.items():
+            if keys != agreed:
+                log.error("%s made wrong check keys for %s: its machine is faulty", name, info.name)
+        if own != agreed:
+            self._library.save_keys(info.hash, agreed)
 
     async def _make_for_peer(self, request: web.Request) -> web.StreamResponse:
         name, version = request.match_info["slice"], request.match_info["version"]
@@ -96,7 +119,8 @@ class KeyMaker:
         """A failure is returned, since all who waited for it may have gone."""
         try:
             async with self._turns:
-                if not await self._writer.verify_keys(info.hash) and not await self._copy(info.hash):
+                if not await self._writer.verify_keys(info.hash):
+                    self._unconfirmed.add(info.hash)
                     await asyncio.to_thread(self._make, version, info, await self._read(info))
         except (BadInput, OSError) as error:
             self.failed.add(info.hash)
@@ -106,16 +130,11 @@ class KeyMaker:
         self.failed.discard(info.hash)
         return None
 
-    async def _copy(self, slice_hash: str) -> bool:
-        for url in self._peers().values():
-            if await self._ask("GET", url, slice_hash):
-                return True
-        return False
-
-    async def _ask(self, method: str, url: str, slice_hash: str, suffix: str = "") -> bool:
-        """Whether this peer gave the keys. Their seal shows that they are whole, and this slice's."""
+    async def _ask(self, url: str, slice_hash: str, version: str | None) -> bytes | None:
+        """Given a version, the peer makes the keys. Their seal shows that they are whole, and this slice's."""
+        method, suffix = ("POST", f"/of/{version}") if version else ("GET", "")
         if time.monotonic() - self._silent_at.get(url, -math.inf) < SILENT_S:
-            return False
+            return None
         status, body = int(HTTPStatus.ACCEPTED), b""
         with contextlib.suppress(aiohttp.ClientError):
             try:
@@ -124,9 +143,7 @@ class KeyMaker:
                         status, body = got.status, await got.read()
             except TimeoutError:
                 self._silent_at[url] = time.monotonic()
-        if (keys := self._library.unseal(slice_hash, body)) is not None:
-            await asyncio.to_thread(self._library.save_keys, slice_hash, keys)
-        return keys is not None
+        return self._library.unseal(slice_hash, body)
 
     async def _read(self, info: SliceInfo) -> bytes | mmap.mmap:
         path, store_url = self._library.files / info.hash, self._role.settings.slice_store

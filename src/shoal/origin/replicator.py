@@ -43,7 +43,7 @@ PASSING = SliceStoreAway, PeerAway, OSError  # None of these shows that a file i
 class Replicator:
     def __init__(self, role: Role, writer: LibraryWriter, session: aiohttp.ClientSession) -> None:
         self._role, self._library, self._writer, self._session = role, role.library, writer, session
-        self.retired_keys = RetiredKeys(role.library, session)
+        self.retired_keys = RetiredKeys(role.library, session, self._files_in_use)
         self.key_maker = KeyMaker(role, writer, session, self._peers)
         self._offers = role.library.root / "offered"  # Versions that somebody has begun to publish.
         self._offers.mkdir(exist_ok=True)
@@ -98,6 +98,10 @@ class Replicator:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._fetch_retired_keys())
             await self._keep_versions()
+
+    def _files_in_use(self) -> set[str]:
+        versions = {*self._library.ready_versions(), *(_needed(self._state) if self._state else ())}
+        return {name for each in map(self._library.manifest, versions) if each for name in each.files()}
 
     async def _fetch_retired_keys(self) -> None:
         while True:

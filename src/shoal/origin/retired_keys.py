@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import os
 import time
+from collections.abc import Callable
 from typing import Annotated
 
 import aiohttp
@@ -20,8 +21,11 @@ Ages = dict[Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")], float]  # 
 
 
 class RetiredKeys:
-    def __init__(self, library: Library, session: aiohttp.ClientSession) -> None:
-        self._library, self._session = library, session
+    def __init__(
+        self, library: Library, session: aiohttp.ClientSession, in_use: Callable[[], set[str]] = set
+    ) -> None:
+        """`in_use` gives the files of versions that have not retired, also those in a slice store."""
+        self._library, self._session, self._in_use = library, session, in_use
         self._held: set[str] = set()  # Seen to be whole here.
 
     def routes(self) -> list[web.RouteDef]:
@@ -32,8 +36,9 @@ class RetiredKeys:
         """Takes what this library lacks. Each copy expires when the peer's does."""
         async with self._session.get(f"{url}/keys", raise_for_status=True) as listing:
             ages = msgspec.json.decode(await listing.read(), type=Ages)
+        in_use = self._in_use()
         for name, age_s in ages.items():
-            if age_s < DAY_S and await asyncio.to_thread(self._lacks, name):
+            if age_s < DAY_S and name not in in_use and await asyncio.to_thread(self._lacks, name):
                 async with self._session.get(f"{url}/keys/{name}") as got:
                     keys = self._library.unseal(name, await got.read())
                 if keys is not None:
@@ -61,7 +66,8 @@ class RetiredKeys:
         return ages
 
     async def _list(self, request: web.Request) -> web.Response:
-        return web.json_response(await asyncio.to_thread(self._ages))
+        ages = await asyncio.to_thread(self._ages)
+        return web.json_response({name: ages[name] for name in ages.keys() - self._in_use()})
 
     async def _send(self, request: web.Request) -> web.FileResponse:
         return web.FileResponse(self._library.keys_dir / request.match_info["slice"])

@@ -1,0 +1,79 @@
+"""One machine's faulty check keys must not reach the others."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import aiohttp
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer as Server
+
+from shoal.cluster.library import Library
+from shoal.model.experts.proof import Checker
+from shoal.model.experts.slices import Slice
+from shoal.model.toy import make_toy
+from shoal.origin.library_writer import LibraryWriter
+from shoal.origin.replicator import Replicator
+from tests.slice_stores import FaultyStore
+
+SECRET, NAMES = bytes(32), ("c0", "c1", "c2")
+
+
+@contextlib.asynccontextmanager
+async def origins(folder, model, monkeypatch):
+    """The first computes wrongly."""
+    urls, found = {}, {}
+    monkeypatch.setattr(
+        Replicator, "_peers", lambda own: {at: url for at, url in urls.items() if found[at] is not own}
+    )
+    async with (
+        FaultyStore(model) as store,
+        aiohttp.ClientSession() as session,
+        contextlib.AsyncExitStack() as servers,
+    ):
+        for name in NAMES:
+            library = Library(folder / name, SECRET)
+            for file in model.manifest.files(with_slices=False):
+                (library.files / file).write_bytes(model.read(file))
+            (library.files / model.version).write_bytes(model.manifest_bytes)
+            role = Mock(library=library, settings=SimpleNamespace(name=name, slice_store=store.url))
+            role.secret.return_value = b"faulty" if name == NAMES[0] else SECRET
+            origin = found[name] = Replicator(role, LibraryWriter(library), session)
+            origin._state = Mock(wanted=model.version, map=Mock(serving=None, versions=[]))
+            app = web.Application()
+            app.add_routes([*origin.key_maker.routes(), *origin.retired_keys.routes()])
+            urls[name] = str((await servers.enter_async_context(Server(app))).make_url(""))
+        yield list(found.values()), urls
+
+
+def has_right_keys(origin, model):
+    shape = model.manifest.architecture
+    checker = Checker(SECRET, shape.hidden, shape.intermediate)
+    return all(
+        origin._library.keys(name) == checker.make_keys(Slice.load(model.path(name)))
+        for name in model.manifest.slices_by_hash()
+    )
+
+
+@pytest.fixture
+def model(tmp_path):
+    return make_toy(tmp_path / "toy")
+
+
+async def test_two_coordinators_outvote_a_faulty_one_and_name_it(model, tmp_path, monkeypatch, caplog):
+    async with origins(tmp_path, model, monkeypatch) as (every, _):
+        await asyncio.gather(*(origin.install(model.version) for origin in every))
+        assert all(has_right_keys(origin, model) for origin in every)
+    assert "c0 made wrong check keys" in caplog.text
+
+
+async def test_keys_that_one_made_alone_are_not_copied(model, tmp_path, monkeypatch):
+    async with origins(tmp_path, model, monkeypatch) as ((faulty, *others), urls):
+        faulty.key_maker._peers = dict
+        await faulty.install(model.version)
+        for origin in others:
+            await origin.retired_keys.fetch_from(urls["c0"])
+            await origin.install(model.version)
+            assert has_right_keys(origin, model)
