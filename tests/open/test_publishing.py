@@ -3,19 +3,14 @@
 import os
 import subprocess
 import sys
-from unittest.mock import Mock
 
 import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__, __cpu_features__
 
 from shoal.errors import BadInput
-from shoal.market.catalogue import Offering
-from shoal.market.stand_in import StandIn
 from shoal.model.importing.config import read_config
 from shoal.model.importing.fp8 import read_fp8
-from shoal.wire.cluster_map import Cell, ClusterMap
-from shoal.wire.market_messages import Report
-from tests.market.bazaar import SIZE, layers, volunteer
+from tests.market.bazaar import SIZE
 from tests.market.test_expected_demand import NEW, OLD
 from tests.market.test_sparing import phones
 from tests.model.checkpoints import COMMON, QWEN
@@ -28,14 +23,6 @@ import hashlib
 from shoal.model.trunk.rope import rope_frequencies, rope_table
 print(hashlib.sha256(rope_table(40960, rope_frequencies(128, 1e6))).hexdigest())
 """
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stand-in only confirms what a device has")
-def test_a_new_device_gets_a_slice_beyond_a_cut():
-    cluster_map, link = ClusterMap(1, 1, "far", [], [], [], [Cell(0, ("d",))], ["a"], "a"), Mock()
-    stand_in = StandIn(cluster_map, Offering([0], {"a": layers(1, 1)}, "a"), [], None, market_runs=True)
-    stand_in._answer("d", link, Report([volunteer("new", 1)], [], []))
-    assert link.send.called
 
 
 @pytest.mark.skipif(not AVX512, reason="it compares NumPy with and without AVX-512")

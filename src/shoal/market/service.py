@@ -1,6 +1,7 @@
 """Runs the market in the leader's steward: a link to every dispatcher, and a round every few moments."""
 
 import asyncio
+import contextlib
 import gc
 import time
 from collections.abc import Callable, Mapping
@@ -8,9 +9,11 @@ from functools import partial
 from typing import Any
 
 from shoal.market.catalogue import Offering
+from shoal.market.detour import PREFIX, Detour
 from shoal.market.market import Market
 from shoal.model.format import Manifest, SliceInfo
 from shoal.model.picks import Picks
+from shoal.store.base import Store, StoreAway
 from shoal.wire.cluster_map import ClusterMap
 from shoal.wire.market_messages import Grants, Lead, Report
 from shoal.wire.peers import Dialer, Link, Security
@@ -20,6 +23,7 @@ BUSY_ROUND_S = 0.005
 QUIET_S = 0.5  # After the last dispatcher's first report.
 UNREACHABLE_S = 3.0  # A dispatcher that has not answered by then is not waited for.
 PATIENCE_S = 5.0
+DETOURS_SOUGHT_EVERY_S = 1.0
 FULLY_COLLECTED_DEVICES = 5000
 YOUNG_ONLY_GC_THRESHOLDS = 1_000_000, 10, 2**31 - 1
 
@@ -50,7 +54,7 @@ class MarketService:
         self._epoch, self._security, self._may_decide = epoch, security, may_decide
         self._market = market_factory()
         self._dialers: dict[tuple[str, str, int], Dialer] = {}
-        self._links: dict[str, Link] = {}
+        self._links: dict[str, Link | Detour] = {}
         self._awaited: dict[str, float] = {}  # Dispatchers that have not reported yet, and until when.
         self._told_sure: dict[str, bool] = {}  # By dispatcher: whether it believes that we may decide.
         # Those waits are in time spent listening, since the market's own pause is nobody's silence.
@@ -99,6 +103,31 @@ class MarketService:
             gc.set_threshold(*usual_thresholds)
             self._dial(set())
 
+    async def answer_detours(self, store: Store) -> None:
+        """For dispatchers that it cannot dial, and whose coordinators reach the store."""
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await asyncio.sleep(DETOURS_SOUGHT_EVERY_S)
+                with contextlib.suppress(StoreAway):
+                    for key, record in await store.scan(PREFIX) if self._unlinked() else ():
+                        name = key.removeprefix(PREFIX)
+                        if name in self._unlinked() and Detour.awaits(record, self._epoch):
+                            detour = Detour(store, key, record.revision)
+                            self._link(name, detour, is_told_sure=False)
+                            tasks.create_task(self._keep_detour(store, name, detour))
+
+    async def _keep_detour(self, store: Store, name: str, detour: Detour) -> None:
+        with contextlib.suppress(StoreAway, ConnectionError):
+            with contextlib.suppress(TimeoutError):
+                while self._links.get(name) is detour:
+                    await detour.speak()
+                    await detour.listen(Report, partial(self._hear, name, detour))
+            await store.delete(PREFIX + name)
+        self._closed(name, detour)
+
+    def _unlinked(self) -> set[str]:
+        return {name for name, _, _ in self._dialers} - self._links.keys()
+
     def carries(self, version: str) -> bool:
         return self._market.carries(version)
 
@@ -141,16 +170,19 @@ class MarketService:
             )
 
     def _opened(self, name: str, link: Link) -> None:
-        self._market.lose(name, time.monotonic())  # The first reports on a link have every device.
-        self._links[name], self._told_sure[name] = link, True
+        self._link(name, link, is_told_sure=True)
         link.send(Lead(self._epoch))
 
-    def _closed(self, name: str, link: Link) -> None:
+    def _link(self, name: str, link: Link | Detour, is_told_sure: bool) -> None:
+        self._market.lose(name, time.monotonic())  # The first reports on a link have every device.
+        self._links[name], self._told_sure[name] = link, is_told_sure
+
+    def _closed(self, name: str, link: Link | Detour) -> None:
         if self._links.get(name) is link:
             del self._links[name]
             self._market.lose(name, time.monotonic())
 
-    def _hear(self, name: str, link: Link, report: Report) -> None:
+    def _hear(self, name: str, link: Link | Detour, report: Report) -> None:
         now = time.monotonic()
         known, began_s = len(self._market.roster.devices), time.thread_time()
         if self._links.get(name) is link:

@@ -1,8 +1,8 @@
 """Gets a slice's check keys. Wrong ones would bar its honest holders, so no peer's are taken on its word.
 
 Keys are the same wherever they are made. A coordinator keeps those that two coordinators have alike, or else
-its own. Every slice ranks the coordinators in an order of its own, and they are asked to make its keys in that
-order. So each is made twice in a cluster, and more often only where views or keys differ.
+its own. Every slice ranks the coordinators in an order of its own, and they are asked to make its keys in
+that order. So each is made twice in a cluster, and more often only where views or keys differ.
 """
 
 import asyncio
@@ -131,7 +131,7 @@ class KeyMaker:
         return None
 
     async def _ask(self, url: str, slice_hash: str, version: str | None) -> bytes | None:
-        """Given a version, the peer makes the keys. Their seal shows that they are whole, and this slice's."""
+        """Given a version, the peer makes them. Their seal shows that they are whole, and this slice's."""
         method, suffix = ("POST", f"/of/{version}") if version else ("GET", "")
         if time.monotonic() - self._silent_at.get(url, -math.inf) < SILENT_S:
             return None

@@ -45,6 +45,7 @@ class Leader:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._market.run())
+            tasks.create_task(self._market.answer_detours(self._store))
             tasks.create_task(fold_forever(self._store))
             last = time.monotonic()
             while True:

@@ -11,7 +11,15 @@ from typing import Any
 import msgspec
 
 from shoal.cluster import bans
-from shoal.cluster.state import SAVED_NAME, STATE_KEY, State, read_saved, round_s
+from shoal.cluster.state import (
+    MEMBERS_PREFIX,
+    SAVED_NAME,
+    STATE_KEY,
+    CoordinatorRecord,
+    State,
+    read_saved,
+    round_s,
+)
 from shoal.config.settings import load_settings
 from shoal.durable import write_whole
 from shoal.errors import BadInput
@@ -36,11 +44,14 @@ TICK_S = 0.1
 STAND_IN_AFTER_S = 2.0  # Time to reach the store or the leader, after a start.
 CUT_AFTER_S = 10.0  # The same while the store answers. A leader that had died would be replaced by then.
 LAST_VISIT_S = 2.0
+REACH_READ_EVERY_S = 3.0
 LEADERLESS_WARNING = "neither the store nor the leader answers, so devices keep what they have"
-CUT_WARNING = "the store answers but the leader does not, so devices get leases here for what they have"
+CUT_WARNING = "a cut parts this coordinator from the leader, so the market is reached through the store"
 
 
 class Steward:
+    _is_unreached = False  # By the leader, on that one's word.
+
     def __init__(self, role: Role, market_factory: Callable[..., Market]) -> None:
         self._role, self._market_factory = role, market_factory
         self._store = role.open_store()
@@ -68,6 +79,7 @@ class Steward:
                 tasks.create_task(self._spread_news())
                 tasks.create_task(self._lead_when_elected())
                 tasks.create_task(self._stand_in_when_leaderless())
+                tasks.create_task(self._read_leaders_reach())
 
     async def _visit_store(self) -> None:
         try:
@@ -177,9 +189,21 @@ class Steward:
                     while self._silence() == silence and self._state is state:
                         await asyncio.sleep(TICK_S)
 
+    async def _read_leaders_reach(self) -> None:
+        """A cut may part the market from the dispatchers here, and leave the stewards in touch."""
+        while True:
+            await asyncio.sleep(REACH_READ_EVERY_S)
+            if self._state and not self._leader:
+                with contextlib.suppress(StoreAway):
+                    beat = await self._store.peek(MEMBERS_PREFIX + self._state.map.leader)
+                    said = (
+                        msgspec.msgpack.decode(beat.value, type=CoordinatorRecord).reaches if beat else None
+                    )
+                    self._is_unreached = said is not None and self._role.settings.name not in said
+
     def _silence(self) -> tuple[int, bool] | None:
-        """While it neither leads nor hears the leader: that one's epoch, and whether the store answers."""
-        if self._state is None or self._leader or self._hub.hears_leader:
+        """While it has no link with the leader: that one's epoch, and whether the store answers."""
+        if self._state is None or self._leader or (self._hub.hears_leader and not self._is_unreached):
             return None
         return self._state.map.epoch, self._store_answers
 
@@ -194,7 +218,8 @@ class Steward:
         manifests = {
             name: manifest for name in cluster_map.versions if (manifest := role.library.manifest(name))
         }
-        return StandIn(cluster_map, Offering.of(cluster_map, manifests), dispatchers, role.security, is_cut)
+        offering = Offering.of(cluster_map, manifests)
+        return StandIn(cluster_map, offering, dispatchers, role.security, is_cut, self._store)
 
     def _sure_leader(self) -> Leader | None:
         return self._leader if self._leader and self._election.epoch == self._leader.epoch else None

@@ -1,0 +1,17 @@
+# A cut left new devices without slices
+
+**Found by** an independent test of earlier testers' leads (model-run).
+
+**How it showed.** The coordinators were cut from each other, and all reached the store. The leader had no dispatcher.
+Chats went on until the volunteers were replaced by new ones, and then got 503 until the cut ended.
+
+**Cause.** Only the market gives out new slices, and it had no link to those dispatchers. On a tie [the lead does not move](cuts-that-move-no-lead.md), and a stand-in only confirms what a device has.
+
+**Fix.** Beyond a cut, the stand-in passes reports and grants through the store (`market/detour.py`). A steward also starts one when the leader's heartbeat says that it is not reached.
+Until the market answers, the stand-in confirms as before, so a leader of an earlier release does no harm.
+
+**Rejected.** A market on each side would fight over devices that reach both. Moving the lead can't help if each side has layers of its own.
+
+**Test.** `tests/market/test_detours.py`.
+
+**Cost.** During such a cut, each dispatcher beyond it costs the store up to ten writes a second. Every steward reads one more record each 3 s.

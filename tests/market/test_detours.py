@@ -1,0 +1,59 @@
+"""The market cannot dial a dispatcher, but both sides reach the store."""
+
+import asyncio
+import socket
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from shoal.market import detour, service
+from shoal.market.catalogue import Offering
+from shoal.market.stand_in import StandIn
+from shoal.wire.cluster_map import Cell, ClusterMap
+from shoal.wire.market_messages import Grants, Report
+from tests.clusters import eventually
+from tests.market.bazaar import layers, volunteer
+from tests.market.test_service import SECURITY, Dispatcher
+from tests.store.fakes import MemoryStore, away, direct
+
+
+async def first_slices(dispatcher, device):
+    """Reports the device on every new link."""
+    while True:
+        message = await asyncio.wait_for(dispatcher.inbox.get(), 30)
+        if not isinstance(message, Grants):
+            dispatcher.link.send(Report([device], [], []))
+        elif slots := [each.slots for each in message.grants if each.device == device.device and each.slots]:
+            assert not message.confirms_only
+            return slots[0]
+
+
+@pytest.mark.parametrize("part_bytes", [detour.PART_BYTES, 16])
+async def test_a_new_device_gets_a_slice_beyond_a_cut(part_bytes, monkeypatch):
+    monkeypatch.setattr(detour, "PART_BYTES", part_bytes)
+    monkeypatch.setattr(detour, "POLL_S", 0.01)
+    store, dispatcher = MemoryStore(), Dispatcher()
+    process = await dispatcher.start("0")
+    with socket.socket() as shut:
+        shut.bind(("127.0.0.1", 0))
+        beyond = replace(process, port=shut.getsockname()[1])
+        cluster_map = ClusterMap(7, 1, "far", [], [], [beyond], [Cell(0, ("0",))], ["a"], "a")
+        manifests = {"a": SimpleNamespace(draft_layers=[], slices=layers(1, 1), arithmetic=1)}
+        market = service.MarketService(7, SECURITY, may_decide=lambda: True)
+        market.origin_bytes_per_s = 1e12
+        market.follow(cluster_map, manifests)
+        running = [asyncio.create_task(each) for each in (market.run(), market.answer_detours(store))]
+        stand_in = StandIn(cluster_map, Offering.of(cluster_map, manifests), [process], SECURITY, True, store)
+        try:
+            assert await first_slices(dispatcher, volunteer("new", 1)) == [(0, "a/0/0")]
+            store.network = away
+            await eventually(lambda: not market._links and not stand_in._led)
+            store.network = direct
+            assert await first_slices(dispatcher, volunteer("later", 1)) == [(0, "a/0/0")]
+        finally:
+            stand_in.close()
+            for task in running:
+                task.cancel()
+            await asyncio.wait(running)
+            dispatcher.server.close()
