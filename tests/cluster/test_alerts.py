@@ -1,5 +1,7 @@
 """The alerts fire when they should, and the metrics that they read exist and are explained."""
 
+import asyncio
+import contextlib
 import json
 import re
 import shutil
@@ -11,9 +13,11 @@ import msgspec
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from shoal.front.status import metric_help
+from shoal.config import settings
 from shoal.front.status.figures import Figures
-from tests.clusters import Cluster, chat, chat_body
+from shoal.process import metric_help
+from tests.cluster.sites import HOSTS, Site
+from tests.clusters import PATIENCE_S, Cluster, chat, chat_body
 
 ROOT = Path(__file__).parents[2]
 RULES_FILE = ROOT / "deploy" / "alerts.yml"
@@ -153,3 +157,17 @@ async def test_a_cluster_has_the_rules_metrics_and_explains_every_one(tmp_path):
     assert set(re.findall(r"shoal_\w+", RULES_FILE.read_text())) <= shown
     assert {f"shoal_{name}" for name in metric_help.OF_PROCESSES} <= shown
     assert {f"shoal_cluster_{name}" for name in metric_help.OF_CLUSTER} <= shown
+
+
+@pytest.mark.cluster
+async def test_a_coordinator_without_a_front_can_be_scraped(tmp_path):
+    with Site(tmp_path) as site:
+        site.init(HOSTS[0], more=['roles=["engine", "dispatcher"]'])
+        site.run("c0", "coordinator", "--config", site.configs[0], "--bootstrap")
+        origin, text = f"https://{HOSTS[0]}:{site.port + 1 + settings.ORIGIN}", None
+        async with asyncio.timeout(PATIENCE_S), site.session() as session:
+            while text is None or "shoal_cluster_has_leader 0" in text:
+                await asyncio.sleep(0.2)
+                with contextlib.suppress(aiohttp.ClientError):
+                    text = await (await session.get(f"{origin}/metrics")).text()
+    assert 'shoal_cpu_seconds_total{process="c0/' in text

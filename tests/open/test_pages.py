@@ -1,19 +1,13 @@
 """Open bugs of the pages and the alerts. Each test asks for the right behaviour."""
 
-import asyncio
-import contextlib
-
-import aiohttp
 import pytest
 
-from shoal.config.settings import ORIGIN
 from shoal.front import pages
 from shoal.ledger.balances import Balances
 from shoal.ledger.writer import CreditWriter
 from tests.browser import conftest, test_chat
 from tests.browser.test_chat import ends_with, reply, text
-from tests.cluster.sites import HOSTS, Site
-from tests.clusters import PATIENCE_S, eventually
+from tests.clusters import eventually
 from tests.store.fakes import MemoryStore
 
 phone, fronts, page = conftest.phone, test_chat.fronts, test_chat.page
@@ -58,21 +52,6 @@ def test_the_chat_opens_with_a_slash_at_its_end():
 async def test_the_plain_address_stays_plain_for_a_bookmark(fronts, page):
     await fronts.say(page, "hello", reply(text("yes")))
     assert await page.evaluate("() => location.hash") == ""
-
-
-@pytest.mark.cluster
-@is_open("only a front serves /metrics")
-async def test_a_coordinator_without_a_front_can_be_scraped(tmp_path):
-    with Site(tmp_path) as site:
-        site.init(HOSTS[0], more=['roles=["engine", "dispatcher"]'])
-        site.run("c0", "coordinator", "--config", site.configs[0], "--bootstrap")
-        origin, status = f"https://{HOSTS[0]}:{site.port + 1 + ORIGIN}", None
-        async with asyncio.timeout(PATIENCE_S), site.session() as session:
-            while status is None:
-                await asyncio.sleep(0.2)
-                with contextlib.suppress(aiohttp.ClientError):
-                    status = (await session.get(f"{origin}/metrics")).status
-    assert status == 200
 
 
 @is_open("a label is stored only with new work")

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable
+from functools import partial
 
 import aiohttp
 from aiohttp import web
@@ -21,6 +22,7 @@ from shoal.origin.replicator import Replicator
 from shoal.origin.slice_routes import CORS, FILE, THROUGHPUT, send_file, send_to_stranger
 from shoal.origin.throughput import Throughput
 from shoal.origin.uploads import Uploads, require_key
+from shoal.process.metrics import metrics_page
 from shoal.process.role import Role
 
 PEER_TIMEOUT = aiohttp.ClientTimeout(sock_connect=2, sock_read=5)
@@ -49,6 +51,10 @@ def _file_server(role: Role, may_send: Callable[[str], bool] | None, guard: Midd
     app = web.Application(middlewares=[guard])
     app.add_routes([web.get(f"/{FILE}", send), web.options(f"/{FILE}", allow)])
     return app
+
+
+async def _metrics(role: Role, request: web.Request) -> web.Response:
+    return await metrics_page(role, role.status())
 
 
 async def _set_up(app: web.Application, stack: contextlib.AsyncExitStack) -> web.AppRunner:
@@ -84,6 +90,8 @@ async def main(role: Role) -> None:
         port = PublicPort(Forwarding(role.settings.trusted_proxies, None), uploads.is_operators)
         public = _file_server(role, replicator.is_slice, port.pace)
         public.add_subapp("/publish", uploads.app)
+        if not role.settings.count("front"):
+            public.router.add_get("/metrics", partial(_metrics, role))
         public[THROUGHPUT] = _reported_throughput(role)
         if role.settings.on_loopback and not role.settings.api_keys:
             await stack.enter_async_context(local_key.offering(uploads.local_key, role.settings.publish_url))

@@ -1,9 +1,8 @@
-"""Prometheus's text format, for this coordinator's processes and for the cluster as a whole."""
+"""Prometheus's text format, for what only a front knows."""
 
 import itertools
 from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import Any
 
 import msgspec
 from prometheus_client import Metric
@@ -11,41 +10,23 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Histo
 from prometheus_client.registry import Collector
 
 from shoal.front.status.figures import Figures
-from shoal.front.status.metric_help import OF_CHATS, OF_CLUSTER, OF_PROCESSES
 from shoal.front.traffic import Histogram, Traffic
+from shoal.process.metric_help import OF_CHATS
 
 
 @dataclass
 class Sample(Collector):
-    processes: dict[str, dict[str, float]]
-    status: dict[str, Any]  # Empty while there is no leader.
     traffic: Traffic
     overview: Figures
 
     def collect(self) -> Iterator[Metric]:
         yield from self._of_chats()
-        yield from self._of_processes()
-        yield from self._of_cluster()
         yield from self._of_traffic()
 
     def _of_chats(self) -> Iterator[Metric]:
         for name, value in msgspec.structs.asdict(self.overview).items():
             if isinstance(value, int | float):
                 yield GaugeMetricFamily(f"shoal_chats_{name}", OF_CHATS[name], value)
-
-    def _of_processes(self) -> Iterator[Metric]:
-        for name in sorted({name for values in self.processes.values() for name in values}):
-            kind = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
-            family = kind(f"shoal_{name}", OF_PROCESSES.get(name, ""), labels=["process"])
-            for process, values in self.processes.items():
-                if name in values:
-                    family.add_metric([process], values[name])
-            yield family
-
-    def _of_cluster(self) -> Iterator[Metric]:
-        for name, value in {"has_leader": bool(self.status), **self.status}.items():
-            if isinstance(value, int | float):
-                yield GaugeMetricFamily(f"shoal_cluster_{name}", OF_CLUSTER.get(name, ""), value)
 
     def _of_traffic(self) -> Iterator[Metric]:
         about = "Requests for a reply that have ended at this coordinator, by outcome or error code."

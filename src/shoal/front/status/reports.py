@@ -1,13 +1,10 @@
 """The routes that only read: models, status, devices, the directory, metrics and probes."""
 
-import contextlib
 import random
 from collections.abc import Callable
-from typing import Any
 
 import msgspec
 from aiohttp import web
-from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from shoal.cluster import trials
 from shoal.front import errors
@@ -23,8 +20,8 @@ from shoal.front.status.metrics import Sample
 from shoal.front.status.overview import survey
 from shoal.front.status.totals import Totals
 from shoal.front.traffic import GAP_BOUNDS_S
+from shoal.process.metrics import metrics_page
 from shoal.process.role import Role
-from shoal.store.base import StoreAway
 from shoal.store.mark import Witness
 from shoal.wire.messages import Directory
 
@@ -140,12 +137,9 @@ class ReadRoutes:
         return json_response(Directory([], [], few) if is_trial else Directory(few, fronts))
 
     async def _metrics(self, request: web.Request) -> web.Response:
-        status: dict[str, Any] = {}
-        with contextlib.suppress(StoreAway):
-            status = msgspec.json.decode(await self._statuses.get(self._role.status))
         self._totals.refresh(*(name for each in self._gossip.others_windows for name in each.outcomes))
-        text = generate_latest(Sample(await self._role.metrics(), status, self._totals, self._overview()))
-        return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_LATEST})
+        of_fronts = Sample(self._totals, self._overview())
+        return await metrics_page(self._role, self._statuses.get(self._role.status), of_fronts)
 
     async def _alive(self, request: web.Request) -> web.Response:
         return web.Response(text="ok\n")
