@@ -13,3 +13,11 @@
 
 - **Costs:** a receipt with neither result nor slices lapses if the cap lasts over a day. Both promises can't hold then, and the cap is the volunteer's money. Claims at rest take one more connection, and each save one more `fsync`.
 - **Tests:** `tests/worker/test_limits_hold.py`. The case `cap` of `test_restarted_at_rest_it_downloads_what_its_receipts_need` demanded the download past the cap. It now lifts the cap, and then demands the same credit.
+
+**The fix had two faults,** which an independent test of the clients found (model-run).
+
+- The single claim was always the same smallest one. If the cluster could never check its slices, none of the other 2,115
+  receipts was claimed. Slices that have been tried now wait for all others
+  (`test_at_rest_a_claim_that_is_never_paid_makes_way_for_other_slices`).
+- The join page had not been mended, and passed its cap by 210 MB in five minutes. It now also risks one claim in each try
+  (`test_a_resting_tab_risks_one_claim_a_spell_and_each_of_other_slices`).

@@ -35,7 +35,7 @@ class Peer:
         self.connection, self.closed = connection, False
         self._inbox, self.calls = asyncio.Queue(), itertools.count(100)
         self._parts = b""
-        self.renewal_delay_s, self.heartbeats = 0.0, 0
+        self.renewal_delay_s, self.heartbeats, self.claims = 0.0, 0, 0
         self.renewal = messages.Renewal()
 
     def say(self, message):
@@ -66,6 +66,7 @@ class Peer:
             self.say(messages.More())
             return
         if frame[0] == frames.CLAIM:
+            self.claims += 1
             frame, self._parts = frame + self._parts, b""
         readers = {frames.RESULT: frames.unpack_result, frames.CLAIM: frames.unpack_claim}
         message = readers.get(frame[0], messages.decode_from_device)(frame)

@@ -226,7 +226,8 @@ async def test_a_message_waits_out_an_outage(fronts, page):
 
 async def test_two_tabs_share_one_job_and_either_stops_retries_or_deletes_it(fronts, page, phone):
     other = await fronts.open(phone)
-    await other.goto(page.url)
+    for tab in page, other:
+        await tab.goto(f"{tab.url}#shared")
     await fronts.say(page, "hello", reply(text("half"), "keep-alive"))
     for tab in page, other:
         await shows(tab, ".answer", "half")

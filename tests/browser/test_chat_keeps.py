@@ -100,3 +100,28 @@ async def test_a_reply_waits_for_the_key_that_asked_for_it(fronts, page, stops):
     fronts.go_on.set()
     await expect(page.locator(".answer")).to_have_text("half" if stops else "half and all")
     await eventually(lambda: fronts.deleted)
+
+
+async def test_the_page_leaves_a_remote_clusters_loopback_alone(fronts, phone):
+    tunnel, page = fronts.urls.pop(0), await phone.new_page()
+    await page.goto(f"{tunnel}/chat")
+    await page.wait_for_function("() => localStorage['shoal.fronts']")
+    assert fronts.urls[0] not in await page.evaluate("() => localStorage['shoal.fronts']")
+
+
+async def test_the_plain_address_stays_plain_for_a_bookmark_and_may_end_in_a_slash(fronts, page):
+    await fronts.say(page, "hello", reply(text("yes")))
+    await ends_with(page, "digest")
+    assert page.url == f"{fronts.urls[0]}/chat"
+    await page.goto(page.url + "/")
+    await shows(page, ".answer", "yes")
+
+
+async def test_a_copy_of_a_draft_that_is_erased_stays_erased(fronts, page, phone):
+    await page.fill("#prompt", "private")
+    other = await fronts.open(phone)
+    await expect(other.locator("#prompt")).to_have_value("private")
+    await other.evaluate("() => addEventListener('storage', ({key}) => (window[key] = true))")
+    await other.fill("#prompt", "")
+    await other.wait_for_function("() => window['shoal.drafts']")
+    assert [await tab.input_value("#prompt") for tab in (page, other)] == ["private", ""]

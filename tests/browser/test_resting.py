@@ -38,6 +38,28 @@ async def test_on_a_low_battery_it_frees_its_memory_claims_its_credit_and_comes_
     assert [await page.inner_text(each) for each in ("#credit", "#total")] == ["3", "3"]
 
 
+async def test_a_resting_tab_risks_one_claim_a_spell_and_each_of_other_slices(phone, script, rng):
+    await phone.add_init_script(BATTERY)
+    page, peer = await serving(phone, script, files := make_files(rng, 2))
+    for call, lease in enumerate([0, 0, 1]):
+        peer.call(call, [lease], encode_work(random_work(rng, load([files[lease]]), 1, 3)), pieces=10**call)
+        await peer.result()
+    await page.evaluate("battery.level = 0.2")
+    await peer.hear(messages.Goodbye)
+
+    peer = await script.welcome()
+    deferred = await peer.hear(frames.Claim)
+    peer.say(messages.Fates(claims_deferred=[deferred.id]))
+    heard = peer.heartbeats
+    await eventually(lambda: peer.heartbeats > heard + 10 or peer.closed)
+    assert peer.claims == 1
+
+    peer = await script.welcome()
+    for credit in "100", "101", "111":
+        peer.say(messages.Fates(claims_credited=[(await peer.hear(frames.Claim)).id]))
+        await shows(page, "#credit", credit)
+
+
 async def test_on_mobile_data_it_rests_unless_it_is_told_not_to(tmp_path, script):
     async with open_phone(tmp_path, "--enable-blink-features=NetInfoDownlinkMax") as phone:  # As on Android.
         page, peer = await join(phone, script.url), await script.welcome()
@@ -126,7 +148,7 @@ async def test_the_public_name_follows_a_blanked_one(phone, script, rng):
     await page.fill("[name=name]", "")
     await page.tap("#start")
     script.grant(peer := await script.welcome(), *(files := make_files(rng, 1)))
-    await shows(page, "#labels", "with the next credit")
+    await shows(page, "#labels", "once the device has credit")
     await peer.holds(*files)
     await answer_a_call(peer, files, rng)
     script.labels = {}

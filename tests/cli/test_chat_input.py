@@ -4,6 +4,7 @@ import asyncio
 import os
 import pty
 import sys
+import termios
 
 import aiohttp
 import pytest
@@ -13,6 +14,7 @@ from click.testing import CliRunner
 
 from shoal.cli import chat
 from shoal.client import Attempt, Client, RequestFailed
+from tests.clusters import eventually
 
 
 @pytest.fixture
@@ -59,6 +61,32 @@ async def test_a_long_line_on_a_terminal_arrives_whole(tmp_path):
     await asyncio.to_thread(os.read, ours, 100)  # The prompt.
     await asyncio.to_thread(os.write, ours, b"x" * 4500 + b"\r")
     await child.wait()
+    os.close(ours)
+    os.close(theirs)
+    assert len((tmp_path / "line").read_text()) == 4500
+
+
+async def test_a_long_line_that_is_pasted_during_a_reply_arrives_whole(tmp_path):
+    ours, theirs = pty.openpty()
+    os.mkfifo(reply := tmp_path / "reply")
+    program = (
+        "from shoal.cli.chat import Path, _lines; lines = _lines(); next(lines); "
+        "Path('reply').read_text(); Path('line').write_text(next(lines))"
+    )
+    modes = termios.tcgetattr(theirs)
+    child = await asyncio.create_subprocess_exec(
+        sys.executable, "-c", program, stdin=theirs, stdout=theirs, stderr=theirs, cwd=tmp_path
+    )
+    await asyncio.to_thread(os.read, ours, 100)  # The prompt.
+    asyncio.get_running_loop().add_reader(ours, lambda: echo.extend(os.read(ours, 10_000)))
+    echo = bytearray()
+    os.write(ours, b"first\r")
+    with await asyncio.to_thread(reply.open, "w"):
+        await asyncio.to_thread(os.write, ours, b"x" * 4500 + b"\r")
+        await eventually(lambda: echo.count(b"x") >= 4000)
+    await child.wait()
+    asyncio.get_running_loop().remove_reader(ours)
+    assert termios.tcgetattr(theirs) == modes
     os.close(ours)
     os.close(theirs)
     assert len((tmp_path / "line").read_text()) == 4500

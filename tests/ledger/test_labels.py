@@ -69,3 +69,13 @@ async def test_passing_strangers_do_not_cost_a_connected_device_its_owner(monkey
     writer.credit("d", *writer.issue("d", 1), 1)
     await writer.commit()
     assert (await Balances(store).of("d")).owner == "ada"
+
+
+async def test_an_idle_device_that_has_earned_can_get_an_owner():
+    store = MemoryStore()
+    earlier, later = CreditWriter(store), CreditWriter(store)
+    earlier.credit("d", *earlier.issue("d", 1), 1)
+    await earlier.commit()
+    later.describe("d", "attic", "ada")
+    await later.commit()
+    assert (await Balances(store).of("d")).owner == "ada"

@@ -69,14 +69,14 @@ class Station(Actor):
         """Those that it still works on."""
         return self.dispatcher.metrics()["jobs"]
 
-    def follow(self, models):
+    def follow(self, models, serving=None):
         for model in models:
             weights(model)
             self.hidden_of[model.version] = model.manifest.architecture.hidden
         manifests = {model.version: model.manifest for model in models}
         processes = [Process(name, "c", "", 0, name) for name in self.rig.names]
         coordinators = [Coordinator("c", "", "origin")]
-        cluster = ClusterMap(1, 1, "c", coordinators, [], processes, self.rig.cells, list(manifests), None)
+        cluster = ClusterMap(1, 1, "c", coordinators, [], processes, self.rig.cells, list(manifests), serving)
         self.dispatcher.follow(Duties(self.name, cluster, manifests.get), self.rig.now)
 
     def commit(self):

@@ -107,6 +107,18 @@ async def test_at_rest_an_unpaid_try_costs_one_claim_and_its_slices(up, tmp_path
 
 
 @pytest.mark.cluster
+async def test_at_rest_a_claim_that_is_never_paid_makes_way_for_other_slices(up, tmp_path, monkeypatch):
+    cluster, tried = up("--workers", 0), []
+    await leave_receipts(cluster, tmp_path, monkeypatch)
+    control.write_pause(tmp_path, math.inf)
+    async with lent(cluster.url, tmp_path) as device:
+        orphan = device.receipts.orphan
+        device.receipts.orphan = lambda awaiting: (tried.extend(awaiting.claims.values()), orphan(awaiting))
+        await eventually(lambda: len(tried) > 1)
+    assert set(split_hashes(tried[0].hashes)).isdisjoint(split_hashes(tried[1].hashes))
+
+
+@pytest.mark.cluster
 async def test_past_its_cap_it_downloads_no_slice_even_for_old_receipts(up, tmp_path, monkeypatch):
     cluster, ends = up("--workers", 0), []
     await leave_receipts(cluster, tmp_path, monkeypatch)

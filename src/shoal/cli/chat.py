@@ -1,6 +1,7 @@
 """`shoal chat`: a chat in the terminal."""
 
 import asyncio
+import atexit
 import contextlib
 import importlib
 import sys
@@ -141,11 +142,23 @@ def _checked(text: str) -> str:
     return text
 
 
+def _leave_editing_to_readline() -> None:
+    """Between two prompts the terminal would itself edit, and cut, what is typed ahead."""
+    import termios
+    import tty
+
+    modes = termios.tcgetattr(sys.stdin)
+    atexit.register(termios.tcsetattr, sys.stdin, termios.TCSANOW, modes.copy())
+    modes[tty.LFLAG] &= ~termios.ICANON
+    termios.tcsetattr(sys.stdin, termios.TCSANOW, modes)
+
+
 def _lines() -> Iterator[str]:
     may_be_cut = sys.stdin.isatty() and sys.platform != "win32"
     if may_be_cut and sys.stdout.isatty():
         with contextlib.suppress(ImportError):
             importlib.import_module("readline")  # `input` then edits lines of any length.
+            _leave_editing_to_readline()
             may_be_cut = False
     while True:
         try:

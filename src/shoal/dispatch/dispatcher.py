@@ -128,7 +128,7 @@ class Dispatcher:
                 self._jobs.drop(job)
             case Attach():
                 self._jobs.clients[link] = EngineClient(link)
-                link.send(self._strongest_pools())
+                link.send(self._health())
             case Lead():
                 self._reports.follow(link, message, now)
             case Grants():
@@ -334,7 +334,7 @@ class Dispatcher:
         self._strain = max(own_strain, self._jobs.crowding.anywhere.level)
         self._long_unit_s = self._unit_s * (1 + rules.strained_steps * self._strain)
         self._reports.send(now)
-        health = self._strongest_pools()
+        health = self._health()
         self._roles.review(health, self._jobs.replies, self._busy, now)
         for client in self._jobs.clients.values():
             client.send_news(health)
@@ -342,11 +342,16 @@ class Dispatcher:
             self._jobs.tell_stuck(now)
         self._jams.watch(pools, self._tables.rows, self._patience.seconds, now)
 
-    def _strongest_pools(self) -> Health:
-        """One for each cell that is covered, of whichever version."""
-        covered = (policy.pool for policy in self._planner.policies.values() if policy.pool.ranking.strength)
-        strongest = {pool.key[0]: pool for pool in sorted(covered, key=lambda pool: pool.ranking.strength)}
-        cells = read_health(list(strongest.values()), self._busy, self._jobs.crowding.anywhere.mean_s)
+    def _health(self) -> Health:
+        """Of each covered cell. New chats meet the serving version's load, and a staged one has none."""
+        serving = self._lease_manager.duties and self._lease_manager.duties.serving
+        covered = [policy.pool for policy in self._planner.policies.values() if policy.pool.ranking.strength]
+        covered.sort(key=lambda pool: pool.ranking.strength)
+        strongest = {pool.key[0]: pool for pool in covered}
+        told = strongest | {pool.key[0]: pool for pool in covered if pool.key[1] == serving}
+        cells = read_health(list(told.values()), self._busy, self._jobs.crowding.anywhere.mean_s)
+        for cell in cells:
+            cell.strength = strongest[cell.cell].ranking.strength
         return Health(cells, self.limp.grade)
 
     def _retire(self, keys: set[PoolKey]) -> None:

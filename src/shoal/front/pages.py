@@ -59,6 +59,13 @@ async def _serve_release(request: web.Request) -> web.Response:
     return json_response({"release": __version__}, headers=_HEADERS)
 
 
+def _moved(name: str) -> Handler:
+    async def serve(request: web.Request) -> web.Response:
+        return web.Response(status=308, headers={"Location": f"../{name}"})  # A proxy may have added a path.
+
+    return serve
+
+
 def routes() -> list[web.RouteDef]:
     """Each file has a route of its own, so no part of a request ever becomes a path."""
     files = {f"/web/{path.relative_to(WEB).as_posix()}": path for path in WEB.rglob("*.*")}
@@ -66,4 +73,5 @@ def routes() -> list[web.RouteDef]:
     files["/chat-offline.js"] = WEB / "chat/offline.js"  # A service worker acts only within its own folder.
     known_call = web.get("/web/known-call.json", _serve_known_call)
     release = web.get("/web/release.json", _serve_release)
-    return [known_call, release, *(web.get(url, _file(path)) for url, path in files.items())]
+    slashed = [web.get(f"/{name}/", _moved(name)) for name in ("chat", "join")]
+    return [known_call, release, *slashed, *(web.get(url, _file(path)) for url, path in files.items())]

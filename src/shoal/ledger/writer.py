@@ -14,6 +14,7 @@ from shoal.store.base import Record, Store, StoreAway
 MAX_RUN_CALLS = 1_500_000
 MAX_BATCH_BYTES = 512 << 10
 MAX_WAITING_LABELS = 100_000
+MAX_IDLE_LABELS = 10_000  # In one batch, which must fit a record of the store.
 CLOCK_FRESH_S = 300.0
 MAX_OVERTAKES = 5
 
@@ -74,9 +75,9 @@ class CreditWriter:
         self.credit(device, self._run + records.REFUSALS, first, pieces)
 
     def describe(self, device: str, name: str | None, owner: str | None) -> None:
-        """The label is stored with the device's work, so one that does none leaves nothing behind.
+        """The label is stored at once, and folding drops it if the device has never worked.
 
-        A part that is cleared is stored at once, and folding drops it if the device has never worked.
+        So it is stored again with the device's next work.
         """
         if len(self._waiting_labels) >= MAX_WAITING_LABELS + len(self.connected):
             waiting = self._waiting_labels
@@ -87,9 +88,9 @@ class CreditWriter:
         if device in self._batch.runs.get(self._run, ()):
             self._attach_label(device)
             self._changed = True
-        elif "" in (name, owner) and len(self._batch.labels) < MAX_WAITING_LABELS:
-            cleared = Label(None if name else name, None if owner else owner, said_ns)
-            records.relabel(self._batch.labels, device, cleared)
+        elif (name, owner) != (None, None) and len(self._batch.labels) < MAX_IDLE_LABELS:
+            # It differs from the waiting one, or that would pass for stored.
+            records.relabel(self._batch.labels, device, Label(name, owner, said_ns - 1))
             self._changed = True
 
     def unstored(self) -> CreditBatch:
@@ -174,5 +175,5 @@ class CreditWriter:
         self._calls = 0
 
     def _attach_label(self, device: str) -> None:
-        if label := self._waiting_labels.pop(device, None):
+        if (label := self._waiting_labels.pop(device, None)) and (label.name, label.owner) != (None, None):
             records.relabel(self._batch.labels, device, label)

@@ -151,6 +151,7 @@ class Lending:
 
     async def _claim_at_rest(self) -> None:
         pause_s = FIRST_CLAIM_PAUSE_S
+        tried: set[str] = set()
         while True:
             await asyncio.sleep(pause_s)
             pause_s = min(2 * pause_s, LONGEST_CLAIM_PAUSE_S)
@@ -159,7 +160,9 @@ class Lending:
                 with self._emptying_the_shelf():
                     worker = self._new_worker()
                     worker.claims_allowed = 0
-                    await _race(worker.run(), self._claim_one(worker, may_go_on), asyncio.sleep(CLAIM_FOR_S))
+                    await _race(
+                        worker.run(), self._claim_one(worker, tried, may_go_on), asyncio.sleep(CLAIM_FOR_S)
+                    )
             if may_go_on.is_set() and self.receipts.count:
                 with self._emptying_the_shelf():
                     if self.receipts.needed_slices():
@@ -167,14 +170,21 @@ class Lending:
                     worker = self._new_worker()
                     await _race(worker.run(), self._settle_at_rest(worker))
 
-    async def _claim_one(self, worker: Worker, may_go_on: asyncio.Event) -> None:
-        """A cluster that can't pay now costs the volunteer only the smallest claim, and that one's slices."""
+    async def _claim_one(self, worker: Worker, tried: set[str], may_go_on: asyncio.Event) -> None:
+        """A cluster that can't pay now costs the volunteer only a small claim, and that one's slices.
+
+        It may be unable to check just some slices, so those that were `tried` wait for all others.
+        """
         receipts = self.receipts
         await _meet_at_rest(worker)
         receipts.retry_stranded()
         if not receipts.unclaimed:
             return
-        first = min(receipts.unclaimed, key=lambda each: (not each.result, each.claim_bytes))
+        untried = [each for each in receipts.unclaimed if tried.isdisjoint(split_hashes(each.hashes))]
+        if not untried:
+            tried.clear()
+        first = min(untried or receipts.unclaimed, key=lambda each: (not each.result, each.claim_bytes))
+        tried.update(split_hashes(first.hashes))
         receipts.unclaimed.remove(first)
         receipts.unclaimed.appendleft(first)
         if not first.result:

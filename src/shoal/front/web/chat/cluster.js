@@ -84,8 +84,16 @@ export function ask(path, options) {
   });
 }
 
+const isOnLoopback = (url) => /^(127(\.\d+){3}|\[::1\]|(.*\.)?localhost)$/.test(new URL(url).hostname);
+
+/** A cluster's loopback is this browser's only if the page's own address is on its list. */
+function withinReach(listed) {
+  const isHere = isOnLoopback(OWN_URL) && listed.some((url) => isOnLoopback(url) && new URL(url).port === location.port);
+  return listed.filter((url) => isHere || !isOnLoopback(url));
+}
+
 export function learnFronts() {
   ask("/v1/directory").then(({ coordinators }) => {
-    if (coordinators.length) remember("fronts", coordinators); // The trial of a restore names none.
+    if (coordinators.length) remember("fronts", withinReach(coordinators)); // The trial of a restore names none.
   }, console.warn);
 }

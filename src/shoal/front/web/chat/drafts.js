@@ -5,9 +5,10 @@ import { recall, remember } from "../join/settings.js";
 
 const ownName = (chat) => `draft.${chat}`;
 
-export const ownDraft = (chat) => recall(ownName(chat), "sessionStorage") ?? "";
+/** Null if nothing was typed here since the last message, and "" if it was erased. */
+export const ownDraft = (chat) => recall(ownName(chat), "sessionStorage");
 export const sharedDraft = (chat) => recall("drafts")?.[chat] ?? "";
-export const draftOf = (chat) => ownDraft(chat) || sharedDraft(chat);
+export const draftOf = (chat) => ownDraft(chat) ?? sharedDraft(chat);
 
 export function keepDraft(chat, text) {
   remember("drafts", { ...recall("drafts"), [chat]: text || undefined });
@@ -17,7 +18,7 @@ export function keepDraft(chat, text) {
 /** Another text, from another tab, stays. */
 export function dropDraft(chat, sent) {
   if (sharedDraft(chat) === sent) keepDraft(chat, "");
-  remember(ownName(chat), "", "sessionStorage");
+  remember(ownName(chat), null, "sessionStorage");
 }
 
 /** A chat that has only a draft, and so is in no list. */

@@ -97,10 +97,13 @@ function setPrompt(text) {
 /** A copy of another tab's draft follows it. What was typed here stays, unless that tab has sent it. */
 async function followDrafts({ oldValue }) {
   const [id, own, before] = [chat, ownDraft(chat), JSON.parse(oldValue)?.[chat] ?? ""];
-  if (!own) return showPrompt(sharedDraft(id));
-  if (sharedDraft(id)) return;
+  if (own === null) return showPrompt(sharedDraft(id));
+  if (!own || sharedDraft(id)) return;
   const wasSent = before === own && (await history.turnsOf(id)).at(-1)?.question === own.trimEnd();
-  if (id === chat && prompt.value === own) setPrompt(wasSent ? "" : own);
+  if (id !== chat || prompt.value !== own) return;
+  if (!wasSent) return keepDraft(id, own);
+  dropDraft(id, own);
+  showPrompt(draftOf(id));
 }
 
 function showMenu(isOpen) {
@@ -118,11 +121,12 @@ function openChat(id) {
 }
 
 async function followAddress() {
-  if (!location.hash) {
+  // A plain address stays plain, for a bookmark. Its state keeps the chat through a reload.
+  if (!location.hash && !window.history.state) {
     const chats = await history.allChats();
-    window.history.replaceState(null, "", `#${unsentChat(chats) ?? chats[0]?.id ?? history.newId()}`);
+    window.history.replaceState(unsentChat(chats) ?? chats[0]?.id ?? history.newId(), "");
   }
-  const id = location.hash.slice(1);
+  const id = location.hash.slice(1) || window.history.state;
   if (!chat && prompt.value) keepDraft(id, [...new Set([draftOf(id), prompt.value])].filter(Boolean).join("\n")); // Typed while the page loaded.
   openChat(id);
 }

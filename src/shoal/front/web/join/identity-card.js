@@ -73,7 +73,7 @@ function showLabels({ total, name, owner }) {
   const typed = recall("choices") ?? {};
   const differs = ([field, label]) => (typed[field] || typed.emptied?.includes(field)) && letters(typed[field]) !== letters(label);
   const isBehind = Object.entries({ name, owner }).some(differs);
-  const why = isBehind ? " A change appears with the next credit, unless the operator has blanked it." : "";
+  const why = isBehind ? " A change appears soon, once the device has credit, unless the operator has blanked it." : "";
   showNotice("labels", total ? `In public it has ${quoted(name, "name")} and ${quoted(owner, "owner")}.${why}` : "");
 }
 

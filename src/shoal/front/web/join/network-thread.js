@@ -155,6 +155,7 @@ answer(self, {
       onOutdated: () => tell(self, "outdated"),
       onRefusal: () => ready && tell(computer, "suspect"),
     });
+    volunteer.isSparing = onlyClaims;
     if (unsettled) volunteer.receipts.restore(unsettled);
     kept = new Set(unsettled?.receipts);
     setInterval(tick, TICK_MS);

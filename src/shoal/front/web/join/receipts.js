@@ -69,6 +69,17 @@ export class Receipts {
     this.#takeBack([...fresh, ...this.unclaimed.splice(0)]);
   }
 
+  has(receipt) {
+    return this.#all.has(receipt);
+  }
+
+  /** The cluster may be unable to check just these slices, so the next spell begins with others. */
+  putLast({ hashes }) {
+    for (const receipt of [...this.#all]) {
+      if (receipt.hashes.some((hash) => hashes.includes(hash)) && this.#all.delete(receipt)) this.#all.add(receipt);
+    }
+  }
+
   claimNext({ claims }) {
     claims.set(++this.#lastClaim, this.unclaimed[0]);
     return [this.#lastClaim, this.unclaimed.shift()];

@@ -32,6 +32,8 @@ export class Volunteer {
   trouble = "";
   refusal; // The trouble, if that is a dispatcher's word.
   leaving = false;
+  isSparing = false; // Then it sends one claim, and the others only once that is settled.
+  #firstClaimed;
   #lines = new Map(); // By URL. A closed one stays until it is redialled or given up.
   #fronts = []; // As the cluster names them.
   #claiming = false;
@@ -82,6 +84,7 @@ export class Volunteer {
       this.#claim();
       await Promise.all(this.welcomedLines.map((line) => line.heartbeat()));
       await sleep(DRAIN_PAUSE_MS);
+      if (this.receipts.unclaimed.includes(this.#firstClaimed)) return;
     } while (this.receipts.count || this.#host.busy());
   }
 
@@ -202,11 +205,13 @@ export class Volunteer {
     const { receipts } = this;
     for (let turns = receipts.unclaimed.length, callsSeen = 0; turns > 0 && receipts.unclaimed.length; ) {
       const line = choice(this.welcomedLines.filter((each) => each.takesClaims));
-      if (!line) break;
+      if (!line || (this.isSparing && receipts.has(this.#firstClaimed))) break;
+      const isTrial = this.isSparing && !this.#firstClaimed;
+      if (isTrial) receipts.putLast((this.#firstClaimed = receipts.unclaimed[0]));
       const calls = this.welcomedLines.reduce((sum, each) => sum + each.calls, 0);
       const sentAt = performance.now();
       let [count, bytes] = [0, 0];
-      for (const receipt of receipts.unclaimed.slice(0, calls === callsSeen ? CLAIMS_WHEN_IDLE : 1)) {
+      for (const receipt of receipts.unclaimed.slice(0, calls === callsSeen && !isTrial ? CLAIMS_WHEN_IDLE : 1)) {
         if (count && bytes + weightBytes(receipt) > CLAIM_BYTES_AT_ONCE) break;
         [count, bytes] = [count + 1, bytes + weightBytes(receipt)];
         await line.claimNext();
