@@ -16,7 +16,7 @@ from shoal.worker import control, lending, memory
 from shoal.worker.identity import load_identity
 from shoal.worker.lending import Lending, Terms
 from shoal.worker.memory import MEMORY_FILE, Memory, load_memory, save_memory
-from shoal.worker.receipts import Receipts, split_hashes
+from shoal.worker.receipts import Receipt, Receipts, split_hashes
 from shoal.worker.traffic import Caps
 from tests.clusters import eventually
 from tests.worker.test_runs import serve_a_chat
@@ -110,6 +110,7 @@ async def test_at_rest_an_unpaid_try_costs_one_claim_and_its_slices(up, tmp_path
 async def test_at_rest_a_claim_that_is_never_paid_makes_way_for_other_slices(up, tmp_path, monkeypatch):
     cluster, tried = up("--workers", 0), []
     await leave_receipts(cluster, tmp_path, monkeypatch)
+    monkeypatch.setattr(Receipt, "claim_bytes", property(lambda self: 1 if self in tried[:1] else 1000))
     control.write_pause(tmp_path, math.inf)
     async with lent(cluster.url, tmp_path) as device:
         orphan = device.receipts.orphan
