@@ -1,4 +1,5 @@
-"""After a fixed opening, each token is the model's draw or its likeliest, or the reply is refused.
+"""But for a bracket in place of its end, each token is the model's draw or its likeliest,
+or the reply is refused.
 
 The model is random: it wavers between valid and broken answers. Nothing here judges what a text means.
 """
@@ -44,14 +45,14 @@ def some_request(rng, dialect):
     return (
         options,
         schemas,
-        [*texts, "No.", text[:at] + rng.choice('0",]}<x ') + text[at + rng.randrange(2) :]],
+        [*texts, "No.", f"So: {text}", text[:at] + rng.choice('0",]}<x ') + text[at + rng.randrange(2) :]],
     )
 
 
 def outcome(vocabulary, dialect, seed):
     def logits_after(tokens, first):
         logits = noise.random(vocabulary.model.manifest.architecture.vocab, "f4")
-        for wish in wishes:
+        for wish in wishes + [opened] * (first > len("No.")):
             if wish[:first] == tokens[1:]:
                 logits[wish[first]] = 30 + noise.random()
         all_logits.append(logits.copy())
@@ -59,7 +60,8 @@ def outcome(vocabulary, dialect, seed):
 
     rng, noise, all_logits = random.Random(seed), np.random.default_rng(seed), []
     (options, schemas, texts), temperature = some_request(rng, dialect), float(seed % 2)
-    wishes = [spelled(text) + vocabulary.end_tokens(options) for text in texts]
+    ends = vocabulary.end_tokens(options)
+    wishes, opened = [spelled(text) + ends for text in texts], spelled("No." + texts[0]) + ends
     constraint, forced = Constraint.unpack(options.grammar), 0
     resolved = Resolved([5], temperature, 1.0, 900, [], seed, options, constraint.markup)
     try:
@@ -67,13 +69,13 @@ def outcome(vocabulary, dialect, seed):
     except ValueRefused:
         return "refused"
     assert len(all_logits) == len(generated.tokens)  # No pass is made in vain.
-    opening = spelled("{" if constraint.content and constraint.tools else constraint.opening)
     for at, (token, logits) in enumerate(zip(generated.tokens, all_logits, strict=True), 1):
-        if token not in (logits.argmax(), sample_numpy(logits, seed, at, temperature, 1.0)):
-            assert generated.tokens[:at] == opening[:at], (seed, generated.text)
+        if token not in (own := (logits.argmax(), sample_numpy(logits, seed, at, temperature, 1.0))):
+            assert constraint.content and constraint.tools and [token] == spelled("{"), (seed, generated.text)
+            assert token not in generated.tokens[: at - 1] and not set(ends).isdisjoint(own)
             forced += 1
     content, calls = split(generated.answer)
-    assert calls or not constraint.opening
+    assert calls or not constraint.requires_call
     for name, text in calls or [("", content)] * bool(constraint.content):
         jsonschema.validate(json.loads(text), schemas[name])
     return "opened" if forced else "own"

@@ -13,7 +13,7 @@ from shoal.model.text.facts import ValueRefused
 from shoal.model.text.limits import Fields
 from shoal.model.text.markup import Markup, Splitter
 from shoal.model.text.options import Options
-from shoal.model.text.request import Resolved
+from shoal.model.text.request import Resolved, with_preface
 from tests.model.grammars import generate, script, spelled, steer_with
 from tests.model.test_facts import (
     DOSE,
@@ -164,20 +164,16 @@ def test_prose_is_refused_long_before_it_ends(monkeypatch):
 @pytest.mark.parametrize("thought", ["", "<think>Hm.</think>"])
 @pytest.mark.parametrize("others", [{}, {"note": Shape(closed(), False)}])
 @pytest.mark.parametrize("dialect", DIALECTS)
-def test_a_required_call_is_opened_for_the_model(monkeypatch, dialect, others, thought):
-    def steer(sampler, logits, tokens, reply):
-        text = b"".join(map(reference(toy()).vocabulary.spell, reply))
-        wanted = call if len(text) >= len(opening) else (thought + "No." * 99).encode()
-        token = spelled("\0")[0] + wanted[len(text)] if text != wanted else sampler._end_tokens[0]
-        return np.eye(len(logits), dtype="f4")[token]
-
-    markup = Markup(openers=dialect.openers, style=dialect.style, thinking="may")
+def test_a_required_call_is_the_models_own(monkeypatch, dialect, others, thought):
+    markup = with_preface(Markup(openers=dialect.openers, style=dialect.style, thinking="may"), None)
     constraint = Constraint(None, {"give": Shape(closed(a=DOSE), False)} | others, True, [], dialect, markup)
-    opening = (thought + constraint.opening).encode()
-    call = (thought + dialect.write([("give", '{"a": 65}')], str)).encode()
-    steer_with(monkeypatch, steer)
-    assert values(Options(grammar=constraint.pack())) == [{"a": 65}]
-    assert (b"give" in opening) != bool(others)
+    call, options = dialect.write([("give", '{"a": 65}')], str), Options(grammar=constraint.pack())
+    for words in "", "Very well. ":
+        script(monkeypatch, {thought + words + call: 60})
+        assert values(options) == [{"a": 65}]
+    for own in "No.", "", dialect.openers[0] + "[]":
+        script(monkeypatch, {thought + own: 60, thought + call: 40})
+        assert "made no call" in refusal(options)
 
 
 @pytest.mark.parametrize(

@@ -12,6 +12,7 @@ from shoal.model.text.markup import Markup, Splitter
 from shoal.model.text.options import Options
 from shoal.model.text.parsing.parameters import parameter_kinds
 from shoal.model.text.parsing.rules import Rules
+from shoal.model.text.request import with_preface
 from shoal.model.text.thinking import ThinkingBudget
 from tests.model.grammars import generate, script, spelled
 from tests.model.test_facts import DOSE, closed, held_to
@@ -19,6 +20,7 @@ from tests.promises.toys import reference, toy
 
 DIALECTS = [TAGGED, LISTED, FENCED, BARE, NUMBERED, XML]
 ONE, TWO = ("pay", '{"a": 1}'), ("pay", '{"a": 2}')
+CALL = TAGGED.write([ONE], str)
 
 
 def offering(dialect, choice="auto", schema=None, thinking="no", tools=None):
@@ -35,6 +37,7 @@ def offering(dialect, choice="auto", schema=None, thinking="no", tools=None):
         {name: Shape(each, True) for name, each in tools.items()},
         schema and Shape(schema, True),
     )
+    markup = markup if markup.calls_anywhere else with_preface(markup, content)
     return Options(
         grammar=Constraint(content, shapes, True, [], dialect, markup, may_add_words=not schema).pack()
     )
@@ -92,9 +95,9 @@ def test_words_may_stand_between_calls_and_after_them(monkeypatch, dialect, choi
 
 
 def test_only_an_answer_that_earlier_releases_would_misread_is_kept_from_them(monkeypatch):
-    for words, stored in ("", True), (" Done.", "among words"):
-        script(monkeypatch, {f"So. {TAGGED.write([ONE], str)}{words}": 60})
-        assert generate(offering(TAGGED), 200).answer.markup.calls_anywhere == stored
+    for words in "", " Done.":
+        script(monkeypatch, {f"So. {CALL}{words}": 60})
+        assert generate(offering(TAGGED), 200).answer.is_split_anew == bool(words)
 
 
 @pytest.mark.parametrize("thought", ["<think>Hm.\n", "<think>I will use <tool_call> tags.\n"])
@@ -111,7 +114,10 @@ def test_a_call_may_end_an_open_thought(monkeypatch, thought, request_):
 @pytest.mark.parametrize("dialect", DIALECTS)
 def test_a_model_that_is_done_gets_its_bracket_and_no_further_call(monkeypatch, dialect):
     call, options = dialect.write([ONE], str), offering(dialect, schema=closed(b=DOSE))
-    script(monkeypatch, {"You have paid.": 60, call: 50, '{"b": 7}': 30})
+    script(
+        monkeypatch,
+        {"You have paid.": 60, call: 50, f"You have paid.{call}": 50, 'You have paid.{"b": 7}': 30},
+    )
     assert reply(options) == ('{"b": 7}', [])
     script(monkeypatch, {call: 50, '{"b": 7}': 30})
     assert reply(options) == ("", [ONE])
@@ -145,3 +151,101 @@ def test_a_thought_that_is_closed_amid_a_character_frees_no_reply_of_its_schema(
 def test_granite_may_open_its_calls_with_its_other_tag(monkeypatch):
     script(monkeypatch, {LISTED.write([ONE], str).replace("tool_call", "function_call"): 60})
     assert reply(offering(LISTED)) == ("", [ONE])
+
+
+def test_a_call_after_words_is_not_lost_under_a_response_format(monkeypatch):
+    script(monkeypatch, {f"I will pay. {CALL}": 60, '{"b": 7}': 40})
+    assert reply(offering(TAGGED, schema=closed(b=DOSE))) == ("", [ONE])
+
+
+@pytest.mark.parametrize(
+    "own", ["There is nothing to pay.", "<function=pay(a=650)>", f"<function=pay(a=650)>{CALL}"]
+)
+def test_a_required_call_does_not_replace_what_the_model_would_have_said(monkeypatch, own):
+    script(monkeypatch, {own: 60, CALL: 40})
+    with pytest.raises(ValueRefused):
+        reply(offering(TAGGED, "required"))
+
+
+@pytest.mark.parametrize(
+    "own", ['So: {"b": 650}', "<function=pay(a=650)>", "So: <tool_call>", 'So: {"b": 7} Or 8.']
+)
+def test_the_answers_bracket_covers_no_value_and_no_call(monkeypatch, own):
+    script(monkeypatch, {own: 60, '{"b": 7}': 40, own + '{"b": 7}': 40, own + TAGGED.call(*ONE): 30})
+    with pytest.raises(ValueRefused):
+        reply(offering(TAGGED, schema=closed(b=DOSE)))
+
+
+@pytest.mark.parametrize("answer", ['{"b": 7}', '```json\n{"b": 7}```'])
+@pytest.mark.parametrize(
+    ("words", "thought"),
+    [
+        ("", ""),
+        ("So:\n", "So:"),
+        ("<think>Hm {.</think>No <tool_call> now: ", "Hm {.\n\nNo <tool_call> now:"),
+    ],
+)
+def test_words_before_the_answer_count_as_thinking(monkeypatch, words, thought, answer):
+    script(monkeypatch, {words + answer: 60})
+    made = generate(offering(TAGGED, schema=closed(b=DOSE), thinking="may")).answer
+    assert split(made) == ('{"b": 7}', [])
+    for pieces in made.pieces, ["".join(made.pieces)]:
+        splitter = Splitter(made.markup)
+        parts = [part for piece in pieces for part in splitter.feed(piece)]
+        assert "".join(text for kind, text in parts if kind == "reasoning") == thought
+
+
+def test_a_valid_answer_is_served_whatever_the_order_of_its_keys(monkeypatch):
+    value = '{"unit": "g", "b": 1}'
+    script(monkeypatch, {value: 60})
+    assert reply(held_to({"required": ["b"]})) == (value, [])
+    for dialect in DIALECTS:
+        script(monkeypatch, {dialect.write([("pay", value)], str): 60})
+        assert reply(offering(dialect, tools={"pay": {"type": "object", "required": ["b"]}})) == (
+            "",
+            [("pay", value)],
+        )
+
+
+@pytest.mark.parametrize("dialect", DIALECTS)
+def test_words_around_a_call_stay_apart(monkeypatch, dialect):
+    script(monkeypatch, {f"I pay 1\n{dialect.write([ONE], str)}2 remain.": 60})
+    assert reply(offering(dialect)) == ("I pay 1 2 remain.", [ONE])
+
+
+@pytest.mark.parametrize("words", ["", "I pay."])
+@pytest.mark.parametrize("dialect", DIALECTS)
+def test_a_stop_string_may_begin_right_after_a_call(monkeypatch, dialect, words):
+    script(monkeypatch, {f"{words}{dialect.write([ONE], str)}\nResult: 5{dialect.write([TWO], str)}": 60})
+    assert reply(offering(dialect), ["\nResult:"]) == (words, [ONE])
+
+
+def test_a_stop_string_is_found_in_its_place_after_an_empty_list(monkeypatch):
+    script(monkeypatch, {"No.<tool_call>[] So. Bye": 60})
+    assert reply(offering(LISTED), [". So. C", ". B"]) == ("No. So", [])
+
+
+@pytest.mark.parametrize("schema", [None, closed(b=DOSE)])
+@pytest.mark.parametrize("dialect", DIALECTS)
+def test_a_single_call_is_ended_only_by_a_second(monkeypatch, dialect, schema):
+    constraint = Constraint.unpack(offering(dialect, schema=schema).grammar)
+    options, one = Options(grammar=replace(constraint, is_parallel=False).pack()), dialect.write([ONE], str)
+    for text in dialect.write([ONE, TWO], str), one + dialect.write([TWO], str):
+        script(monkeypatch, {text: 60})
+        assert reply(options) == ("", [ONE])
+    for text in [one.removesuffix(dialect.last) + ', "unit": "cent"}'] + [one + " In cents."] * bool(schema):
+        script(monkeypatch, {text: 60})
+        with pytest.raises(ValueRefused):
+            reply(options)
+
+
+@pytest.mark.parametrize("dialect", DIALECTS)
+def test_the_rest_of_a_call_that_closes_its_thought_is_no_content(monkeypatch, dialect):
+    call = "note", '{"a": "x</think>y"}'
+    text = dialect.write([call], str)
+    options = offering(dialect, thinking="may", tools={"note": closed(a={"type": "string"})})
+    script(monkeypatch, {f"<think>Hm.{text}": 60})
+    with pytest.raises(ValueRefused, match="within a call"):
+        reply(options)
+    script(monkeypatch, {f"<think>Hm.{text.partition('</think>')[0]}</think>So.{text}": 60})
+    assert reply(options) == ("So.", [call])

@@ -50,6 +50,8 @@ class _Kept(msgspec.Struct, frozen=True, omit_defaults=True):
     sealed: bytes | None = None  # None in a record of release 0.1, which is itself one plain `ChoiceAnswer`.
     parts: list[str] = []  # Of an answer that is a `_Large`: how the keys of its records end.
     binding: Binding | None = None  # Of a signed id, which has no record of its own.
+    # In place of `parts`, if earlier revisions would split the answer otherwise. They find none, and say 410.
+    unseen_parts: list[str] = []
 
 
 class _Large(msgspec.Struct, frozen=True, array_like=True):
@@ -89,14 +91,16 @@ def _close(store_key: str, seal: Seal, answers: list[ChoiceAnswer], binding: Bin
     ]
     plain, now_s = _encode(_Large(lean, repeats)), time.time()
     repeated_bytes = echoed_bytes(echoes[at] for at in repeats)
-    if repeated_bytes <= len(plain) and len(plain) + repeated_bytes <= WHOLE_BYTES:
+    is_split_anew = any(answer.is_split_anew for answer in answers)
+    if repeated_bytes <= len(plain) and len(plain) + repeated_bytes <= WHOLE_BYTES and not is_split_anew:
         return [(store_key, _Kept(now_s, sealed=seal.close(_encode(answers), _PURPOSE), binding=binding))]
     # Two attempts differ in their usage, so their parts must not mix.
     attempt, parts = uuid.uuid4().hex, {}
     for start in range(0, len(plain), PART_BYTES):
         name = f"/{attempt}/{start}"
         parts[name] = _Kept(now_s, sealed=seal.close(plain[start : start + PART_BYTES], name.encode()))
-    head = _Kept(now_s, sealed=b"", parts=list(parts), binding=binding)
+    head = _Kept(now_s, sealed=b"", binding=binding)
+    head = replace(head, unseen_parts=list(parts)) if is_split_anew else replace(head, parts=list(parts))
     return [*((store_key + name, part) for name, part in parts.items()), (store_key, head)]
 
 
@@ -133,6 +137,11 @@ class Answers:
 
     async def find(self, key: str, binding: Binding, seal: Seal) -> list[ChoiceAnswer]:
         """One for each choice, or none."""
+        found = await self._find(key, binding, seal)
+        # Only its binding tells an answer of revision 6 from an earlier one.
+        return [replace(each, revision=6) for each in found] if binding.defaults.revision == 6 else found
+
+    async def _find(self, key: str, binding: Binding, seal: Seal) -> list[ChoiceAnswer]:
         store_key = _answer_key(key, binding.created_s)
         record = await patiently(lambda: self._store.get(store_key))
         if record is None:
@@ -143,8 +152,8 @@ class Answers:
         return await self._open(store_key, kept, seal)
 
     async def _open(self, store_key: str, kept: _Kept, seal: Seal) -> list[ChoiceAnswer]:
-        if kept.parts:
-            parts = [await self._part(store_key, name, seal) for name in kept.parts]
+        if names := kept.parts or kept.unseen_parts:
+            parts = [await self._part(store_key, name, seal) for name in names]
             return _open_large(b"".join(parts)) if all(parts) else []
         plain = kept.sealed and seal.open(kept.sealed, _PURPOSE)
         return msgspec.msgpack.decode(plain, type=list[ChoiceAnswer]) if plain else []
@@ -321,7 +330,7 @@ class Answers:
         An heir saves each record by itself. A head without its parts would keep other attempts out.
         """
         for store_key, kept in unsaved:
-            parts = [store_key + name for name in kept.parts]
+            parts = [store_key + name for name in kept.parts or kept.unseen_parts]
             while any(part in self._safe for part in parts) or not (won := await self._put(store_key, kept)):
                 await asyncio.sleep(STORE_RETRY_S)
         return None if won is kept else won

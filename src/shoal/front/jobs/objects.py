@@ -37,7 +37,8 @@ def queued_response(heading: Heading, id: str, now_s: float) -> bytes:
 def completed(job: ResponseJob, heading: Heading, answer: ChoiceAnswer, now_s: float) -> ResponseJob:
     times = {"created_at": int(job.created_s), "completed_at": int(now_s)}
     final = _as_job(Response(heading).whole([answer]), job.id) | times
-    return replace(job, body=b"", final=_encode(final), answer=answer)
+    job = replace(job, body=b"", final=_encode(final))
+    return replace(job, unseen_answer=answer) if answer.is_split_anew else replace(job, answer=answer)
 
 
 def failed(job: ResponseJob, error: ApiError) -> ResponseJob:
@@ -88,8 +89,8 @@ class ResponseEvents:
         """After `catch_up` with its answer, if it has one. OpenAI has no event for a cancelled response."""
         final = _decode(job.final)
         last = _event("incomplete" if final["status"] == "cancelled" else final["status"], final)
-        if job.answer:
-            return self._numbered([*self._format.end(0, job.answer), last])
+        if answer := job.answer or job.unseen_answer:
+            return self._numbered([*self._format.end(0, answer), last])
         self._numbers = itertools.count(BROKEN_OFF_NUMBER)
         return self._numbered([last])
 

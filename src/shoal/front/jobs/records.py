@@ -88,6 +88,7 @@ class ResponseJob(Job, frozen=True, kw_only=True):
     body: bytes  # Empty once it has ended.
     final: bytes = b""  # The response object that it ended with. This is set once.
     answer: ChoiceAnswer | None = None  # With `final`, unless it failed or was cancelled.
+    unseen_answer: ChoiceAnswer | None = None  # In its place, if earlier revisions would split it otherwise.
     timing: str = ""  # With `final`: the `Server-Timing` of the front that ran it to its end.
 
     @property

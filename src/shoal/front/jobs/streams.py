@@ -97,8 +97,8 @@ class Streams:
                 async with asyncio.timeout(await self._runner.left_s(job)):
                     await self._send_while_open(stream, job)
             job = await self._refresh(job)
-        if job.answer:
-            await self._catch_up(stream, job.answer)
+        if answer := job.answer or job.unseen_answer:
+            await self._catch_up(stream, answer)
         stream.outlet.send_headers(timing(job))
         stream.outlet.send(stream.events.closing(job))
 

@@ -40,13 +40,8 @@ class Constraint(msgspec.Struct, frozen=True):
     is_loose: bool = True  # It takes the spellings of `reading`, and words around calls. Not so for a toy.
 
     @property
-    def opening(self) -> str:
-        """Of a call that is required: up to its name, or to its arguments if only one tool may be called."""
-        if self.content or self.markup.calls_anywhere or not self.tools:
-            return ""
-        dialect, (name, *others) = self.dialect, self.tools
-        named = name + (":" if dialect.style == "numbered" else dialect.before_arguments.rstrip())
-        return dialect.openers[0] + dialect.first + dialect.before_name + ("" if others else named)
+    def requires_call(self) -> bool:
+        return bool(self.tools) and not (self.content or self.markup.calls_anywhere)
 
     def pack(self) -> str:
         return msgspec.json.encode(self).decode()

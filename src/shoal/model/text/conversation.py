@@ -52,6 +52,8 @@ def encode_conversation(
     closing = [_NO_CALLS] if wants_words else _about_schemas(extras)
     if wants_words and dialect is LISTED and not extras.continues:  # Granite heeds it only here.
         messages, closing = [*messages, {"role": "system", "content": _NO_CALLS}], []
+    if extras.tools and extras.tools.is_required:
+        closing.append(_demand(extras.tools.callable, dialect, text))
     if tools and lists_tools:
         variables = variables | {"tools": tools}
     if tools and dialect is BARE:
@@ -185,6 +187,13 @@ def _described(function: Function) -> Json:
 
 def _how_to_call(dialect: Dialect) -> str:
     return Shielded(f"When you need a tool to answer, respond with {dialect.write([_EXAMPLE], str)}")
+
+
+def _demand(names: list[str], dialect: Dialect, text: Text) -> str:
+    """Nothing forces a required call, so the model is told of it. It would copy an example's arguments."""
+    tool = text.shield(names[0]) if len(names) == 1 else ""
+    start = dialect.openers[0] + dialect.first + (dialect.head(tool) if tool else dialect.before_name)
+    return Shielded(f"You must call {tool or 'a tool'}. Begin your answer with {start}...")
 
 
 def _with_instructions(

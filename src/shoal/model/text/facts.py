@@ -1,17 +1,20 @@
-"""A constraint never changes a fact. **Its grammar judges a reply, and forces only a fixed opening.**
+"""A constraint never changes a fact. **Its grammar judges a reply, and hides nothing that the model writes.**
 
-After that, each token is the model's own draw or its likeliest, or the reply ends with `ValueRefused`.
+Each token is the model's own draw or its likeliest, or the reply ends with `ValueRefused`. Only
+`Facts.opening` and `Facts.is_over` make exceptions.
 """
 
 import codecs
 import re
 from collections.abc import Collection
-from functools import cached_property
+
+from msgspec.structs import replace
 
 from shoal.model.text.constraints import Constraint
 from shoal.model.text.grammar import Allowed, Vocabulary
 from shoal.model.text.limits import Fields, ValueRefused
-from shoal.model.text.markup import END_THINK
+from shoal.model.text.markup import END_THINK, Splitter
+from shoal.model.text.options import Options
 from shoal.model.text.reading import Reading
 from shoal.model.text.stray_calls import REACH, ends_in_call
 from shoal.model.text.validity import Validity, has_long_steps
@@ -22,8 +25,11 @@ _NO_CALL = "what the model wrote is not a call, in its own format, of a tool tha
 _NO_TOOLS_ARGUMENTS = "what the model wrote before a call's name suits no tool: it must be valid arguments"
 _UNWANTED_CALL = "the model wrote a call, though it may call no tool"
 _NO_ANSWER = "the model ended its reply in a thought, with no valid answer"
+_NO_REQUIRED_CALL = "the model made no call, though 'tool_choice' requires one"
+_CALL_ACROSS_THOUGHT = f"the model wrote {END_THINK} within a call that it began in its thought"
 _NO_TEXT = "the model wrote a special token, or bytes that are no text"
 _GAP_TOKENS = 16  # Enough for a closing fence and the white space around it.
+_CALL_TOKENS = 256  # Enough for the marks between two calls and their white space, byte by byte.
 _GAP = " \t\r\n`"
 
 
@@ -49,6 +55,8 @@ class Facts:
         tools, content = self._constraint.tools, self._constraint.content
         self._shapes = tools | ({"": content} if content else {})
         self._known_tools = {*tools, *uncalled}
+        self._own_ends = vocabulary.end_tokens(Options(grammar=grammar))
+        self._valid: set[tuple[str, str]] = set()  # It outlasts a rollback, which begins the reading anew.
 
     def is_in_value(self, reply: list[int], drawn: int) -> bool:
         """Whether another token in place of this one would change a number or a string that is under way."""
@@ -60,32 +68,22 @@ class Facts:
             return True
         return bool(self._shapes and re.search(rb"[-0-9]", self._vocabulary.spell(drawn)))
 
-    def opening(self, reply: list[int], token: int, allowed: Allowed) -> int:
-        """The next token of an opening that the request demands. This one stays if it keeps to that."""
-        constraint, reading = self._constraint, self._read(reply)
-        splitter, wanted = reading.splitter, self._vocabulary.spell(token)
-        if splitter.is_thinking or splitter.calls or (allowed[token] and not splitter.has_reached_calls):
+    def opening(self, reply: list[int], token: int) -> int:
+        """The answer's bracket, if the model would end after words alone. Otherwise this token."""
+        markup = self._constraint.markup
+        if not (markup.brackets and token in self._own_ends):
             return token
-        if constraint.content and constraint.tools:
-            has_begun = splitter.has_reached_calls or (reading.content + splitter.held).strip()
-            return token if has_begun or not self._bracket else self._vocabulary.first_token(self._bracket)
-        if not constraint.opening:
-            return token
-        shown = b"".join(map(self._vocabulary.spell, reply)).rpartition(END_THINK.encode())[2]
-        for mark in constraint.markup.openers:
-            shown = shown.replace(mark.encode(), constraint.markup.openers[0].encode())
-        if not (rest := _rest_after(shown, constraint.opening.encode())):
-            return token
-        keeps_to_it = _rest_after(wanted, rest) is not None or _rest_after(rest, wanted) is not None
-        return token if allowed[token] and keeps_to_it else self._vocabulary.first_token(rest)
+        splitter = self._read(reply).splitter
+        if not splitter.is_in_preface or any(mark in splitter.held for mark in markup.openers):
+            return token  # After an opener, a bracket would begin a call.
+        return self._vocabulary.first_token(markup.brackets[0].encode())
 
-    def is_over(self, reply: list[int], refused: int) -> bool:
+    def is_over(self, allowed: Allowed, reply: list[int], refused: int) -> bool:
         """Of a reply that may end here: whether the request has asked for nothing of what follows."""
         constraint, splitter = self._constraint, self._read(reply).splitter
         if splitter.calls:
-            return not constraint.is_parallel
-        before = b"".join(map(self._vocabulary.spell, reply[-_GAP_TOKENS:])).decode(errors="replace")
-        after = self._vocabulary.spell(refused).decode(errors="replace")
+            return not constraint.is_parallel and self._begins_call(allowed, reply, refused)
+        before, after = self._shown(reply[-_GAP_TOKENS:]), self._shown([refused])
         gap = before[len(before.rstrip(_GAP)) :] + after.removesuffix(after.lstrip(_GAP))
         return any(stop in gap for stop in constraint.blank_stops)
 
@@ -94,10 +92,14 @@ class Facts:
         if not (self._vocabulary.means_values or self._has_long_steps):
             return
         reading = self._read(reply if is_end else [*reply, token])
+        is_in_thought = reading.splitter.is_thinking
         if is_end:
             reading.finish()
             self._reading = _Tokens(self._constraint)
+            self._check_thought(reply, reading)
         values = list(zip(reading.names, reading.arguments, strict=True))
+        if ends_in_call(reading.preface + "\n" * (not reading.splitter.is_in_preface), self._known_tools):
+            raise ValueRefused(_NO_CALL)
         if self._constraint.content and not values:
             values = [("", reading.content)]
         elif self._vocabulary.means_values:
@@ -107,10 +109,12 @@ class Facts:
         for tool, text in values[reading.valid_values : None if is_whole else -1]:
             if not (shape := self._shapes.get(tool)):
                 raise ValueRefused(_NO_CALL)
-            Validity(shape, tool, self._vocabulary.means_values).check(text, self._has_long_steps)
+            if (tool, text) not in self._valid:
+                Validity(shape, tool, self._vocabulary.means_values).check(text, self._has_long_steps)
+                self._valid.add((tool, text))
             reading.valid_values += 1
-        if is_end and self._constraint.opening and not values:
-            raise ValueRefused(_NO_ANSWER)
+        if is_end and self._constraint.requires_call and not values:
+            raise ValueRefused(_NO_ANSWER if is_in_thought else _NO_REQUIRED_CALL)
 
     def refusal_at(self, allowed: Allowed, reply: list[int], token: int) -> ValueRefused:
         """For a token that the grammar refuses."""
@@ -120,6 +124,14 @@ class Facts:
         splitter, tools = reading.splitter, list(self._constraint.tools)
         if splitter.is_thinking:
             return ValueRefused(_NO_TEXT if spelling else _NO_ANSWER)
+        if (
+            token in self._own_ends
+            and self._constraint.requires_call
+            and not (splitter.calls or splitter.has_reached_calls)
+        ):
+            return ValueRefused(_NO_REQUIRED_CALL)
+        if splitter.is_in_preface:
+            return ValueRefused(_NO_CALL)
         if not self._shapes:
             return ValueRefused(_UNWANTED_CALL if b">" in spelling else _NO_TEXT)
         if splitter.unnamed_arguments is not None:
@@ -143,10 +155,40 @@ class Facts:
         if any(sign in after for sign in signs):
             raise ValueRefused(_NO_CALL)
 
-    @cached_property
-    def _bracket(self) -> bytes:
-        kinds = Fields(self._shapes[""].schema).kinds()
-        return b"{" if "object" in kinds else b"[" if "array" in kinds else b""
+    def _check_thought(self, reply: list[int], reading: Reading) -> None:
+        """The rest of a call must not pass for content, because its arguments closed the thought."""
+        markup = self._constraint.markup
+        if markup.thinking == "no":
+            return
+        thought, closing, _ = self._shown(reply).partition(END_THINK)
+        if not closing or (start := max(map(thought.rfind, markup.openers), default=-1)) < 0:
+            return
+        whole, draft = Splitter(markup), Splitter(replace(markup, thinking="no"))
+        whole.feed(thought)
+        draft.feed(thought[start:])
+        if whole.is_thinking and draft.is_in_arguments:
+            draft.feed(closing + reading.content[: reading.content_before_calls])
+            if not draft.is_in_arguments:
+                raise ValueRefused(_CALL_ACROSS_THOUGHT)
+
+    def _begins_call(self, allowed: Allowed, reply: list[int], refused: int) -> bool:
+        """Whether a further call is what the grammar refuses."""
+        dialect, spelling = self._constraint.dialect, self._vocabulary.spell(refused)
+        taken = self._vocabulary.allowed_bytes(allowed, refused)
+        dense = b"".join(
+            b"".join([*map(self._vocabulary.spell, reply[-_CALL_TOKENS:]), spelling[:taken]]).split()
+        )
+        before, after = dense.decode(errors="replace"), spelling[taken:].lstrip()
+        mark, closed, _ = dialect.before_name.partition(">")
+        if closed and before.endswith(mark + closed):
+            return True
+        if dialect.style != "json" and before.endswith("<"):  # So far, it might have closed a named tag.
+            before, after = before[:-1], b"<"
+        openers = tuple(filter(None, [*dialect.openers, "".join(dialect.between.split())]))
+        return before.removesuffix("[").endswith(openers) and after.startswith((b"{", b"[", b"<"))
+
+    def _shown(self, tokens: list[int]) -> str:
+        return b"".join(map(self._vocabulary.spell, tokens)).decode(errors="replace")
 
     def _read(self, reply: list[int]) -> _Tokens:
         if reply[: len(self._reading.tokens)] != self._reading.tokens:
@@ -174,13 +216,3 @@ def _refusal(fields: Fields, reading: Reading, refused: bytes, may_end_number: b
         return fields.refusal(cursor.path, "one value, whose own quotes are escaped")
     is_unwanted = "key" in cursor.state or any(part.maxItems == 0 for part in fields.at(cursor.path[:-1]))
     return fields.refusal(cursor.path[:-1] if is_between or is_unwanted else cursor.path)
-
-
-def _rest_after(shown: bytes, whole: bytes) -> bytes | None:
-    """None unless `whole` begins as `shown` does, but for white space."""
-    dense = b"".join(shown.split())
-    if not b"".join(whole.split()).startswith(dense):
-        return None
-    ends = [0, *(found.end() for found in re.finditer(rb"\S", whole))]
-    rest, blank = whole[ends[len(dense)] :], shown[len(shown.rstrip()) :]
-    return rest.removeprefix(blank) if rest.startswith(blank) else rest.lstrip()

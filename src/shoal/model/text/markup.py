@@ -30,6 +30,8 @@ XML_TAG = re.compile(r"</?\w+>")  # Words may name such an opener.
 NO_CALL = r"[ \t\r\n]*([^ \t\r\n{\[<]|<\/)"
 NO_CALLS = r"[ \t\r\n]*\[[ \t\r\n]*\]"
 _NO_CALL, _NO_CALLS = re.compile(NO_CALL), re.compile(NO_CALLS)
+_NO_CALL_OF_5 = re.compile(r"\s*[^\s{[<]")
+_FENCES = ("```json", "```JSON")
 _UNDECIDED = re.compile(r"[ \t\r\n]*(<|\[[ \t\r\n]*)?")
 # From a call's arguments to the end of its group of calls, in any format.
 _END_OF_CALLS = re.compile(
@@ -43,14 +45,18 @@ class Markup(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     thinking: Literal["no", "may", "begun"] = "no"  # "begun": the prompt ends with the opening mark.
     openers: tuple[str, ...] = ()  # Any of these begins the calls.
-    # Otherwise they can only stand before the content. A stored answer has "among words" if releases before
-    # revision 6 would split it otherwise. They can't read that, and so give no second answer.
+    # Otherwise they can only stand before the content. Some answers of revision 6 say "among words".
     calls_anywhere: bool | Literal["among words"] = False
     style: CallStyle = "json"
     is_mid_thought: bool = False  # The thinking that has begun has words already.
     may_draft_calls: bool = False  # In its thinking. Answers of before revision 2 were split without.
     parameters: dict[str, Kinds] = {}  # By tool, in the style "xml".
     drops_cut_mark: bool = False  # The part of `END_THINK` that ends a cut reply. Since revision 5.
+    has_preface: bool = False  # Words before a required call or the JSON answer. They count as thinking.
+    brackets: str = ""  # Any of these ends the preface, and begins the answer.
+    as_of: Literal[5, 6] | None = (
+        None  # The earlier revision whose rules apply. Those before 5 had its rules.
+    )
 
 
 NO_MARKUP = Markup()
@@ -67,13 +73,14 @@ _State = Callable[["Splitter"], Iterator[TextPart]]  # A bound method would make
 class Splitter:
     """What may turn out to be a mark, or the white space before one, is held back until that is known."""
 
-    def __init__(self, markup: Markup) -> None:
+    def __init__(self, markup: Markup, is_verbatim: bool = False) -> None:
+        """If it `is_verbatim`, words after a call have just the white space that the model wrote."""
         self.calls = 0
         self.content_span = 0, 0  # Where in the text the content so far stands.
         self.parameters: ParameterReader | None = None  # Of the last call, in the style "xml".
-        self.is_among_words = False  # As in `Markup.calls_anywhere`.
         self._fed = 0
-        self._markup = markup
+        self._markup, self._is_verbatim = markup, is_verbatim
+        self._has_thought, self._gap = False, ""
         self._held = ""
         self._early = ""  # The arguments of a call that has no name yet.
         self._is_over = self._is_cut = False
@@ -101,8 +108,16 @@ class Splitter:
         return self._state in (Splitter._thinking, Splitter._only_thinking)
 
     @property
+    def is_in_preface(self) -> bool:
+        return self._state == Splitter._preface
+
+    @property
+    def is_in_arguments(self) -> bool:
+        return self._state in (Splitter._arguments, Splitter._parameters, Splitter._early_arguments)
+
+    @property
     def is_at_content(self) -> bool:
-        return not (self.is_thinking or self.has_reached_calls)
+        return not (self.is_thinking or self.is_in_preface or self.has_reached_calls)
 
     @property
     def has_reached_calls(self) -> bool:
@@ -124,6 +139,7 @@ class Splitter:
                 self._held = self._held.lstrip()
                 self._trims = not self._held
             parts += (part for part in state(self) if part.text)
+            self._has_thought |= bool(parts) and parts[-1].kind == "reasoning"
         return parts
 
     def finish(self, is_cut: bool = False) -> list[TextPart]:
@@ -137,35 +153,53 @@ class Splitter:
     def _thinking(self) -> Iterator[TextPart]:
         """A thought may name or draft a call. It is one only if the reply ends there."""
         markup = self._markup
-        if markup.may_draft_calls and (END_THINK in self._held or self._is_cut):
+        openers = markup.openers if markup.calls_anywhere or markup.may_draft_calls else ()
+        is_no_call = END_THINK in self._held or self._is_cut
+        if markup.as_of == 5:
+            first = _first_of(openers, self._held)
+            is_no_call |= not markup.calls_anywhere
+            is_no_call |= bool(first and _NO_CALL_OF_5.match(self._held, first[0] + len(first[1])))
+        if markup.may_draft_calls and is_no_call:
             self._state = Splitter._only_thinking
             return
-        openers = markup.openers if markup.calls_anywhere or markup.may_draft_calls else ()
         yield TextPart("reasoning", self._text_until([END_THINK, *openers]))
 
     def _only_thinking(self) -> Iterator[TextPart]:
         yield TextPart("reasoning", self._text_until([END_THINK]))
 
     def _before_content(self) -> Iterator[TextPart]:
-        if self._markup.calls_anywhere:
+        markup = self._markup
+        if markup.has_preface:
+            self._state, self._gap = Splitter._preface, "\n\n" * self._has_thought
+        elif markup.calls_anywhere and markup.as_of != 5:
             self._state = Splitter._content
         else:
-            self._branch(self._markup.openers, Splitter._before_call, Splitter._content)
+            self._branch(markup.openers, Splitter._before_call, Splitter._content)
         yield from ()
+
+    def _preface(self) -> Iterator[TextPart]:
+        if words := self._text_until([*self._markup.openers, *self._markup.brackets]):
+            yield TextPart("reasoning", self._after_gap(words))
 
     def _content(self) -> Iterator[TextPart]:
         openers = self._markup.openers if self._markup.calls_anywhere or self.calls else ()
         at, text = self._fed - len(self._held), self._text_until(openers)
         if text:
-            self.is_among_words |= self.calls > 0
             start, end = self.content_span
             self.content_span = start if end else at, at + len(text)
-        yield TextPart("content", text)
+            if 0 < end < at and not (self._is_verbatim or self._markup.as_of):
+                self._gap = " "
+            yield TextPart("content", self._after_gap(text))
+
+    def _after_gap(self, words: str) -> str:
+        """What stood apart stays apart."""
+        gap, self._gap = self._gap, ""
+        return words if words[0].isspace() else gap + words
 
     def _before_call(self) -> Iterator[TextPart]:
-        if self.calls and (end := _END_OF_CALLS.match(self._held)):
+        if self.calls and self._markup.as_of != 5 and (end := _END_OF_CALLS.match(self._held)):
             self._held, self._state = self._held[end.end() :], Splitter._content
-            self._trims = not self.content_span[1]
+            self._trims = not (self.content_span[1] or self._is_verbatim)
             return
         head, early = _CALL_HEADS[self._markup.style].search(self._held), _EARLY_ARGUMENTS.search(self._held)
         if early and not (head and head.start() < early.start()):
@@ -226,8 +260,8 @@ class Splitter:
 
     def _text_until(self, exits: Sequence[str]) -> str:
         held = self._held
-        if found := [(held.index(mark), mark) for mark in exits if mark in held]:
-            return self._text_before(*min(found))
+        if found := _first_of(exits, held):
+            return self._text_before(*found)
         if self._is_cut and self._markup.drops_cut_mark and END_THINK in exits:
             thought, opening, rest = held.rpartition("<")
             self._held = thought.rstrip() if opening and END_THINK.startswith(opening + rest) else held
@@ -236,24 +270,31 @@ class Splitter:
             return self._take(len(held))
         tails = range(max(len(held) - max(map(len, exits)), 0), len(held) + 1)
         end = next(at for at in tails if any(mark.startswith(held[at:]) for mark in exits))
-        return self._take(len(held[:end].rstrip()))
+        return self._take(len(_before_fence(held[:end]) if self.is_in_preface else held[:end].rstrip()))
 
     def _text_before(self, at: int, mark: str) -> str:
         """An opener is passed only once it is known whether calls follow. Otherwise it is text."""
-        held, end = self._held, at + len(mark)
+        held, end, may_be_none = self._held, at + len(mark), self._markup.as_of != 5
         if mark == END_THINK:
             self._state, self._trims = Splitter._before_content, True
-        elif empty := _NO_CALLS.match(held, end):
-            end, self.is_among_words = empty.end(), True
-        elif XML_TAG.fullmatch(mark) and (_NO_CALL.match(held, end) or self._ends_with_words(end)):
-            self.is_among_words = True
+        elif mark in self._markup.brackets:
+            self._state = Splitter._content
+            return _before_fence(self._take(at))
+        elif may_be_none and (empty := _NO_CALLS.match(held, end)):
+            end = empty.end()
+            if self.is_thinking and not self._markup.as_of:
+                return self._take(end)
+        elif (
+            may_be_none
+            and XML_TAG.fullmatch(mark)
+            and (_NO_CALL.match(held, end) or self._ends_with_words(end))
+        ):
             return self._take(end)
         elif not self._is_over and (
             _UNDECIDED.fullmatch(held, end) or (self.is_thinking and self._markup.may_draft_calls)
         ):
             return self._take(len(held[:at].rstrip()))
         else:
-            self.is_among_words |= self.is_thinking and not self._markup.calls_anywhere
             self._state, self._trims = Splitter._before_call, True
         self._held = held[end:]
         return held[:at].rstrip()
@@ -264,3 +305,14 @@ class Splitter:
     def _take(self, count: int) -> str:
         taken, self._held = self._held[:count], self._held[count:]
         return taken
+
+
+def _first_of(marks: Sequence[str], text: str) -> tuple[int, str] | None:
+    return min(((text.index(mark), mark) for mark in marks if mark in text), default=None)
+
+
+def _before_fence(words: str) -> str:
+    """Less the white space at their end, and the Markdown fence that may be opening there."""
+    words = words.rstrip()
+    starts = (fence[:length] for length in range(len(_FENCES[0]), -1, -1) for fence in _FENCES)
+    return words.removesuffix(next(filter(words.endswith, starts))).rstrip()

@@ -16,7 +16,7 @@ _PIECE = re.compile(r"[,\n\r\t`]| +|[^,\n\r\t`]+")
 class Reading:
     def __init__(self, markup: Markup, has_json_content: bool) -> None:
         self.splitter = Splitter(markup)
-        self.content = ""
+        self.content = self.preface = ""
         self.content_before_calls = 0  # Characters.
         self.names: list[str] = []
         self.arguments: list[str] = []  # One for each name.
@@ -73,7 +73,10 @@ class Reading:
         return piece
 
     def _follow(self, text: str) -> str:
-        self._take(self.splitter.feed(text))
+        was_thinking, parts = self.splitter.is_thinking, self.splitter.feed(text)
+        if not (was_thinking or self.splitter.is_thinking):
+            self.preface += "".join(part.text for part in parts if part.kind == "reasoning")
+        self._take(parts)
         return text
 
     def _take(self, parts: list[TextPart]) -> None:

@@ -29,9 +29,10 @@ class Reply:
         self._spell, self._stop_tokens, self._stop = spell, stop_tokens, stop
         self._tokens_left = max_tokens
         self._decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
-        self._splitter, self._has_marks = Splitter(markup), markup != NO_MARKUP
-        self._held = ""
-        self._content = ""  # As much of what is held as is known to be content. It comes first.
+        self._splitter, self._has_marks = Splitter(markup, is_verbatim=True), markup != NO_MARKUP
+        self._held, self._released = "", 0
+        self._content = ""  # As much of what is held as is known to be content.
+        self._places: list[int] = []  # Of each of its characters in the whole text. Marks may stand between.
         self._has_met_stop = False
 
     def push(self, token: int) -> str:
@@ -66,13 +67,18 @@ class Reply:
         if self._has_met_stop:
             return ""
         self._held += text
-        content = self._content + "".join(part.text for part in parts if part.kind == "content")
+        new = "".join(part.text for part in parts if part.kind == "content")
+        content, (_, last) = self._content + new, self._splitter.content_span
+        self._places += range(last - len(new), last)
         if found := [content.index(stop) for stop in self._stop if stop in content]:
             self._has_met_stop, end = True, min(found)
-        elif content and not self._splitter.has_reached_calls:
+        elif self._splitter.has_reached_calls:
+            end = len(content)
+        else:
             tails = range(len(content) + 1)
             end = next(at for at in tails if any(stop.startswith(content[at:]) for stop in self._stop))
-        else:
-            end = len(self._held) - len(self._splitter.held)
-        released, self._held, self._content = self._held[:end], self._held[end:], content[end:]
+        self._content, self._places = content[end:], self._places[end:]
+        known = len(self._held) - len(self._splitter.held)
+        count = self._places[0] - self._released if self._places else known
+        released, self._held, self._released = self._held[:count], self._held[count:], self._released + count
         return released

@@ -13,6 +13,7 @@ from shoal.model.text.conversation import encode_conversation
 from shoal.model.text.dialect import NUMBERED, dialect_of
 from shoal.model.text.fields import MAX_BODY_BYTES, RequestError, TooLong
 from shoal.model.text.grammar import Vocabulary
+from shoal.model.text.limits import Fields
 from shoal.model.text.markup import END_THINK, NO_MARKUP, THINK, Markup
 from shoal.model.text.options import PLAIN, Options
 from shoal.model.text.parsing.parameters import parameter_kinds
@@ -29,7 +30,7 @@ __all__ = ["MAX_BODY_BYTES", "Request", "RequestError", "Resolved", "resolve"]
 THINKING_TOKENS = (
     32_768  # The least default length of a reply that may think. DeepSeek-R1 is measured with it.
 )
-_REVISION_OF_GRAMMARS = 6  # The last that changed how schemas and tools are shown or enforced.
+_REVISION_OF_GRAMMARS = 7  # The last that changed how schemas and tools are shown or enforced.
 _TAIL_TOKENS = 16  # Enough to hold a mark, spelled byte by byte, and the white space after it.
 
 
@@ -74,6 +75,8 @@ def resolve(
         raise RequestError(f"token ids must be from 0 to {shape.vocab - 1}", "logit_bias")
     _check_fit(request, len(prompt), fitting or shape.context)
     markup, max_tokens = _markup(request, prompt, text), request.max_tokens
+    if tools and not markup.calls_anywhere and model.manifest.stop_tokens:
+        markup = with_preface(markup, content)
     check_stops(request.stop, text, markup, [] if extras.options.ignore_eos else model.manifest.stop_tokens)
     if max_tokens is None:
         default = max(model.manifest.default_max_tokens, 0 if markup.thinking == "no" else THINKING_TOKENS)
@@ -245,6 +248,14 @@ def _markup(request: Request, prompt: list[int], text: Text) -> Markup:
         style=dialect.style if tools else NO_MARKUP.style,
         calls_anywhere=tools is not None and not tools.is_required and request.extras.schema is None,
     )
+
+
+def with_preface(markup: Markup, content: Shape | None) -> Markup:
+    """Words can't be told from an answer that may be a bare string or number."""
+    kinds = Fields(content.schema).kinds() if content else set()
+    if not kinds <= {"object", "array"}:
+        return markup
+    return replace(markup, has_preface=True, brackets="{" * ("object" in kinds) + "[" * ("array" in kinds))
 
 
 def _thinking(request: Request, prompt: list[int], text: Text) -> Literal["no", "may", "begun"]:

@@ -113,12 +113,12 @@ class Sampler:
     def _own(self, token: int, likeliest: int, allowed: Allowed, reply: list[int]) -> int:
         """A refused draw gives way to the likeliest token, unless that would make another value of it."""
         facts, end = self._facts, self._end_tokens[0]
+        token = facts.opening(reply, token)
         if not allowed[token] and not facts.is_in_value(reply, token):
-            token = likeliest
-        token = facts.opening(reply, token, allowed)
+            token = facts.opening(reply, likeliest)
         if allowed[token]:
             return token
-        if allowed[end] and facts.is_over(reply, token):
+        if allowed[end] and facts.is_over(allowed, reply, token):
             return end
         raise facts.refusal_at(allowed, reply, token)
 

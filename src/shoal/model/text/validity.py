@@ -19,6 +19,7 @@ from shoal.model.text.constraints import Shape
 from shoal.model.text.cursor import Path
 from shoal.model.text.limits import MOST_STEPS, Fields
 from shoal.model.text.parsing.multiples import common_step, is_enforced, is_long
+from shoal.model.text.parsing.numbers import Range
 from shoal.model.text.parsing.rules import MAX_STEPS, Rules, TooIntricate, Unsupported
 from shoal.model.text.parsing.schemas import Case, Keywords, Kind, Schema, kind_of, kinds
 from shoal.model.text.parsing.strings import FORMATS, Strings
@@ -27,7 +28,7 @@ from shoal.model.text.parsing.values import range_of
 _STEP = re.compile(r'"(?:multipleOf|divisibleBy)":([0-9][-+.0-9eE]*)')
 _STEPS_A_CHARACTER = 20  # So the work keeps in step with the tokens that were paid for.
 _STEPS_A_PATTERN, _STEPS_A_MATCH = 100, 20
-_CONSTANTS_A_STEP = 100
+_CONSTANTS_A_STEP, _DIGITS_A_STEP = 100, 300
 
 
 class _Miss(NamedTuple):
@@ -46,6 +47,7 @@ class Validity(Fields):
         super().__init__(shape.schema, tool)
         self._refuses_repeats = refuses_repeats
         self._known: dict[tuple[int, ...], list[Case]] = {}
+        self._numbers: dict[int, tuple[Range, Fraction | None]] = {}
         self._is_needed = False  # Otherwise the grammar has seen to all but repeats.
         self._has_repeat = False
         self._matchers: dict[str, LLMatcher | None] = {}
@@ -111,10 +113,10 @@ class Validity(Fields):
         if part.enum is not None and not self._is_among(value, part.enum):
             return False
         if isinstance(value, Decimal):
-            step = (
-                common_step([part.multipleOf]) if part.multipleOf and is_enforced(part.multipleOf) else None
-            )
-            return range_of([part]).holds(value) and not (step and Fraction(value) % step)
+            within, step = self._numbers_of(part)
+            if step:  # To divide takes quadratic time.
+                self._rules.spend((len(str(value)) // _DIGITS_A_STEP) ** 2)
+            return within.holds(value) and not (step and Fraction(value) % step)
         if isinstance(value, list):
             return _is_within(len(value), part.minItems, part.maxItems)
         if isinstance(value, tuple):
@@ -128,6 +130,14 @@ class Validity(Fields):
         return _is_within(len(value), part.minLength, part.maxLength) and not any(
             self._matches(each, value) is False for each in patterns if each and is_choice
         )
+
+    def _numbers_of(self, part: Keywords) -> tuple[Range, Fraction | None]:
+        if id(part) not in self._numbers:  # `_known` keeps each part alive.
+            step = (
+                common_step([part.multipleOf]) if part.multipleOf and is_enforced(part.multipleOf) else None
+            )
+            self._numbers[id(part)] = range_of([part]), step
+        return self._numbers[id(part)]
 
     def _is_among(self, value: Any, constants: list[Any]) -> bool:
         self._rules.spend(len(constants) // _CONSTANTS_A_STEP)
@@ -152,6 +162,7 @@ class Validity(Fields):
     def _within(self, part: Keywords, step: str | int) -> list[Schema]:
         if isinstance(step, int):
             return [part.prefixItems[step] if step < len(part.prefixItems) else part.items]
+        self._rules.spend(len(part.patternProperties))
         matches = {pattern: self._matches(pattern, step) for pattern in part.patternProperties}
         own = [part.patternProperties[pattern] for pattern in matches if matches[pattern]]
         own += [part.properties[step]] if step in part.properties else []

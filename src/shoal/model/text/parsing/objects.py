@@ -14,7 +14,7 @@ class Members(NamedTuple):
     required: dict[str, str]
     optional: list[str]
     others: list[str]  # With keys that the schema does not list.
-    invites_others: bool  # Otherwise the schema only fails to forbid them.
+    others_come_last: bool  # After the required keys.
     counts: tuple[int, int | None]
 
 
@@ -88,14 +88,13 @@ class ObjectRule:
 
     def _add_spare(self, has_required: list[str], has_room: list[str]) -> list[str] | None:
         """Returns the conditions under which a key is left, or None if there never is one."""
-        _, optional, others, invites_others, _ = self._members
+        _, optional, others, others_come_last, _ = self._members
         left = TRACKED_KEYS - self._used_bits
         has_tracked = self._track(optional[:left], self._after_spare, has_room)
         for member in optional[left:]:
             self._step(member, f"{self._after_spare}::_", has_room)
-        # A model that has not seen the schema would otherwise make up keys, and never get to the required.
         for member in others:
-            self._step(member, f"{self._after_spare}::_", has_room + ([] if invites_others else has_required))
+            self._step(member, f"{self._after_spare}::_", has_room + has_required * others_come_last)
         if others or optional[left:]:
             return []
         return [f"not({_all(has_tracked)})"] if optional else None

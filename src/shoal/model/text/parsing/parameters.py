@@ -64,7 +64,7 @@ class Parameters(Values):
     def __init__(
         self, document: Document, rules: Rules, order: Sequence[str], inner: Values, read_as: Kinds
     ) -> None:
-        super().__init__(document, rules, Strings(rules, is_raw=True), order)
+        super().__init__(document, rules, Strings(rules, is_raw=True), order, inner.is_loose)
         self._inner, self._read_as = inner, read_as
 
     def _member(self, key: str, name: str | None, value: str) -> str:

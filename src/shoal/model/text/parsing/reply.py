@@ -103,7 +103,7 @@ class _ReplyGrammar:
         if constraint.tools:
             answer = self._words(lambda _: self._calls(self._after_calls()))
         else:
-            # A mark that could be XML is left to `doubts`, which sees whether a call follows.
+            # A mark that could be XML is left to `stray_calls`, which sees whether a call follows.
             marks = " | ".join(
                 exactly(mark) for mark in constraint.dialect.marks if not XML_TAG.fullmatch(mark)
             )
@@ -112,23 +112,36 @@ class _ReplyGrammar:
             return answer
         thought = f"({self._text_until([END_THINK])} ({answer}){'' if constraint.tools else ' | TEXT'})"
         if markup.thinking == "may":
-            opening = self._rules.new_name()
-            self._rules.define(f"{opening}[lazy]", rf"/[\s\x1c-\x1f]*/ {exactly(THINK)}")
-            thought = f"{opening} {thought} | {answer}"
+            thought = f"{self._opening_of_thought()} {thought} | {answer}"
         return thought
 
     def _held_start(self) -> str:
         constraint, markup = self._constraint, self._constraint.markup
-        answers = (
-            [f"({' | '.join(map(exactly, markup.openers))}) {self._calls(self._after_calls())}"]
-            if constraint.tools
-            else []
-        )
+        thought = self._text_until([END_THINK])
+        if markup.has_preface:
+            thinking = {"no": "", "may": f"({self._opening_of_thought()} {thought})?", "begun": thought}
+            return f"{thinking[markup.thinking]} {self._preface()}"
+        answers = [f"{self._opener} {self._calls(self._after_calls())}"] if constraint.tools else []
         if constraint.content:
             answers.append(self._content(constraint.content))
-        thought = self._text_until([END_THINK])
         thinking = {"no": "", "may": f"(SPACE? {exactly(THINK)} {thought})?", "begun": thought}
         return f"{thinking[markup.thinking]} SPACE? ({' | '.join(answers)})"
+
+    @property
+    def _opener(self) -> str:
+        return f"({' | '.join(map(exactly, self._constraint.markup.openers))})"
+
+    def _opening_of_thought(self) -> str:
+        name = self._rules.new_name()
+        self._rules.define(f"{name}[lazy]", rf"/[\s\x1c-\x1f]*/ {exactly(THINK)}")
+        return name
+
+    def _preface(self) -> str:
+        """Any words, and then calls or the answer."""
+        content, brackets = self._constraint.content, self._constraint.markup.brackets
+        text = self._rules.terminal(f"/[^{re.escape(brackets)}]*/") if content else "TEXT"
+        ends = [f"{text}? {self._content(content)}"] if content else []
+        return self._words(lambda _: self._calls(self._after_calls()), text, ends)
 
     def _content(self, shape: Shape) -> str:
         value, rules = self._json(shape), self._rules
@@ -136,25 +149,35 @@ class _ReplyGrammar:
             return f"{value} SPACE?"
         stops = " | ".join(map(exactly, self._constraint.stops))
         end = rules.terminal('SPACE ("```" SPACE)?' + (f" (({stops}) TEXT)?" if stops else ""))
-        return f"{rules.terminal(f'{_FENCE} SPACE')}? {value} {end}?"
+        fence = "" if self._constraint.markup.has_preface else rules.terminal(f"{_FENCE} SPACE") + "?"
+        return f"{fence} {value} {end}?"
 
-    def _words(self, calls: Callable[[str], str]) -> str:
-        """Any text, and perhaps calls. Their rule is made from the name of this one."""
+    def _words(self, calls: Callable[[str], str], text: str = "TEXT", ends: Sequence[str] = ("TEXT",)) -> str:
+        """Text and calls, or else one of the `ends`. The calls' rule is made from the name of this one."""
         openers, name = self._constraint.markup.openers, self._rules.new_name()
-        opener = self._text_until(openers)
-        ways = ["TEXT", f"{opener} {calls(name)}"]
+        opener = self._text_until(openers, text)
+        may_end = "?" * ("TEXT" in ends)
+        ways = [*ends, f"{opener} {calls(name)}"]
         if self._constraint.is_loose:
-            ways.append(f"{opener} /{NO_CALLS}/ {name}?")
+            ways.append(f"{opener} /{NO_CALLS}/ {name}{may_end}")
             if tags := list(filter(XML_TAG.fullmatch, openers)):
-                ways.append(rf"{self._text_until(tags)} (/{NO_CALL}/ {name}? | /[ \t\r\n]+/)?")
+                more = f"/{NO_CALL}/ {name}"
+                ways.append(
+                    self._text_until(tags, text) + (rf" ({more}? | /[ \t\r\n]+/)?" if may_end else f" {more}")
+                )
         self._rules.define(name, " | ".join(ways))
         return name
 
     def _after_calls(self) -> str:
         constraint = self._constraint
-        if not (constraint.is_loose and constraint.may_add_words):
+        if not constraint.is_loose:
             return ""
-        return self._words(lambda words: self._calls(f"{words}?") if constraint.is_parallel else "") + "?"
+        if not constraint.may_add_words:
+            return "" if constraint.is_parallel else f"{self._opener}?"
+        undecided = r"/[ \t\r\n]*(<|\[[ \t\r\n]*)|[ \t\r\n]+/?"  # Where a second call shows, it may end.
+        return (
+            self._words(lambda words: self._calls(f"{words}?") if constraint.is_parallel else undecided) + "?"
+        )
 
     def _calls(self, then: str = "") -> str:
         """Where only one is wanted, the reply may end as the second begins."""
@@ -228,7 +251,7 @@ class _ReplyGrammar:
         parts = _UNSPACED.findall(text)
         return self._rules.terminal(" SPACE ".join(["", *map(exactly, parts), ""])) if parts else ""
 
-    def _text_until(self, marks: Sequence[str]) -> str:
+    def _text_until(self, marks: Sequence[str], text: str = "TEXT") -> str:
         name = self._rules.new_name()
-        self._rules.define(f"{name}[lazy]", f"TEXT ({' | '.join(map(exactly, marks))})")
+        self._rules.define(f"{name}[lazy]", f"{text} ({' | '.join(map(exactly, marks))})")
         return name

@@ -51,7 +51,7 @@ class Values:
         self, document: Document, rules: Rules, strings: Strings, order: Sequence[str], is_loose: bool = False
     ) -> None:
         """The prompt has told the model to write the keys of `order` in that order."""
-        self._is_loose = is_loose
+        self.is_loose = is_loose
         self._document, self._rules, self._strings, self._order = document, rules, strings, order
         self._known: dict[frozenset[int], tuple[Sequence[Schema], str | None]] = {}
         self._depth = 0
@@ -76,7 +76,7 @@ class Values:
     def of_case(self, case: Case) -> Iterator[str | None]:
         self._document.check_choices(case)
         values = constants(case)
-        if self._is_loose and {"integer", "number"} & set(
+        if self.is_loose and {"integer", "number"} & set(
             kinds(case) if values is None else map(kind_of, values.values())
         ):
             yield self._rules.terminal(UNSIZED)
@@ -217,11 +217,12 @@ class Values:
                     key = self._rules.both(demands)
                     if is_open or any(self._unless_unsupported(self._strings.matches_any, key) or [True]):
                         others.append(self._member(key, None, value))
+        invites_others = patterns or any(each.additionalProperties is not UNSET for each in case)
         members = Members(
             required={name: member for name, member in listed.items() if name in required},
             optional=[member for name, member in listed.items() if name not in required],
             others=others,
-            invites_others=bool(patterns) or any(each.additionalProperties is not UNSET for each in case),
+            others_come_last=not (self.is_loose or invites_others),  # A toy would make up keys for ever.
             counts=counts([(each.minProperties, each.maxProperties) for each in case]),
         )
         return ObjectRule(self._rules, members, self._document.forgo, self.punctuation).define(self._order)

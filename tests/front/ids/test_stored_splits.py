@@ -1,0 +1,56 @@
+"""A stored answer is split by the rules of the revision that made it, and by no others."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from shoal.front.ids.answers import Answers
+from shoal.model.text.body import Defaults
+from shoal.model.text.dialect import TAGGED
+from shoal.model.text.markup import Splitter
+from shoal.model.text.transcript import ChoiceAnswer
+from tests.front.ids.test_answers import BINDING, SEAL, kept  # noqa: F401
+from tests.front.scripted import PATIENCE_S
+from tests.model.grammars import generate, script
+from tests.model.test_words_and_calls import CALL, offering
+
+PAY = [("call", "pay"), ("arguments", '{"a": 1}')]
+
+
+async def stored(answers: Answers, answer, revision):
+    binding = replace(BINDING, defaults=Defaults(revision=revision))
+    await answers.keep("key", binding, SEAL, [answer], PATIENCE_S)
+    return await answers.find("key", binding, SEAL)
+
+
+@pytest.mark.parametrize(
+    ("revision", "text", "parts"),  # As that revision's own code split them.
+    [
+        (5, "So <tool_call> hm", [("content", "So")]),
+        (5, f"So {CALL} And", [("content", "So"), *PAY]),
+        (5, "So <tool_call>[] Hm", [("content", "So")]),
+        (6, "So <tool_call>[] Hm", [("content", "So"), ("content", " Hm")]),
+        (6, f"So {CALL}And", [("content", "So"), *PAY, ("content", "And")]),
+    ],
+)
+async def test_an_earlier_answer_is_split_as_it_was(kept, revision, text, parts):  # noqa: F811
+    record = {
+        "pieces": [text],
+        "finish_reason": "length",
+        "digest": b"",
+        "prompt_tokens": 1,
+        "cached_tokens": 0,
+    }
+    record["markup"] = {"openers": ["<tool_call>"], "calls_anywhere": True}
+    (answer,) = await stored(kept, msgspec.convert(record, ChoiceAnswer), revision)
+    splitter = Splitter(answer.markup)
+    assert splitter.feed(text) + splitter.finish(is_cut=True) == parts
+
+
+@pytest.mark.parametrize("words", ["", "Done."])
+async def test_an_earlier_release_finds_only_what_it_splits_alike(rig, kept, monkeypatch, words):  # noqa: F811
+    script(monkeypatch, {f"So. {CALL}{words}": 60})
+    answer = generate(offering(TAGGED), 200).answer
+    assert await stored(kept, answer, 7) == [answer]
+    head = msgspec.msgpack.decode((await rig.store.real.scan("answer/"))[0][1].value)
+    assert bool(head.get("parts") or SEAL.open(head["sealed"], b"answers")) == (not words)
