@@ -1,7 +1,6 @@
 """Known bugs of restores, repairs and going back. Each test asks for the right behaviour."""
 
 import contextlib
-import json
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
@@ -18,7 +17,6 @@ from shoal.store import election, endings
 from shoal.store.replicas import gate, repairs
 from shoal.store.replicas.gate_http import Gates
 from shoal.store.replicas.replica_set import MongoAdmin, ReplicaSet
-from tests.clusters import parse_request
 from tests.front.conftest import *  # noqa: F403
 from tests.front.jobs.clients import sdk
 from tests.front.jobs.test_background import job
@@ -71,15 +69,6 @@ async def test_release_0_2_0_cannot_lead_an_upgraded_store(tmp_path):
     with contextlib.suppress(msgspec.ValidationError):
         seat = msgspec.json.decode(store.records[election.KEY].value, type=old_seat)
     assert seat is None
-
-
-@known_bug("an id's hash covers fields that 0.2.1 drops, so that release answers a retry with 409")
-def test_release_0_2_1_knows_a_retry_whose_message_has_a_name():
-    def content(**more):
-        body = {"messages": [{"role": "user", "content": "hi", **more}]}
-        return parse_request(json.dumps(body).encode(), "chat").content()
-
-    assert content(name="ada") == content()
 
 
 @known_bug("0.2.1 opens the check keys of later slices, and blames the device for their layout")

@@ -1,6 +1,7 @@
 """A hung process is started again, and a busy one is left alone."""
 
 import asyncio
+import os
 import socket
 import subprocess
 import sys
@@ -12,6 +13,7 @@ from shoal.model.format import Model
 from shoal.model.toy import vary_toy
 from shoal.origin.publishing import publish
 from shoal.process import liveness
+from shoal.store import sqlite_file
 from tests.clusters import PATIENCE_S, chat, chat_body, eventually, readiness_when, roles_of, status_when
 from tests.store.test_backup import shoal_store
 
@@ -120,3 +122,17 @@ async def test_a_hung_thread_fails_readiness_and_then_ends_its_role(up, monkeypa
     (data / "impatient").touch()
     await readiness_when(cluster.url, 200)
     assert await chat(cluster.url, chat_body(2)) == cluster.expected(chat_body(2))
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux says who holds a lock")
+def test_an_idle_process_is_given_up_sooner_while_it_holds_the_stores_lock(tmp_path):
+    def looks_until_hung(pid, working=False):
+        watch = liveness.HangDetector(lambda: sqlite_file.holds_turn(tmp_path / "store.db", pid))
+        return next(looks for looks in range(1, 1000) if watch.look(pulsed=False, working=working))
+
+    with sqlite_file.turn(tmp_path / "store.db", 1):
+        assert looks_until_hung(os.getpid()) * liveness.PULSE_S == liveness.IN_THE_WAY_S
+        assert looks_until_hung(os.getpid(), working=True) * liveness.PULSE_S == liveness.BUSY_S
+        assert looks_until_hung(os.getppid()) * liveness.PULSE_S == liveness.HUNG_S
+    with sqlite_file.turn(tmp_path / "other.db", 1):
+        assert looks_until_hung(os.getpid()) * liveness.PULSE_S == liveness.HUNG_S

@@ -15,7 +15,7 @@ from shoal.model.text.transcript import ChoiceAnswer
 
 MAX_REQUEST_BYTES, MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES = 128 << 20, 256 << 20, 1 << 30
 PROMPT_TOKEN_BYTES, TOKEN_BYTES, SCORE_BYTES, ALTERNATIVE_BYTES = 40, 120, 250, 20
-CONTAINER_BYTES, ORDINARY_CONTAINERS = 100, 1 << 16  # The lists and objects of a parsed body.
+CONTAINER_BYTES, ORDINARY_CONTAINERS = 200, 1 << 16  # The lists and objects of a parsed body.
 
 
 class Weight(NamedTuple):

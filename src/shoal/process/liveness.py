@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import socket
+from collections.abc import Callable
 
 import psutil
 
 PULSE_S = 0.25
 HUNG_S = 5.0  # Without a pulse, and doing nothing.
+IN_THE_WAY_S = 1.0  # The same, while others can't go on without it.
 BUSY_S = 120.0  # Without a pulse, whatever it does.
 _WORKING = psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP  # Also while it waits its turn for a core.
 
@@ -15,7 +17,8 @@ _WORKING = psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP  # Also while it wait
 class HangDetector:
     """Looks are counted, not timed, so a supervisor that was paused with its roles blames none."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_in_the_way: Callable[[], bool] = bool) -> None:
+        self._is_in_the_way = is_in_the_way
         self._silent_s = self._idle_s = 0.0
 
     def look(self, pulsed: bool, working: bool) -> str | None:
@@ -27,12 +30,14 @@ class HangDetector:
         self._idle_s += 0.0 if working else PULSE_S
         if self._idle_s >= HUNG_S:
             return f"has done nothing for {HUNG_S:g} s"
+        if not working and self._idle_s >= IN_THE_WAY_S and self._is_in_the_way():
+            return f"has done nothing for {self._idle_s:g} s, while it holds the store's lock"
         return f"has not answered for {BUSY_S:g} s" if self._silent_s >= BUSY_S else None
 
 
-async def until_hung(pid: int, line: socket.socket) -> str:
+async def until_hung(pid: int, line: socket.socket, is_in_the_way: Callable[[], bool] = bool) -> str:
     """Returns the cause. `line` is the supervisor's end of the process's standard input."""
-    detector, cpu_s = HangDetector(), 0.0
+    detector, cpu_s = HangDetector(is_in_the_way), 0.0
     while True:
         await asyncio.sleep(PULSE_S)
         pulsed = working = False

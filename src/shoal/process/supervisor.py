@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import IO
 
 from shoal.cluster.library import Library
-from shoal.cluster.stores import open_store, take_bootstrap, tidy_embedded
+from shoal.cluster.stores import EMBEDDED_NAME, open_store, take_bootstrap, tidy_embedded
 from shoal.config import secrets, tls
 from shoal.config.ports import check_free
 from shoal.config.settings import Kind, Settings, load_settings
@@ -27,6 +27,7 @@ from shoal.process.liveness import until_hung
 from shoal.process.logs import start_logging
 from shoal.process.siblings import Siblings
 from shoal.store.replicas.mongod import find_mongod
+from shoal.store.sqlite_file import holds_turn
 from shoal.watchdog import pulse_to_systemd
 
 log = logging.getLogger(__name__)
@@ -66,7 +67,7 @@ class Child:
         self, config: Path, settings: Settings, kind: Kind, index: int, briefing: bytes, siblings: Siblings
     ) -> None:
         self.kind, self._index, self._briefing, self._siblings = kind, index, briefing, siblings
-        self._name = settings.process_name(kind, index)
+        self._settings, self._name = settings, settings.process_name(kind, index)
         self._command = [
             sys.executable,
             "-m",
@@ -134,9 +135,14 @@ class Child:
                 monitor.cancel()
 
     async def _kill_when_hung(self, process: asyncio.subprocess.Process, line: socket.socket) -> None:
-        log.error("%s %s, so it is killed", self._name, await until_hung(process.pid, line))
+        cause = await until_hung(process.pid, line, lambda: self._holds_up_siblings(process.pid))
+        log.error("%s %s, so it is killed", self._name, cause)
         with contextlib.suppress(ProcessLookupError):
             process.kill()
+
+    def _holds_up_siblings(self, pid: int) -> bool:
+        has_siblings = self.kind == "front" and self._settings.count("front") > 1
+        return has_siblings and holds_turn(self._settings.dir / EMBEDDED_NAME, pid)
 
 
 def supervise(config: Path, bootstrap: bool) -> None:

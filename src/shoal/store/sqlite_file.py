@@ -7,6 +7,7 @@ So the count of commits is kept in the database and in a file beside it, which c
 import contextlib
 import fcntl
 import os
+import re
 import sqlite3
 from collections.abc import Callable
 from functools import partial
@@ -47,6 +48,14 @@ def turn(path: Path, timeout_s: float) -> FileLock:
     """A commit may go on to checkpoint, outside SQLite's write lock. Before 3.51.3, a write at that
     moment can be lost (sqlite.org/wal.html#walresetbug), so writers hold this lock across both."""
     return FileLock(_turn_file(path), timeout_s, mode=0o600)
+
+
+def holds_turn(path: Path, pid: int) -> bool:
+    """Only Linux says."""
+    with contextlib.suppress(OSError):
+        held = rf"^\d+: FLOCK +\w+ +WRITE +{pid} \w+:\w+:{_turn_file(path).stat().st_ino} "
+        return bool(re.search(held, Path("/proc/locks").read_text(), re.MULTILINE))
+    return False
 
 
 def connect(path: Path, timeout_s: float = 5.0, *, create: bool = False) -> sqlite3.Connection:

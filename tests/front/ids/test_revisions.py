@@ -134,7 +134,7 @@ RESPONSE, TEXT = {"input": "hi", "max_output_tokens": 6}, {"type": "text"}
 # What earlier releases made of a body, the keys that they passed over, and what those get now.
 PASSED_OVER = [
     (chat(), {"response_format": TEXT | {"schema": {}}}, 400),
-    (chat(), {"messages": [{"role": "user", "content": "hello", "prefix": True}]}, 200),
+    (chat(), {"messages": [{"role": "user", "content": "hello", "prefix": True}]}, 409),
     (chat(), {"n": 1.0, "frequency_penalty": False, "presence_penalty": False, "top_logprobs": 0.0}, 400),
     (chat(), {"messages": [{"role": "user", "content": "hello", "tool_calls": {}}]}, 400),
     (RESPONSE, {"text": {"verbosity": "low"}}, 409),

@@ -20,6 +20,7 @@ from shoal.front.errors import ApiError
 from shoal.front.ids.sealing import Seal
 from shoal.front.requests import admission, events, prompts, replies, senders
 from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
+from shoal.model.text.fields import RequestError
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.request import resolve_batch
 from tests.front.jobs.test_one_id import charges  # noqa: F401
@@ -249,3 +250,25 @@ async def test_further_attempts_count_their_parsed_bodies(rig, monkeypatch):
             assert retry.status == 200
         async with await rig.post(chat(stream=True, metadata=[[]] * 20_000), "id") as retry:
             assert retry.status == 429
+
+
+async def test_other_requests_pass_while_the_front_rests_between_bodies_of_countless_lists(rig, monkeypatch):
+    monkeypatch.setattr("shoal.front.queue.rests.REST_FACTOR", 1e9)
+    monkeypatch.setattr("shoal.front.queue.rests.MAX_REST_S", 3600)
+    heavy = chat(metadata=[[]] * 100_000)
+    assert (await rig.ask(heavy))[0] == 200
+    second = asyncio.create_task(rig.ask(heavy))
+    await until(lambda: rig.roles[0].counts.held.total("bytes"))
+    assert (await rig.ask(chat()))[0] == 200 and not second.done()
+    rig.fronts[0]._completions._heavy_bodies._lock.release()
+    assert (await second)[0] == 200
+
+
+@pytest.mark.parametrize("text", ["[" * 2000, "]" * 2000, '"[', "\\", '\\"{'])
+def test_a_bodys_depth_is_not_that_of_the_brackets_in_its_strings(text):
+    def body(levels):
+        return f'{{"prompt": {json.dumps(text)}, "metadata": {"[" * levels}{"]" * levels}}}'.encode()
+
+    assert parse_request(body(998), "completion").prompts == [text]
+    with pytest.raises(RequestError, match="too deeply"):
+        parse_request(body(999), "completion")

@@ -186,12 +186,19 @@ class Engines:
         return min(fitting, model_context)
 
     def possible_context(self, model: Model) -> int:
-        """More can surely never fit. An engine that has yet to load the model may hold all of its context."""
+        """More can surely never fit. An engine that has yet to load the model may hold all of its context.
+
+        One that left before that may never return, and counts for what it held of other versions.
+        """
         most = model.manifest.architecture.context
         if self.remembered is None:
             return most
-        known = self.remembered | {engine.name: engine.contexts for engine in self._engines.values()}
-        return min(max((each.get(model.version, most) for each in known.values()), default=most), most)
+        known = {
+            name: held.get(model.version, max(held.values(), default=0))
+            for name, held in self.remembered.items()
+        }
+        known |= {engine.name: engine.contexts.get(model.version, most) for engine in self._engines.values()}
+        return min(max(known.values(), default=most), most)
 
     @property
     def said_contexts(self) -> dict[str, dict[str, int]]:

@@ -24,6 +24,7 @@ STORE_PATIENCE_S = 5.0
 STORE_RETRY_S = 0.25
 QUEUED_S = 0.25  # A call that took so long has stood in a queue.
 OLDEST_REVISION = 3  # That of 0.2.1, the earliest release that may serve beside this one.
+NO_REVISION = -1  # No release computes an answer under it, and all hash a request alike under it.
 PREFIX = "request/"
 
 T = TypeVar("T")
@@ -45,6 +46,7 @@ class Binding(msgspec.Struct, frozen=True, omit_defaults=True):
     # A job's id has its content from its acceptance, and a version only once an engine takes it.
     is_reserved: bool = False
     pinned: str = ""  # How that version must then begin.
+    masked: bytes = b""  # The real one, if this record is only for 0.2.1. See `mask`.
 
     @classmethod
     def of(
@@ -76,11 +78,25 @@ class Binding(msgspec.Struct, frozen=True, omit_defaults=True):
         """0.2.1 bound an id before it asked an engine, and left this after a refusal. The id is free."""
         return not (self.version or self.is_reserved)
 
+    def mask(self, content: bytes) -> "Binding":
+        """For 0.2.1, which hashes the request as `content`. It then says 410 to a retry, and not 409."""
+        defaults, real = masking_defaults(self.defaults), msgspec.msgpack.encode(self)
+        return replace(self, content=content, defaults=defaults, read_as=OLDEST_REVISION, masked=real)
+
     def has_same_chat(self, other: "Binding") -> bool:
         return self == replace(other, created_s=self.created_s, mirror=self.mirror)
 
 
-_decode = msgspec.msgpack.Decoder(Binding).decode
+def masking_defaults(defaults: Defaults, revision: int = NO_REVISION) -> Defaults:
+    return replace(defaults, revision=revision, max_tokens=0)
+
+
+_decoder = msgspec.msgpack.Decoder(Binding)
+
+
+def _decode(value: bytes) -> Binding:
+    stored = _decoder.decode(value)
+    return _decoder.decode(stored.masked) if stored.masked else stored
 
 
 def request_key(account: str, request_id: str) -> str:
@@ -132,9 +148,11 @@ class Records:
         record = await patiently(lambda: self._store.peek(PREFIX + key))
         return None if record is None or (found := _decode(record.value)).is_void else found
 
-    async def bind(self, key: str, binding: Binding, reserved: Binding | None = None) -> Binding:
+    async def bind(
+        self, key: str, binding: Binding, reserved: Binding | None = None, old_content: bytes = b""
+    ) -> Binding:
         """Returns the binding that won, which is an earlier one if there is any but `reserved`."""
-        value = msgspec.msgpack.encode(binding)
+        value = msgspec.msgpack.encode(binding.mask(old_content) if old_content else binding)
 
         async def put() -> Binding:
             while True:

@@ -25,7 +25,14 @@ from shoal.front.engines.isolation import Isolation
 from shoal.front.errors import ApiError
 from shoal.front.ids.answers import Answers
 from shoal.front.ids.checkpoints import Checkpoints, ReplyProgress
-from shoal.front.ids.records import Binding, Records, patiently, request_key
+from shoal.front.ids.records import (
+    OLDEST_REVISION,
+    Binding,
+    Records,
+    masking_defaults,
+    patiently,
+    request_key,
+)
 from shoal.front.ids.sealing import Seal, Sealing
 from shoal.front.ids.signed import SignedId
 from shoal.front.requests.attempt import Attempt, Step, shown_nonce
@@ -59,6 +66,7 @@ class Plan(NamedTuple):
     is_proposal: bool = False  # Nothing may be shown until the store has the binding.
     is_signed: bool = False  # Its id carries the binding instead.
     reserved: Binding | None = None  # What the store has in the place of a proposal.
+    old_content: bytes = b""  # The hash that 0.2.1 would expect in a proposal, if that is another.
 
     @property
     def choices(self) -> int:
@@ -87,6 +95,17 @@ def _as_read(attempt: Attempt, read_as: int) -> Request:
     if attempt.refusal:
         raise attempt.refusal
     return attempt.request
+
+
+def _as_0_2_1_reads(attempt: Attempt, filled: Request, defaults: Defaults) -> Request | None:
+    """Under a mask. None if that release refuses the body, or hashes it as this one does."""
+    if defaults.revision > OLDEST_REVISION:
+        with contextlib.suppress(RequestError):
+            old = parse_as_before(attempt.body, filled.kind, OLDEST_REVISION)
+            *heeded, _ = old.with_defaults(masking_defaults(defaults, OLDEST_REVISION)).content()
+            if [*heeded, defaults.revision] != filled.content():
+                return old.with_defaults(masking_defaults(defaults))
+    return None
 
 
 def _effort(request: Request, defaults: Defaults) -> str:
@@ -240,7 +259,8 @@ class Admission:
         request, defaults = _as_read(attempt, binding.read_as), binding.defaults
         key, pinned = request_key(attempt.account.name, attempt.request_id), request.pinned_version or ""
         seal = self._sealing.seal_of_retry(key, request.with_defaults(defaults), binding.content)
-        if seal is None or binding.effort not in (None, _effort(request, defaults)):
+        # No hash has `has_prefix`, but no release that reads it has bound such a request.
+        if seal is None or request.has_prefix or binding.effort not in (None, _effort(request, defaults)):
             raise errors.id_reused()
         if pinned != binding.pinned:
             version = binding.version or await self.versions.serving(replace(request, model=None))
@@ -291,6 +311,8 @@ class Admission:
         plan = Plan(
             request_id, key, request, binding, content.seal, weight, [], None, not is_signed, is_signed
         )
+        if self.versions.may_go_back and (old := _as_0_2_1_reads(attempt, filled, defaults)):
+            plan = plan._replace(old_content=self._sealing.content(key, old).hash)
         return plan._replace(make_chat=self._chat_maker(attempt, bill, plan, prompt, {}))
 
     async def _carried(self, attempt: Attempt, key: str, signed: SignedId) -> Binding:

@@ -20,13 +20,14 @@ from shoal.front.ids.orphans import Claims, Orphan, likeness
 from shoal.front.ids.signed import new_nonce
 from shoal.front.queue.deadlines import Deadlines
 from shoal.front.queue.line import Line
+from shoal.front.queue.rests import Rests
 from shoal.front.requests.attempt import Attempt, Listener, quota_key
 from shoal.front.requests.background import without_background
 from shoal.front.requests.exchange import Exchange, Stage
 from shoal.front.requests.replies import Replies
 from shoal.front.requests.senders import StreamSender, WholeSender
 from shoal.front.requests.trace import Trace
-from shoal.front.weights import weigh_body
+from shoal.front.weights import Weight, weigh_body
 from shoal.ingress.strangers import Visit
 from shoal.model.text.body import Kind, Request
 from shoal.model.text.fields import RequestError
@@ -67,6 +68,7 @@ class Completions:
         self._role, self._accounts, self._replies = role, accounts, replies
         self._gossip, self._traffic, self._claims = around.gossip, around.traffic, claims
         self._quotas, self._line, self._deadlines = quotas, line, Deadlines()
+        self._heavy_bodies = Rests()
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -136,16 +138,18 @@ class Completions:
             if job_body := without_background(body):
                 self._quotas.count_request(account, time.monotonic())
                 await exchange.wait_in_line(party, len(body))
-                await confirm(exchange.request)
-                view, exchange.outcome = await self.accept_job(exchange, account, job_body), "accepted"
+                async with self._parsing(weigh_body(body)):
+                    await confirm(exchange.request)
+                    view, exchange.outcome = await self.accept_job(exchange, account, job_body), "accepted"
                 return view
         self._quotas.enter(account, key, time.monotonic())
         try:
             body = body or await read_body(exchange.request)
             await exchange.wait_in_line(party, len(body))
-            await confirm(exchange.request)
-            with self._quotas.holding(account, key, weigh_body(body)):
-                parsed, refusal = _read(body, kind, may_be_retry=exchange.given_id is not None)
+            with self._quotas.holding(account, key, weight := weigh_body(body)):
+                async with self._parsing(weight):
+                    await confirm(exchange.request)
+                    parsed, refusal = _read(body, kind, may_be_retry=exchange.given_id is not None)
                 if EARLY_HEADER in exchange.request.headers and not parsed.stream:
                     raise RequestError(f"{EARLY_HEADER} needs 'stream'", "stream")
                 times_s = exchange.deadline_s, exchange.ends_s
@@ -162,6 +166,9 @@ class Completions:
                 return await self._reply(exchange, attempt)
         finally:
             self._quotas.leave(account, key)
+
+    def _parsing(self, weight: Weight) -> contextlib.AbstractAsyncContextManager[None]:
+        return self._heavy_bodies.turn() if weight.extra_bytes else contextlib.nullcontext()
 
     async def _reply(self, exchange: Exchange, attempt: Attempt) -> web.StreamResponse:
         exchange.attempt = attempt

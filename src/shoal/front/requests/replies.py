@@ -167,7 +167,7 @@ class Replies:
                     attempt.step, (engine, mirror) = Step.BINDING, first.placement.copies
                     bound = own = replace(plan.binding, engine=engine or "", mirror=mirror)
                     if plan.is_proposal:
-                        bound = await self._records.bind(plan.key, own, plan.reserved)
+                        bound = await self._records.bind(plan.key, own, plan.reserved, plan.old_content)
                     if bound.has_same_chat(own):
                         return await self._compute(
                             attempt, plan._replace(binding=bound), listener, choices, first

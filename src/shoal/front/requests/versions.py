@@ -82,6 +82,11 @@ class Versions:
         return any(cluster.revisions.get(each.name) != REVISION for each in cluster.coordinators if each.url)
 
     @property
+    def may_go_back(self) -> bool:
+        """To 0.2.1."""
+        return not self._is_store_upgraded
+
+    @property
     def may_sign(self) -> bool:
         """A front that can't read a signed id would bind it afresh, and might give a second answer."""
         return self._is_store_upgraded and not self.are_fronts_mixed

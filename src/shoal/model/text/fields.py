@@ -6,6 +6,7 @@ from collections.abc import Container, Mapping
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from shoal.errors import BadInput
 
@@ -99,17 +100,17 @@ def decode_body(body: bytes) -> Json:
         raise RequestError(f"the body is not a JSON object: {cause}") from None
     except RecursionError:
         raise RequestError(_TOO_DEEP) from None
-    if body.count(b"[") + body.count(b"{") > MAX_DEPTH and _is_too_deep(given):
+    if body.count(b"[") + body.count(b"{") > MAX_DEPTH and _is_too_deep(body):
         raise RequestError(_TOO_DEEP)
     return given
 
 
-def _is_too_deep(given: Json) -> bool:
-    level: list[Any] = [given]
-    for _ in range(MAX_DEPTH):
-        inner = (each.values() if type(each) is dict else each for each in level)
-        level = [value for values in inner for value in values if type(value) in (dict, list)]
-    return bool(level)
+def _is_too_deep(body: bytes) -> bool:
+    """Of valid JSON. It reads the bytes, since a walk over half a million lists would hold up a front."""
+    marks = np.frombuffer(body.replace(b"\\\\", b"").replace(b'\\"', b""), np.uint8)
+    outside = marks[~np.logical_xor.accumulate(marks == ord('"'))]
+    steps = np.isin(outside, list(b"[{")).astype(np.int32) - np.isin(outside, list(b"]}"))
+    return bool(steps.cumsum().max() > MAX_DEPTH)
 
 
 def check_nested(name: str, given: object, known: Container[str]) -> None:
