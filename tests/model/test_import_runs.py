@@ -1,6 +1,7 @@
 """Imports that are killed, short of disk, fed by a hub, or asked for again."""
 
 import asyncio
+import contextlib
 import datetime
 import hashlib
 import json
@@ -11,6 +12,7 @@ import subprocess
 import sys
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest.mock import Mock
 
 import httpx2
 import huggingface_hub
@@ -23,6 +25,7 @@ from shoal.model.format import Model
 from shoal.model.importing import find_or_import, import_model
 from shoal.model.importing.calibration import calibrate
 from shoal.model.importing.checkpoint import Checkpoint
+from shoal.model.importing.config import Config
 from shoal.model.picks import read_slice_picks
 from shoal.model.slice_store import SliceStore
 from tests.model.checkpoints import DEEPSEEK, edit_json, make_checkpoint
@@ -105,12 +108,32 @@ def test_an_import_moves_each_layer_to_a_store_and_resumes(deepseek, tmp_path, o
                 keys = {"access_key_id": KEY_ID, "secret_access_key": KEY}
                 bucket = S3Store("models", client_options={"allow_http": True}, **keys)
                 bucket.delete(whole.manifest.slices[0][0].hash)
+            else:
+                with monkeypatch.context() as patch, pytest.raises(BadInput, match="will resume it"):
+                    patch.setenv("AWS_SECRET_ACCESS_KEY", "another")
+                    import_model(deepseek, out, upload=target)
             opened.clear()
             assert import_model(deepseek, out, upload=target, **SAME).version == whole.version
             assert opened == list(range(first_part, 9))
             assert {path.name for path in (out / "files").iterdir()} == whole.manifest.files().keys() - slices
             for info in slices.values():
                 assert asyncio.run(SliceStore(url).read(info))[:] == whole.read(info.hash)
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_an_earlier_releases_wrong_theta_is_not_kept(deepseek, tmp_path, monkeypatch, is_finished):
+    source, rope = shutil.copytree(deepseek, tmp_path / "source"), Config.rope
+    config = source / "config.json"
+    edit_json(config, rope_scaling=json.loads(config.read_text())["rope_parameters"])
+    with monkeypatch.context() as earlier, contextlib.suppress(KeyboardInterrupt):
+        earlier.setattr(Config, "rope", lambda self: rope(self._replace(rope_theta=7.0)))
+        if not is_finished:
+            earlier.setattr("shoal.model.importing.importer.write_picks", Mock(side_effect=KeyboardInterrupt))
+        find_or_import(str(source), tmp_path / "old", print)
+    again, fresh = (
+        Model.open(find_or_import(str(source), tmp_path / name, print)) for name in ("old", "new")
+    )
+    assert again.manifest.files() == fresh.manifest.files()
 
 
 def test_the_disk_is_checked_first(deepseek, tmp_path, opened, monkeypatch):

@@ -15,7 +15,7 @@ from shoal.model.importing.config import read_config
 from shoal.model.importing.fp8 import SCALE_SUFFIXES, UNUSED_SCALE
 from shoal.model.importing.shard import FLOAT_TYPES, FP8, StoredTensor, list_tensors
 from shoal.model.importing.source import FolderSource, read_json
-from shoal.model.importing.tensor_names import EMBEDDING, FUSED_STACKS, GRANITE_STACKS, HEAD, in_layer
+from shoal.model.importing.tensor_names import EMBEDDING, HEAD, NEWER_ROUTER, expert_name, in_layer
 
 _ROPE_BUFFER = "rotary_emb.inv_freq"  # Older checkpoints hold it, and `transformers` computes it anew.
 
@@ -37,9 +37,13 @@ class Checkpoint:
             self._list_all(shards)
         elif isinstance(total_bytes := index.metadata.get("total_size"), int):
             self._shard_bytes = total_bytes // len(shards)
-        self._stacks = GRANITE_STACKS if self.config.granite_names else None
-        if in_layer(self.config.architecture.depth - 1, FUSED_STACKS.gate_up) in self._shard_of:
-            self._stacks = FUSED_STACKS
+        last = in_layer(self.config.architecture.depth - 1)
+        stacks = tensor_names.possible_stacks(self.config)
+        self._stacks = next(
+            (each for each in stacks if any(last + name in self._shard_of for name in each)), None
+        )
+        if f"{last}block_sparse_moe.{NEWER_ROUTER}" in self._shard_of:
+            self.config = self.config._replace(router_name=NEWER_ROUTER)
         if self._has_multi_token_module():
             self.config = self.config._replace(architecture=replace(self.config.architecture, draft_layers=1))
         self._shard_of = {name: shard for name, shard in self._shard_of.items() if not self._is_spare(name)}
@@ -98,13 +102,13 @@ class Checkpoint:
         """The gate's rows, then the others, in one or two arrays."""
         if self._stacks:
             return list(self.tensor(in_layer(index, self._stacks.gate_up), expert, expert + 1))
-        names = (f"mlp.experts.{expert}.{part}_proj.weight" for part in ("gate", "up"))
+        names = (f"{expert_name(self.config, expert)}.{part}_proj.weight" for part in ("gate", "up"))
         return [self.tensor(in_layer(index, name)) for name in names]
 
     def down(self, index: int, expert: int) -> Floats:
         if self._stacks:
             return self.tensor(in_layer(index, self._stacks.down), expert, expert + 1).squeeze(axis=0)
-        return self.tensor(in_layer(index, f"mlp.experts.{expert}.down_proj.weight"))
+        return self.tensor(in_layer(index, f"{expert_name(self.config, expert)}.down_proj.weight"))
 
     def _list_all(self, shards: list[str]) -> None:
         """The index only names the files. Of a tensor that two of them hold, the later file's counts."""

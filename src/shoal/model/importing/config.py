@@ -5,10 +5,13 @@ from typing import Annotated, Any, ClassVar, NamedTuple
 import msgspec
 
 from shoal.errors import BadInput
+from shoal.model.arithmetic import Floats
+from shoal.model.experts.expert_numpy import MAX_ROW_TERMS
 from shoal.model.format import MAX_CONTEXT, Architecture, Index, Latent, SigmoidRouter, Size
 from shoal.model.importing.fp8 import Fp8, read_fp8
 from shoal.model.importing.settings import refuse_unread, unsupported
 from shoal.model.importing.yarn import Yarn
+from shoal.model.trunk.rope import rope_frequencies, rope_table
 
 Positive = Annotated[float, msgspec.Meta(gt=0)]
 
@@ -31,7 +34,8 @@ class Config(NamedTuple):
     attention_bias: bool
     tied_embedding: bool
     weights_file: str | None
-    granite_names: bool = False
+    moe_name: str = "mlp"  # Within a layer's tensors.
+    router_name: str = "gate.weight"  # Within that.
     embedding_factor: float = 1.0
     residual_factor: float = 1.0
     gates_factor: float = 1.0
@@ -40,6 +44,15 @@ class Config(NamedTuple):
     rope_in_pairs: bool = False  # A RoPE key's values turn with their neighbours, not with the other half.
     fp8: Fp8 | None = None
     spare_layers: int = 0  # After the model's own. They are multi-token modules, and only the first is used.
+
+    def rope(self) -> Floats:
+        shape = self.architecture
+        frequencies = rope_frequencies(shape.head_dim, self.rope_theta)
+        if not self.yarn:
+            return rope_table(shape.context, frequencies)
+        return rope_table(
+            shape.context, self.yarn.stretch(frequencies, self.rope_theta), self.yarn.table_factor
+        )
 
 
 class _Family(msgspec.Struct, kw_only=True):
@@ -111,7 +124,8 @@ class _Granite(_Family, kw_only=True):
             intermediate=self.intermediate_size,
             attention_scale=self.attention_multiplier,
         )._replace(
-            granite_names=True,
+            moe_name="block_sparse_moe",
+            router_name="router.layer.weight",
             embedding_factor=self.embedding_multiplier,
             residual_factor=self.residual_multiplier,
             logits_factor=1 / self.logits_scaling,
@@ -228,9 +242,14 @@ def read_config(settings: dict[str, Any]) -> Config:
     refuse_unread(f"{model_type} config", flat, known, layer_types=full, **_IMPLIED, **family.implied)
     try:
         fp8 = read_fp8(flat.get("quantization_config"))
-        return msgspec.convert(flat, family).config()._replace(fp8=fp8)
+        config = msgspec.convert(flat, family).config()._replace(fp8=fp8)
     except msgspec.ValidationError as error:
         raise BadInput(f"the checkpoint's config.json is unusable for {model_type}: {error}") from None
+    if (terms := config.architecture.top_k * config.architecture.intermediate) > MAX_ROW_TERMS:
+        raise BadInput(
+            f"top_k times intermediate, an expert's width, must be at most {MAX_ROW_TERMS}, not {terms}"
+        )
+    return config
 
 
 def _agreed(*readings: dict[str, Any]) -> dict[str, Any]:
@@ -258,4 +277,5 @@ def _rope_settings(settings: dict[str, Any], place: str, knows_yarn: bool) -> di
     common = {name: rope[name] for name in ("rope_theta", "partial_rotary_factor") if name in rope}
     stretch = Yarn.__struct_fields__ if kind == "yarn" else ()
     refuse_unread(place, rope, {"rope_type", "type", *common, *stretch}, factor=1)
-    return common | {"yarn": original if kind == "yarn" else None}
+    yarn = {name: original[name] for name in stretch if name in original}
+    return common | {"yarn": yarn or None}

@@ -21,7 +21,6 @@ from shoal.model.importing.tensor_names import (
     router_name,
     swiglu_name,
 )
-from shoal.model.trunk.rope import rope_frequencies, rope_table
 from shoal.model.trunk.weights import (
     ABSENT,
     DraftLayer,
@@ -42,15 +41,9 @@ def convert_ends(checkpoint: Checkpoint, pool: Executor) -> Ends:
     rows, scales = _quantize(checkpoint, [HEAD], 1.0, pool)
     embedding = checkpoint.tensor(EMBEDDING)
     embedding *= config.embedding_factor
-    frequencies, table_factor = rope_frequencies(shape.head_dim, config.rope_theta), 1.0
-    if config.yarn:
-        frequencies, table_factor = (
-            config.yarn.stretch(frequencies, config.rope_theta),
-            config.yarn.table_factor,
-        )
     return Ends(
         embedding=embedding,
-        rope=rope_table(shape.context, frequencies, table_factor),
+        rope=config.rope(),
         norm=checkpoint.tensor(LAST_NORM),
         head=Linear.from_rows(rows, scales * config.logits_factor),
         sigmoid=sigmoid_table() if shape.uses_sigmoid else ABSENT,

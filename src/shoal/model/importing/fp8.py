@@ -22,6 +22,7 @@ UNUSED_SCALE = re.compile(r"(?:[._](?:input|activation)|\.(?:output|q|k|v|kv|pro
 
 _PLACE = "quantization_config"
 _METHODS = ("fp8", "compressed-tensors", "modelopt", "fbgemm_fp8")
+_SQUARE_BLOCKS = "FP8_PB_WO"
 _UNUSED = {
     *("activation_scheme", "activation_scale_ub", "kv_cache_scheme", "kv_cache_quant_algo"),
     # Each tensor says for itself how it is stored.
@@ -53,6 +54,7 @@ class _Group(msgspec.Struct):
 class _Settings(msgspec.Struct):
     quant_algo: str = "FP8"
     weight_block_size: Block | None = None
+    group_size: Size | None = None  # Of `_SQUARE_BLOCKS`.
     config_groups: dict[str, _Group] = {}
 
 
@@ -63,7 +65,7 @@ class Fp8(NamedTuple):
         """From the shapes of a matrix, or of a stack of them, and of its scales."""
         *stack, rows, columns = size
         blocks = [*stack, -(-rows // self.block[0]), -(-columns // self.block[1])]
-        if scales == blocks:
+        if scales in (blocks, [*blocks[:-1], 1, blocks[-1], 1]):
             return self.block
         if scales in ([*stack, rows], [*stack, rows, 1]):
             return 1, columns
@@ -98,8 +100,10 @@ def read_fp8(given: object) -> Fp8 | None:
     if (method := given.get("quant_method", "modelopt" if "quant_algo" in given else None)) not in _METHODS:
         raise unsupported(_PLACE, "quant_method", method)
     settings = msgspec.convert(given, _Settings)
-    if settings.quant_algo not in ("FP8", "FP8_PER_CHANNEL_PER_TOKEN"):
+    if settings.quant_algo not in ("FP8", "FP8_PER_CHANNEL_PER_TOKEN", _SQUARE_BLOCKS):
         raise unsupported(_PLACE, "quant_algo", settings.quant_algo)
+    if (side := settings.group_size) and settings.quant_algo != _SQUARE_BLOCKS:
+        raise unsupported(_PLACE, "group_size", side)
     schemes = [group.weights for group in settings.config_groups.values() if group.weights]
     for scheme in schemes:
         if (scheme.type, scheme.num_bits) != ("float", 8):
@@ -108,6 +112,7 @@ def read_fp8(given: object) -> Fp8 | None:
             raise unsupported(_PLACE, "symmetric", False)
     refuse_unread(_PLACE, given, {*_Settings.__struct_fields__, *_UNUSED}, **_IMPLIED)
     blocks = set(filter(None, [settings.weight_block_size, *(scheme.block for scheme in schemes)]))
+    blocks |= {(side, side)} if side else set()
     if len(blocks) > 1:
         raise BadInput(f"the checkpoint's {_PLACE} has several sizes of block, which is not supported")
     return Fp8(blocks.pop() if blocks else (128, 128))

@@ -31,6 +31,7 @@ from shoal.model.format import (
 from shoal.model.importing.calibration import Calibration
 from shoal.model.importing.chat import read_chat, read_tokenizer
 from shoal.model.importing.checkpoint import Checkpoint
+from shoal.model.importing.config import Config
 from shoal.model.importing.convert_experts import convert_slice, output_scales
 from shoal.model.importing.convert_trunk import LayerConverter, convert_ends
 from shoal.model.importing.generation import read_generation
@@ -79,7 +80,7 @@ def import_model(
         try:
             # Each thread has its own products, so BLAS needs no more.
             with ThreadPoolExecutor(usable_cores()) as pool, threadpool_limits(1, "blas"):
-                progress.resume(writer, pool)
+                progress.resume(writer, pool, lambda ends: not rope_error(ends, checkpoint.config))
                 _check_disk(checkpoint, out, len(progress.parts), keeps_slices=not upload)
                 _Conversion(checkpoint, writer, pool, per_slice).run(progress, tokenizer)
         except (OSError, SliceStoreAway) as error:
@@ -109,6 +110,11 @@ def import_model(
         )
         progress.finish()
     return model
+
+
+def rope_error(ends: Path, config: Config) -> float:
+    """An earlier release may have read another theta from the same checkpoint, or rounded otherwise."""
+    return float(np.abs(load_ends(ends, config.architecture).rope - config.rope()).max())
 
 
 def _check_vacant(out: Path) -> None:

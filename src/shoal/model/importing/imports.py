@@ -5,13 +5,16 @@ import itertools
 import shutil
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from shoal.model.format import MANIFEST_NAME, Model, is_writers_file
-from shoal.model.importing.importer import import_model
-from shoal.model.importing.source import folder_stamp
+from shoal.model.importing.config import read_config
+from shoal.model.importing.importer import import_model, rope_error
+from shoal.model.importing.source import folder_stamp, read_json
 from shoal.model.picks import PICKS_NAME
 
 _STAMP_NAME = "source.stamp"
+_ROUNDING = 1e-5
 
 
 def find_or_import(source: str, imports: Path, say: Callable[[str], None]) -> Path:
@@ -24,9 +27,11 @@ def find_or_import(source: str, imports: Path, say: Callable[[str], None]) -> Pa
     name = source.strip("/.").replace("/", "--") or Path(source).resolve().name
     stamp = folder_stamp(Path(source)) if Path(source).is_dir() else ""
     places = (imports / (f"{name}.import-{number}" if number else name) for number in itertools.count())
-    out = next(place for place in places if _is_current(place, stamp) or _may_replace(place))
-    if _is_current(out, stamp):
-        return out
+    for out in places:
+        if _is_current(out, stamp) and not (stamp and _has_wrong_theta(out, Path(source))):
+            return out
+        if _may_replace(out):
+            break
     date = None
     if (out / MANIFEST_NAME).exists():
         # With the same date, a checkpoint that was only copied or touched gives the same version.
@@ -46,6 +51,15 @@ def find_or_import(source: str, imports: Path, say: Callable[[str], None]) -> Pa
 def _is_current(place: Path, stamp: str) -> bool:
     found = (place / _STAMP_NAME).read_text() if (place / _STAMP_NAME).exists() else ""
     return (place / MANIFEST_NAME).exists() and stamp == found
+
+
+def _has_wrong_theta(place: Path, source: Path) -> bool:
+    """Releases up to 0.3.0 passed over `rope_parameters` if there was a `rope_scaling`."""
+    settings = read_json(source / "config.json", dict[str, Any])
+    if not (settings.get("rope_parameters") and settings.get("rope_scaling")):
+        return False
+    ends = Model((place / MANIFEST_NAME).read_bytes(), place).manifest.ends
+    return rope_error(place / "files" / ends.hash, read_config(settings)) > _ROUNDING
 
 
 def _may_replace(place: Path) -> bool:

@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import re
 import shutil
+from collections.abc import Callable
 from concurrent.futures import Executor
 from pathlib import Path
 
@@ -41,8 +42,11 @@ class Progress:
         self._folder = out / PROGRESS_FOLDER / hashlib.sha256(recipe.encode()).hexdigest()[:16]
         self.parts: list[ImportedPart] = []
 
-    def resume(self, writer: FolderWriter, pool: Executor) -> None:
-        """Takes the parts up to the first that is not whole."""
+    def resume(self, writer: FolderWriter, pool: Executor, are_ends_right: Callable[[Path], bool]) -> None:
+        """Takes the parts up to the first that is not whole.
+
+        The later ones keep their files, since a store that refuses a key only seems to lack its slices.
+        """
         files, begun = self._out / "files", self._folder.parent.glob("*")
         is_resumed = any(_OWN_FOLDER.fullmatch(path.name) for path in begun)
         self._folder.mkdir(parents=True, exist_ok=True)
@@ -50,8 +54,15 @@ class Progress:
             uploaded = {info.hash for info in part.slices if self._uploader and self._uploader.has(info)}
             if not all(pool.map(_is_whole, map(writer.path, set(part.hashes()) - uploaded))):
                 break
+            if not self.parts and not are_ends_right(writer.path(part.trunk.hash)):
+                break
             self._keep(part)
+        if not self.parts:  # Each layer was calibrated with the ends.
+            for record in self._folder.iterdir():
+                record.unlink()
         kept = {file_hash for part in self.parts for file_hash in part.hashes()}
+        later = filter(None, map(self._read, range(len(self.parts), len(list(self._folder.iterdir())))))
+        kept.update(each for part in later for each in part.hashes() if _is_whole(writer.path(each)))
         for path in files.iterdir() if is_resumed else ():
             if is_writers_file(path) and path.name not in kept:
                 path.unlink()

@@ -8,6 +8,7 @@ EMBEDDING = "model.embed_tokens.weight"
 HEAD = "lm_head.weight"
 LAST_NORM = "model.norm.weight"
 CHOICE_BIAS = "mlp.gate.e_score_correction_bias"
+NEWER_ROUTER = "router.weight"  # Granite's, as `transformers` 5 holds it.
 # A multi-token module has these beside a layer's own.
 TOKEN_NORM, STATE_NORM, JOINT = "enorm.weight", "hnorm.weight", "eh_proj.weight"
 HEAD_NORM = "shared_head.norm.weight"
@@ -23,8 +24,9 @@ class Stacks(NamedTuple):
     down: str
 
 
-GRANITE_STACKS = Stacks("block_sparse_moe.input_linear.weight", "block_sparse_moe.output_linear.weight")
-FUSED_STACKS = Stacks("mlp.experts.gate_up_proj", "mlp.experts.down_proj")
+def possible_stacks(config: Config) -> list[Stacks]:
+    names = ("input_linear.weight", "output_linear.weight"), ("experts.gate_up_proj", "experts.down_proj")
+    return [Stacks(*(f"{config.moe_name}.{name}" for name in pair)) for pair in names]
 
 
 def in_layer(index: int, name: str = "") -> str:
@@ -32,7 +34,11 @@ def in_layer(index: int, name: str = "") -> str:
 
 
 def router_name(config: Config) -> str:
-    return "block_sparse_moe.router.layer.weight" if config.granite_names else "mlp.gate.weight"
+    return f"{config.moe_name}.{config.router_name}"
+
+
+def expert_name(config: Config, expert: int) -> str:
+    return f"{config.moe_name}.experts.{expert}"
 
 
 def swiglu_name(config: Config, index: int) -> str:
@@ -115,5 +121,5 @@ def _experts(config: Config, stacks: Stacks | None) -> Sizes:
     if stacks:
         return sizes | {stacks.gate_up: [experts, 2 * width, hidden], stacks.down: [experts, hidden, width]}
     for expert in range(experts):
-        sizes |= _swiglu(f"mlp.experts.{expert}", hidden, width)
+        sizes |= _swiglu(expert_name(config, expert), hidden, width)
     return sizes

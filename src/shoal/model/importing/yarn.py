@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.model.format import Size
+from shoal.model.trunk.rope import log
 
 
 class Yarn(msgspec.Struct, frozen=True):
@@ -40,7 +41,7 @@ class Yarn(msgspec.Struct, frozen=True):
         pairs = len(frequencies)
 
         def pair_that_turns(times: float) -> float:
-            return pairs * math.log(self.original_max_position_embeddings / (times * math.tau), theta)
+            return pairs * (log(self.original_max_position_embeddings / (times * math.tau)) / log(theta))
 
         fast, slow = pair_that_turns(self.beta_fast or 32), pair_that_turns(self.beta_slow or 1)
         if self.truncate:
@@ -51,4 +52,4 @@ class Yarn(msgspec.Struct, frozen=True):
         return blended
 
     def _gain(self, weight: float) -> float:
-        return 1 + 0.1 * weight * math.log(self.factor)
+        return 1 + 0.1 * weight * log(self.factor)
