@@ -12,19 +12,15 @@ from shoal.cluster.library import Library
 from shoal.config import secrets
 from shoal.config.secrets import Secrets
 from shoal.errors import BadInput
-from shoal.front.jobs.storage import HEADS
-from shoal.store import election, endings
+from shoal.store import election
 from shoal.store.replicas import gate, repairs
 from shoal.store.replicas.gate_http import Gates
 from shoal.store.replicas.replica_set import MongoAdmin, ReplicaSet
 from tests.front.conftest import *  # noqa: F403
-from tests.front.jobs.clients import sdk
-from tests.front.jobs.test_background import job
 from tests.store.fakes import MemoryStore
 from tests.store.members import Members
 from tests.store.test_gate import log, running, stopped
 from tests.store.test_mark import used_store
-from tests.store.test_restores import restored_copy
 
 # As two rotations by 0.2.1 leave them.
 STOLEN, LATEST = (Secrets("s" * 32, "s" * 32, admin * 32) for admin in "ab")
@@ -32,18 +28,6 @@ STOLEN, LATEST = (Secrets("s" * 32, "s" * 32, admin * 32) for admin in "ab")
 
 def known_bug(reason, raises=AssertionError):
     return pytest.mark.xfail(strict=True, reason=reason, raises=raises)
-
-
-@known_bug("no folder notes a cancel")
-async def test_a_cancelled_job_stays_cancelled_after_a_restore(rig, tmp_path):
-    rig.script(automatic=False)
-    async with sdk(rig.urls[0]) as client:
-        accepted = await client.responses.create(**job())
-        restored = await restored_copy(rig.store, tmp_path)
-        backed_up = await restored.scan(HEADS)
-        await client.responses.cancel(accepted.id)
-    await endings.repeat(rig.folder, restored)
-    assert await restored.scan(HEADS) != backed_up
 
 
 @known_bug("of two keys from rotations by 0.2.1, the first to be seen wins")

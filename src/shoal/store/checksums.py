@@ -25,6 +25,7 @@ CREATE TRIGGER IF NOT EXISTS deleted AFTER DELETE ON records
 class Damaged(sqlite3.DatabaseError):
     def __init__(self, key: str) -> None:
         super().__init__(f"the record {key!r} is not what was written")
+        self.key = key
 
 
 def write(db: sqlite3.Connection, key: str, record: Record) -> None:

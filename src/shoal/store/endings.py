@@ -42,7 +42,26 @@ class Taken(msgspec.Struct, frozen=True, tag=True):
         await store.put_if_absent(self.key, self.value)
 
 
-async def note(folder: Path, ending: Deleted | Taken, until_s: int = FOR_GOOD) -> None:
+class Marked(msgspec.Struct, frozen=True, tag=True):
+    """A word for the `marks` of a record that is otherwise sealed. Its readers know what to make of it."""
+
+    key: str
+    holding: bytes  # As in `Deleted`.
+    mark: str
+
+    async def repeat(self, store: Store) -> None:
+        while (record := await store.get(self.key)) and self.holding in record.value:
+            fields = msgspec.msgpack.decode(record.value)
+            if self.mark in (marks := fields.setdefault("marks", [])):
+                return
+            marks.append(self.mark)
+            await store.cas(self.key, record.revision, msgspec.msgpack.encode(fields))
+
+
+Ending = Deleted | Taken | Marked
+
+
+async def note(folder: Path, ending: Ending, until_s: int = FOR_GOOD) -> None:
     value = msgspec.msgpack.encode(ending)
     path = folder / FOLDER / f"{until_s:012d}-{hashlib.sha256(value).hexdigest()[:32]}"
     try:
@@ -68,9 +87,9 @@ def forget_spent(folder: Path) -> None:
                 path.unlink()
 
 
-def _read(folder: Path) -> list[Deleted | Taken]:
+def _read(folder: Path) -> list[Ending]:
     noted = []
     for path in (folder / FOLDER).glob("*"):
         with contextlib.suppress(OSError, msgspec.DecodeError):
-            noted.append(msgspec.msgpack.decode(summed.checked(path.read_bytes()), type=Deleted | Taken))
+            noted.append(msgspec.msgpack.decode(summed.checked(path.read_bytes()), type=Ending))
     return noted

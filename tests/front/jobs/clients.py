@@ -28,6 +28,10 @@ async def once(fetch, id, holds, patience_s=PATIENCE_S):
             await asyncio.sleep(0.05)
 
 
+async def ended(client, id):
+    return await once(client.responses.retrieve, id, lambda found: found.error or found.usage)
+
+
 async def take(stream, count=None):
     taken = []
     while len(taken) != count and (event := await anext(stream, None)):

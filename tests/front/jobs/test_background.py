@@ -7,14 +7,17 @@ import time
 
 import openai
 import pytest
-from msgspec.structs import replace
 from openai.types.responses import Response, ResponseStreamEvent
 from pydantic import TypeAdapter
 
+from shoal.client import EARLY_HEADER
 from shoal.front.jobs import responses, runner
 from shoal.front.jobs.objects import BROKEN_OFF_NUMBER
+from shoal.front.jobs.records import ResponseJob
 from shoal.front.jobs.responses import KEPT_S
-from shoal.front.jobs.storage import TICKETS, Storage
+from shoal.front.jobs.storage import HEADS, TICKETS, Storage
+from shoal.front.requests.events import EventStream
+from shoal.front.requests.exchange import Exchange
 from shoal.store.base import StoreAway
 from tests.front.jobs.clients import job, once, sweep_after, take
 from tests.front.scripted import until
@@ -84,7 +87,9 @@ async def test_a_delete_stops_the_chat_and_leaves_nothing_to_read(rig, here, the
     await until(lambda: engine.stopped)
     with pytest.raises(openai.NotFoundError):
         await here.responses.retrieve(id)
-    assert not any(record.value for record in (await stored(rig)).values())
+    (key,) = (key for key, record in (await stored(rig)).items() if record.value)
+    left = await rig.fronts[0]._jobs.storage.last(ResponseJob, key.removeprefix(HEADS))
+    assert left.final == b"{}" and not (left.body or left.queued or left.content or left.request_id)
 
 
 async def test_a_job_fails_by_its_deadline_and_says_what_it_waited_for(rig, here, there):
@@ -248,10 +253,9 @@ async def test_another_coordinators_page_may_call_every_route(rig):
 async def test_a_job_that_is_cancelled_as_it_starts_frees_its_room(rig, here, monkeypatch):
     noting, deleted, delete_ticket = asyncio.Event(), asyncio.Event(), Storage.delete_ticket
 
-    async def note_start_slowly(_, ticket):
+    async def advance_slowly(_, ticket):
         noting.set()
         await deleted.wait()
-        return replace(ticket, has_started=True)
 
     async def delete_once(storage, name):
         if deleted.is_set():
@@ -259,7 +263,7 @@ async def test_a_job_that_is_cancelled_as_it_starts_frees_its_room(rig, here, mo
         await delete_ticket(storage, name)
         deleted.set()
 
-    monkeypatch.setattr(Storage, "note_start", note_start_slowly)
+    monkeypatch.setattr(Storage, "advance", advance_slowly)
     monkeypatch.setattr(Storage, "delete_ticket", delete_once)
     monkeypatch.setitem(runner.MAX_JOBS, "response", 10)
     rig.script(automatic=False)
@@ -267,3 +271,29 @@ async def test_a_job_that_is_cancelled_as_it_starts_frees_its_room(rig, here, mo
     await until(noting.is_set)
     await here.responses.cancel(large.id)
     assert (await here.responses.create(**job())).background
+
+
+async def test_a_job_that_has_started_is_queued_at_no_front(rig, here, there, monkeypatch):
+    first, second = (front._jobs.runner for front in rig.fronts)
+    await until(lambda: first.roster._is_fit)
+    rig.script(room=0, automatic=False)
+    await rig.until_metric("room", 0)
+    id = (await here.responses.create(**job())).id
+    assert (await there.responses.retrieve(id)).status == "queued"
+    for call in "hear", "begin_scan", "is_mine":
+        monkeypatch.setattr(second.roster, call, lambda *_: False)
+    rig.script(room=10)
+    await once(here.responses.retrieve, id, "in_progress")
+    assert (await there.responses.retrieve(id)).status == "in_progress"
+
+
+async def test_a_stream_that_opened_in_line_becomes_the_jobs(here, monkeypatch):
+    wait = Exchange.wait_in_line
+
+    async def wait_long(exchange, *more):
+        await exchange.open(EventStream, {EARLY_HEADER: "1"})
+        await wait(exchange, *more)
+
+    monkeypatch.setattr(Exchange, "wait_in_line", wait_long)
+    events = await take(await here.responses.create(**job(), stream=True, extra_headers={EARLY_HEADER: "1"}))
+    assert events == await take(await here.responses.retrieve(events[0]["response"]["id"], stream=True))

@@ -5,6 +5,8 @@ import gzip
 import itertools
 import json
 import random
+import re
+from pathlib import Path
 
 import aiohttp
 import openai
@@ -13,6 +15,7 @@ from openai.types import Batch, FileObject
 
 from shoal.front.accounts.keys import Account
 from shoal.front.jobs import batch_runs, files, lines, storage
+from shoal.front.jobs.lines import MAX_FILE_BYTES
 from shoal.front.jobs.roster import Roster
 from tests.front.engines.test_long_prompts import report
 from tests.front.jobs.clients import jsonl, line, once, results, submit, sweep_after
@@ -266,3 +269,22 @@ async def test_lines_avoid_an_engine_that_is_crowded_with_batch_work_and_chats_d
     for number in range(len(many)):
         await rig.ask(chat(f"the sky {number}"))
     assert crowded in [(await rig.next_stream()).engine for _ in many]
+
+
+@pytest.mark.filterwarnings("ignore::aiohttp.BadContentDispositionHeader")
+@pytest.mark.parametrize("name", ["lr=1;seed=2;n=3.jsonl", ";;", "a; name=b; é.jsonl", "a\\b;c;d"])
+async def test_a_files_name_may_have_semicolons(here, name):
+    assert (await here.files.create(file=(name, jsonl([line("a")])), purpose="batch")).filename == name
+
+
+def test_the_manuals_proxy_takes_the_largest_file():
+    manual = (Path(__file__).parents[3] / "docs/deployment.md").read_text()
+    assert int(re.search(r"client_max_body_size (\d+)m;", manual)[1]) << 20 > MAX_FILE_BYTES
+
+
+async def test_openais_client_reads_each_result_as_one_line(here):
+    id = "a\x85b\u2028c\u2029d"
+    batch = await once(here.batches.retrieve, (await submit(here, jsonl([line(id)] * 2))).id, "completed")
+    for file in batch.output_file_id, batch.error_file_id:
+        lines = (await here.files.content(file)).iter_lines()
+        assert [json.loads(each)["custom_id"] for each in lines] == [id]

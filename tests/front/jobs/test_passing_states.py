@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import time
+from types import SimpleNamespace
 
 import openai
 import pytest
@@ -12,12 +13,14 @@ from shoal.front.accounts.keys import Accounts
 from shoal.front.engines import contexts
 from shoal.front.errors import ApiError
 from shoal.front.ids import answers, records
+from shoal.front.jobs import clock as clocks
 from shoal.front.jobs import runner
+from shoal.front.jobs.clock import Clock
 from shoal.front.jobs.roster import Roster
 from shoal.front.jobs.storage import HEADS, Storage
 from shoal.store.base import StoreAway
 from tests.front.engines.test_long_prompts import report
-from tests.front.jobs.clients import job, jsonl, line, once, results, submit
+from tests.front.jobs.clients import ended, job, jsonl, line, once, results, submit
 from tests.front.scripted import chat, until
 
 NINE_DAYS_S = 9 * 86_400
@@ -224,3 +227,79 @@ async def test_any_front_ends_a_batch_that_is_past_its_deadline(rig, here, there
 async def test_a_deadline_that_is_too_short_for_the_file_is_refused(here):
     with pytest.raises(openai.BadRequestError, match="at least 41 s"):
         await submit(here, b"{}\n" * 50_000, extra_headers={"X-Deadline-Seconds": "4"})
+
+
+async def test_a_job_whose_ticket_was_seen_before_its_head_does_not_wait(rig, here, monkeypatch):
+    monkeypatch.setattr(runner, "RETRY_S", 3600)
+    own, create, read = rig.fronts[0]._jobs.runner, Storage.create, Storage.read
+    await until(lambda: own.roster._is_fit)
+    missed = asyncio.Event()
+
+    async def create_late(storage, head, ticket, *more):
+        await storage.put_ticket(ticket)
+        own.roster.doubt()
+        await missed.wait()
+        return await create(storage, head, ticket, *more)
+
+    async def miss(*arguments):
+        head = await read(*arguments)
+        missed.set()
+        return head
+
+    monkeypatch.setattr(Storage, "create", create_late)
+    monkeypatch.setattr(Storage, "read", miss)
+    assert not (await ended(here, (await here.responses.create(**job())).id)).error
+
+
+async def test_a_lone_coordinators_clock_ends_and_hides_no_job(rig, here, there, monkeypatch):
+    rig.script(automatic=False)
+    id, batch = (await here.responses.create(**job())).id, await submit(here, jsonl([line("a")]))
+    for front in rig.fronts:  # They are now as two processes of one coordinator.
+        monkeypatch.setattr(front._jobs.clock, "hear", lambda *_: None)
+        front._jobs.clock._others.clear()
+    set_clocks(rig, monkeypatch, NINE_DAYS_S)
+    assert not (await there.responses.retrieve(id)).error
+    assert (await there.batches.retrieve(batch.id)).status == "in_progress"
+
+
+def test_old_news_sets_no_clock_back_but_a_clock_that_was_set_back_does(monkeypatch):
+    clock = Clock("a/front-0")
+
+    def hear(at_s, *readings_s):
+        monkeypatch.setattr(clocks, "time", SimpleNamespace(time=lambda: at_s, monotonic=lambda: at_s))
+        for its_s in readings_s:
+            clock.hear("b/front-0", its_s)
+            clock.hear("c/front-0", its_s)
+        return clock.now()
+
+    assert [hear(100, 100), hear(160, *range(101, 130)), hear(161, 161)] == [100, 160, 161]
+    assert [hear(at_s, at_s - 50) for at_s in (162, 164, 165)] == [162, 164, 115]
+
+
+async def test_a_batch_that_finished_in_time_keeps_its_lines_past_its_deadline(rig, here, there, monkeypatch):
+    owner, other = (front._jobs for front in rig.fronts)
+    await until(lambda: any(peer.is_fit for peer in other.runner.roster._peers.values()))
+    is_saving, may_save = asyncio.Event(), asyncio.Event()
+
+    async def put_late(*arguments):
+        is_saving.set()
+        await may_save.wait()
+        return await Storage.put_parts(owner.storage, *arguments)
+
+    file = await here.files.create(file=("a", jsonl([line("a"), line("b")])), purpose="batch")
+    monkeypatch.setattr(owner.storage, "put_parts", put_late)
+    batch = await here.batches.create(**order(file), extra_headers={"X-Deadline-Seconds": "600"})
+    await is_saving.wait()
+    serial = owner.runner.roster._serial
+    await until(lambda: any(peer.serial > serial for peer in other.runner.roster._peers.values()))
+    set_clocks(rig, monkeypatch, 700)
+    await until(lambda: other.clock.earliest() > batch.expires_at + 1)
+    with contextlib.suppress(openai.InternalServerError):
+        await there.batches.retrieve(batch.id)
+    may_save.set()
+    done = await once(
+        there.with_options(max_retries=5).batches.retrieve,
+        batch.id,
+        lambda found: found.status != "in_progress",
+    )
+    assert (done.status, done.request_counts.completed) == ("completed", 2)

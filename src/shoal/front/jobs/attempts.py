@@ -8,6 +8,7 @@ from typing import TypeVar
 
 from shoal.front.errors import ApiError
 from shoal.front.http import as_api_error
+from shoal.front.jobs.storage import Unreadable
 from shoal.front.requests.trace import Trace
 from shoal.model.text.transcript import Transcript
 
@@ -43,8 +44,10 @@ class Progress:
         self.started = asyncio.Event()  # An engine has let some attempt in.
         self.transcript: Transcript | None = None  # A later attempt's may be shorter, but never differs.
         self.note: Callable[[], str] = str  # What its present attempt waits for, if anything.
-        self.version = ""  # Once its id is bound.
+        self.bound = asyncio.Event()  # An engine has taken some attempt, so its id is bound
+        self.version = ""  # to this one.
         self.due_s: float | None = None  # By the monotonic clock, in the process that accepted it.
+        self.reruns = 0  # Of the run that `transcript` is from.
         self.refusal = ""  # The last, until an engine takes it.
         self.listeners: set[asyncio.Event] = set()
         self.trace = Trace(TURN, time.monotonic())
@@ -70,8 +73,8 @@ class _Slot:
 class Turns:
     """Accounts take turns at a few slots. So a full fleet is asked by a few jobs, however many wait."""
 
-    def __init__(self) -> None:
-        self._slots = asyncio.Semaphore(STARTING)
+    def __init__(self, fleet_has_room: Callable[[], bool]) -> None:
+        self._slots, self._fleet_has_room = asyncio.Semaphore(STARTING), fleet_has_room
         self._own_slots = weakref.WeakValueDictionary[str, asyncio.Semaphore]()
 
     async def insist(
@@ -96,6 +99,8 @@ class Turns:
                 await common.hold()
                 try:
                     return await attempt()
+                except Unreadable:  # It must not keep its account's turn and chat meanwhile.
+                    raise
                 except Exception as failure:
                     error = as_api_error(failure)
                 progress.trace.wait_for(TURN)
@@ -104,7 +109,10 @@ class Turns:
                 if error.code in FINAL_CODES or other_errors >= MAX_OTHER_ERRORS:
                     return error
                 await asyncio.sleep(FIRST_PAUSE_S)
-                if error.code != "overloaded":  # The next in line may fare better.
+                # It keeps its place only against those that would get the same refusal.
+                if error.code != "rate_limit_exceeded" and self._fleet_has_room():
+                    free_both()
+                elif error.code != "overloaded":
                     common.free()
                 await asyncio.sleep(pause_s - FIRST_PAUSE_S)
                 pause_s = min(2 * pause_s, MAX_PAUSE_S)

@@ -10,7 +10,7 @@ from functools import partial
 from shoal.api.response import format_of
 from shoal.front.errors import ApiError
 from shoal.front.jobs import objects
-from shoal.front.jobs.attempts import STOPPED, Progress, Turns, outcome_name
+from shoal.front.jobs.attempts import STOPPED, Progress, outcome_name
 from shoal.front.jobs.files import Room
 from shoal.front.jobs.lines import Entries, Entry, Line, Splitter
 from shoal.front.jobs.records import BatchJob, File, Ticket
@@ -23,6 +23,7 @@ MAX_RUNNING_LINES = 256  # Of one account, if its limit on chats is no lower.
 # Results are stored this often, and ever less often: each write lists all of the batch's parts.
 SAVE_S, SAVE_S_PER_PART = 2.0, 0.1
 LOOK_S = 30.0  # In case the news of its cancelling was lost.
+OTHERS_POLL_S = 0.05
 TURN_S = 0.005  # Of the loop.
 KINDS: dict[str, Kind] = {
     "/v1/chat/completions": "chat",
@@ -46,7 +47,7 @@ async def _read_lines(storage: Storage, file: File) -> AsyncIterator[Line]:
 class BatchRuns:
     def __init__(self, storage: Storage, runner: Runner, requester: Requester, room: Room) -> None:
         self.runner = runner
-        self.storage, self.requester, self.room, self.turns = storage, requester, room, Turns()
+        self.storage, self.requester, self.room, self.turns = storage, requester, room, requester.turns()
         self._slots = weakref.WeakValueDictionary[tuple[str, int], asyncio.Semaphore]()
 
     async def work(self, job: Ticket | BatchJob, progress: Progress) -> BatchJob | None:
@@ -74,13 +75,19 @@ class _Run:
         self._runs, self._storage, self._batch = runs, runs.storage, batch
         self._unsaved: dict[str, dict[int, bytes]] = {"output": {}, "error": {}}  # By the line's index.
         self._unsaved_bytes = 0
+        self._finishing = contextlib.ExitStack()  # While it has answers that the store lacks.
 
     async def to_its_end(self) -> BatchJob:
-        stop = await self._compute()
-        await self._save()
+        with self._finishing:
+            stop = await self._compute()
+            await self._save()
         if stop:
+            while self._runs.runner.roster.is_finished(self._batch.name):
+                await asyncio.sleep(OTHERS_POLL_S)
+            if stop is _EXPIRED:
+                await self._change(BatchJob.overdue)
             await self._give_up_rest(stop)
-        await self._change(lambda batch: batch.ended(stop is _EXPIRED, self._runs.runner.clock.now()))
+        await self._change(lambda batch: batch.ended(self._runs.runner.clock.now()))
         return self._batch
 
     async def _compute(self) -> ApiError | None:
@@ -157,6 +164,8 @@ class _Run:
             file, status, body = "error", outcome.status, outcome.body()
         else:
             file, status, body = "output", 200, format_of(outcome.heading).whole(outcome.answers)
+        self._finishing.close()
+        self._finishing.enter_context(self._runs.runner.roster.finishing(batch.name))
         self._add(file, index, objects.answered_line(id, entry.custom_id, status, body, trace.waits_ms()))
         trace.write("batch_line", outcome_name(outcome))
 
@@ -197,6 +206,8 @@ class _Run:
                 await self._change(add)
             for index in ready:
                 del unsaved[index]
+        if not any(self._unsaved.values()):
+            self._finishing.close()
 
     async def _change(self, change: Callable[[BatchJob], BatchJob]) -> None:
         batch = await persistently(lambda: self._storage.change(BatchJob, self._batch.name, change))

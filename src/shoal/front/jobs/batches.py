@@ -20,7 +20,7 @@ from shoal.front.jobs import objects
 from shoal.front.jobs.attempts import Progress
 from shoal.front.jobs.batch_runs import BatchRuns
 from shoal.front.jobs.files import LEAST_BYTES, Expiry, Files
-from shoal.front.jobs.records import BatchJob, File, Name, key_of, keys_of, new_id
+from shoal.front.jobs.records import CANCELLED, BatchJob, File, Name, key_of, keys_of, new_id
 from shoal.front.jobs.runner import MAX_JOBS
 from shoal.front.jobs.storage import even_if_cancelled, not_found
 from shoal.front.requests.exchange import deadline_of, id_of
@@ -76,6 +76,7 @@ class Batches:
             id = new_id("batch_", now_s)
             if request_id:
                 id = _id(await admission.reserve_for_batch(account.name, request_id, content, now_s), content)
+            runs_s = deadline_s - min(CLOSING_SHARE * deadline_s, MAX_CLOSING_S)
             own = BatchJob(
                 id=id,
                 name=Name.new(key_of("batch", account.name, id), now_s + lasts_s),
@@ -85,7 +86,8 @@ class Batches:
                 input=file,
                 metadata=order.metadata,
                 deadline_at_s=now_s + deadline_s,
-                ends_s=now_s + deadline_s - min(CLOSING_SHARE * deadline_s, MAX_CLOSING_S),
+                ends_s=now_s + runs_s,
+                due=self._runner.clock.uptime_in(runs_s),
             )
             batch = await self._runner.accept("batch", own)
             is_new = batch.name == own.name
@@ -110,6 +112,8 @@ class Batches:
             raise not_found("batch")
         if ticket := self._runner.roster.tickets.get(name):
             self._runner.change(name, ticket)  # Its front then looks at it.
+        if batch.cancelling_s:
+            await self._storage.mark_for_good(name, CANCELLED)
         return json_response(objects.batch_object(batch))
 
     async def _find(self, request: web.Request, account: Account) -> BatchJob:
@@ -144,8 +148,8 @@ class Batches:
         """So nobody sees a batch open after its deadline, whatever has become of its front."""
         if batch.ended_s:
             return batch
-        await self._runner.recall("batch", batch)
-        if await self._runner.left_s(batch) > batch.ends_s - batch.deadline_at_s:
+        batch = await self._runner.recall("batch", batch) or batch
+        if batch.ended_s or await self._runner.left_s(batch) > batch.ends_s - batch.deadline_at_s:
             return batch
         close = partial(self._runs.work, batch, Progress())
         return await patiently(lambda: self._closing.get(close, batch.name)) or batch

@@ -2,24 +2,26 @@
 
 import asyncio
 import contextlib
+import math
+import re
+import time
 from collections import Counter
 from functools import partial
 from typing import Annotated, Literal
 
 import msgspec
-from aiohttp import BodyPartReader, web
-from msgspec.structs import replace
+from aiohttp import BodyPartReader, content_disposition_filename, parse_content_disposition, web
 
 from shoal.client import MAX_DEADLINE_S
 from shoal.front.accounts.keys import Account
 from shoal.front.accounts.shares import party_of
-from shoal.front.cache import Cache
 from shoal.front.errors import ApiError
 from shoal.front.http import BODY_TIMEOUT_S, confirm, json_response
+from shoal.front.ids.records import patiently
 from shoal.front.jobs import objects
 from shoal.front.jobs.clock import Clock
 from shoal.front.jobs.lines import MAX_FILE_BYTES, Splitter, check_format
-from shoal.front.jobs.records import BatchJob, Content, File, Name, key_of, keys_of, new_id
+from shoal.front.jobs.records import BatchJob, Claim, Content, File, Name, key_of, keys_of, new_id
 from shoal.front.jobs.storage import PART_BYTES, Storage, even_if_cancelled, not_found
 from shoal.ingress.fair_queue import has_room
 from shoal.model.text.fields import RequestError, convert
@@ -29,6 +31,8 @@ KEPT_S = 7 * 86_400
 MAX_STORED_BYTES = 2 << 30  # Of all files. An account may hold as much as it leaves free.
 LEAST_BYTES = 128 << 10  # That a file or a batch counts for, which bounds their number.
 USE_KEPT_S = 5.0
+CLAIM_S, CLAIM_STEP_BYTES = 120.0, 8 << 20
+YIELD_S, YIELD_POLL_S = 3.0, 0.1  # For the uploads that are to give way.
 MAX_UPLOADS = 64  # At once, shared in the same way.
 MAX_UPLOAD_S = 6 * 3600
 FIELD_BYTES, MAX_FIELDS = 8192, 8
@@ -43,44 +47,83 @@ def _too_large() -> ApiError:
     return ApiError(413, "too_large", f"A file may have {MAX_FILE_BYTES >> 20} MiB.", param="file")
 
 
+def _full() -> ApiError:
+    return ApiError(413, "storage_full", "The account's files take all their room. Delete some.")
+
+
 class Room:
-    """Fronts count apart, so together they may take a little more."""
+    """An upload stores its claim and then counts, so of two at any fronts at least one sees the other."""
 
     def __init__(self, storage: Storage) -> None:
-        self._storage = storage
-        self._uses: Cache[Counter[str]] = Cache(USE_KEPT_S)
-        self._counted = Counter[str]()  # The last of those, with what this front has stored since.
-        self._coming: dict[object, tuple[str, int]] = {}  # Stored bytes that no head lists yet, by holder.
+        self._storage, self._counting, self._counted_s = storage, asyncio.Lock(), -math.inf
+        # Each by its head's key:
+        self._stored: dict[str, Claim] = {}
+        self._claimed: dict[str, Claim] = {}
+        self._own: dict[str, Claim] = {}  # Ahead of what the store has of them.
 
-    async def check(self, account: str, size_bytes: int, holder: object = None) -> None:
-        """Raises unless so many bytes fit. They count for a `holder` until it is released."""
-        if await self._fits(account, size_bytes, holder):
-            return
-        self._uses.clear()  # Some may have been deleted since, at any front.
-        if not await self._fits(account, size_bytes, holder):
-            raise ApiError(413, "storage_full", "The account's files take all their room. Delete some.")
+    async def check(self, account: str, size_bytes: int) -> None:
+        """Raises unless so many bytes fit beside what is stored. Uploads that may yet fail don't count."""
+        wanted = self._claim(account, size_bytes)
+        for age_s in USE_KEPT_S, 0.0:  # Some may have been deleted since, at any front.
+            await self._count(age_s)
+            if self._fits("", wanted, {}):
+                return
+        raise _full()
 
-    async def _fits(self, account: str, size_bytes: int, holder: object) -> bool:
-        party, uses = party_of(account) or account, (await self._uses.get(self._count)).copy()
-        coming = self._coming | {holder: (party, size_bytes)}
-        for owner, its_bytes in coming.values():
-            uses[owner] += its_bytes
-        if (fits := has_room(uses[party], uses.total(), MAX_STORED_BYTES)) and holder:
-            self._coming = coming
-        return fits
+    async def hold(self, key: str, account: str, size_bytes: int, is_whole: bool) -> None:
+        """Raises unless an upload may have so many bytes. They count until it is released."""
+        before = self._own.get(key)
+        own = self._own[key] = self._claim(account, size_bytes)
+        if is_whole or (before and before.size_bytes // CLAIM_STEP_BYTES < size_bytes // CLAIM_STEP_BYTES):
+            await self._storage.put_claim(key, own)
+        await self._count(0.0 if is_whole else USE_KEPT_S)
+        last_s = time.monotonic() + YIELD_S
+        while not self._fits(key, own, self._claimed | self._own):
+            await asyncio.sleep(YIELD_POLL_S)
+            await self._count(0.0)
+            is_late = time.monotonic() > last_s  # Until then, those with a higher key are to give way.
+            claims = {its: each for its, each in (self._claimed | self._own).items() if is_late or its < key}
+            if not self._fits(key, own, claims):
+                await self.release(key, is_stored=False)
+                raise _full()
 
-    def release(self, holder: object, is_stored: bool) -> None:
-        party, size_bytes = self._coming.pop(holder, ("", 0))
-        if is_stored:
-            self._counted[party] += size_bytes
+    async def release(self, key: str, is_stored: bool) -> None:
+        if own := self._own.pop(key, None):
+            if is_stored:
+                self._stored[key] = own
+            await self._storage.delete_claim(key)
 
-    async def _count(self) -> Counter[str]:
-        uses = Counter[str]()
-        for keys in "file/", "batch/":
-            async for envelope in self._storage.envelopes(keys):
-                uses[envelope.party] += LEAST_BYTES + envelope.size_bytes
-        self._counted = uses
-        return uses
+    def _claim(self, account: str, size_bytes: int) -> Claim:
+        return Claim(party_of(account) or account, size_bytes, self._storage.now() + CLAIM_S)
+
+    def _fits(self, key: str, own: Claim, claims: dict[str, Claim]) -> bool:
+        every = (claims | self._stored | {key: own}).values()
+        own_bytes = sum(each.size_bytes for each in every if each.party == own.party)
+        return has_room(own_bytes, sum(each.size_bytes for each in every), MAX_STORED_BYTES)
+
+    async def _count(self, age_s: float) -> None:
+        """Afterwards it knows all that was stored `age_s` ago. A claim goes only after its head has come."""
+
+        async def count() -> None:
+            async with self._counting:
+                if self._counted_s <= since_s:
+                    began_s, claimed, stored = time.monotonic(), await self._storage.claims(), {}
+                    for keys in "file/", "batch/":
+                        async for key, envelope in self._storage.envelopes(keys):
+                            stored[key] = Claim(envelope.party, LEAST_BYTES + envelope.size_bytes, math.inf)
+                    self._counted_s, self._claimed, self._stored = began_s, claimed, stored
+
+        if self._counted_s <= (since_s := time.monotonic() - age_s):
+            await patiently(count)
+
+
+def _names(field: BodyPartReader) -> tuple[str, str]:
+    """The field's and its file's. aiohttp's parser would split a quoted one at its semicolons."""
+    header = field.headers.get("Content-Disposition", "")
+    masked = re.sub(r'"(?:[^"\\]|\\.)*"?', lambda quoted: quoted[0].replace(";", "\0"), header)
+    _, names = parse_content_disposition(masked)
+    name, filename = (content_disposition_filename(names, each) or "" for each in ("name", "filename"))
+    return name, filename.replace("\0", ";")
 
 
 class _Upload:
@@ -100,11 +143,12 @@ class _Upload:
                 field = await form.next()
             if not isinstance(field, BodyPartReader):
                 break
-            if field.name == "file" and filename is None:
-                filename = (field.filename or "file")[:255].encode(errors="replace").decode()
+            name, its_filename = _names(field)
+            if name == "file" and filename is None:
+                filename = (its_filename or "file")[:255].encode(errors="replace").decode()
                 await self._receive_content(request, field)
                 continue
-            name, value = field.name or "", (await _read(field, FIELD_BYTES)).decode()
+            value = (await _read(field, FIELD_BYTES)).decode()
             if name.startswith("expires_after["):
                 expiry[name.removeprefix("expires_after[")[:-1]] = int(value) if value.isdigit() else value
             elif (name, value) != ("purpose", "batch"):
@@ -114,6 +158,7 @@ class _Upload:
         kept_s = convert("expires_after", expiry, Expiry).seconds
         if kept_s != KEPT_S:
             await self._move(self._name_for(kept_s))
+        await self._hold(0, is_whole=True)
         return File(
             id=self._id,
             name=self._name,
@@ -130,6 +175,13 @@ class _Upload:
         with contextlib.suppress(StoreAway):  # Then they go when they expire.
             await self._storage.delete_parts(self._name, self._content)
 
+    async def release(self, is_stored: bool) -> None:
+        await self._room.release(self._name.key, is_stored)
+
+    async def _hold(self, more_bytes: int, is_whole: bool) -> None:
+        size_bytes = LEAST_BYTES + self._content.size_bytes + more_bytes
+        await self._room.hold(self._name.key, self._account, size_bytes, is_whole)
+
     def _name_for(self, kept_s: int) -> Name:
         return Name.new(key_of("file", self._account, self._id), self._now_s + kept_s + MAX_DEADLINE_S)
 
@@ -144,7 +196,7 @@ class _Upload:
             if not data:
                 return
             await confirm(request)
-            await self._room.check(self._account, LEAST_BYTES + self._content.size_bytes + len(data), self)
+            await self._hold(len(data), is_whole=False)
             self._content += await self._storage.put_parts(self._name, data)
 
     async def _move(self, name: Name) -> None:
@@ -193,15 +245,17 @@ class Files:
             raise ApiError(429, "rate_limit_exceeded", "Too many files are being uploaded at once.")
         upload = _Upload(self._storage, self._room, account.name, self._clock.now())
 
-        def end(storing: asyncio.Task[File]) -> None:
-            self._uploads -= Counter([account.name])
-            self._room.release(upload, is_stored=not storing.cancelled() and not storing.exception())
+        async def store() -> File:
+            file = None
+            try:
+                return (file := await self._store(request, upload))
+            finally:
+                self._uploads -= Counter([account.name])
+                await upload.release(is_stored=bool(file))
 
         self._uploads[account.name] += 1
-        storing = asyncio.create_task(self._store(request, upload))
-        storing.add_done_callback(end)
         # A client that hangs up fails the reading, which then takes its parts out of the store.
-        file = await asyncio.shield(storing)
+        file = await even_if_cancelled(store())
         return json_response(objects.file_object(file))
 
     async def _store(self, request: web.Request, upload: _Upload) -> File:
@@ -269,14 +323,13 @@ class Files:
         await self._room.check(account, size_bytes)
 
     async def _delete(self, file: File) -> None:
-        def without_it(batch: BatchJob) -> BatchJob:
-            return replace(batch, results={k: v for k, v in batch.results.items() if v != file.content})
-
         if file.purpose == "batch":
             await self._withdraw(file)
             await self._storage.delete_for_good(file.name)
         else:
-            await self._storage.change(BatchJob, file.name, without_it)
+            which = file.id.rpartition("-")[2]
+            await self._storage.mark_for_good(file.name, which)
+            await self._storage.change(BatchJob, file.name, lambda batch: batch.without(which))
         await self._storage.delete_parts(file.name, file.content)
 
     async def _withdraw(self, file: File | None) -> None:

@@ -1,5 +1,6 @@
 """Jobs and files as OpenAI's objects and events. No I/O."""
 
+import dataclasses
 import hashlib
 import itertools
 from collections.abc import Iterator, Mapping
@@ -12,13 +13,15 @@ from shoal.api.request import parse_request
 from shoal.api.response import Response
 from shoal.front.errors import ApiError
 from shoal.front.jobs.lines import Entry
-from shoal.front.jobs.records import BatchJob, File, ResponseJob
+from shoal.front.jobs.records import CANCELLED, BatchJob, File, Head, ResponseJob
 from shoal.front.requests.trace import TIMING_HEADER
 from shoal.model.text.fields import Json, RequestError
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
 
 # Of the event that ends a failed or cancelled response. Nobody knows how far each of its streams had come.
 BROKEN_OFF_NUMBER = 2**31 - 1
+TEXTLESS_EVENTS = 3  # Created, queued and in progress.
+RERUN_NUMBERS = 2**26  # Each run of a job has numbers of its own, so that no stream joins two replies.
 MAX_PAGE = 10_000
 
 _encode, _decode = msgspec.json.encode, msgspec.json.Decoder(Json).decode
@@ -36,6 +39,7 @@ def queued_response(heading: Heading, id: str, now_s: float) -> bytes:
 
 def completed(job: ResponseJob, heading: Heading, answer: ChoiceAnswer, now_s: float) -> ResponseJob:
     times = {"created_at": int(job.created_s), "completed_at": int(now_s)}
+    heading = dataclasses.replace(heading, request_id=job.request_id)
     final = _as_job(Response(heading).whole([answer]), job.id) | times
     job = replace(job, body=b"", final=_encode(final))
     return replace(job, unseen_answer=answer) if answer.is_split_anew else replace(job, answer=answer)
@@ -47,6 +51,16 @@ def failed(job: ResponseJob, error: ApiError) -> ResponseJob:
 
 def cancelled(job: ResponseJob) -> ResponseJob:
     return replace(job, body=b"", final=_encode(_decode(job.queued) | {"status": "cancelled"}))
+
+
+def as_marked(head: Head, marks: tuple[str, ...]) -> Head:
+    """Does again what a restore has undone."""
+    if isinstance(head, ResponseJob) and CANCELLED in marks:
+        return replace(cancelled(head), answer=None, unseen_answer=None)
+    if isinstance(head, BatchJob):
+        batch = head.cancelling(head.created_s) if CANCELLED in marks else head
+        return batch if batch.is_open else batch.without(*marks)
+    return head
 
 
 def timing(job: ResponseJob) -> dict[str, str]:
@@ -70,6 +84,16 @@ class ResponseEvents:
             Heading(request=request, request_id=job.request_id, created=0, model_name="", version="", seed=0)
         )
         self._pieces: int | None = None  # How many have become events. None before the start.
+        self._skipped = 0
+        self.turn_to(job)
+
+    def turn_to(self, job: ResponseJob) -> None:
+        """Raises if its reader has part of a reply that the job has given up."""
+        skipped, has_text = job.reruns * RERUN_NUMBERS, job.is_open or job.answer or job.unseen_answer
+        if has_text and TEXTLESS_EVENTS <= self._after < skipped:
+            message = "An upgrade of Shoal made this response begin again. Stream it from its start."
+            raise ApiError(410, "version_gone", message, param="starting_after")
+        self._skipped = skipped
 
     def opening(self) -> list[Json]:
         return self._numbered([_event("created", self._queued), _event("queued", self._queued)])
@@ -100,7 +124,10 @@ class ResponseEvents:
 
     def _numbered(self, events: list[Json]) -> list[Json]:
         for event in events:
-            event["sequence_number"] = next(self._numbers)
+            number = next(self._numbers)
+            event["sequence_number"] = number + self._skipped * (
+                TEXTLESS_EVENTS <= number < BROKEN_OFF_NUMBER
+            )
         new = [event for event in events if event["sequence_number"] > self._after]
         self._after = new[-1]["sequence_number"] if new else self._after
         return new
@@ -167,6 +194,14 @@ def line_id(batch: BatchJob, index: int) -> str:
     return "batch_req_" + hashlib.sha256(f"{batch.id}/{index}".encode()).hexdigest()[:32]
 
 
+def _line(result: Json) -> bytes:
+    """JSON allows these three in a string, but Python's `splitlines` and OpenAI's client end a line there."""
+    line = _encode(result)
+    for separator in "\x85\u2028\u2029":
+        line = line.replace(separator.encode(), b"\\u%04x" % ord(separator))
+    return line + b"\n"
+
+
 def answered_line(id: str, custom_id: str | None, status: int, body: Json, waits_ms: dict[str, int]) -> bytes:
     response = {
         "status_code": status,
@@ -174,12 +209,12 @@ def answered_line(id: str, custom_id: str | None, status: int, body: Json, waits
         "body": body,
         "waits_ms": waits_ms,
     }
-    return _encode({"id": id, "custom_id": custom_id, "response": response, "error": None}) + b"\n"
+    return _line({"id": id, "custom_id": custom_id, "response": response, "error": None})
 
 
 def unanswered_line(id: str, entry: Entry, error: ApiError) -> bytes:
     cause = {"code": error.code, "message": str(error), "line": entry.number}
-    return _encode({"id": id, "custom_id": entry.custom_id, "response": None, "error": cause}) + b"\n"
+    return _line({"id": id, "custom_id": entry.custom_id, "response": None, "error": cause})
 
 
 def whole_number(query: Mapping[str, str], name: str, default: int, least: int, most: int) -> int:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from shoal.model.text.transcript import ChoiceAnswer
 
 JOB_BYTES = 64 << 10
+CANCELLED = "cancelled"
 
 Kind = Literal["response", "batch", "file"]
 
@@ -39,6 +40,13 @@ def key_of(kind: Kind, account: str, id: str) -> str:
     return keys_of(kind, account) + hashlib.sha256(id.encode(errors="replace")).hexdigest()[:32]
 
 
+class Uptime(NamedTuple):
+    """A time by a machine's monotonic clock, which nobody can set."""
+
+    boot: str  # It means nothing after another.
+    at_s: float
+
+
 class Ticket(msgspec.Struct, frozen=True, gc=False):
     """All that every front knows of a job that has not ended. It is stored in the clear."""
 
@@ -50,7 +58,13 @@ class Ticket(msgspec.Struct, frozen=True, gc=False):
     ends_s: float
     weight: int  # As how many jobs it counts.
     has_started: bool = False  # An engine has let it in. This never goes back.
-    version: str = ""  # That it has started on, which must not retire.
+    version: str = ""  # That its id is bound to, which must not retire.
+    due: Uptime | None = None
+
+    def after(self, earlier: "Ticket") -> "Ticket":
+        """News may come in any order."""
+        has_started = self.has_started or earlier.has_started
+        return replace(self, has_started=has_started, version=self.version or earlier.version)
 
 
 class Envelope(msgspec.Struct, frozen=True):
@@ -58,6 +72,15 @@ class Envelope(msgspec.Struct, frozen=True):
     party: str  # Whose share of the room for files it takes,
     size_bytes: int  # and how much.
     sealed: bytes  # A `Head`.
+    marks: tuple[str, ...] = ()  # What its owner ended after a restored backup: `CANCELLED`, or a result.
+
+
+class Claim(msgspec.Struct, frozen=True):
+    """The room that an upload takes before it has a head."""
+
+    party: str
+    size_bytes: int
+    until_s: float  # In case its front is lost.
 
 
 class Head(msgspec.Struct, frozen=True, kw_only=True):
@@ -72,9 +95,15 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     def size_bytes(self) -> int:
         return 0
 
+    @property
+    def is_open(self) -> bool:
+        """A job that has not ended."""
+        return False
+
 
 class Job(Head, frozen=True, kw_only=True):
     ends_s: float  # Nothing more is computed from then on, so that it has ended by its deadline.
+    due: Uptime | None = None  # The same time, at the machine that accepted it.
 
     @property
     def weight(self) -> int:
@@ -90,10 +119,31 @@ class ResponseJob(Job, frozen=True, kw_only=True):
     answer: ChoiceAnswer | None = None  # With `final`, unless it failed or was cancelled.
     unseen_answer: ChoiceAnswer | None = None  # In its place, if earlier revisions would split it otherwise.
     timing: str = ""  # With `final`: the `Server-Timing` of the front that ran it to its end.
+    reruns: int = 0  # How often it began again, since a new release could not go on with its reply.
+    seed: int = 0  # With `reruns`: that of its first run.
 
     @property
     def weight(self) -> int:
         return 1 + len(self.body) // JOB_BYTES
+
+    @property
+    def is_open(self) -> bool:
+        return not self.final
+
+    def gravestone(self) -> "ResponseJob":
+        """Takes its place after a delete, so that no late write brings it back. It has expired already."""
+        return ResponseJob(
+            id=self.id,
+            name=Name.new(self.name.key, 0),
+            account=self.account,
+            created_s=self.created_s,
+            ends_s=self.ends_s,
+            request_id="",
+            content=b"",
+            queued=b"",
+            body=b"",
+            final=b"{}",
+        )
 
 
 class Content(msgspec.Struct, frozen=True):
@@ -142,10 +192,18 @@ class BatchJob(Job, frozen=True, kw_only=True):
     results: dict[str, Content] = {}  # "output" and "error", unless empty or deleted.
     cancelling_s: float | None = None
     ended_s: float | None = None
+    has_expired: bool = False  # Its time ran out while some line had no result.
 
     @property
     def size_bytes(self) -> int:
         return sum(content.size_bytes for content in self.results.values())
+
+    @property
+    def is_open(self) -> bool:
+        return not self.ended_s
+
+    def without(self, *results: str) -> "BatchJob":
+        return replace(self, results={k: v for k, v in self.results.items() if k not in results})
 
     @property
     def has_run(self) -> bool:
@@ -174,8 +232,11 @@ class BatchJob(Job, frozen=True, kw_only=True):
             replace(self, status="cancelling", cancelling_s=now_s) if self.status == "in_progress" else self
         )
 
-    def ended(self, has_expired: bool, now_s: float) -> "BatchJob":
+    def overdue(self) -> "BatchJob":
+        return replace(self, has_expired=self.has_expired or self.completed + self.failed < self.input.lines)
+
+    def ended(self, now_s: float) -> "BatchJob":
         if self.ended_s:
             return self
-        status = "cancelled" if self.cancelling_s else "expired" if has_expired else "completed"
+        status = "cancelled" if self.cancelling_s else "expired" if self.has_expired else "completed"
         return replace(self, status=status, ended_s=now_s)

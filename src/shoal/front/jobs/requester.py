@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 import weakref
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -17,19 +17,20 @@ from shoal.front.accounts.keys import Account, Accounts
 from shoal.front.accounts.quotas import Quotas
 from shoal.front.engines.chat import OnPiece
 from shoal.front.errors import ApiError
-from shoal.front.jobs.attempts import FINAL_CODES, Progress
+from shoal.front.jobs.attempts import FINAL_CODES, Progress, Turns
 from shoal.front.jobs.records import ResponseJob, Ticket
 from shoal.front.jobs.storage import persistently
 from shoal.front.requests.admission import Admission
 from shoal.front.requests.attempt import Attempt, Listener
 from shoal.front.requests.replies import Replies
 from shoal.front.requests.trace import Trace
-from shoal.model.text.body import Kind, Request
+from shoal.model.text.body import REVISION, Kind, Request
 from shoal.model.text.fields import RequestError
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
 from shoal.process.role import Role
 
-CHATS_POLL_S = 0.1
+CHATS_POLL_S, KEY_POLL_S = 0.1, 0.5
+CLOCKS_APART_S = 60.0
 
 
 class Reply(NamedTuple):
@@ -43,6 +44,7 @@ class _Reporter(Listener):
 
     async def open(self, heading: Heading) -> None:
         self._progress.version = heading.version
+        self._progress.bound.set()
         self._progress.on_taken()
 
     async def begin(self, index: int, so_far: Transcript | ChoiceAnswer) -> OnPiece | None:
@@ -66,6 +68,17 @@ def attempt_at(
     return Attempt(account, request_id, request, body, MAX_DEADLINE_S, ends_s, trace, is_batch=is_batch)
 
 
+def _id_of_run(job: ResponseJob) -> str:
+    """The job's own id stays bound to its first run, so it never gets another's answer."""
+    return f"{job.name.nonce}-{job.reruns}" if job.reruns else job.request_id
+
+
+def _attempt_of(job: ResponseJob, account: Account, trace: Trace) -> Attempt:
+    request = _parse(job.body, "response")
+    request = replace(request, seed=job.seed) if job.reruns else request
+    return attempt_at(account, _id_of_run(job), request, job.body, trace, False)
+
+
 class Requester:
     def __init__(
         self, role: Role, accounts: Accounts, quotas: Quotas, admission: Admission, replies: Replies
@@ -73,24 +86,27 @@ class Requester:
         self.account, self.admission = accounts.named, admission
         self._role, self._quotas, self._replies = role, quotas, replies
         self._spare: dict[Attempt, asyncio.Timeout] = {}
+        self._recounts: set[Callable[[], None]] = set()
         self._lines = weakref.WeakValueDictionary[str, asyncio.Lock]()
 
     def tick(self) -> None:
         """A line that gets no capacity would keep an old version from retiring for a day."""
+        for recount in self._recounts:
+            recount()
         serving = self._role.map and self._role.map.serving
         for attempt, timeout in self._spare.items():
             if serving and attempt.version not in (None, serving) and timeout.when() is None:
                 timeout.reschedule(asyncio.get_running_loop().time() + self._role.settings.old_version_s)
+
+    def turns(self) -> Turns:
+        return Turns(lambda: self.admission.has_room)
 
     def count_request(self, account: Account) -> None:
         self._quotas.count_request(account, time.monotonic())
 
     async def stored_reply(self, job: ResponseJob) -> Reply | None:
         try:
-            request, trace = _parse(job.body, "response"), Progress().trace
-            plan = await self.admission.stored(
-                attempt_at(Account(job.account), job.request_id, request, job.body, trace, False)
-            )
+            plan = await self.admission.stored(_attempt_of(job, Account(job.account), Progress().trace))
         except (ApiError, RequestError) as error:
             if error.code not in FINAL_CODES:
                 raise
@@ -98,22 +114,32 @@ class Requester:
         return Reply(plan.heading, plan.stored) if plan else None
 
     @contextlib.asynccontextmanager
-    async def as_chat(self, ticket: Ticket) -> AsyncIterator[None]:
-        """Waits in its account's line until that may run one more chat. One that has started goes on."""
-        if ticket.has_started:
-            account = Account(ticket.account, chats=0)
-            self._quotas.open_chat(account, ticket.name.key)
-        else:
+    async def as_chat(self, ticket: Ticket, is_mine: Callable[[], bool]) -> AsyncIterator[None]:
+        """Waits in its account's line until that may run one more chat. One that has started goes on.
+
+        It is no chat at a front that only follows it for a stream.
+        """
+        account, is_counted = Account(ticket.account, chats=0), False
+
+        def recount(is_open: bool = True) -> None:
+            nonlocal is_counted
+            if is_counted != (is_open and is_mine()):
+                is_counted = not is_counted
+                (self._quotas.open_chat if is_counted else self._quotas.leave)(account, ticket.name.key)
+
+        if not ticket.has_started:
             async with self._lines.setdefault(ticket.account, asyncio.Lock()):
                 while not self._quotas.may_chat(
                     account := await persistently(lambda: self.account(ticket.account))
                 ):
                     await asyncio.sleep(CHATS_POLL_S)
-                self._quotas.open_chat(account, ticket.name.key)
+        recount()
+        self._recounts.add(recount)
         try:
             yield
         finally:
-            self._quotas.leave(account, ticket.name.key)
+            self._recounts.remove(recount)
+            recount(is_open=False)
 
     async def run_response(self, job: ResponseJob, progress: Progress, has_started: bool) -> Reply:
         try:
@@ -122,9 +148,20 @@ class Requester:
             if error.status != 401 or not has_started:
                 raise
             account = Account(job.account)  # As a running chat does, it outlives its key.
-        request = _parse(job.body, "response")
-        attempt = attempt_at(account, job.request_id, request, job.body, progress.trace, False)
-        return await self._run(attempt, progress)
+        if progress.reruns != job.reruns:
+            progress.reruns, progress.transcript = job.reruns, None
+        return await self._run(_attempt_of(job, account, progress.trace), progress, has_started)
+
+    async def rerun_of(self, job: ResponseJob, has_started: bool) -> ResponseJob | None:
+        """For a job whose reply can't go on. It may begin again after an upgrade, or if it never started.
+
+        An answer is kept for longer than a job may run, so nobody has had one that was bound for this job.
+        """
+        bound = await self.admission.known(_attempt_of(job, Account(job.account), Progress().trace))
+        is_own = bound and bound.created_s > job.created_s - CLOCKS_APART_S
+        if bound and is_own and (bound.read_as < REVISION or not has_started):
+            return replace(job, reruns=job.reruns + 1, seed=bound.seed)
+        return None
 
     async def run_line(self, name: str, kind: Kind, body: bytes, progress: Progress) -> Reply:
         """Nothing of it is shown until its batch has stored it, so it needs no id that is bound for good."""
@@ -138,10 +175,35 @@ class Requester:
         finally:
             del self._spare[attempt]
 
-    async def _run(self, attempt: Attempt, progress: Progress) -> Reply:
-        progress.note = attempt.note
+    @contextlib.asynccontextmanager
+    async def _while_key_lasts(self, name: str, progress: Progress) -> AsyncIterator[None]:
+        """Or until it has started. It may wait for hours in an engine's line."""
+        refusals: list[ApiError] = []
+
+        async def watch() -> None:
+            while not (refusals or progress.started.is_set()):
+                await asyncio.sleep(KEY_POLL_S)
+                try:
+                    await self.account(name)
+                except ApiError as error:
+                    if error.status == 401 and not progress.started.is_set():
+                        refusals.append(error)
+                        timeout.reschedule(0)
+
+        watching = asyncio.create_task(watch())
         try:
-            answers = await self._replies.run(attempt, _Reporter(progress))
+            async with asyncio.timeout(None) as timeout:
+                yield
+        except TimeoutError as late:
+            raise (refusals.pop() if refusals else late) from None
+        finally:
+            watching.cancel()
+
+    async def _run(self, attempt: Attempt, progress: Progress, has_started: bool = False) -> Reply:
+        progress.note, name = attempt.note, attempt.account.name
+        try:
+            async with contextlib.nullcontext() if has_started else self._while_key_lasts(name, progress):
+                answers = await self._replies.run(attempt, _Reporter(progress))
         except Exception:
             progress.note = str  # The attempt has the body, which a waiting job must not hold.
             raise

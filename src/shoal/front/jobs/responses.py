@@ -5,8 +5,9 @@ import contextlib
 import hashlib
 import hmac
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
@@ -15,19 +16,21 @@ from msgspec.structs import replace
 from shoal.allowance import Allowance
 from shoal.api.completion import Heading
 from shoal.api.request import parse_as_before, parse_request
+from shoal.client import EARLY_HEADER
 from shoal.front import errors
 from shoal.front.accounts.keys import Account
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response
 from shoal.front.ids.records import patiently
 from shoal.front.jobs import objects
-from shoal.front.jobs.attempts import FINAL_CODES, STOPPED, TURN, Progress, Turns, outcome_name
-from shoal.front.jobs.records import Name, ResponseJob, Ticket, key_of
+from shoal.front.jobs.attempts import FINAL_CODES, STOPPED, TURN, Progress, outcome_name
+from shoal.front.jobs.records import CANCELLED, Name, ResponseJob, Ticket, key_of
 from shoal.front.jobs.requester import Reply, Requester, attempt_at
 from shoal.front.jobs.runner import Runner
 from shoal.front.jobs.storage import Storage, even_if_cancelled, not_found, persistently
 from shoal.front.jobs.streams import Streams
 from shoal.front.requests.completions import JobView
+from shoal.front.requests.events import EventStream
 from shoal.front.requests.exchange import Exchange
 from shoal.front.requests.trace import Trace
 from shoal.model.text.fields import RequestError
@@ -37,6 +40,8 @@ KEPT_S = 2 * 86_400  # From its acceptance, so for at least a day after its end.
 # A response repeats parts of its request. Those take no work, so they could quickly fill the store.
 ORDINARY_BYTES, REPEATS_A_DAY_BYTES = 2048, 128 << 20
 FIRST_REVISION = 5  # That had jobs.
+
+T = TypeVar("T")
 
 
 def _first_hash(body: bytes) -> bytes:
@@ -59,7 +64,7 @@ def _overdue(progress: Progress) -> ApiError:
 class Responses:
     def __init__(self, storage: Storage, runner: Runner, requester: Requester, id_secret: bytes) -> None:
         self._storage, self._runner, self._requester, self._id_secret = storage, runner, requester, id_secret
-        self._turns, self._rejoining = Turns(), Turns()
+        self._turns, self._rejoining = requester.turns(), requester.turns()
         self._repeats: dict[str, Allowance] = {}
         self.streams = Streams(runner, self._refresh)
         runner.works["response"] = self._work
@@ -70,26 +75,31 @@ class Responses:
             exchange.request_id,
             self._runner.clock.now(),
         )
-        ends_s = now_s + exchange.left_s
+        if exchange.outlet and not parsed.stream:
+            raise RequestError(f"{EARLY_HEADER} needs 'stream'", "stream")
+        ends_s, due = now_s + exchange.left_s, self._runner.clock.uptime_in(exchange.left_s)
         # Where all share one account, a job is private because nobody can work out its id.
         owner = msgspec.json.encode([account.name, request_id])
         id = "resp_" + hmac.digest(self._id_secret, owner, "sha256")[:24].hex()
         key, exchange.trace.facts["job"] = key_of("response", account.name, id), id
         attempt = attempt_at(account, exchange.given_id, parsed, body, exchange.trace, False)
         admission, content = self._requester.admission, _first_hash(body)
-        job = await self._storage.find(ResponseJob, key) if exchange.given_id else None
-        is_known = await admission.is_known(attempt)
-        if job and not is_known:
+        last = await self._storage.last(ResponseJob, key) if exchange.given_id else None
+        job = last if last and self._storage.is_kept(last) else None
+        known = await admission.known(attempt)
+        if job and not known:
             if job.content != content:
                 raise errors.id_reused()
         elif not job:
-            self._runner.check_room("response", account.name)
-            model = await admission.check(attempt)
+            self._runner.check_room("response", account.name, key)
+            # What refuses a new request does not refuse one that an engine took before.
+            bound_name = known.model_name if known else ""
+            model = None if bound_name else await admission.check(attempt)
             heading = Heading(
                 request=parsed,
                 request_id=request_id,
                 created=0,
-                model_name=model.manifest.name,
+                model_name=model.manifest.name if model else bound_name,
                 version="",
                 seed=0,
             )
@@ -103,14 +113,20 @@ class Responses:
                 request_id=request_id,
                 content=content,
                 ends_s=ends_s,
+                due=due,
                 queued=queued,
                 body=body,
             )
             exchange.trace.wait_for("saving")
-            if exchange.given_id and not is_known:
+            if exchange.given_id and model and not known:
                 await admission.reserve(attempt, model)
-            job = await self._runner.accept("response", job)
-        return partial(self._show, exchange.request, await self._settle(job), -1 if parsed.stream else None)
+            job = await self._runner.accept("response", job, last.name if last else None)
+            if not self._storage.is_kept(job):  # Another attempt made it meanwhile, and it was deleted.
+                raise not_found("response")
+        job = await self._settle(job)
+        if isinstance(exchange.outlet, EventStream):
+            return partial(self._show_early, exchange, exchange.outlet, job)
+        return partial(self._show, exchange.request, job, -1 if parsed.stream else None)
 
     async def fetch(self, request: web.Request, account: Account) -> web.StreamResponse:
         stream = request.query.get("stream", "false").lower()
@@ -123,14 +139,17 @@ class Responses:
 
     async def cancel(self, request: web.Request, account: Account) -> web.StreamResponse:
         async def end() -> ResponseJob:
-            return await self._settle(await self._end(job.name, objects.cancelled))
+            ended = await self._settle(await self._end(job.name, objects.cancelled))
+            if ended.final == objects.cancelled(ended).final:
+                await self._storage.mark_for_good(job.name, CANCELLED)
+            return ended
 
         job = await self._find(request, account)
         return await self._show(request, await even_if_cancelled(end()), None)
 
     async def delete(self, request: web.Request, account: Account) -> web.StreamResponse:
         async def remove() -> None:
-            await self._storage.delete_for_good(job.name)
+            await self._storage.delete_for_good(job.name, job.gravestone())
             await self._runner.retire(job.name)
 
         job = await self._find(request, account)
@@ -150,6 +169,16 @@ class Responses:
             return json_response(shown, headers=objects.timing(job))
         return await self.streams.follow(request, job, after)
 
+    async def _show_early(
+        self, exchange: Exchange, early: EventStream, job: ResponseJob
+    ) -> web.StreamResponse:
+        try:
+            return await self.streams.follow(exchange.request, job, -1, early)
+        except ApiError as error:
+            exchange.fail(error)
+            await early.close()
+            return early.response
+
     async def _find(self, request: web.Request, account: Account) -> ResponseJob:
         key = key_of("response", account.name, request.match_info["id"])
         return await self._settle(await self._storage.find(ResponseJob, key))
@@ -161,11 +190,11 @@ class Responses:
         """So nobody sees a job open after its deadline, whatever has become of its front."""
         if job and not job.final and await self._runner.left_s(job) <= 0:
             job = await patiently(partial(self._end_overdue, job.name))
+        if job and not job.final:
+            job = await self._runner.recall("response", job)
         if job is None:
             raise not_found("response")
-        if not job.final:
-            await self._runner.recall("response", job)
-        elif job.name in self._runner.roster.tickets:
+        if job.final and job.name in self._runner.roster.tickets:
             await self._runner.retire(job.name)
         return job
 
@@ -187,7 +216,7 @@ class Responses:
         age_s = max(self._runner.clock.now() - ticket.created_s, 0.0)
         trace = progress.trace = Trace(TURN, time.monotonic() - age_s)
         trace.account = ticket.account
-        noting = asyncio.create_task(self._note_start(ticket, progress))
+        noting = asyncio.create_task(self._note_progress(ticket, progress))
         try:
             outcome = await self._run_in_time(ticket, progress)
         except asyncio.CancelledError:
@@ -212,15 +241,19 @@ class Responses:
 
     async def _store_end(self, name: Name, outcome: Reply | ApiError, timing: str) -> ResponseJob | None:
         if isinstance(outcome, ApiError) and outcome.code == "deadline":
-            async with self._runner.writing:
-                return await persistently(partial(self._end_overdue, name, timing))
+            return await self._write(partial(self._end_overdue, name, timing))
         end = partial(_ended, outcome=outcome, now_s=self._runner.clock.now(), timing=timing)
-        self._runner.roster.finished.add(name)
-        try:
+        with self._runner.roster.finishing(name):
+            return await self._write(partial(self._end, name, end))
+
+    async def _write(self, write: Callable[[], Awaitable[T]]) -> T:
+        """It keeps no turn between its tries, since it may be waiting for another job's write."""
+
+        async def in_turn() -> T:
             async with self._runner.writing:
-                return await persistently(partial(self._end, name, end))
-        finally:
-            self._runner.roster.finished.discard(name)
+                return await write()
+
+        return await persistently(in_turn)
 
     async def _run_in_time(self, ticket: Ticket, progress: Progress) -> Reply | ApiError | ResponseJob | None:
         while (left_s := await self._runner.left_s(ticket)) > 0:
@@ -239,18 +272,26 @@ class Responses:
                 return job
             progress.trace.facts["job"] = job.id
             has_started = ticket.has_started or progress.started.is_set()
-            return await self._requester.run_response(job, progress, has_started)
+            try:
+                return await self._requester.run_response(job, progress, has_started)
+            except ApiError as error:
+                if error.code != "version_gone" or not (
+                    rerun := await self._requester.rerun_of(job, has_started or progress.started.is_set())
+                ):
+                    raise
+            await self._end(job.name, lambda stored: rerun if stored == job else stored)
+            return await attempt()
 
         turns = self._rejoining if ticket.has_started else self._turns
-        async with self._requester.as_chat(ticket):
+        async with self._requester.as_chat(ticket, partial(self._runner.roster.is_mine, ticket)):
             return await turns.insist(ticket.account, progress, attempt)
 
-    async def _note_start(self, ticket: Ticket, progress: Progress) -> None:
-        await progress.started.wait()
-        ticket = replace(ticket, version=progress.version)
-        while not ticket.has_started:
-            with contextlib.suppress(ApiError):
-                async with self._runner.writing:
-                    ticket = await self._storage.note_start(ticket)
+    async def _note_progress(self, ticket: Ticket, progress: Progress) -> None:
+        for step in progress.bound, progress.started:
+            await step.wait()
+            later = replace(ticket, version=progress.version, has_started=progress.started.is_set())
+            if later.after(ticket) != ticket:
+                ticket = later.after(ticket)
+                await self._write(partial(self._storage.advance, ticket))
                 if ticket.name in self._runner.roster.tickets:  # It may have ended meanwhile.
                     self._runner.change(ticket.name, ticket)

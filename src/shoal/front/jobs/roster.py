@@ -5,10 +5,11 @@ rendezvous hashing. Fronts tell each other their changes in numbered news, so th
 that has missed some. Fronts that disagree run a job twice or late, which costs only time.
 """
 
+import contextlib
 import hashlib
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -27,7 +28,7 @@ class News(msgspec.Struct, frozen=True):
     changes: list[tuple[Name, Ticket | None]]  # None for a job that has ended.
     is_hindered: bool = False  # It has an obstacle, though it may still count as fit.
     clock_s: float = 0.0  # Its machine's time.
-    finished: list[Name] = []  # Jobs whose outcome it has, and has yet to store.
+    finished: list[Name] = []  # Jobs whose outcome or lines it has, and has yet to store.
 
 
 class _Peer(NamedTuple):
@@ -42,7 +43,7 @@ class Roster:
     def __init__(self, front: str, serial: int) -> None:
         self.front = front
         self.tickets: dict[Name, Ticket] = {}
-        self.finished: set[Name] = set()  # As in its news.
+        self.finished = Counter[Name]()  # As in its news.
         self._serial, self._is_fit = serial, False
         self._is_hindered, self._outdone_s = False, math.inf  # Since when another has had no obstacle.
         self._peers: dict[str, _Peer] = {}
@@ -82,6 +83,17 @@ class Roster:
         self._is_hindered = is_hindered
         self._outdone_s = min(self._outdone_s, now_s) if is_outdone else math.inf
         return not is_hindered or (self._is_fit and now_s - self._outdone_s < OUTDONE_S)
+
+    @contextlib.contextmanager
+    def finishing(self, name: Name) -> Iterator[None]:
+        """Meanwhile no front ends the job for its deadline, and this one keeps it."""
+        self.finished[name] += 1
+        try:
+            yield
+        finally:
+            self.finished[name] -= 1
+            if not self.finished[name]:
+                del self.finished[name]
 
     def is_finished(self, name: Name) -> bool:
         return name in self.finished or any(name in peer.finished for peer in self._peers.values())
@@ -149,5 +161,5 @@ class Roster:
         self._since_scan[name] = ticket
         if ticket is None:
             self.tickets.pop(name, None)
-        elif ticket.has_started or name not in self.tickets:
-            self.tickets[name] = ticket
+        else:
+            self.tickets[name] = ticket.after(self.tickets.get(name, ticket))

@@ -5,17 +5,18 @@ import logging
 import secrets
 import time
 import weakref
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
 import msgspec
 
 from shoal.front.errors import ApiError
+from shoal.front.ids.records import patiently
 from shoal.front.jobs.attempts import Progress
 from shoal.front.jobs.clock import Clock
 from shoal.front.jobs.records import Job, Kind, Name, Ticket
 from shoal.front.jobs.roster import News, Roster
-from shoal.front.jobs.storage import Storage
+from shoal.front.jobs.storage import Storage, Unreadable
 from shoal.ingress.fair_queue import has_room
 from shoal.store.base import StoreAway
 
@@ -33,6 +34,13 @@ J = TypeVar("J", bound=Job)
 Work = Callable[[Ticket, Progress], Awaitable[Job | None]]  # Returns once the job has ended, or is gone.
 
 
+def _check_room(kind: Kind, account: str, others: Iterable[Ticket]) -> None:
+    tickets = [ticket for ticket in others if ticket.kind == kind]
+    own = sum(ticket.weight for ticket in tickets if ticket.account == account)
+    if not has_room(own, sum(ticket.weight for ticket in tickets), MAX_JOBS[kind]):
+        raise ApiError(429, "too_many_jobs", "Too many jobs have not ended. Wait, or cancel some.")
+
+
 class Runner:
     def __init__(
         self,
@@ -48,6 +56,7 @@ class Runner:
         self.writing = asyncio.Semaphore(WRITES_AT_ONCE)
         self.clock, self._storage, self._send = clock, storage, tell
         self._progress = weakref.WeakValueDictionary[Name, Progress]()
+        self._coming: dict[Name, Ticket] = {}  # Those that this front is storing.
         self._will_tell = self._has_stopped = False
 
     def progress(self, name: Name) -> Progress:
@@ -56,15 +65,26 @@ class Runner:
     async def left_s(self, job: Job | Ticket) -> float:
         if (due_s := self.progress(job.name).due_s) is not None:
             return due_s - time.monotonic()
+        if (left_s := self.clock.left_alone_s(job.due)) is not None:
+            return left_s
         if job.ends_s <= self.clock.earliest():
             await self.clock.is_sure.wait()
         return job.ends_s - self.clock.earliest()
 
-    async def accept(self, kind: Kind, head: J) -> J:
+    async def accept(self, kind: Kind, head: J, over: Name | None = None) -> J:
         """Returns the job that has its id, which is an earlier one if there is one."""
         ticket, progress = self._ticket(kind, head), self.progress(head.name)
         progress.due_s = time.monotonic() + head.ends_s - self.clock.now()
-        stored = await self._storage.create(head, ticket)
+        self.check_room(kind, head.account, head.name.key)
+        self._coming[head.name] = ticket
+        try:
+            if kind == "batch":
+                await self._claim_room(ticket)
+            stored = await self._storage.create(head, ticket, over)
+        finally:
+            del self._coming[head.name]
+        if early := self.tasks.pop(head.name, None):  # A scan saw its ticket, and may have missed its head.
+            early.cancel()
         if stored.name != head.name:
             await self.retire(head.name)
         elif self.clock.now() > head.created_s + HEADLESS_S / 2:  # After a pause, its ticket may be gone.
@@ -73,16 +93,42 @@ class Runner:
             self.change(head.name, ticket)
         return stored
 
-    def check_room(self, kind: Kind, account: str) -> None:
-        tickets = [ticket for ticket in self.roster.tickets.values() if ticket.kind == kind]
-        own = sum(ticket.weight for ticket in tickets if ticket.account == account)
-        if not has_room(own, sum(ticket.weight for ticket in tickets), MAX_JOBS[kind]):
-            raise ApiError(429, "too_many_jobs", "Too many jobs have not ended. Wait, or cancel some.")
+    def check_room(self, kind: Kind, account: str, key: str = "") -> None:
+        """Attempts at one `key` make one job."""
+        tickets = (self.roster.tickets | self._coming).values()
+        _check_room(kind, account, (ticket for ticket in tickets if ticket.name.key != key))
 
-    async def recall(self, kind: Kind, head: Job) -> None:
-        """For a job that has not ended. Its news may be late, or a backup may lack its ticket."""
-        if head.name not in self.roster.tickets:
-            self.change(head.name, await self._storage.put_ticket(self._ticket(kind, head)))
+    async def _claim_room(self, ticket: Ticket) -> None:
+        """It writes before it counts, so of two fronts at least one sees the other's."""
+        await self._storage.put_ticket(ticket)
+        try:
+            stored = await patiently(lambda: self._storage.tickets(f"{ticket.kind}/"))
+            _check_room(ticket.kind, ticket.account, (t for t in stored if t.name.key != ticket.name.key))
+        except ApiError as error:
+            if error.status == 429:
+                await self.retire(ticket.name)
+            raise
+
+    async def recall(self, kind: Kind, head: J) -> J | None:
+        """For a job that had not ended. Its news may be late, or a backup may lack its ticket.
+
+        Returns its head, which is read again if its ticket is gone.
+        """
+        known = self.roster.tickets.get(head.name)
+        if known and (known.has_started or kind == "batch"):
+            return head
+        try:
+            ticket = await self._storage.ticket(head.name)
+        except Unreadable:
+            ticket = None
+            await self._storage.delete_ticket(head.name)
+        if not ticket:
+            if not (latest := await self._storage.read(type(head), head.name)) or not latest.is_open:
+                return latest
+            ticket = await self._storage.put_ticket(self._ticket(kind, head))
+        if ticket != known and self.roster.tickets.get(head.name) == known:
+            self.change(head.name, ticket)
+        return head
 
     async def retire(self, name: Name) -> None:
         """For a job that has ended, or is gone."""
@@ -141,7 +187,14 @@ class Runner:
 
     def _ticket(self, kind: Kind, head: Job) -> Ticket:
         return Ticket(
-            head.name, kind, head.account, self.roster.front, head.created_s, head.ends_s, head.weight
+            head.name,
+            kind,
+            head.account,
+            self.roster.front,
+            head.created_s,
+            head.ends_s,
+            head.weight,
+            due=head.due,
         )
 
     def _notice(self, name: Name) -> None:

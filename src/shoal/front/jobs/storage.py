@@ -6,28 +6,30 @@ that was accepted before it began.
 """
 
 import asyncio
+import contextlib
 import hashlib
 import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import msgspec
-from msgspec.structs import replace
 
-from shoal.front import errors
 from shoal.front.accounts.shares import party_of
 from shoal.front.errors import ApiError
 from shoal.front.ids.records import STORE_RETRY_S, patiently
 from shoal.front.ids.sealing import Seal
-from shoal.front.jobs.records import Content, Envelope, Head, Kind, Name, Ticket
+from shoal.front.jobs.objects import as_marked
+from shoal.front.jobs.records import Claim, Content, Envelope, Head, Kind, Name, Ticket
 from shoal.store import endings
-from shoal.store.base import Store, StoreAway, scan_all, update
+from shoal.store.base import Record, Store, StoreAway, update
+from shoal.store.sound import damaged_key, scan_sound, sound_page
 from shoal.tracebacks import drop_locals
 
 TICKETS, HEADS, PARTS = "jobs/active/", "jobs/head/", "jobs/part/"
+CLAIMS = "jobs/coming/"
 PART_BYTES = 1 << 20
 DELETED_AT_ONCE = 32
 SWEPT = "clock/jobs"
@@ -39,6 +41,13 @@ H = TypeVar("H", bound=Head)
 _encode = msgspec.msgpack.Encoder().encode
 _envelope = msgspec.msgpack.Decoder(Envelope).decode
 _ticket = msgspec.msgpack.Decoder(Ticket).decode
+
+
+class Unreadable(ApiError):
+    """It fails only the calls that need this very record. A restore or a secret may bring that back."""
+
+    def __init__(self, cause: str) -> None:
+        super().__init__(503, "unavailable", f"This coordinator can't read that: {cause}.")
 
 
 def not_found(kind: Kind) -> ApiError:
@@ -86,8 +95,11 @@ class Storage:
         self._store, self._folder, self.now = store, folder, now
         self._seals = [Seal(hashlib.sha512(secret).digest()) for secret in secrets]
 
-    async def create(self, head: H, ticket: Ticket | None = None) -> H:
-        """Returns the head that its key now has, which is an earlier one if there is one."""
+    async def create(self, head: H, ticket: Ticket | None = None, over: Name | None = None) -> H:
+        """Returns the head that its key now has, which is an earlier one if there is one.
+
+        It replaces only `over`, which its caller has seen to be expired or deleted.
+        """
         sealed = self._close(head)
         first = {_part_key(head.name, ""): b""}  # By this empty part a sweep finds the head.
         first[SWEPT] = b"%d" % self.now()  # So no sweep begins from a clock that has gone wrong since.
@@ -98,16 +110,23 @@ class Storage:
             while True:
                 record = await self._store.put_if_absent(HEADS + head.name.key, sealed)
                 stored = self._open_head(type(head), head.name.key, record.value)
-                if stored.name.expires_s > min(self.now(), head.created_s):
+                if stored.name != over:
                     return stored
                 await self._store.cas(HEADS + head.name.key, record.revision, sealed)
 
         return await patiently(put)
 
+    async def last(self, kind: type[H], key: str) -> H | None:
+        """Even one that is no longer kept."""
+        record = await patiently(lambda: self._get(HEADS + key))
+        return self._open_head(kind, key, record.value) if record else None
+
+    def is_kept(self, head: Head) -> bool:
+        return head.is_open or head.name.expires_s > self.now()
+
     async def find(self, kind: type[H], key: str) -> H | None:
-        record = await patiently(lambda: self._store.get(HEADS + key))
-        head = self._open_head(kind, key, record.value) if record else None
-        return head if head and head.name.expires_s > self.now() else None
+        head = await self.last(kind, key)
+        return head if head and self.is_kept(head) else None
 
     async def read(self, kind: type[H], name: Name) -> H | None:
         return await self.change(kind, name, lambda head: head)
@@ -116,54 +135,95 @@ class Storage:
         """Returns what it has become, or None if it is deleted. `change` may be given its own result."""
 
         async def swap() -> H | None:
-            while record := await self._store.get(HEADS + name.key):
-                head = self._open_head(kind, name.key, record.value)
+            while record := await self._get(HEADS + name.key):
+                head, marks = self._open_head(kind, name.key, record.value), _envelope(record.value).marks
                 if head.name != name:
                     break
-                new = change(head)
-                if new == head or await self._store.cas(HEADS + name.key, record.revision, self._close(new)):
-                    return new
+                if (new := change(head)) == head:
+                    return head
+                if await self._store.cas(HEADS + name.key, record.revision, self._close(new, marks)):
+                    return cast(H, as_marked(new, marks))
             return None
 
         return await patiently(swap)
 
-    async def delete_for_good(self, name: Name) -> None:
+    async def mark_for_good(self, name: Name, mark: str) -> None:
+        """After a change at its owner's word, which no restore may undo."""
+        if self._folder:
+            marked = endings.Marked(HEADS + name.key, name.nonce.encode(), mark)
+            await endings.note(self._folder, marked, name.expires_s)
+
+    async def delete_for_good(self, name: Name, gravestone: Head | None = None) -> None:
         """At its owner's word, which no restore may undo."""
         if self._folder:
             parts = _part_key(name, "").removesuffix(f"/{name.key}")
             deleted = endings.Deleted(HEADS + name.key, name.nonce.encode(), parts)
             await endings.note(self._folder, deleted, name.expires_s)
-        await self.delete(name)
+        await (self._bury(name, gravestone) if gravestone else self.delete(name))
+
+    async def _bury(self, name: Name, gravestone: Head) -> None:
+        async def swap() -> None:
+            await self._store.put_if_absent(_part_key(name._replace(nonce=gravestone.name.nonce), ""), b"")
+            while record := await self._record_of(name):
+                await self._store.cas(HEADS + name.key, record.revision, self._close(gravestone))
+
+        await patiently(swap)
 
     async def delete(self, name: Name) -> None:
         async def remove() -> None:
-            record = await self._store.get(HEADS + name.key)
-            if record and _envelope(record.value).nonce == name.nonce:
+            if await self._record_of(name):
                 await self._store.delete(HEADS + name.key)
 
         await patiently(remove)
 
     async def heads(self, kind: type[H], keys: str) -> list[H]:
-        found = scan_all(self._store, HEADS + keys)
-        heads = [self._open_head(kind, key.removeprefix(HEADS), record.value) async for key, record in found]
-        return [head for head in heads if head.name.expires_s > self.now()]
+        """Without those that can't be read."""
+        heads = []
+        async for key, record in scan_sound(self._store, HEADS + keys):
+            with contextlib.suppress(Unreadable):
+                heads.append(self._open_head(kind, key.removeprefix(HEADS), record.value))
+        return [*filter(self.is_kept, heads)]
 
-    async def envelopes(self, keys: str) -> AsyncIterator[Envelope]:
-        async for _, record in scan_all(self._store, HEADS + keys):
-            yield _envelope(record.value)
+    async def envelopes(self, keys: str) -> AsyncIterator[tuple[str, Envelope]]:
+        async for key, record in scan_sound(self._store, HEADS + keys):
+            yield key.removeprefix(HEADS), _envelope(record.value)
 
-    async def tickets(self) -> list[Ticket]:
-        return [_ticket(record.value) async for _, record in scan_all(self._store, TICKETS)]
+    async def claims(self) -> dict[str, Claim]:
+        """By their files' keys. It drops those that have lapsed."""
+        claims = {}
+        async for key, record in scan_sound(self._store, CLAIMS):
+            if (claim := msgspec.msgpack.decode(record.value, type=Claim)).until_s > self.now():
+                claims[key.removeprefix(CLAIMS)] = claim
+            else:
+                await self._store.delete(key)
+        return claims
+
+    async def put_claim(self, key: str, claim: Claim) -> None:
+        async def put() -> None:
+            if (await self._store.put_if_absent(CLAIMS + key, value := _encode(claim))).value != value:
+                await update(self._store, CLAIMS + key, lambda _: value)
+
+        await patiently(put)
+
+    async def delete_claim(self, key: str) -> None:
+        with contextlib.suppress(StoreAway):  # Then it lapses.
+            await self._store.delete(CLAIMS + key)
+
+    async def tickets(self, keys: str = "") -> list[Ticket]:
+        return [_ticket(record.value) async for _, record in scan_sound(self._store, TICKETS + keys)]
+
+    async def ticket(self, name: Name) -> Ticket | None:
+        record = await patiently(lambda: self._get(_ticket_key(name)))
+        return _ticket(record.value) if record else None
 
     async def put_ticket(self, ticket: Ticket) -> Ticket:
         """Returns the one that is stored."""
         record = await patiently(lambda: self._store.put_if_absent(_ticket_key(ticket.name), _encode(ticket)))
         return _ticket(record.value)
 
-    async def note_start(self, ticket: Ticket) -> Ticket:
-        started = replace(ticket, has_started=True)
-        await patiently(lambda: update(self._store, _ticket_key(ticket.name), lambda _: _encode(started)))
-        return started
+    async def advance(self, ticket: Ticket) -> None:
+        key = _ticket_key(ticket.name)
+        await patiently(lambda: update(self._store, key, lambda old: _encode(ticket.after(_ticket(old)))))
 
     async def delete_ticket(self, name: Name) -> None:
         await patiently(lambda: self._store.delete(_ticket_key(name)))
@@ -178,8 +238,11 @@ class Storage:
 
     async def part(self, name: Name, part: str) -> bytes:
         key = _part_key(name, part)
-        if (record := await patiently(lambda: self._store.get(key))) is None:
-            raise ApiError(410, "file_gone", "The file was deleted, or is not whole in a restored store.")
+        record = None
+        with contextlib.suppress(Unreadable):
+            record = await patiently(lambda: self._get(key))
+        if record is None:
+            raise ApiError(410, "file_gone", "The file was deleted, or the store no longer has it whole.")
         return self._open(key, record.value)
 
     async def delete_parts(self, name: Name, content: Content) -> None:
@@ -189,7 +252,7 @@ class Storage:
 
     async def sweep(self, now_s: float) -> None:
         """Its time is stored, and moves only so far at once. So a wrong clock does not delete everything."""
-        if not await self._store.scan(PARTS, "", 1):
+        if not await sound_page(self._store, PARTS, "", 1):
             if await self._store.get(SWEPT):
                 await self._store.delete(SWEPT)
             return
@@ -198,7 +261,7 @@ class Storage:
         now_s = min(now_s, int(swept.value) + MAX_SWEEP_S)
         await self._store.cas(SWEPT, swept.revision, b"%d" % now_s)
         count = 1  # A scan reads whole parts.
-        while page := await self._store.scan(PARTS, "", count):
+        while page := await sound_page(self._store, PARTS, "", count):
             expired = [key for key, _ in page if key < f"{PARTS}{int(now_s):012d}"]
             await asyncio.gather(*map(self._expire, expired))
             if len(expired) < count:
@@ -208,19 +271,34 @@ class Storage:
     async def _expire(self, part_key: str) -> None:
         expires_s, nonce, part, key = part_key.removeprefix(PARTS).split("/", 3)
         if not part:
-            await self.delete(Name(key, nonce, int(expires_s)))
+            with contextlib.suppress(Unreadable):
+                await self.delete(Name(key, nonce, int(expires_s)))
         await self._store.delete(part_key)
 
-    def _close(self, head: Head) -> bytes:
+    async def _get(self, key: str) -> Record | None:
+        try:
+            return await self._store.get(key)
+        except StoreAway as failure:
+            if damaged_key(failure):
+                raise Unreadable("its record in the store is damaged") from None
+            raise
+
+    async def _record_of(self, name: Name) -> Record | None:
+        record = await self._get(HEADS + name.key)
+        return record if record and _envelope(record.value).nonce == name.nonce else None
+
+    def _close(self, head: Head, marks: tuple[str, ...] = ()) -> bytes:
         sealed = self._seals[0].close(_encode(head), head.name.key.encode())
         party = party_of(head.account) or head.account
-        return _encode(Envelope(head.name.nonce, party, head.size_bytes, sealed))
+        return _encode(Envelope(head.name.nonce, party, head.size_bytes, sealed, marks))
 
     def _open_head(self, kind: type[H], key: str, value: bytes) -> H:
-        return msgspec.msgpack.decode(self._open(key, _envelope(value).sealed), type=kind)
+        envelope = _envelope(value)
+        head = msgspec.msgpack.decode(self._open(key, envelope.sealed), type=kind)
+        return cast(H, as_marked(head, envelope.marks))
 
     def _open(self, key: str, sealed: bytes) -> bytes:
         for seal in self._seals:
             if (plain := seal.open(sealed, key.encode())) is not None:
                 return plain
-        raise errors.unavailable("it lacks the secret under which that was stored")
+        raise Unreadable("it lacks the secret under which that was stored")

@@ -58,7 +58,10 @@ class Streams:
         for stream in self._open:
             stream.has_news.set()
 
-    async def follow(self, request: web.Request, job: ResponseJob, after: int) -> web.StreamResponse:
+    async def follow(
+        self, request: web.Request, job: ResponseJob, after: int, early: EventStream | None = None
+    ) -> web.StreamResponse:
+        """`early` is the request's stream, if that was opened while it waited in line."""
         progress, events = self._runner.progress(job.name), ResponseEvents(job, after)
         is_full = not has_room(self._counts[job.account], len(self._open), MAX_STREAMS)
         if is_full or len(progress.listeners) >= MAX_JOB_STREAMS:
@@ -72,7 +75,7 @@ class Streams:
                 ", ".join(filter(None, [f"place {place}" if place else "", progress.note()])) or "keep-alive"
             )
 
-        stream = _Stream(await EventStream.open(request, {}), events, progress, asyncio.Event())
+        stream = _Stream(early or await EventStream.open(request, {}), events, progress, asyncio.Event())
         self._open[stream] = note
         self._counts[job.account] += 1
         progress.listeners.add(stream.has_news)
@@ -96,19 +99,20 @@ class Streams:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(await self._runner.left_s(job)):
                     await self._send_while_open(stream, job)
-            job = await self._refresh(job)
+            stream.events.turn_to(job := await self._refresh(job))
         if answer := job.answer or job.unseen_answer:
             await self._catch_up(stream, answer)
         stream.outlet.send_headers(timing(job))
         stream.outlet.send(stream.events.closing(job))
 
     async def _send_while_open(self, stream: _Stream, job: ResponseJob) -> None:
-        while job.name in self._runner.roster.tickets:
+        while job.name in self._runner.roster.tickets and stream.progress.reruns <= job.reruns:
             stream.has_news.clear()
             if self._is_stopping or (self._obstacle and stream.outlet.ticks_since_event > STALLED_TICKS):
                 raise errors.unavailable(self._obstacle)
-            if stream.progress.transcript and stream.progress.started.is_set():
-                await self._catch_up(stream, stream.progress.transcript)
+            progress = stream.progress
+            if progress.transcript and progress.started.is_set() and progress.reruns == job.reruns:
+                await self._catch_up(stream, progress.transcript)
             await stream.has_news.wait()
 
     async def _catch_up(self, stream: _Stream, so_far: Transcript | ChoiceAnswer) -> None:

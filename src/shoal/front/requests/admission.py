@@ -216,11 +216,16 @@ class Admission:
         version = await self.versions.serving(attempt.request)
         return (await self._prepare(attempt, attempt.request, version)).vocabulary.model
 
-    async def is_known(self, attempt: Attempt) -> bool:
-        """Whether its id is in use. Raises if that is for another request."""
+    @property
+    def has_room(self) -> bool:
+        """Some engine would take a short chat."""
+        return bool(self._engines.room)
+
+    async def known(self, attempt: Attempt) -> Binding | None:
+        """Its id's binding, if that is in use. Raises if that is for another request."""
         if binding := await self._binding(attempt):
             await self._same_request(attempt, binding)
-        return bool(binding)
+        return binding
 
     async def stored(self, attempt: Attempt) -> Plan | None:
         if (binding := await self._binding(attempt)) is None or binding.is_reserved:

@@ -1,0 +1,73 @@
+"""What its owner has cancelled or deleted stays so, through a restore and a late write."""
+
+import asyncio
+
+import openai
+import pytest
+
+from shoal.front.jobs.storage import HEADS, Storage
+from shoal.store import endings
+from tests.front.jobs.clients import ended, job, jsonl, line, once, submit, sweep_after
+
+NAMED = {"extra_headers": {"Idempotency-Key": "one"}}
+
+
+async def restore(rig, records):
+    for key, record in records:
+        await rig.store.real.delete(key)
+        await rig.store.real.put_if_absent(key, record.value)
+    for role in rig.roles:
+        await endings.repeat(role.settings.dir, rig.store.real)
+
+
+async def test_a_cancelled_job_stays_cancelled_after_a_restore(rig, here, there):
+    rig.script(automatic=False)
+    id, batch = (await here.responses.create(**job())).id, await submit(here, jsonl([line("a")]))
+    backup = await rig.store.real.scan("jobs/")
+    cancelled = await here.responses.cancel(id)
+    await here.batches.cancel(batch.id)
+    await once(here.batches.retrieve, batch.id, "cancelled")
+    await restore(rig, backup)
+    assert await there.responses.retrieve(id) == cancelled
+    await once(there.batches.retrieve, batch.id, "cancelled")
+
+
+async def test_a_cancel_that_came_too_late_takes_no_answer_after_a_restore(rig, here):
+    done = await ended(here, (await here.responses.create(**job())).id)
+    await here.responses.cancel(done.id)
+    await restore(rig, await rig.store.real.scan("jobs/"))
+    assert await here.responses.retrieve(done.id) == done
+
+
+async def test_a_deleted_result_stays_deleted_after_a_restore(rig, here, there):
+    batch = await submit(here, jsonl([line("a"), b"no request"]))
+    batch = await once(here.batches.retrieve, batch.id, "completed")
+    backup = await rig.store.real.scan("jobs/")
+    await here.files.delete(batch.output_file_id)
+    await restore(rig, backup)
+    with pytest.raises(openai.NotFoundError):
+        await there.files.content(batch.output_file_id)
+    assert (await there.files.content(batch.error_file_id)).content
+
+
+async def test_a_stalled_post_does_not_bring_a_deleted_job_back(rig, here, there, monkeypatch):
+    storage, has_stalled, may_go = rig.fronts[0]._jobs.storage, asyncio.Event(), asyncio.Event()
+
+    async def stall(*arguments):
+        has_stalled.set()
+        await may_go.wait()
+        return await Storage.create(storage, *arguments)
+
+    monkeypatch.setattr(storage, "create", stall)
+    stalled = asyncio.create_task(here.responses.create(**job(), **NAMED))
+    await has_stalled.wait()
+    id = (await there.responses.create(**job(), **NAMED)).id
+    await there.responses.delete(id)
+    may_go.set()
+    await asyncio.gather(stalled, return_exceptions=True)
+    with pytest.raises(openai.NotFoundError):
+        await there.responses.retrieve(id)
+    assert not (await ended(there, (await there.responses.create(**job(), **NAMED)).id)).error
+    await there.responses.delete(id)
+    await sweep_after(rig, 3 * 86_400)
+    assert not await rig.store.real.scan(HEADS)

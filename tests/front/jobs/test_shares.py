@@ -1,0 +1,73 @@
+"""What comes at once, at any fronts, keeps to its account's share. What waits holds nobody else up."""
+
+import asyncio
+
+from shoal.front.accounts import keys
+from shoal.front.accounts.keys import Account
+from shoal.front.jobs import attempts, files, runner
+from tests.front.engines.test_long_prompts import report
+from tests.front.jobs.clients import ended, job, jsonl, line, once, results, sdk, submit, take
+from tests.front.scripted import until
+
+FILE = {"file": ("a", jsonl([line("a")])), "purpose": "batch"}
+
+
+async def accepted(calls):
+    outcomes = await asyncio.gather(*calls, return_exceptions=True)
+    return sum(not isinstance(each, Exception) for each in outcomes)
+
+
+async def test_an_accounts_room_holds_across_fronts(here, there, monkeypatch):
+    monkeypatch.setattr(files, "MAX_STORED_BYTES", 10 * files.LEAST_BYTES)
+    count = await accepted(each.files.create(**FILE) for each in [here, there] * 5)
+    for _ in range(5):
+        count += await accepted([here.files.create(**FILE)])
+    assert count == 4
+
+
+async def test_batches_that_come_at_once_keep_to_their_accounts_share(rig, here, there, monkeypatch):
+    monkeypatch.setitem(runner.MAX_JOBS, "batch", 4)
+    rig.script(automatic=False)
+    file = await here.files.create(**FILE)
+    order = {"input_file_id": file.id, "endpoint": "/v1/chat/completions", "completion_window": "24h"}
+    assert await accepted(each.batches.create(**order) for each in [here, there] * 10) <= 2
+
+
+async def test_a_revoked_keys_job_leaves_an_engines_line(rig, monkeypatch):
+    accounts = rig.fronts[0]._accounts
+    for front in rig.fronts:
+        monkeypatch.setattr(front._accounts, "_by_key", keys.Cache(0))
+    rig.script(automatic=False, busy_for_s=1.0)
+    async with sdk(rig.urls[0], await accounts.create(Account("eve"))) as eve:
+        id, batch = (await eve.responses.create(**job())).id, await submit(eve, jsonl([line("a")]))
+    queued = [await rig.next_stream() for _ in range(2)]
+    await accounts.revoke("eve")
+    await until(lambda: all(each.stopped for each in queued))
+    await until(lambda: not rig.fronts[0]._jobs.runner.roster.tickets)
+    async with sdk(rig.urls[0], await accounts.rotate("eve", keys.Limits())) as eve:
+        assert (await ended(eve, id)).error.code == "invalid_api_key"
+        (result,) = await results(eve, (await eve.batches.retrieve(batch.id)).error_file_id)
+    assert result["response"]["status_code"] == 401
+
+
+async def test_jobs_that_wait_for_an_absent_engine_let_a_short_one_pass(rig, here):
+    version, large = rig.models[0].version, rig.engines[2]
+    await report(rig, context={version: 100})
+    await report(rig, [large], context={version: 1000})
+    rig.unmap(large)
+    for _ in range(2 * attempts.ACCOUNT_STARTING):
+        await here.responses.create(**job(max_output_tokens=200))
+    assert not (await ended(here, (await here.responses.create(**job())).id)).error
+
+
+async def test_streaming_a_job_takes_no_chat(rig):
+    account, runners = Account("ada", chats=1), [front._jobs.runner for front in rig.fronts]
+    key = await rig.fronts[0]._accounts.create(account)
+    await until(lambda: all(any(peer.is_fit for peer in r.roster._peers.values()) for r in runners))
+    rig.script(automatic=False)
+    async with sdk(rig.urls[0], key) as here, sdk(rig.urls[1], key) as there:
+        id, _ = (await here.responses.create(**job())).id, await rig.next_stream()
+        await once(there.responses.retrieve, id, "in_progress")
+        async with await there.responses.retrieve(id, stream=True) as stream:
+            await take(stream, 3)
+            assert [front._jobs._requester._quotas.may_chat(account) for front in rig.fronts] == [False, True]

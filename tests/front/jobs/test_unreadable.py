@@ -1,0 +1,58 @@
+"""A record that can't be read fails only its own job or file."""
+
+import contextlib
+import sqlite3
+
+import pytest
+
+from shoal.front.accounts.keys import Account
+from shoal.front.jobs.storage import HEADS, PARTS, TICKETS, Storage
+from tests.front.jobs.clients import ended, job, jsonl, line, once, sdk, submit, sweep_after
+
+FILE = {"file": ("a", jsonl([line("a")])), "purpose": "batch"}
+
+
+def damage_first(rig, prefix):
+    with contextlib.closing(sqlite3.connect(rig.folder / "store.db")) as db, db:
+        first = "SELECT min(key) FROM checksums WHERE key >= ?"
+        db.execute(f"UPDATE checksums SET checksum = checksum + 1 WHERE key = ({first})", [prefix])
+
+
+async def test_a_damaged_head_stops_no_upload(rig, here, there):
+    await here.files.create(**FILE)
+    damage_first(rig, HEADS)
+    await once(there.batches.retrieve, (await submit(there, jsonl([line("a")]))).id, "completed")
+
+
+async def test_a_damaged_ticket_hides_no_job(rig, here, there):
+    rig.script(room=0)
+    await rig.until_metric("room", 0)
+    ids = [(await here.responses.create(**job())).id for _ in range(3)]
+    damage_first(rig, TICKETS)
+    assert len(await Storage(rig.store, []).tickets()) == 2
+    assert [(await there.responses.retrieve(id)).status for id in ids] == ["queued"] * 3
+    assert len(await Storage(rig.store, []).tickets()) == 3
+    rig.script(room=10)
+    assert not any([(await ended(there, id)).error for id in ids])
+
+
+@pytest.mark.parametrize("prefix", [HEADS, PARTS])
+async def test_a_sweep_goes_past_a_damaged_record(rig, here, prefix):
+    for _ in range(3):
+        await here.files.create(**FILE)
+    damage_first(rig, prefix)
+    await sweep_after(rig, 9 * 86_400)
+    with contextlib.closing(sqlite3.connect(rig.folder / "store.db")) as db:
+        left = [key for (key,) in db.execute("SELECT key FROM records WHERE key LIKE 'jobs/%'")]
+    assert len({key.rpartition("/")[2] for key in left}) == 1
+
+
+async def test_what_a_lost_secret_sealed_stops_no_list_and_no_delete(rig, monkeypatch):
+    async with sdk(rig.urls[0], await rig.fronts[0]._accounts.create(Account("ada"))) as ada:
+        with monkeypatch.context() as patch:
+            for front in rig.fronts:
+                patch.setattr(front._jobs.storage, "_seals", Storage(rig.store, [b"lost"])._seals)
+            await once(ada.batches.retrieve, (await submit(ada, jsonl([line("a")]))).id, "completed")
+        file = await ada.files.create(**FILE)
+        assert (await ada.files.list()).data == [file] and not (await ada.batches.list()).data
+        assert (await ada.files.delete(file.id)).deleted
