@@ -4,7 +4,7 @@ import functools
 import logging
 from collections.abc import AsyncIterator
 
-from shoal.store.base import MAX_PAGE, Record, Store, StoreAway
+from shoal.store.base import MAX_PAGE, Record, Store, StoreAway, scan_large
 from shoal.store.checksums import Damaged
 
 log = logging.getLogger(__name__)
@@ -19,6 +19,13 @@ def _report(key: str) -> None:
     log.error("the store's record %r is damaged, and is passed over: restore a backup", key)
 
 
+def _key_to_pass(failure: StoreAway, prefix: str, after: str) -> str:
+    if not isinstance(key := damaged_key(failure), str) or key <= after or not key.startswith(prefix):
+        raise failure
+    _report(key)
+    return key
+
+
 async def sound_page(store: Store, prefix: str, after: str, limit: int) -> list[tuple[str, Record]]:
     """Like `Store.scan`, without the damaged records."""
     found: list[tuple[str, Record]] = []
@@ -27,9 +34,7 @@ async def sound_page(store: Store, prefix: str, after: str, limit: int) -> list[
         try:
             page = await store.scan(prefix, after, step)
         except StoreAway as failure:
-            if not isinstance(key := damaged_key(failure), str) or key <= after or not key.startswith(prefix):
-                raise
-            _report(key)
+            key = _key_to_pass(failure, prefix, after)
             after, step = (key, limit) if step == 1 else (after, step // 2)
             continue
         found += page
@@ -48,3 +53,14 @@ async def scan_sound(store: Store, prefix: str) -> AsyncIterator[tuple[str, Reco
         if len(page) < MAX_PAGE:
             return
         after = page[-1][0]
+
+
+async def scan_large_sound(store: Store, prefix: str) -> AsyncIterator[tuple[str, Record]]:
+    after = ""
+    while True:
+        try:
+            async for item in scan_large(store, prefix, after):  # It fails only with a page of one record.
+                yield item
+            return
+        except StoreAway as failure:
+            after = _key_to_pass(failure, prefix, after)

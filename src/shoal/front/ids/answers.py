@@ -24,7 +24,8 @@ from shoal.front.ids.records import STORE_PATIENCE_S, STORE_RETRY_S, Binding, Ga
 from shoal.front.ids.sealing import Seal
 from shoal.front.weights import echoed_bytes
 from shoal.model.text.transcript import ChoiceAnswer
-from shoal.store.base import MAX_VALUE_BYTES, Store, StoreAway, scan_large, upsert
+from shoal.store.base import MAX_VALUE_BYTES, Store, StoreAway, upsert
+from shoal.store.sound import scan_large_sound
 from shoal.tracebacks import drop_locals
 
 log = logging.getLogger(__name__)
@@ -235,7 +236,7 @@ class Answers:
         cutoff_s, clock_cutoff_s = int(now_s) - ANSWER_KEPT_S, await self._read_clock() - ANSWER_KEPT_S
         if clock_cutoff_s < 0:
             return
-        async for store_key, record in scan_large(self._store, "answer/"):
+        async for store_key, record in scan_large_sound(self._store, "answer/"):
             if store_key >= f"answer/{cutoff_s:012d}":
                 return
             kept = msgspec.msgpack.decode(record.value, type=_Kept)

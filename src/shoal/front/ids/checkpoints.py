@@ -15,7 +15,8 @@ import msgspec
 from shoal.front.cache import Cache
 from shoal.front.ids.sealing import Seal
 from shoal.store import cadence
-from shoal.store.base import Store, StoreAway, scan_all
+from shoal.store.base import Store, StoreAway
+from shoal.store.sound import scan_sound
 
 PREFIX = "progress/"
 PERIOD_S = 2.0
@@ -116,7 +117,7 @@ class Checkpoints:
         return len(value)
 
     async def sweep(self, now_s: float) -> None:
-        async for key, record in scan_all(self._store, PREFIX):
+        async for key, record in scan_sound(self._store, PREFIX):
             if _decode(record.value).written_s < now_s - RECORD_KEPT_S:
                 await self._store.delete(key)
 
@@ -128,7 +129,7 @@ class Checkpoints:
             self._stopped.setdefault(key, (time.monotonic() + STOPPED_KEPT_S, raw))
 
     async def _read_all(self) -> list[ReplyCheckpoint]:
-        return [_decode(record.value) async for _, record in scan_all(self._store, PREFIX)]
+        return [_decode(record.value) async for _, record in scan_sound(self._store, PREFIX)]
 
     def _keep(self, key: bytes, raw: msgspec.Raw) -> None:
         self._stopped[key] = time.monotonic() + STOPPED_KEPT_S, raw

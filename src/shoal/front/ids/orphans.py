@@ -11,7 +11,8 @@ import secrets
 import msgspec
 
 from shoal.model.text.body import REVISION
-from shoal.store.base import Store, StoreAway, scan_all
+from shoal.store.base import Store, StoreAway
+from shoal.store.sound import scan_sound
 
 KEPT_S = 60.0
 MAX_ORPHANS = 10_000
@@ -44,7 +45,7 @@ class Claims:
             return False
 
     async def sweep(self, now_s: float) -> None:
-        async for key, _ in scan_all(self._store, CLAIMS):
+        async for key, _ in scan_sound(self._store, CLAIMS):
             if key >= f"{CLAIMS}{int(now_s) - CLAIM_KEPT_S:012d}":
                 return
             await self._store.delete(key)
