@@ -99,9 +99,7 @@ def replace_member(config: Settings) -> None:
         click.echo(f"Dropped {host}.")
     for host in added:
         click.echo(f"Added {host}. Start it: it votes once it has caught up.")
-    if dropped and len(config.store_members) < repairs.ENOUGH_MEMBERS:
-        click.echo("Then give every coordinator the same `store_members`, and restart both members together.")
-    elif dropped or added:
+    if dropped or added:
         click.echo("Then give every coordinator the same `store_members`, and restart them one at a time.")
     else:
         click.echo("The members are those in `store_members` already.")

@@ -135,6 +135,8 @@ class Member:
         reports = await self._gates.reports(self._settings.members.keys() - {self._name})
         reports[self._name] = self._current_report()
         reports, self._members = await self._gates.with_strangers(reports)
+        is_stopped = self._report.phase is Phase.STOPPED
+        self._report.obstacle = (gate.obstacle(reports, self._members) or "") if is_stopped else ""
         forcing.note_stops(self._settings.dir, gate.possible_names(self._name, reports))
         try:
             if (start := forcing.owed(self._settings.dir)) and gate.may_commit(reports):
@@ -235,7 +237,8 @@ class Member:
             founding.allow(self._settings)
             self._report.founding = True
         await self._start_mongod()
-        members = {name: self._members[name] for name in (*self._settings.members, *reports)}
+        expected = () if gate.are_complete(reports) else self._settings.members  # A dropped one stays out.
+        members = {name: self._members[name] for name in (*expected, *reports)}
         forced = forcing.owed(self._settings.dir)
         await self._once_started(lambda: self._own.impose(plan, members, forced))
         self._report.phase, self._report.voters, self._outdated = Phase.RUNNING, plan.voters, False
@@ -288,7 +291,7 @@ class Member:
             await self._restart("the clock was set back, which stalls mongod's timers")
         self._mongod.trim_log()
         self._report.forced &= not gate.may_commit(reports)
-        state, durable, stranded, lead = await self._examine()
+        state, durable, stranded, lead, self._report.unreached = await self._examine()
         if self._stall.is_stalled(lead, time.monotonic()):
             self._note(
                 "the primary's disk takes no writes, so this member calls an election", logging.WARNING

@@ -21,7 +21,7 @@ ENOUGH_MEMBERS = 3
 class Survey:
     members: dict[str, str]  # Each one's state, in words.
     serving: bool
-    whole: bool  # All members vote and are up to date.
+    whole: bool  # All members vote, are up to date, and reach each other.
     obstacle: str | None
     frailty: str | None = None  # Why no member may stop, although it is whole.
     start: str | None = None  # The name of its last start from a standstill.
@@ -35,7 +35,7 @@ async def survey(settings: MemberSettings) -> Survey:
     members = {name: f"no answer ({why})" for name, why in gates.failures.items()}
     members |= {name: _describe(name, report) for name, report in reports.items()}
     if not gate.may_commit(reports):
-        return Survey(members, False, False, gate.obstacle(reports, settings.members))
+        return Survey(members, False, False, gate.obstacle(reports, settings.members) or _hindrance(reports))
     voting = {name for name, state in members.items() if state == "voting"}
     async with contextlib.aclosing(ReplicaSet(settings)) as replica_set:
         try:
@@ -48,6 +48,10 @@ async def survey(settings: MemberSettings) -> Survey:
         except PyMongoError as error:
             return Survey(members, False, False, brief(error))
     members |= {name: states.get(settings.members[name].mongod, "removed").lower() for name in voting}
+    hosts = {settings.members[name].mongod for name in voting}
+    for name in voting:
+        if unreached := sorted(hosts.intersection(reports[name].unreached)):
+            members[name], whole = f"{members[name]}, but cut off from {' and '.join(unreached)}", False
     return Survey(members, True, whole, None, _frailty(reports), gate.start_name(reports), not is_open)
 
 
@@ -64,6 +68,12 @@ async def replace_members(settings: MemberSettings) -> tuple[list[str], list[str
             return await replica_set.follow_settings()
         except PyMongoError as error:
             raise BadInput(f"the members can change only while the store serves: {brief(error)}") from None
+
+
+def _hindrance(reports: gate.Reports) -> str:
+    """A gate with other settings, or behind a cut, may wait for what this survey does not miss."""
+    causes = [f"{name} says: {each.obstacle}" for name, each in sorted(reports.items()) if each.obstacle]
+    return ". ".join(causes) or "it is starting"
 
 
 def _frailty(reports: gate.Reports) -> str | None:

@@ -32,6 +32,7 @@ class MemberStanding(NamedTuple):
     durable: Timestamp  # Where its log ends on disk.
     stranded: bool = False  # It follows one that is down or deposed, although another is primary.
     lead: Lead | None = None
+    unreached: tuple[str, ...] = ()
 
 
 class MongoAdmin:
@@ -118,7 +119,11 @@ class OwnMember(MongoAdmin):
                 raise
             return MemberStanding(REMOVED, Timestamp(0, 0))
         return MemberStanding(
-            status["myState"], status["optimes"]["durableOpTime"]["ts"], _is_stranded(status), _lead(status)
+            status["myState"],
+            status["optimes"]["durableOpTime"]["ts"],
+            _is_stranded(status),
+            _lead(status),
+            _unreached(status),
         )
 
     async def stand_for_election(self) -> None:
@@ -215,11 +220,15 @@ def _leaves_too_few(old: dict[str, bool], new: dict[str, bool]) -> bool:
     return sum(new.values()) < min(2, sum(old.values()))
 
 
+def _unreached(status: Document) -> tuple[str, ...]:
+    return tuple(member["name"] for member in status["members"] if not member["health"])
+
+
 def _is_stranded(status: Document) -> bool:
     """A deposed primary whose disk hangs cannot step down, so it still calls itself primary."""
     members = status["members"]
     terms = {member["name"]: member["optime"]["t"] for member in members if member["state"] == PRIMARY}
-    down = {member["name"] for member in members if not member["health"]}
+    down = set(_unreached(status))
     deposed = {name for name, term in terms.items() if term < max(terms.values())}
     return bool(terms) and status["myState"] == SECONDARY and status.get("syncSourceHost") in down | deposed
 
