@@ -37,7 +37,7 @@ A replaced key stays replaced, and any rotation makes one that is not. The store
 That costs an operator's request one read. A publish now needs the store to begin, and not only to end.
 
 **Keys that 0.2.1 made have no order,** and no file names those that it replaced. So one from between two of its rotations came back in an empty folder. The store now notes the first such key
-that a coordinator has, and any other counts as replaced. After a rotation by 0.3.0, all do. If a coordinator with a stale secret is the first to be upgraded, its key is the one that stays, until the next rotation.
+that a coordinator has, and any other counts as replaced. After a rotation by 0.3.0, all do. That kept a stale key whose coordinator was upgraded first, so [now neither of two counts](bugs/an-upgrade-kept-a-replaced-admin-key.md).
 
 **The cost.** `shoal up` used to mend one damaged copy among three. The operator now removes it. Two copies that 0.2.1 left with different rotated admin keys are refused too, since nothing shows their order.
 0.2.1 can't read a file that 0.3.0 has rotated. A whole folder that is put back, with its `known-secrets` and its store, can't know of a later key.

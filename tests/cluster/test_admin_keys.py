@@ -24,11 +24,24 @@ async def serve(store, secrets):
 
 
 @pytest.mark.parametrize("rotation", ["with_new_admin_key", "rotated"])
-async def test_a_key_from_between_two_rotations_stays_replaced(rotation):
+@pytest.mark.parametrize("latest_is_first", [True, False])
+async def test_a_key_from_between_two_rotations_stays_replaced(rotation, latest_is_first):
     between = as_of_0_2_1(getattr(FIRST, rotation)())
     latest = as_of_0_2_1(between.with_new_admin_key())
-    await serve(store := MemoryStore(), latest)
-    assert [await is_replaced(store, each) for each in (FIRST, between, latest)] == [True, True, False]
+    first, second = (latest, between) if latest_is_first else (between, latest)
+    await serve(store := MemoryStore(), first)
+    assert not await is_replaced(store, first)
+    await serve(store, second)
+    assert all([await is_replaced(store, each) for each in (FIRST, between, latest)])
+    assert not await is_replaced(store, latest.with_new_admin_key())
+
+
+@pytest.mark.parametrize("order", [list, reversed])
+async def test_a_key_of_a_replaced_secret_is_no_rival(order):
+    store, earlier = MemoryStore(), as_of_0_2_1(FIRST.with_new_admin_key())
+    for each in order(both := (earlier, as_of_0_2_1(earlier.rotated()))):
+        await serve(store, each)
+    assert [await is_replaced(store, each) for each in both] == [True, False]
 
 
 @pytest.mark.parametrize("first_seen", [0, 1, None])

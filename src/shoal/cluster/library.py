@@ -2,6 +2,7 @@
 
 files/<hash>      slices, trunk weights and manifests, shared by all versions
 keys/<hash>       a slice's check keys, after a seal that ties them to that slice and to the secret
+keys/<hash>.2     the same for a retired slice of arithmetic 2, for as long as release 0.2.1 may return
 ready/<version>   empty; says that the version was whole when it was checked
 """
 
@@ -20,6 +21,7 @@ from shoal.model.format import Manifest, Model, read_verified
 
 SEAL_BYTES = 32
 CACHED_MODELS = 8
+HIDDEN = ".2"
 
 
 class Library:
@@ -45,9 +47,13 @@ class Library:
         except BadInput:
             return None
 
+    def keys_file(self, slice_hash: str) -> Path:
+        plain, hidden = self.keys_dir / slice_hash, self.keys_dir / (slice_hash + HIDDEN)
+        return hidden if not os.access(plain, os.F_OK) and os.access(hidden, os.F_OK) else plain
+
     def keys(self, slice_hash: str) -> bytes | None:
         """None if they are gone or damaged. With damaged keys, honest devices would look like liars."""
-        path, keys = self.keys_dir / slice_hash, None
+        path, keys = self.keys_file(slice_hash), None
         with contextlib.suppress(OSError):
             keys = self.unseal(slice_hash, path.read_bytes())
         if keys is None:

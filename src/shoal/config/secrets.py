@@ -29,7 +29,7 @@ MIN_SECRET_CHARS = 32
 # The third tells a store from another cluster's.
 LASTING_PURPOSES = {"seeds", "api keys", "store mark"}
 GRACE_S = 2 * 86_400  # Devices may claim work for a day.
-KNOWN_NAME = "known-secrets"
+KNOWN_NAME, OVERTAKEN_NAME = "known-secrets", "overtaken-admin-keys"
 _WHOLE_TRACE = re.compile(r"\w{64}-\w{64}|admin-\w{64}-\w{64}-\w{32}")
 
 
@@ -205,9 +205,10 @@ def followed(settings: Settings) -> Secrets:
     return secrets
 
 
-def takes_unordered(admin_key: str) -> bool:
-    """Whether this process has that key from a secret that `is_unordered`."""
-    return any(each.is_unordered and each.admin_key == admin_key for each in _followed.values())
+def unordered_secret(admin_key: str) -> str | None:
+    """The trace of the secret from which this process has that key, if that `is_unordered`."""
+    found = (each for each in _followed.values() if each.is_unordered and each.admin_key == admin_key)
+    return next((each.traces[-1] for each in found), None)
 
 
 def key_digest(admin_key: str) -> str:
@@ -216,12 +217,34 @@ def key_digest(admin_key: str) -> str:
 
 def refuse_outdated(settings: Settings, secrets: Secrets) -> None:
     """At a start. A new trace is noted with a digest of the folder's mark, and counts once that moves on."""
+    if secrets.is_unordered and Witness(settings.dir).is_by_0_2_1:
+        _note_overtaken(settings.dir, secrets)
     check_known(settings.dir, settings.secret_file, secrets)
     known, unserved = _known(settings.dir), _unserved(settings.dir)
     noted = sorted(known | {trace + unserved for trace in secrets.history - known})
     if noted != _noted(settings.dir):
         with contextlib.suppress(OSError):  # A coordinator starts on a full disk too.
             write_whole(settings.dir / KNOWN_NAME, "\n".join(noted).encode())
+
+
+def _note_overtaken(data_dir: Path, secrets: Secrets) -> None:
+    """A key that came while the folder was back on 0.2.1 has replaced those from before, and names none."""
+    known = _known(data_dir)
+    earlier = {trace for trace in known if secrets.lacks_any([trace])}
+    if earlier and all(trace.startswith("admin-") for trace in earlier) and not secrets.history <= known:
+        digests = overtaken_keys(data_dir) | {trace.rpartition("-")[2] for trace in earlier}
+        if key_digest(secrets.admin_key) not in digests:
+            with contextlib.suppress(OSError):
+                write_whole(data_dir / OVERTAKEN_NAME, "\n".join(sorted(digests)).encode())
+                write_whole(data_dir / KNOWN_NAME, "\n".join(sorted(known - earlier)).encode())
+
+
+def overtaken_keys(data_dir: Path) -> set[str]:
+    """The digests of the admin keys that 0.2.1 replaced between two upgrades."""
+    try:
+        return set((data_dir / OVERTAKEN_NAME).read_text(errors="replace").split())
+    except OSError:
+        return set()
 
 
 def check_known(data_dir: Path, secret_file: Path, secrets: Secrets) -> None:

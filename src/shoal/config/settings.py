@@ -34,6 +34,8 @@ Positive = Annotated[float, Meta(gt=0, le=1e9)]
 # public ports are one range. The dispatchers' and the engines' peer ports come last.
 MONGOD, GATE, STEWARD, ORIGIN_PEERS, ORIGIN = range(5)
 STORE_MEMBERS = 3
+# 0.2.1 stops at a setting that it does not know, and must be able to resume the folder of a `shoal up`.
+LOCAL_ONLY_LINE = "# While this line is here, `local_only` is true by default."
 MOST_DEFAULT_FRONTS = 8  # Each has a link to every engine of the cluster.
 KV_CACHE_SHARE, MIN_KV_CACHE_BYTES = 1 / 3, 2 * 10**9
 
@@ -299,12 +301,15 @@ def _quoted(assignment: str) -> str:
 
 def load_settings(path: Path) -> Settings:
     try:
-        return parse_settings(tomllib.loads(read_text(path)), path.absolute().parent)
+        values = tomllib.loads(text := read_text(path))
+        if LOCAL_ONLY_LINE in text.splitlines():
+            values.setdefault("local_only", True)
+        return parse_settings(values, path.absolute().parent)
     except (OSError, ValueError) as error:
         raise BadInput(f"{path}: {error}") from None
 
 
-def save_settings(settings: Settings, path: Path) -> None:
+def save_settings(settings: Settings, path: Path, *, for_up: bool = False) -> None:
     """Paths inside the file's folder are saved as relative ones, so that the folder can move."""
     folder = path.absolute().parent
 
@@ -312,4 +317,5 @@ def save_settings(settings: Settings, path: Path) -> None:
         return str(value.relative_to(folder) if value.is_relative_to(folder) else value)
 
     values = msgspec.to_builtins(settings, enc_hook=write_path)
-    write_private(path, tomli_w.dumps(values))  # A store's URI may hold a password.
+    head = LOCAL_ONLY_LINE + "\n" if for_up and values.pop("local_only", False) else ""
+    write_private(path, head + tomli_w.dumps(values))  # A store's URI may hold a password.

@@ -108,7 +108,7 @@ class KeyMaker:
             return web.Response(status=HTTPStatus.ACCEPTED)
         if making.result():
             raise web.HTTPServiceUnavailable
-        return web.FileResponse(self._library.keys_dir / name)
+        return web.FileResponse(self._library.keys_file(name))
 
     def _start(self, version: str, info: SliceInfo) -> asyncio.Task[Exception | None]:
         if info.hash not in self._making:

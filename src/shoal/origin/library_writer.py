@@ -11,8 +11,9 @@ import time
 from collections.abc import AsyncIterable, AsyncIterator, Collection, Mapping
 from pathlib import Path
 
-from shoal.cluster.library import Library
+from shoal.cluster.library import HIDDEN, Library
 from shoal.errors import BadInput
+from shoal.model.experts.slices import ExpertRange, view_tensors
 from shoal.model.format import hash_file
 
 log = logging.getLogger(__name__)
@@ -71,6 +72,7 @@ class LibraryWriter:
         self.files, self.keys = Vouched(library.files), Vouched(library.keys_dir)
         self._partial = library.root / "partial"
         self._receiving: set[str] = set()
+        self._unrounded: set[str] = set()  # Retired slices whose keys need no second look.
         self.make_folders()
 
     @property
@@ -143,8 +145,11 @@ class LibraryWriter:
         finally:
             self._receiving.discard(file_hash)
 
-    def sweep(self, kept: Collection[str]) -> None:
-        """Remove all other files. Their keys stay for a day, for late claims."""
+    def sweep(self, kept: Collection[str], may_go_back: bool = False) -> None:
+        """Remove all other files. Their keys stay for a day, for late claims.
+
+        0.2.1 blames a device for keys that it can't read, so those are hidden while it may return.
+        """
         for folder in (self.library.files, self._partial):
             for path in folder.iterdir():
                 if path.name not in kept and path.name not in self._receiving:
@@ -155,8 +160,23 @@ class LibraryWriter:
                     self.keys.discard(path.name)
         for path in self.library.keys_dir.iterdir():
             with contextlib.suppress(FileNotFoundError):  # A draft may be renamed meanwhile.
-                if path.name not in kept and time.time() - path.stat().st_mtime > DAY_S:
+                is_retired = (name := path.name.removesuffix(HIDDEN)) not in kept
+                if is_retired and time.time() - path.stat().st_mtime > DAY_S:
                     path.unlink()
+                    self._unrounded.discard(name)
+                elif is_retired and may_go_back:
+                    if not path.suffix and self._is_rounded(name):
+                        path.replace(path.with_suffix(HIDDEN))
+                elif path.suffix == HIDDEN:
+                    path.replace(path.with_name(name))
+
+    def _is_rounded(self, slice_hash: str) -> bool:
+        if slice_hash not in self._unrounded:
+            with contextlib.suppress(BadInput):
+                if ExpertRange(view_tensors(self.library.keys(slice_hash) or b"")).rounded:
+                    return True
+            self._unrounded.add(slice_hash)
+        return False
 
 
 async def _next_chunk(stream: AsyncIterator[bytes]) -> bytes:

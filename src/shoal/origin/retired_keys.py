@@ -14,7 +14,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from shoal.cluster.library import Library
+from shoal.cluster.library import HIDDEN, Library
 from shoal.origin.library_writer import DAY_S
 
 Ages = dict[Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")], float]  # Clocks may differ.
@@ -45,7 +45,7 @@ class RetiredKeys:
                     await asyncio.to_thread(self._save, name, keys, age_s)
 
     def _lacks(self, name: str) -> bool:
-        if name in self._held and (self._library.keys_dir / name).exists():
+        if name in self._held and self._library.keys_file(name).exists():
             return False
         if self._library.keys(name) is None:
             return not (self._library.files / name).exists()  # The replicator makes those itself.
@@ -60,9 +60,9 @@ class RetiredKeys:
     def _ages(self) -> Ages:
         ages = {}
         for path in self._library.keys_dir.iterdir():
-            if not path.suffix and not (self._library.files / path.name).exists():
+            if path.suffix in ("", HIDDEN) and not (self._library.files / path.stem).exists():
                 with contextlib.suppress(FileNotFoundError):
-                    ages[path.name] = time.time() - path.stat().st_mtime
+                    ages[path.stem] = time.time() - path.stat().st_mtime
         return ages
 
     async def _list(self, request: web.Request) -> web.Response:
@@ -70,4 +70,4 @@ class RetiredKeys:
         return web.json_response({name: ages[name] for name in ages.keys() - self._in_use()})
 
     async def _send(self, request: web.Request) -> web.FileResponse:
-        return web.FileResponse(self._library.keys_dir / request.match_info["slice"])
+        return web.FileResponse(self._library.keys_file(request.match_info["slice"]))

@@ -25,6 +25,15 @@ CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value BLOB, revision I
 CREATE TABLE IF NOT EXISTS commits AS SELECT 0 AS count;
 COMMIT;
 """
+# Releases before 0.2.1 read no mark, and would bind a signed id anew. They alone beat without checksums.
+_AGAINST_OLD_RELEASES = """
+CREATE TRIGGER IF NOT EXISTS too_old BEFORE INSERT ON records
+WHEN new.key GLOB 'request/*'
+    AND (SELECT count(*) FROM records WHERE key GLOB 'cluster/member/*')
+        > (SELECT count(*) FROM checksums WHERE key GLOB 'cluster/member/*')
+    AND (SELECT instr(CAST(value AS TEXT), '"is_upgraded":true') FROM records WHERE key = 'mark')
+BEGIN SELECT RAISE(ABORT, 'this store needs release 0.3.0 or later'); END
+"""
 
 
 def exists(path: Path) -> bool:
@@ -109,6 +118,7 @@ def tidy(path: Path, on_progress: Callable[[], None] = lambda: None) -> None:
     """While no role runs. Afterwards every record has its checksum, and the main file alone holds all."""
     with contextlib.closing(connect(path)) as db, turn(path, 5.0):
         checksums.fill_in(db, on_progress)
+        db.execute(_AGAINST_OLD_RELEASES)
         db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
 

@@ -1,0 +1,13 @@
+# Release 0.2.0 served an upgraded store, and gave a second answer
+
+**Found by.** an independent test of upgrades (model-run).
+
+**How it showed.** 0.2.0 was installed over a later release, which the manual does not offer. The retry of an id that a front had made got another model's answer.
+
+**Cause.** Such an id carries its version, and has no record. 0.2.1 is shut out by the store's mark, but 0.2.0 reads no mark, and binds the id anew.
+
+**Fix.** In SQLite, a trigger refuses to bind an id in an upgraded store while a coordinator's heartbeat has no checksum. Only releases before 0.2.1 write none.
+
+**Still open.** MongoDB has no triggers, and `readWrite` can't add a validator to a collection. A record that 0.2.0 can't read would do, but 0.3.0 must share the store in a rolling upgrade. A comparison of the two releases' types showed that 0.3.0 reads every field of the map and the bans as 0.2.0 does, and the leader's record is the same. So this can be mended only by a release that also shuts 0.3.0 out.
+
+**Tests.** `tests/upgrade/test_old_releases.py`, and `tests/open/test_store.py` for the rest.

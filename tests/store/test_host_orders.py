@@ -1,0 +1,180 @@
+"""A restore on three members, a trial, and their undoing: stopped at every step, in every order of hosts.
+
+The commands, folders, guards and the gate's decisions are real. An SQLite file stands for each replica set,
+and a member's data names that file. `test_members.py` has real members meet another store.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import shutil
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from shoal.cluster import stores
+from shoal.config.settings import load_settings
+from shoal.durable import write_private
+from shoal.steward.mark_sync import MarkSync
+from shoal.store import backup, mark, sqlite_file
+from shoal.store.base import StoreAway
+from shoal.store.replicas import gate
+from shoal.store.sqlite import SqliteStore
+from tests.store.test_backup import shoal_store
+
+HOSTS, LATE = "abc", "request/late"
+
+
+class Stopped(Exception):
+    pass
+
+
+class Site:
+    def __init__(self, folder):
+        self.folder, self.serving, self.steps_left = folder, "old", None
+
+    def configure(self, host, data):
+        ports = {name: 9000 + 50 * index for index, name in enumerate(HOSTS)}
+        lines = [
+            f'name = "{host}"',
+            f'dir = "{data}"',
+            'secret_file = "secret"',
+            f"first_port = {ports[host]}",
+        ]
+        lines += [f'store_members.{name} = {{host = "::1", first_port = {ports[name]}}}' for name in HOSTS]
+        (self.folder / f"{host}.toml").write_text("\n".join(lines))
+
+    def settings(self, host):
+        return load_settings(self.folder / f"{host}.toml")
+
+    def step(self):
+        if self.steps_left is not None:
+            self.steps_left -= 1
+            if self.steps_left < 0:
+                raise Stopped
+
+    def run(self, host, *words):
+        """Each commit and each rename is a step."""
+
+        def stepping(real):
+            return lambda *given: self.step() or real(*given)
+
+        with (
+            mock.patch.object(Path, "rename", stepping(Path.rename)),
+            mock.patch.object(sqlite_file, "commit", stepping(sqlite_file.commit)),
+        ):
+            done = shoal_store(*words, self.folder / "backup", "--config", self.folder / f"{host}.toml")
+        self.step()
+        assert done.exit_code == 0, done.output
+
+    def data(self, host):
+        return self.settings(host).dir / "store" / "data" / "replica-set"
+
+    def found(self, name, order):
+        for host in order:
+            write_private(self.data(host), name)
+            self.step()
+        self.serving = name
+
+    def restore_and_undo(self, order, back):
+        for host in order:
+            self.run(host, "set-aside")
+        self.found("new", order)
+        self.run(order[0], "restore", "--yes")
+        for host in back:
+            folder = self.settings(host).dir
+            (folder / "store").rename(folder / "unwanted")
+            self.step()
+            next(folder.glob("replaced*/store")).rename(folder / "store")
+            self.step()
+
+    def try_and_undo(self, order, back):
+        for host in order:
+            self.configure(host, f"trial-{host}")
+            self.step()
+        self.found("new", order)
+        self.run(order[0], "restore", "--trial", "--yes")
+        for host in back:
+            assert asyncio.run(self.serves(host))
+            self.configure(host, host)
+            self.step()
+
+    async def serves(self, host, key="request/any"):
+        settings = self.settings(host)
+        settings.dir.mkdir(exist_ok=True)
+        store = stores.open_guarded(settings, may_name=True)
+        try:
+            with contextlib.suppress(StoreAway):
+                sync = MarkSync(store, settings, 0)
+                while not await sync.vouches(b""):
+                    pass
+                await sync.beat()
+                return bool(await store.put_if_absent(key, b"confirmed"))
+            return False
+        finally:
+            await store.close()
+
+    def start(self, running=""):
+        """The store that the gates let serve, if the members of the `running` one were never stopped."""
+        reports = {host: gate.GateReport(host, disk=gate.Disk()) for host in HOSTS}
+        for host, report in reports.items():
+            if self.data(host).exists():
+                report.store = self.data(host).read_text()
+                report.disk, report.config = gate.Disk((1, 1, 0)), gate.Config(report.store, 1, list(HOSTS))
+                if report.store == running:
+                    report.phase, report.voters = gate.Phase.RUNNING, list(HOSTS)
+        for host, report in reports.items():
+            assert not report.store or gate.next_step(host, reports, HOSTS) is not gate.Step.JOIN
+        if gate.may_commit(reports):
+            return running
+        plan = gate.make_plan(reports, HOSTS)
+        return plan and reports[plan.voters[0]].store
+
+    def check(self, order):
+        live = [host for host in order if self.settings(host).dir.name == host]
+        is_whole = self.has("new", "request/early") and not self.has("new", mark.RESTORING)
+        serving = {self.start(), self.start(running="new")} - {None}
+        assert len(serving) <= 1
+        if serving:
+            [self.serving] = serving
+            for host in live:
+                is_put_back = self.data(host).exists() and self.data(host).read_text() == "old"
+                may_serve = self.serving == "old" or (is_whole and not is_put_back)
+                assert asyncio.run(self.serves(host)) == may_serve
+        for host in HOSTS:
+            assert "old" in [each.read_text() for each in (self.folder / host).rglob("replica-set")]
+        assert self.has("old", LATE)
+        return serving
+
+    def has(self, name, key):
+        return (self.folder / name).exists() and backup.read(self.folder / name, key) is not None
+
+
+@pytest.mark.parametrize("back", ["".join(each) for each in itertools.permutations(HOSTS)])
+@pytest.mark.parametrize("course", ["restore_and_undo", "try_and_undo"])
+def test_the_old_store_keeps_its_writes_and_at_most_one_serves(tmp_path, monkeypatch, course, back):
+    """The hosts are alike, so one order there and all orders back make every case."""
+    site = Site(tmp_path / "site")
+    monkeypatch.setattr("os.fsync", lambda _: None)
+    monkeypatch.setattr(
+        "shoal.store.replicas.member.connect", lambda _: SqliteStore(site.folder / site.serving)
+    )
+    write_private(site.folder / "secret", "s" * 32)
+    for host in HOSTS:
+        site.configure(host, host)
+    site.found("old", HOSTS)
+    assert all(asyncio.run(site.serves(host, "request/early")) for host in HOSTS)
+    site.run("a", "backup")
+    assert all(asyncio.run(site.serves(host, LATE)) for host in HOSTS)
+    site.folder.rename(original := tmp_path / "original")
+    for steps in itertools.count():
+        shutil.copytree(original, site.folder)
+        site.serving, site.steps_left = "old", steps
+        with contextlib.suppress(Stopped):
+            getattr(site, course)(HOSTS, back)
+        serving = site.check(back)
+        if site.steps_left >= 0:
+            break
+        shutil.rmtree(site.folder)
+    assert serving == {"old"} and steps > 10
