@@ -19,7 +19,7 @@ from checks.coordinator import SHOAL
 from checks.device import Plan, is_rounded, sleep_until
 from checks.findings import COMPACT_CHECKS, SPLIT_CHECKS
 from checks.harms import content_of, damage
-from checks.records import Blackout, Drought, Ended, Journal, Mending, Reading, Unsought, now_ms
+from checks.records import Blackout, Departure, Drought, Ended, Journal, Mending, Reading, Unsought, now_ms
 from checks.web import NETWORK_ERRORS, open_session
 
 ROOT = Path(__file__).parent.parent
@@ -53,6 +53,7 @@ class Fleet:
     async def run(self, honest: int, session: aiohttp.ClientSession) -> None:
         for drought in self._plan.droughts:
             self._journal.add(drought)
+        self._journal.add(Departure(self._plan.until))
         readers = [asyncio.create_task(self._keep_reading(session, url)) for url in self._plan.urls]
         roles = ["honest"] * honest + ["replayer", "replayer", "sleeper", "lapser", "lapser", "quitter"]
         liars = ["liar", "impostor"]

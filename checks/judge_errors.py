@@ -1,5 +1,6 @@
 """Holds each error against what was done to the cluster. Only a fault that can cause it excuses it."""
 
+import sys
 from collections.abc import Iterable
 
 from checks.findings import Findings
@@ -27,6 +28,8 @@ class Causes:
         self._thirsts = [(0, min(self._first_served.values(), default=0))]  # The devices are still joining.
         self._thirsts += [(each.began, each.ended) for droughts in record.droughts for each in droughts]
         self._thirsts += [(each.began, each.ended) for each in record.blackouts]
+        if record.departures:  # The last retries can outlast the last devices.
+            self._thirsts.append((max(each.at for each in record.departures), sys.maxsize))
         self._rushes = [(each.sent, each.ended) for each in record.attempts if each.purpose in RUSHES]
         self._loads = self._rushes + [(each.began, each.ended) for each in record.limps]
 

@@ -202,6 +202,12 @@ class Blackout(msgspec.Struct, tag=True):
     ended: int
 
 
+class Departure(msgspec.Struct, tag=True):
+    """From then on, this recorder's devices take no more calls."""
+
+    at: int
+
+
 class Unsought(msgspec.Struct, tag=True):
     """The run was not set up to reach these checks, so they may be idle."""
 
@@ -284,7 +290,7 @@ DeviceEvent = (
     Started | Ended | Dialled | Closed | Welcomed | Refused | Leased | Beat | Renewed | Called | Answered
 ) | (Claimed | Told)
 Entry = (Attempt | Outage | Fault | Mending | Death | Drafts | Reading | Drought | Unsought) | (
-    Costly | Spell | Revocation | Blackout | Limp | FrontLoss | Job
+    Costly | Spell | Revocation | Blackout | Departure | Limp | FrontLoss | Job
 )
 
 
@@ -332,6 +338,7 @@ class Record(msgspec.Struct):
     limps: list[Limp] = []
     front_losses: list[FrontLoss] = []
     jobs: list[Job] = []
+    departures: list[Departure] = []
 
 
 def load(folder: Path) -> Record:
@@ -349,6 +356,7 @@ def load(folder: Path) -> Record:
         record.spells += [each for each in entries if isinstance(each, Spell)]
         record.revocations += [each for each in entries if isinstance(each, Revocation)]
         record.blackouts += [each for each in entries if isinstance(each, Blackout)]
+        record.departures += [each for each in entries if isinstance(each, Departure)]
         record.limps += [each for each in entries if isinstance(each, Limp)]
         record.front_losses += [each for each in entries if isinstance(each, FrontLoss)]
         record.jobs += [each for each in entries if isinstance(each, Job)]

@@ -358,7 +358,7 @@ def after_faults(**changes):
 
 
 def refuse_for_nothing(status, code, message=""):
-    """An error that comes once every fault and load has worn off."""
+    """An error that comes once every fault and load has worn off, and before the devices leave."""
 
     def doctor(record, pick):
         attempt = in_calm(record, pick)
@@ -367,6 +367,7 @@ def refuse_for_nothing(status, code, message=""):
         attempt = replace(attempt, purpose="chat", deadline_s=15, first_token=0, outcome="error")
         error = {"status": status, "code": code, "message": message}
         record.attempts.append(replace(attempt, sent=sent, ended=sent + 14_000, error=error))
+        record.departures = [records.Departure(sent + 15_000)]
 
     return doctor
 

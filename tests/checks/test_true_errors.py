@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from checks.findings import Findings
 from checks.judge_errors import BURST_MS, WEARING_OFF_MS, judge_errors
 from checks.judge_replies import CHANCE_TOKENS, PASS_TOKENS, front_was_away, judge_replies
-from checks.records import Attempt, Drought, Fault, Limp, Outage, Record, Spell
+from checks.records import Attempt, Departure, Drought, Fault, Limp, Outage, Record, Spell
 from shoal.front.queue.line import no_turn
 
 SENT, ENDED = 100_000, 105_000
@@ -69,6 +69,21 @@ def test_only_its_own_kind_of_fault_excuses_an_error_and_only_for_a_while(code, 
 def test_a_fronts_own_line_is_excused_only_by_what_can_hold_it_up_for_so_long(deadline_s, part, more, holds):
     attempt = replace(refused("overloaded", str(no_turn()), 429), deadline_s=deadline_s)
     assert is_true([attempt], [fault({"b": [part]})], **more) == holds
+
+
+@pytest.mark.parametrize(
+    ("code", "left", "holds"),
+    [
+        ("slice_uncovered", [SENT + 2500], True),
+        ("slice_uncovered", [ENDED + 1000], False),
+        ("slice_uncovered", [SENT + 2500, ENDED + 1000], False),
+        ("store_away", [SENT + 2500], False),
+        ("unavailable", [SENT + 2500], False),
+    ],
+)
+def test_a_slice_may_be_missing_once_the_last_devices_have_left(code, left, holds):
+    faults = [fault({"b": ["engine"]}, 0)]
+    assert is_true([refused(code)], faults, departures=list(map(Departure, left))) == holds
 
 
 def test_the_store_gets_its_five_seconds():
