@@ -1,4 +1,4 @@
-# The bench's way to the devices read below zero (partly open)
+# The bench's way to the devices read below zero
 
 **Found by** [the measurement of what 0.2.1's fixes cost](../cost-of-0.2.1.md) (model-run).
 
@@ -13,7 +13,17 @@ the figure went from 0.32 to 0.78 ms. `fifth.toml` was not run again.
 
 **Cost.** A field in each call, and two additions for each result.
 
-**What is left.** `smoke.toml` itself still read -1.02 ms. Without its outage it read -0.77, but 0.68 and 0.76 on two other seeds, 0.52 over 90 s, and 0.59 without slow calls.
-The likely cause is that the two means are not over the same calls: the dispatchers' counters are read now and then, and shared out evenly at the ends of the timed part. There a few calls of a second outweigh the way.
-The figure now stops at 0, which is always nearer the truth, and `layer_devices_ms` no longer gets the excess. That bounds the error on one side only.
-To remove it, both sides would have to count the same calls. Leaving out calls of over a second, on both, should cut it to a third (derived). Neither was tried.
+## The rest of it
+
+**How it showed.** `smoke.toml` itself still read -1.02 ms. Without its outage it read -0.77, but 0.68 and 0.76 on two other seeds, 0.52 over 90 s, and 0.59 without slow calls.
+
+**Cause.** The two means were not over the same calls: the dispatchers' counters are read now and then, and shared out evenly at the ends of the timed part. There a few calls of a second outweigh the way.
+
+**A failed try.** 0.3.0 stopped the figure at 0, which only hid the error.
+
+**Fix.** Both sides now count the whole run, and the metrics are read until the devices have answered their last calls. A figure that is still negative is reported as null.
+On seeds 5, 6 and 7 of `smoke.toml`, on three cores, it was 0, 0 and 0.19 ms before, and is now 0.27, 0.22 and 0.22 ms. The way to the dispatchers is 0.14 to 0.17 ms in those runs.
+
+**Test.** `test_slow_calls_change_no_way_to_the_devices_whenever_they_come` wants the exact time. It replaces the expected failure, which wanted any time above 0 from totals of the timed part.
+
+**Cost.** This one figure includes the ramp, where the load is lower, so in a crowded run it may read a little short. A bench lasts until at least 5 s after its timed part.

@@ -18,7 +18,7 @@ DISPATCHER = {
     "frames_total": 1000,
     "frame_seconds_total": 0.25,
 }
-EMULATED = EmulatedCalls(4000, 161.0, 1.0)
+EMULATED = EmulatedCalls(0.04025, 0.00025)
 SPLIT = dict(zip(FIELDS, (20.25, 13, 2, 5, 0.25), strict=True))
 
 
@@ -75,14 +75,21 @@ def test_a_counter_at_zero_is_not_missing(tmp_path):
     assert read_journals([tmp_path]) == [Counters(2, "c0/dispatcher-0", {"reply_queued_seconds_total": 0})]
 
 
-def test_slow_calls_at_the_start_make_no_way_take_less_than_no_time():
-    """Each took a second at its device, and came just after the timed part had begun."""
-    slow_calls = 40
+@pytest.mark.parametrize("at_s", [-4, -0.1, 0.1, 5, 9.9, 10.1])
+def test_slow_calls_change_no_way_to_the_devices_whenever_they_come(at_s):
+    slow_calls, others = 40, 16 * DISPATCHER["sum_calls_total"]
     dispatcher = readings("c0/dispatcher-0", DISPATCHER, range(-1, 12, 2))
-    for reading in dispatcher[1:]:
+    for reading in (each for each in dispatcher if each.at_s > at_s):
         reading.totals["sum_calls_total"] += slow_calls
-        reading.totals["sum_call_seconds_total"] += slow_calls
-    emulated = EmulatedCalls(EMULATED.calls + slow_calls, EMULATED.call_s + slow_calls, EMULATED.lag_s)
+        reading.totals["sum_call_seconds_total"] += slow_calls * 0.90325
+    emulated = EMULATED._replace(call_s=(others * EMULATED.call_s + slow_calls * 0.9) / (others + slow_calls))
     fields = layer_fields(readings("c0/engine-0", ENGINE) + dispatcher, emulated, 10)
-    assert fields["layer_parts_ms"]["to_devices"] >= 0
+    assert fields["layer_parts_ms"]["to_devices"] == pytest.approx(3)
     assert sum(fields[part] for part in FIELDS[1:]) == pytest.approx(fields["layer_ms"])
+
+
+def test_a_way_that_comes_out_negative_is_not_shown_as_measured():
+    both = readings("c0/engine-0", ENGINE) + readings("c0/dispatcher-0", DISPATCHER)
+    fields = layer_fields(both, EMULATED._replace(call_s=0.05), 10)
+    assert fields["layer_parts_ms"]["to_devices"] is None
+    assert [field for field in FIELDS if fields[field] is None] == ["layer_devices_ms", "layer_network_ms"]

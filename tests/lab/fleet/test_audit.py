@@ -84,7 +84,11 @@ def test_calls_for_sums_are_timed_up_to_a_second_each() -> None:
     history.answer(1, 0.25, SUMS, lag_s=0.125)
     history.answer(2, 5, BOTH)
     history.answer(3, 0.5, PROOFS, lag_s=0.25)
-    assert report(None, None, {"seconds": [history.tally.second] * 10})["sum_calls"] == (20, 12.5, 1.25)
+    record = {"seconds": [history.tally.second] * 10, "answered": history.tally.answered}
+    assert report(None, None, record)["sum_calls"] == (0.625, 0.0625)
+    history.tally.stop_timing()
+    history.answer(4, 0.25, SUMS, lag_s=0.25)
+    assert report(None, None, record)["sum_calls"] == (0.5, 0.0625)
 
 
 def test_a_right_result_that_was_refused_is_still_owed() -> None:

@@ -18,6 +18,7 @@ from shoal.lab.load.timing import WINDOW_S
 
 MEDIAN, P99 = "shoal_unpaced_gap_p50_seconds", "shoal_unpaced_gap_p99_seconds"
 DRAFTS, KEPT = "shoal_drafts_total", "shoal_drafts_kept_total"
+LAST_READING_S = 5.0  # After the timed part, until the last calls are answered and show in the metrics.
 
 
 async def watch_metrics(urls: Sequence[str], clock: Clock, journal: Journal) -> None:

@@ -22,42 +22,52 @@ MEANS = {
 COUNTERS = frozenset([*MEANS, *MEANS.values()])
 FIELDS = ("layer_ms", "layer_devices_ms", "layer_coordinators_ms", "layer_network_ms", "layer_emulator_ms")
 
+Totals = dict[str, float]
 
-def layer_fields(readings: Sequence[Counters], emulated: EmulatedCalls, duration_s: float) -> dict[str, Any]:
-    grown = _growth(readings, duration_s)
-    if not (emulated.calls and grown.keys() >= COUNTERS and all(grown[count] for count in MEANS.values())):
+
+def layer_fields(
+    readings: Sequence[Counters], emulated: EmulatedCalls | None, duration_s: float
+) -> dict[str, Any]:
+    grown, whole = _growth(readings, duration_s)
+    if not (emulated and grown.keys() >= COUNTERS and all(grown[count] for count in MEANS.values())):
         return dict.fromkeys([*FIELDS, "layer_parts_ms"])
-    away, in_engine, at_dispatcher, queued, call, tick = (
-        1000 * grown[seconds] / grown[count] for seconds, count in MEANS.items()
-    )
-    lag = 1000 * emulated.lag_s / emulated.calls
-    to_dispatchers = away - at_dispatcher - tick
-    # The two means are not over quite the same calls, and a short way is less than their error.
-    to_devices = max(0.0, call - tick - 1000 * emulated.call_s / emulated.calls)
+    away, in_engine, at_dispatcher, queued, _, tick = _means_ms(grown)
+    # Only the whole run has the same calls on both sides. A few slow ones would outweigh a short way.
+    *_, call, any_tick = _means_ms(whole)
+    to_devices = call - any_tick - 1000 * emulated.call_s
+    is_known = to_devices >= 0  # Or calls were lost on the way.
+    to_dispatchers, lag = away - at_dispatcher - tick, 1000 * emulated.lag_s
     return {
         "layer_ms": away + in_engine,
-        "layer_devices_ms": at_dispatcher - queued - tick - to_devices - lag,
+        "layer_devices_ms": at_dispatcher - queued - tick - to_devices - lag if is_known else None,
         "layer_coordinators_ms": in_engine + queued + 2 * tick,
-        "layer_network_ms": to_dispatchers + to_devices,
+        "layer_network_ms": to_dispatchers + to_devices if is_known else None,
         "layer_emulator_ms": lag,
         "layer_parts_ms": {
             "in_engine": in_engine,
             "in_dispatcher": queued + 2 * tick,
             "to_dispatchers": to_dispatchers,
-            "to_devices": to_devices,
+            "to_devices": to_devices if is_known else None,
         },
     }
 
 
-def _growth(readings: Sequence[Counters], duration_s: float) -> dict[str, float]:
-    """Of each counter in the timed part, over all processes. One that was restarted counts from 0 again."""
-    grown: defaultdict[str, float] = defaultdict(float)
+def _means_ms(totals: Totals) -> list[float]:
+    return [1000 * totals[seconds] / totals[count] for seconds, count in MEANS.items()]
+
+
+def _growth(readings: Sequence[Counters], duration_s: float) -> tuple[Totals, Totals]:
+    """Of each counter over all processes, in the timed part and in all. A restarted one counts from 0."""
+    grown: Totals = defaultdict(float)
+    whole: Totals = defaultdict(float)
     latest: dict[str, Counters] = {}
     for reading in sorted(readings, key=lambda each: each.at_s):
         before, latest[reading.process] = latest.get(reading.process, reading), reading
         timed_s = min(reading.at_s, duration_s) - max(before.at_s, 0)
         steps = {name: total - before.totals.get(name, 0) for name, total in reading.totals.items()}
-        if timed_s > 0 and min(steps.values()) >= 0:
-            for name, step in steps.items():
+        is_new = before is reading or min(steps.values()) < 0
+        for name, step in steps.items():
+            whole[name] += reading.totals[name] if is_new else step
+            if timed_s > 0 and not is_new:
                 grown[name] += step * timed_s / (reading.at_s - before.at_s)
-    return grown
+    return grown, whole

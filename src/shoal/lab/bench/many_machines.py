@@ -10,7 +10,7 @@ from shoal.cores import usable_cores
 from shoal.deploy.local import plan_cluster, wait_for_status
 from shoal.errors import BadInput
 from shoal.lab.bench import parts
-from shoal.lab.bench.gauges import watch_metrics
+from shoal.lab.bench.gauges import LAST_READING_S, watch_metrics
 from shoal.lab.bench.hosts import Hosts, Part
 from shoal.lab.bench.journal import Journal, Restarted, Struck, Usage, only, read_journals
 from shoal.lab.bench.models import make_versions
@@ -139,6 +139,7 @@ async def _run_clients(run: Run, clock: Clock, part: Part, options: BenchOptions
         clients = Clients(run, pool, processes, part.number, part.of)
         async with meanwhile(*chores):
             await clients.play(clock)
+            await clock.sleep_until(run.scenario.duration_s + LAST_READING_S)
     await clients.audit(clock)
 
 

@@ -13,7 +13,7 @@ from shoal.cores import core_numbers, usable_cores
 from shoal.deploy.local import plan_cluster, wait_for_status, wait_until_ready
 from shoal.errors import BadInput
 from shoal.lab.bench import parts
-from shoal.lab.bench.gauges import watch_metrics
+from shoal.lab.bench.gauges import LAST_READING_S, watch_metrics
 from shoal.lab.bench.journal import Journal
 from shoal.lab.bench.models import make_versions
 from shoal.lab.bench.observer import Json, watch_status
@@ -143,3 +143,4 @@ async def _play(run: Run, clock: Clock, stage: Stage, fleet: Fleet, clients: Cli
         tasks.create_task(stage.play(clock, run.origin_gbit, parts.coordinator_events(run.scenario)))
         tasks.create_task(clients.play(clock))
         tasks.create_task(parts.settle_fleet(run, fleet))
+        tasks.create_task(clock.sleep_until(run.scenario.duration_s + LAST_READING_S))

@@ -8,7 +8,7 @@ import msgspec
 
 RECORD_SUFFIX = ".fleet"
 LATENESS_BIN_S = 1e-4
-LONGEST_CALL_S = 1.0  # In `sum_call_s`, as in the dispatchers' counter that it is held against.
+LONGEST_CALL_S = 1.0  # In `Answered`, as in the dispatchers' counter that it is held against.
 
 Span = tuple[float, float]
 
@@ -25,8 +25,14 @@ class Second(msgspec.Struct):
     devices_online: int = 0
     # Calls that wanted sums, in the second in which they were answered.
     sum_calls: int = 0
-    sum_call_s: float = 0.0  # From reading each to writing its result.
-    sum_lag_s: float = 0.0  # From when each result was due until then.
+    sum_lag_s: float = 0.0  # From when each result was due until it was written.
+
+
+class Answered(msgspec.Struct):
+    """The calls that wanted sums, over the whole run."""
+
+    calls: int = 0
+    call_s: float = 0.0  # From reading each to writing its result.
 
 
 class Earnings(msgspec.Struct, array_like=True):
@@ -64,6 +70,7 @@ class ShardRecord(msgspec.Struct):
     held: dict[str, list[Span]]  # By slice hash: when this shard had a live holder.
     lateness: dict[int, int]  # How many timers of the timed part fired how many bins late.
     unsettled_devices: int
+    answered: Answered = msgspec.field(default_factory=Answered)
 
 
 def write_record(record: ShardRecord, folder: Path, shard: int) -> None:

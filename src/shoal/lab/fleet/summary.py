@@ -20,11 +20,10 @@ class Serving(NamedTuple):
 
 
 class EmulatedCalls(NamedTuple):
-    """Totals for the calls that wanted sums."""
+    """Means for the calls that wanted sums."""
 
-    calls: int
-    call_s: float
-    lag_s: float
+    call_s: float  # Over the whole run.
+    lag_s: float  # In the timed part.
 
 
 def summarize(
@@ -57,6 +56,7 @@ def summarize(
         **_verdicts(records),
         **_credit(records, balances),
         **_work(seconds),
+        "sum_calls": _sum_calls(records, seconds),
         **_downloads(downloads, duration_s),
         **recovery.coverage_fields(scenario, gaps),
         "moved_share": recovery.moved_share(scenario, swaps, versions[0].slices, versions[-1].slices),
@@ -100,14 +100,18 @@ def _work(seconds: list[Second]) -> dict[str, Any]:
     return {
         "calls": sum(second.calls for second in seconds),
         "pieces_used": sum(second.pieces_used for second in seconds),
-        "sum_calls": EmulatedCalls(
-            sum(second.sum_calls for second in seconds),
-            sum(second.sum_call_s for second in seconds),
-            sum(second.sum_lag_s for second in seconds),
-        ),
         "hedge_share": sum(second.pieces_hedged for second in seconds) / max(1, asked),
         "work_share": {group: pieces / max(1, done.total()) for group, pieces in done.items()},
     }
+
+
+def _sum_calls(records: list[ShardRecord], seconds: list[Second]) -> EmulatedCalls | None:
+    calls, timed = sum(each.answered.calls for each in records), sum(each.sum_calls for each in seconds)
+    if not (calls and timed):
+        return None
+    return EmulatedCalls(
+        sum(each.answered.call_s for each in records) / calls, sum(each.sum_lag_s for each in seconds) / timed
+    )
 
 
 def _downloads(downloads: list[DownloadRecord], duration_s: float) -> dict[str, int]:

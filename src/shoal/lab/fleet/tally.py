@@ -7,13 +7,14 @@ from collections.abc import Set
 from msgspec.structs import replace
 
 from shoal.lab.clock import Clock
-from shoal.lab.fleet.records import DownloadRecord, Earnings, Second, ShardRecord, Span, Verdicts
+from shoal.lab.fleet.records import Answered, DownloadRecord, Earnings, Second, ShardRecord, Span, Verdicts
 
 
 class Tally:
     def __init__(self) -> None:
         self.second = Second()  # Outside the timed part, one that is thrown away.
         self.verdicts = Verdicts()
+        self.answered = Answered()
         self.downloads: list[DownloadRecord] = []
         self._seconds: list[Second] = []
         self._holders: Counter[str] = Counter()
@@ -51,5 +52,12 @@ class Tally:
             for slice_hash, spans in self._held.items()
         }
         return ShardRecord(
-            self._seconds, accounts, self.verdicts, downloads, held, lateness, unsettled_devices
+            self._seconds,
+            accounts,
+            self.verdicts,
+            downloads,
+            held,
+            lateness,
+            unsettled_devices,
+            self.answered,
         )

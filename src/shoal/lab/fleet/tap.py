@@ -141,9 +141,10 @@ class Tap:
         call.stale = not self.leases.covers(call.lease_ids, now)
         self._book.note_sent(call)
         if call.wants & SUMS:
-            second, call_s = self._tally.second, now - call.read_at
+            second, answered, call_s = self._tally.second, self._tally.answered, now - call.read_at
+            answered.calls += 1
+            answered.call_s += call_s if call_s < LONGEST_CALL_S else LONGEST_CALL_S
             second.sum_calls += 1
-            second.sum_call_s += call_s if call_s < LONGEST_CALL_S else LONGEST_CALL_S
             second.sum_lag_s += now - call.due
 
     def on_claim_sent(self, claim: frames.Claim) -> None:
