@@ -1,5 +1,6 @@
 """A constrained reply, or its refusal, is the reference's under lies and drafts, and wherever it moves."""
 
+import copy
 import json
 
 import numpy as np
@@ -158,3 +159,25 @@ def test_a_refusal_is_the_references_under_lies_and_drafts_and_after_any_move(
         fleet.run_until(lambda reply=reply: reply.failure)
         assert (reply.refusal, reply.tokens) == (str(raised.value), shown)
         assert fleet.metric("chats") == fleet.metric("kv_promised_bytes") == 0
+
+
+@pytest.mark.parametrize(
+    ("options", "wish"),
+    [
+        (NO_CALLS, "<tool_call>3"),
+        (held_to(closed(a=TEXT)), '```\n{"a":"6\n5",}```'),
+        (held_to(INTEGERS), "[1, 2, ]"),
+    ],
+    ids=range(3),
+)
+def test_a_reply_that_is_cut_anywhere_is_the_same_after_whichever_token_it_moves(monkeypatch, options, wish):
+    script(monkeypatch, {wish: 160})
+    fleet = Fleet()
+    for max_tokens in range(1, len(spelled(wish)) + 1):
+        finish(fleet, first := Held(options, max_tokens=max_tokens))
+        assert first.tokens == spelled(wish)[:max_tokens]
+        for count in range(1, max_tokens):
+            moved = copy.copy(first)
+            moved.account, moved.digests = f"{count} of {max_tokens}", []  # So that nothing is cached.
+            moved.resume(first, count)
+            finish(fleet, moved)

@@ -136,6 +136,18 @@ def reply_to(rng, schema, first, second):
     return json.JSONDecoder().raw_decode(text, text.index("{"))[0]["arguments"]
 
 
+def is_valid(text, schema):
+    def once_each(members):
+        if len(dict(members)) < len(members):
+            raise ValueError("a key is repeated")
+        return dict(members)
+
+    try:
+        return jsonschema.Draft202012Validator(schema).is_valid(json.loads(text, object_pairs_hook=once_each))
+    except ValueError:
+        return False
+
+
 def outcome(seed):
     rng = random.Random(seed)
     schema, draw = some_schema(rng, rng.randrange(3))
@@ -146,6 +158,7 @@ def outcome(seed):
         answer = reply_to(rng, schema, first, second)
     except ValueRefused as refusal:
         assert first != second and "it must be" in str(refusal)
+        assert not is_valid(first, schema), (seed, first, schema)
         return "refused"
     jsonschema.Draft202012Validator(schema).validate(answer)
     assert json.loads(first) == answer, (seed, first, answer, schema)

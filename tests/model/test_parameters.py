@@ -122,7 +122,7 @@ def test_calls_follow_the_request(toy, body, text, expected):  # noqa: F811
     ("schema", "wish"),
     [
         *((INTEGER | {"maximum": 500}, wish) for wish in ("650", "2.5", "1,250", "1 250", "5\n6", "007")),
-        *((INTEGER, wish) for wish in ("", "None", "many", "<5", "5<6", "5 <6", "[1, 2]", "5 kg")),
+        *((INTEGER, wish) for wish in ("", "None", "many", "<5", "5<6", "5 <6", "[1, 2]", "5 kg", '"5"')),
         (INTEGER | {"minimum": 100}, "80"),
         (INTEGER | {"minimum": 0}, "-8"),
         ({"type": "number", "multipleOf": 9.99}, "20"),
@@ -148,7 +148,7 @@ def test_calls_follow_the_request(toy, body, text, expected):  # noqa: F811
             for wish in ("a</parameter>\n\n\n\nb", "a</parameter></function></api>", f"{call(a=1)} b")
         ),
         ({"enum": ["v1", "v2"]}, "x3"),
-        *((TEXTS | {"maxItems": 1}, wish) for wish in ('["a", "b"]', '["a"], ["b"]', "a\nb")),
+        *((TEXTS | {"maxItems": 1}, wish) for wish in ('["a", "b"]', '["a"], ["b"]', "a\nb", '["a"')),
         ({"properties": {"b": INTEGER | {"maximum": 5}}, "type": "object"}, '{"b": 65}'),
         ({"anyOf": [UNIT, INTEGER | {"maximum": 5}]}, "7"),
         ({"anyOf": [TEXT, INTEGER | {"maximum": 5}]}, "7"),
@@ -157,9 +157,10 @@ def test_calls_follow_the_request(toy, body, text, expected):  # noqa: F811
 )
 def test_a_value_that_breaks_its_schema_ends_the_reply(arguments, monkeypatch, schema, wish):
     script(monkeypatch, {call(a=wish): 60})
-    with pytest.raises(
-        ValueRefused, match="call" if "</parameter>" in wish else "for 'a.*' in its call of 'f'"
-    ):
+    cause = "for 'a.*' in its call of 'f'"
+    if "</parameter>" in wish:  # The value has ended there, and what follows is at fault.
+        cause = "is not a call" if "</tool_call>" in wish else "for the arguments in its call of 'f'"
+    with pytest.raises(ValueRefused, match=cause):
         print(arguments(taking(a=schema)))
 
 
@@ -178,10 +179,24 @@ def test_a_slip_that_changes_no_value_is_passed_over(
     assert arguments(taking(a=schema)) == {"a": value}
 
 
+@pytest.mark.parametrize(
+    ("schema", "wish", "second_wish"),
+    [
+        (TEXTS, call(a="['xy']"), call(a='["xz"]')),
+        (INTEGER, call(a=5).replace("</parameter>\n", ""), call(a=6)),
+        (INTEGER, call(a=5).replace("</function>\n", ""), call(a=6)),
+    ],
+)
+def test_a_call_that_is_misspelled_is_not_written_again(arguments, monkeypatch, schema, wish, second_wish):
+    script(monkeypatch, {wish: 60, second_wish: 40})
+    with pytest.raises(ValueRefused, match="call"):
+        print(arguments(taking(a=schema)))
+
+
 @pytest.mark.parametrize("tags", ["</table>", "</tool>", "</function>\n<function a>"])
 def test_a_string_is_not_cut_at_a_tag_that_only_begins_like_a_calls(arguments, monkeypatch, tags):
     script(monkeypatch, {call(a=f"a\n</parameter>\n{tags}"): 60, call(a="a"): 40})
-    with pytest.raises(ValueRefused, match="call"):
+    with pytest.raises(ValueRefused, match="for the arguments in its call of 'f'"):
         print(arguments(taking(a=TEXT)))
 
 

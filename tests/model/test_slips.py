@@ -317,3 +317,33 @@ def test_an_error_can_be_sent_whatever_key_it_names(monkeypatch):
     assert b"'tv ?'" in str(Fields({}).refusal(["tv \ud83d"])).encode()
     wishing(monkeypatch, r'{"tv \ud83d": "55" wide"}')
     assert b"breaks the schema" in refusal(held_to({"type": "object"})).encode()
+
+
+@pytest.mark.parametrize(
+    ("schema", "first", "second"),
+    [
+        (TEXT, '"b\x1bc"}', '"bc"}'),
+        (TEXT, '"b', '"b"}'),
+        (TEXT | {"maxLength": 4}, "8004}", '"8004"}'),
+        ({"type": "boolean"}, '"false"}', "false}"),
+        ({"enum": ["scifi"]}, '"sci-fi"}', '"scifi"}'),
+    ],
+)
+def test_no_shape_is_forced_on_a_value(monkeypatch, schema, first, second):
+    wishing(monkeypatch, '{"a": ' + first, '{"a": ' + second)
+    assert "'a'" in refusal(held_to(closed(a=schema)))
+
+
+@pytest.mark.parametrize("second", ['{"path": "1"}', "{}", '{"path": "1", "dry_run": true}'])
+def test_arguments_are_not_written_a_second_time(monkeypatch, second):
+    start = '<tool_call>[{"arguments": {"dry_run": true, "path": 1}, "name": "delete"'
+    delete = {"properties": {"dry_run": {"type": "boolean"}, "path": TEXT}}
+    wishing(monkeypatch, f'{start}, "arguments": {second}}}]')
+    assert "call" in refusal(calling(LISTED, delete=delete, note={}))
+
+
+def test_arguments_that_come_first_never_choose_the_tool(monkeypatch):
+    wishing(
+        monkeypatch, *(f'<tool_call>[{{"arguments": {{}}, "name": "{name}"}}]' for name in ("give", "note"))
+    )
+    assert "call" in refusal(calling(LISTED, give=closed(a=DOSE), note=closed()))
