@@ -10,4 +10,4 @@ Found by an independent test of jobs (model-run).
 
 **Test.** `tests/front/jobs/test_shares.py`.
 
-**Cost.** Two batches that race for the last place may both get 429.
+**Cost.** Two batches that race for the last place may both get 429. An id that loses such a race stays tied to its content.

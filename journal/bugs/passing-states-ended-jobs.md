@@ -14,8 +14,8 @@ Found by independent tests of jobs, of the front, and of clients' records (model
 | An outage of the store stopped jobs and dropped lines | Some calls were not repeated, and fronts turned unfit a tick apart | Calls wait in place. A front yields only to one that has been well for 3 s |
 | A batch outlived its deadline | Only its own front closed it, in a time that ignored its size | Any front that is asked closes it. A deadline that is too short is refused |
 
-**Tests.** `tests/front/jobs/test_passing_states.py`. None yet covers a batch's lines in an outage.
+**Tests.** `tests/front/jobs/test_passing_states.py`. `test_every_store_call.py` beside it fails, delays and pauses each call to the store in turn.
 
 **A wrong step.** The first form let a waiting job of a revoked key wait for ever. An existing test caught it.
 
-**Cost.** A hindered front hands its jobs on 3 s later. What only a removed engine held gets 429, and not 400, for a day. A lone coordinator has no second clock to go by.
+**Cost.** A hindered front hands its jobs on 3 s later. What only a removed engine held gets 429, and not 400, for a day.

@@ -10,4 +10,4 @@ Found by an independent test of jobs (model-run).
 
 **Test.** `tests/front/jobs/test_versions.py`.
 
-**Cost.** One more write for a job that waits at an engine.
+**Cost.** One more write for a job that waits at an engine. An old version retires only after such jobs have ended.

@@ -78,10 +78,16 @@ async def test_a_job_whose_head_comes_just_after_it_was_missed_is_run(rig, here,
     assert not (await once(here.responses.retrieve, id, lambda found: found.error or found.usage)).error
 
 
-async def test_what_only_an_absent_engine_holds_waits_for_it(rig, here):
-    version, large, process = rig.models[0].version, rig.engines[2], rig._processes[2]
+async def make_one_engine_large(rig):
+    version, large = rig.models[0].version, rig.engines[2]
     await report(rig, context={version: 100})
     await report(rig, [large], context={version: 1000})
+    await until(lambda: all(each._engines.remembered[large.name].get(version) == 1000 for each in rig.fronts))
+    return large
+
+
+async def test_what_only_an_absent_engine_holds_waits_for_it(rig, here):
+    large, process = await make_one_engine_large(rig), rig._processes[2]
     rig.script(automatic=False)
     id, _ = (await here.responses.create(**job(max_output_tokens=200))).id, await rig.next_stream()
     rig.unmap(large)

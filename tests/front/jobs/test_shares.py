@@ -2,11 +2,13 @@
 
 import asyncio
 
+import pytest
+
 from shoal.front.accounts import keys
 from shoal.front.accounts.keys import Account
 from shoal.front.jobs import attempts, files, runner
-from tests.front.engines.test_long_prompts import report
 from tests.front.jobs.clients import ended, job, jsonl, line, once, results, sdk, submit, take
+from tests.front.jobs.test_passing_states import make_one_engine_large
 from tests.front.scripted import until
 
 FILE = {"file": ("a", jsonl([line("a")])), "purpose": "batch"}
@@ -50,14 +52,14 @@ async def test_a_revoked_keys_job_leaves_an_engines_line(rig, monkeypatch):
     assert result["response"]["status_code"] == 401
 
 
-async def test_jobs_that_wait_for_an_absent_engine_let_a_short_one_pass(rig, here):
-    version, large = rig.models[0].version, rig.engines[2]
-    await report(rig, context={version: 100})
-    await report(rig, [large], context={version: 1000})
-    rig.unmap(large)
-    for _ in range(2 * attempts.ACCOUNT_STARTING):
-        await here.responses.create(**job(max_output_tokens=200))
-    assert not (await ended(here, (await here.responses.create(**job())).id)).error
+@pytest.mark.parametrize("chats", [1, 100])
+async def test_jobs_that_wait_for_an_absent_engine_let_a_short_one_pass(rig, monkeypatch, chats):
+    monkeypatch.setattr(attempts, "FIRST_PAUSE_S", 0.05)
+    rig.unmap(await make_one_engine_large(rig))
+    async with sdk(rig.urls[0], await rig.fronts[0]._accounts.create(Account("ada", chats=chats))) as ada:
+        for _ in range(2 * attempts.ACCOUNT_STARTING):
+            await ada.responses.create(**job(max_output_tokens=200))
+        assert not (await ended(ada, (await ada.responses.create(**job())).id)).error
 
 
 async def test_streaming_a_job_takes_no_chat(rig):

@@ -1,6 +1,7 @@
 """Runs a job's request as a patient client would: in its turn, and again after each refusal that may pass."""
 
 import asyncio
+import contextlib
 import time
 import weakref
 from collections.abc import Awaitable, Callable
@@ -78,7 +79,11 @@ class Turns:
         self._own_slots = weakref.WeakValueDictionary[str, asyncio.Semaphore]()
 
     async def insist(
-        self, account: str, progress: Progress, attempt: Callable[[], Awaitable[T]]
+        self,
+        account: str,
+        progress: Progress,
+        attempt: Callable[[], Awaitable[T]],
+        as_chat: Callable[[], contextlib.AbstractAsyncContextManager[None]] = contextlib.nullcontext,
     ) -> T | ApiError:
         """An error is one that every attempt would get."""
         own = _Slot(self._own_slots.setdefault(account, asyncio.Semaphore(ACCOUNT_STARTING)))
@@ -93,8 +98,12 @@ class Turns:
             free_both()
 
         progress.on_taken = on_taken
+        chat, has_chat = contextlib.AsyncExitStack(), False
         try:
             while True:
+                if not has_chat:
+                    await chat.enter_async_context(as_chat())
+                    has_chat = True
                 await own.hold()
                 await common.hold()
                 try:
@@ -112,9 +121,13 @@ class Turns:
                 # It keeps its place only against those that would get the same refusal.
                 if error.code != "rate_limit_exceeded" and self._fleet_has_room():
                     free_both()
+                    if error.code == "overloaded" and not progress.started.is_set():
+                        has_chat = False
+                        await chat.aclose()
                 elif error.code != "overloaded":
                     common.free()
                 await asyncio.sleep(pause_s - FIRST_PAUSE_S)
                 pause_s = min(2 * pause_s, MAX_PAUSE_S)
         finally:
             free_both()
+            await chat.aclose()

@@ -283,8 +283,8 @@ class Responses:
             return await attempt()
 
         turns = self._rejoining if ticket.has_started else self._turns
-        async with self._requester.as_chat(ticket, partial(self._runner.roster.is_mine, ticket)):
-            return await turns.insist(ticket.account, progress, attempt)
+        as_chat = partial(self._requester.as_chat, ticket, partial(self._runner.roster.is_mine, ticket))
+        return await turns.insist(ticket.account, progress, attempt, as_chat)
 
     async def _note_progress(self, ticket: Ticket, progress: Progress) -> None:
         for step in progress.bound, progress.started:

@@ -16,7 +16,7 @@ from shoal.front.jobs.attempts import Progress
 from shoal.front.jobs.clock import Clock
 from shoal.front.jobs.records import Job, Kind, Name, Ticket
 from shoal.front.jobs.roster import News, Roster
-from shoal.front.jobs.storage import Storage, Unreadable
+from shoal.front.jobs.storage import Storage, Unreadable, even_if_cancelled
 from shoal.ingress.fair_queue import has_room
 from shoal.store.base import StoreAway
 
@@ -131,9 +131,13 @@ class Runner:
         return head
 
     async def retire(self, name: Name) -> None:
-        """For a job that has ended, or is gone."""
-        await self._storage.delete_ticket(name)
-        self.change(name, None)
+        """For a job that has ended, or is gone. A scan that misses its ticket stops the job's own task."""
+
+        async def delete_and_tell() -> None:
+            await self._storage.delete_ticket(name)
+            self.change(name, None)
+
+        await even_if_cancelled(delete_and_tell())
 
     def change(self, name: Name, ticket: Ticket | None) -> None:
         self.roster.change(name, ticket)
