@@ -249,3 +249,8 @@ def test_the_rest_of_a_call_that_closes_its_thought_is_no_content(monkeypatch, d
         reply(options)
     script(monkeypatch, {f"<think>Hm.{text.partition('</think>')[0]}</think>So.{text}": 60})
     assert reply(options) == ("So.", [call])
+
+
+def test_arguments_may_come_before_the_name_under_a_response_format(monkeypatch):
+    script(monkeypatch, {'<tool_call>[{"arguments": {"a": 1}, "name": "pay"}]': 60})
+    assert reply(offering(LISTED, schema=closed(b=DOSE))) == ("", [ONE])

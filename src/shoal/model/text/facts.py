@@ -100,7 +100,7 @@ class Facts:
         values = list(zip(reading.names, reading.arguments, strict=True))
         if ends_in_call(reading.preface + "\n" * (not reading.splitter.is_in_preface), self._known_tools):
             raise ValueRefused(_NO_CALL)
-        if self._constraint.content and not values:
+        if self._constraint.content and not (values or reading.splitter.has_reached_calls):
             values = [("", reading.content)]
         elif self._vocabulary.means_values:
             self._check_words(reading, is_end)
