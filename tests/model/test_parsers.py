@@ -4,6 +4,7 @@ import contextlib
 import gc
 import signal
 import subprocess
+import sys
 import time
 
 import msgspec
@@ -200,3 +201,9 @@ def test_a_replys_process_has_bounded_memory_and_stack(toy, parsers):
         512 << 20,
         8 << 20,
     ]
+
+
+def test_a_parser_does_not_load_numpy():
+    """On 32 cores its buffers pass a parser's limit of memory, and every schema fails."""
+    code = "import sys, shoal.model.text.parsing.process; sys.exit('numpy' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", code]).returncode == 0

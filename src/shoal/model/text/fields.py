@@ -6,7 +6,6 @@ from collections.abc import Container, Mapping
 from typing import Any
 
 import msgspec
-import numpy as np
 
 from shoal.errors import BadInput
 
@@ -107,6 +106,8 @@ def decode_body(body: bytes) -> Json:
 
 def _is_too_deep(body: bytes) -> bool:
     """Of valid JSON. It reads the bytes, since a walk over half a million lists would hold up a front."""
+    import numpy as np  # Not in a parser's process: on many cores, its buffers alone pass that one's limit.
+
     marks = np.frombuffer(body.replace(b"\\\\", b"").replace(b'\\"', b""), np.uint8)
     outside = marks[~np.logical_xor.accumulate(marks == ord('"'))]
     steps = np.isin(outside, list(b"[{")).astype(np.int32) - np.isin(outside, list(b"]}"))
