@@ -180,7 +180,7 @@ def crowd_port(rig: Rig, until_done: asyncio.Future) -> None:
 @pytest.mark.parametrize("is_crowded", [False, True])
 async def test_a_deadline_that_ends_in_a_keys_look_up_names_it(rig: Rig, monkeypatch, is_crowded):
     monkeypatch.setattr(Accounts, "authenticate", lambda accounts, key: asyncio.Event().wait())
-    reply = asyncio.create_task(rig.ask(chat(), X_Deadline_Seconds="2"))
+    reply = asyncio.create_task(rig.ask(chat(), X_Deadline_Seconds="0.5"))
     if is_crowded:
         crowd_port(rig, reply)
     status, body = await reply
