@@ -16,7 +16,7 @@ since a head without its parts would keep a later attempt's answer out of the st
 After that it gets 410 until the front is back. No fix is possible while chats must finish without the store. A front that reaches neither the store nor another front can put
 the answer nowhere but on its own disk, so it either ends the reply with one copy, or does not end it. With a single coordinator, that is every chat in each outage of the store.
 
-**Tests.** `test_an_answer_outlives_a_front_that_dies_before_the_store_is_back` and the next two. The first in `tests/open/test_lone_answers.py` is expected to fail.
+**Tests.** `test_an_answer_outlives_a_front_that_dies_before_the_store_is_back` and the next two. `test_limits_of_retries.py` shows that the case without a fix gets 410, and no second answer.
 
 **Cost.** While the store is away or takes over a second, each answer is on two disks and is written twice, and a reply's end can come a second later,
 or one later for each part. The fronts' news gains two fields, which older releases ignore.
