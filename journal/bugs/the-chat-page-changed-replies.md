@@ -16,3 +16,7 @@ Five tests in `tests/browser/test_chat.py` failed before, from `test_markup_that
 
 An independent test of that fix (model-run) found that Granite's Python, written without a fence, lost its indentation. Our test compared words, and could not see that. It also lost marks in `f(**kw): x**.5`, a masked `**34` and a row of tildes.
 Spaces are now kept, and so are those marks. So bold that begins with a digit shows its asterisks. `test_code_outside_a_fence_keeps_its_indentation` and three more plain texts failed before.
+
+**Two more,** from an independent test of the clients (model-run): `1.     x` showed its number twice, and `|-5|` above a rule became
+a table without its bars. Both are now among `PLAIN_TEXTS`. `**kwargs … x** 2` still turns bold, since nothing tells it from
+`**Total** 2`.

@@ -321,6 +321,8 @@ PLAIN_TEXTS = [
     "12\n+ 3\n- 5\n---\nx\n=",
     "> 5\n>>> 1",
     "def f(x, **kw): return x**.5",
+    "1.     x",
+    "|-5|\n---\n5",
     "Card **34, PIN 12**.",
     "Title\n~~~~~\ntext",
     "# of items: 3\n\n***",

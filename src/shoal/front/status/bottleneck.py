@@ -18,8 +18,8 @@ class _Limit(NamedTuple):
 def bottleneck(figures: Figures) -> str | None:
     """None while nothing is asked of the cluster, and nothing is amiss."""
     if figures.missing_slice:
-        stuck = f"{figures.stuck:,} of {figures.open:,} chats wait for it"
-        return f"No device that answers holds the slice '{figures.missing_slice}': {stuck}. Add devices."
+        stuck = f": {figures.stuck:,} of {figures.open:,} chats wait for it" if figures.open else ""
+        return f"No device that answers holds the slice '{figures.missing_slice}'{stuck}. Add devices."
     if not figures.open:
         return None
     if figures.engine_without_memory:

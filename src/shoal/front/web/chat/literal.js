@@ -21,7 +21,7 @@ function plainMarks(state, silent) {
 function isWholeTable(lines) {
   const rows = lines.map((line) => line.trim().replace(/^\||\|$/g, "").split("|"));
   const isWhole = (cell) => !cell.endsWith("\\") && cell.split("`").length % 2;
-  return rows.every((cells) => cells.length <= rows[1].length && cells.every((cell) => cell && isWhole(cell)));
+  return lines[1].includes("|") && rows.every((cells) => cells.length <= rows[1].length && cells.every((cell) => cell && isWhole(cell)));
 }
 
 function plainBlocks({ src, tokens, Token }) {
@@ -32,7 +32,7 @@ function plainBlocks({ src, tokens, Token }) {
       const title = tokens[at + 1];
       const last = title.content && (lines[map[0]].match(/\s#+\s*$/)?.[0] ?? "");
       title.content = `${markup === "#" || !title.content ? `${markup} ` : ""}${title.content}${last}`;
-    } else if (type === "code_block" || markup.startsWith("~")) {
+    } else if ((type === "code_block" && !tokens[at].level) || markup.startsWith("~")) {
       Object.assign(tokens[at], { info: "", content: lines.slice(...map).join("\n") });
     } else if (type === "paragraph_open" && !tokens[at].level) {
       tokens[at + 1].content = lines.slice(...map).join("\n");
