@@ -25,7 +25,7 @@ LISTS = r"(GET|HEAD) /v1/(files|batches)"  # Without keys, only their ids keep t
 PEERS = r"/keys.*"
 # A device's own signature guards its attestation and its key, and the rest is public.
 OPEN = (
-    r"/(|healthz|readyz|health|metrics|join|chat|chat-offline\.js|web/.*|slices/.*|relay/.*|\{file\})"
+    r"/(|healthz|readyz|health|metrics|join/?|chat/?|chat-offline\.js|web/.*|slices/.*|relay/.*|\{file\})"
     r"|/v1/(status|traffic|directory|volunteers|credits.*|deeds/.*|volunteer-keys/.*)"
 )
 SETTINGS = {
