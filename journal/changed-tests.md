@@ -1,4 +1,4 @@
-# Tests that were changed for 0.2.1 and 0.3.0
+# Tests that were changed for 0.2.1, 0.3.0 and 0.3.1
 
 A fault test that is itself wrong is replaced with one as strict, and someone who did not write the change checks it.
 An independent review (model-run) read each test and check that lost or changed lines from `bd04b3a` to `111b93d`, and the last edits before those.
@@ -319,3 +319,54 @@ The look takes over 3 s, as the store's election would, and nothing holds the jo
 
 So sparing the store's rounds did not slow that look, and the margin is about 5 s. A look that is delayed by 15 s fails in the same way. It passes if the workers are paused for just that look.
 The test now does that, with the same assertions, lengths and seeds, and a second reader (model-run) agreed. The job could still end before the fault, which comes after 1 to 2 s of its 5 s.
+
+## 0.3.1: the first fixes
+
+An independent review (model-run) read the tests and checks that lost or changed lines from `5d41ffb5` to `65f49ecb`. It passed over changes that differ only in names or strings' words.
+Its verdicts are from reading. It wrote the mends in bold rows itself, and nobody else has read those. They pass, so the laxer tests had hidden no bug.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| `test_kept_values` | Nothing is mended any more, so the answer must equal the model's first | **Not quite.** It lost its bound on needless refusals. It now allows no refusal of a valid answer |
+| `test_parameters` | A value ends at `</parameter>`, so the error names what follows | **It was not.** Nine cases passed with any error that had the word "call", and five cases were dropped. Each of the nine now wants its cause, and the five are back as refusals |
+| `test_facts`: forced shapes, second tries and an unlucky draw | Deleted, since they demanded changed values | **Not quite.** Most became refusals in `test_slips`. Five more are there now, among them a control character that had always been refused |
+| `test_tools`: arguments that are written again, or choose the tool | Deleted with second tries | **It was not.** `test_slips` now wants both refused. Words may name the tag, since that used to force a call |
+| `test_moved_doubts` | Deleted with held tokens | **It was not.** No test moved a reply that `max_tokens` cuts, though text is still respelled. `test_constrained` does so at every cut and every token |
+| Both `test_doubts`, and `test_rewrites` | Became `test_constrained`, `test_stray_calls`, `test_own_tokens` and `test_slips` | Yes. What went was about tokens that are taken back |
+| `test_standing`: `late` | A slice is not called missing while its holders answer | Yes. The old test demanded [a false 503](bugs/busy-holders-were-flooded.md). It asserts the opposite, and the rest as before |
+| `test_runs`: `cap` | It lifts the cap before the download | The case is new. It wants the exact credit, and `test_limits_hold` wants no download past a cap |
+| `test_guards` | Lists of files and batches need a key everywhere | Stricter |
+| `test_damage`: half a restore | The coordinator stops before the repeated restore | Stricter: it also wants the refusal while that runs. Repeating a restore beside it is no longer possible, as the changelog says |
+| `test_local` | A third run, with compact proofs | Stricter. The first two have their seeds, lengths and limits |
+| `test_admission` | New names | Yes |
+| `test_rollouts`: relief for a large loss | The newcomers have room for two slices, and hold a serving one | Yes. A staged version may no longer take a busy fleet's newcomers, which `test_sparing` wants. The assertions are the same |
+| `tests/upgrade` | Folders of 0.3.0, which run at the date of their recording | Stricter: jobs and files must be the same to the byte. Earlier folders and digests are untouched |
+| `test_histories`, `test_trials`, `test_restores`, `test_gate`, `test_growth` | No store gives way to another by itself | Stricter on what may serve. More refusals pass, which is the fix's cost |
+| `steady_clock.py`, under the front's rig | Pauses of the tests' process don't count | Slightly laxer. Computing and sleeping count, but the front's own collections don't, nor a call that blocks while it holds the interpreter's lock. `test_local` keeps real time |
+| `test_sampler`, `test_batches`, `test_herds`, `test_claims_end`, `test_staging`, tests of revisions | A wrong draft may be refused; keys, a folder and revision 6 | The same or stricter |
+
+It also read `test_killed_commands`, `test_lost_messages` and the wait in the tab's paced download, which nobody had. They are sound: the first two demand that their faults struck, and the third has its old assertion.
+[What 0.3.0 admitted](admitted.md#tests-that-were-turned-round-or-loosened) has the tests that had been turned round.
+
+## 0.3.1: the second fixes
+
+The same review read those from `65f49ecb` to `6c4642fc`, but for tests that left `tests/open/`.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| `test_admin_keys`: a key from between two rotations | Nothing orders two keys of 0.2.1, so neither works until a rotation | Stricter on the replaced key, in both orders. It no longer wants the latest key to work, which is the fix's cost |
+| `test_revisions`: `prefix` | Another request under one id gets 409, and not the first answer | Stricter |
+| `test_background`: a delete | It leaves one record | Yes. The test opens it, and wants it empty |
+| `test_own_tokens`, `test_slips`, `test_words_and_calls` | A call's opening is no longer forced | Stricter: only a bracket in place of the model's end may be |
+| `test_slices_elsewhere` | Each key is made twice | Yes. The count is exact |
+| `test_replaced_key`, `test_trial_devices`, tests of revisions | More cases, and revision 7 | Stricter |
+| `test_chat`, `test_resting`, `test_siblings`, `test_orders`, `test_undoing` and stand-ins | New addresses, words and arguments | Yes |
+
+These are the review's own, and nobody else has read them.
+
+| Test | Change, and why |
+| --- | --- |
+| The check's `ends: true errors`, and its doctors | Holders are missing [once its devices have left](bugs/the-check-forgot-that-its-devices-left.md) |
+| `test_layer_time`, the fleet's `test_audit` | The emulator gives means, and the way to the devices must be exact |
+| `test_limits_of_restores` | Deleted. It asserted a lost ban, and `test_orders` wants that kept |
+| `test_herds`: a key's look-up | Its deadline is 0.5 s again |

@@ -72,7 +72,7 @@ The rig exits 1 on all these runs, because the old coordinator gives 500 and its
 
 **A 410 during an upgrade, mended in `af9785a1`.** In seed 12107 an old front gave 410 for an id that a new one had made and went on answering. No later run had one.
 
-**Seed 12214 failed by a flaw of the check,** [mended since](bugs/the-check-forgot-that-its-devices-left.md). One last retry got `slice_uncovered`. The check's own devices had left 2.5 s into it, and the judge does not count that as a cause.
+**Seed 12214 failed by a flaw of the check,** [mended since](bugs/the-check-forgot-that-its-devices-left.md). One last retry got `slice_uncovered`. The check's own devices had left 2.5 s into it, and the judge did not count that as a cause.
 The devices' last freeze lasts beyond the clients' end, which leaves the last retries about ten seconds.
 
 **Seed 12101 failed twice on four cores,** where the check needs six. The first run, at `cc223dd6`, never got its 55 devices started. The second, at `3ddc6678`, completed 83 replies, all exact.

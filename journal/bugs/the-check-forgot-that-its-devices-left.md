@@ -10,5 +10,6 @@
 The doctor that forges a needless error put it after the run's end, so it now moves the departure beyond it.
 
 **Test.** `test_a_slice_may_be_missing_once_the_last_devices_have_left`. Its first case failed without the fix. The record of that seed is gone, so it was not judged again.
+On a new record of 45 s, seed 13901, the judge found no broken promise, and noticed all seven forged errors.
 
 **Cost.** None.

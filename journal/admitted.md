@@ -1,0 +1,107 @@
+# What 0.3.0 admitted, and what became of it
+
+Two independent readings (model-run) listed the bugs that the manual and the journal of 0.3.0 mentioned as limits, and its weakened tests.
+A third (model-run) held each against 0.3.1, mostly by reading its tests. An item that both had is here once. † marks an open one without a test.
+
+## Fixed
+
+| In 0.3.0 | Test |
+| --- | --- |
+| A schema renamed or dropped keys, and respelled an enum's value | `test_no_key_or_word_is_added_dropped_or_replaced`, `test_no_shape_is_forced_on_a_value` |
+| An answer after prose or a fence, or a call in another format, was replaced unseen | `test_a_reply_has_only_the_models_own_tokens_and_meets_its_schemas`, `test_a_required_call_does_not_replace_what_the_model_would_have_said` |
+| A quoted call became other text. It is now an error | `test_a_call_that_may_not_be_made_is_an_error_and_is_not_replaced` |
+| A cut reply showed tokens that its schema forbids | `test_a_reply_that_is_cut_shows_nothing_that_breaks_its_schema` |
+| One token could cost 256 passes | None, since [looking ahead is gone](only-the-models-tokens.md) |
+| A valid multiple of 9.99 was refused under `anyOf` | `test_long_steps.py` |
+| An order that no folder had was confirmed, and a restore undid it | `test_an_order_outlasts_a_restore_although_every_steward_was_down` |
+| A restore revived deleted files and cancelled jobs | `test_a_deleted_file_stays_deleted`, `test_a_cancelled_job_stays_cancelled_after_a_restore` |
+| A restore gave a moved identity back to its old secret | `test_a_moved_id_stays_with_its_key` |
+| The store that a restore by 0.2.1 had replaced could serve again | `test_a_restore_that_a_folder_served_before_trials_were_declared_is_real` |
+| The order of an upgrade could keep a replaced admin key | `test_a_key_from_between_two_rotations_stays_replaced` |
+| One wrong clock ended jobs | `test_one_coordinators_clock_ends_hides_and_replaces_no_job` |
+| Anybody could list a keyless cluster's files | `test_without_a_key_nothing_is_listed` |
+| Some cuts left new devices without slices | `test_a_new_device_gets_a_slice_beyond_a_cut` |
+| All copied one machine's faulty check keys | `test_two_coordinators_outvote_a_faulty_one_and_name_it` |
+| MongoDB 7 was taken behind `store_uri` | `test_an_old_mongodb_is_refused` |
+| Coordinators could name different slice stores | `test_coordinators_that_differ_in_their_store_are_named_and_take_no_new_version` |
+| A worker and the operator's list disagreed on whether it was needed | `tests/dispatch/test_need.py` |
+| A `--memory-only` worker that restarted at rest never claimed | `test_restarted_at_rest_it_downloads_what_its_receipts_need` |
+| A killed front lost the use that it had counted but not stored | `test_the_use_that_a_killed_front_left_is_added_once_by_its_next_process` |
+| An import ignored settings. Older imports must be made again, as the changelog says | `test_import_settings.py` |
+| The bench called unreadable credit lost | `test_credit_is_unchecked_and_not_lost_if_the_ledger_breaks_off` |
+| The bench showed a wrongly measured time as 0 | `test_slow_calls_change_no_way_to_the_devices_whenever_they_come` |
+| No fault run of the suite had compact proofs | The case `compact` of `test_local.py`, and `test_ring.py` |
+
+## Open
+
+| Bug | Test in `tests/open/` |
+| --- | --- |
+| 0.2.0 can serve an upgraded store in MongoDB, and answer an id again | `test_release_0_2_0_cannot_lead_an_upgraded_store` |
+| Work is unpaid if its device loses power as its dispatcher dies, or after a plain rotation | `test_unsettled_work.py` |
+| A receipt without a result is unpaid once its slices have retired | † Only keeping every result would mend it |
+| A lone coordinator's wrong clock can still end jobs after a reboot | `test_a_lone_coordinators_clock_ends_no_job_after_a_reboot` |
+| A reply's tokens count only at its end, so a killed front forgets them | `test_tokens_are_in_an_accounts_use_before_their_reply_ends` |
+| A batch's unsaved lines are computed and charged again after a lost front | † |
+| The chat page's Stop misses a job whose acceptance was lost | `test_stop_ends_a_job_whose_acceptance_was_lost` |
+| A [starved front](starved-fronts.md) misses deadlines in a herd | † It shows only in real time |
+| Strangers can chat through a plain tunnel to a keyless `shoal up` | † They look like local callers, and programs rely on needing no key |
+| A version of another shape is placed evenly on 20 seeds of 30, where 0.2.1 had 25 | `test_a_version_of_another_shape_is_placed_evenly_as_often_as_in_0_2_1` |
+| `double-outage` misses its limit, and `churn` has gaps, on some seeds. [0.2.1 does too](expected-demand.md#luck-and-what-is-still-missed) | † |
+| A batch lengthens chats' gaps on a small fleet | † Tests don't assert speed |
+
+## No fix is possible
+
+| Case | Why |
+| --- | --- |
+| An answer's only disk is away, and its version has retired | A front that reaches nobody [has one disk](bugs/unsaved-answer-on-one-disk.md), and running chats must end while the store is away. The retry gets 410 until that disk is back |
+| A restore or forced start forgets later ids and credit. Putting back every folder with the store revives old keys | Nothing that is left differs from a history in which those never happened |
+| An id may be bound, or a job accepted, after its 503 | A write that timed out may still land, and the deadline forbids waiting to learn that |
+| An error is late behind a flood of handshakes | Its deadline can't be read before its own handshake |
+| A string of Qwen3-Coder with `</parameter>` before another tag is read as two | Two values have the very same text |
+| An id of 0.1.0 whose model was named in hex digits gets 409 | Its record [equals that of an id](bugs/old-ids-read-otherwise.md#the-first-two-releases) for which 409 is the right answer |
+| 0.2.0 bound an id that it refused, or ended volunteers' keys and set new terms unseen | That release did it, and left no word of it. It no longer runs beside this one. The changelog has a step for each |
+| A tab counts its data cap for each coordinator's address | Browsers keep origins' storage apart |
+| Volunteers can recover prompts, and a join page's server can read its key | Experts compute on rows in the clear. The server supplies the script that exports the key |
+| A model's own invalid answer gets 422 | Any other reply would not be the model's. `test_kept_values.py` wants no valid one refused |
+
+## Failures that nobody traced
+
+Their records are gone, and this reading repeated none: it had three crowded cores, and the check needs six quiet ones. A later pass explains no earlier failure, so all stay open. †
+
+| Failure | What is known since |
+| --- | --- |
+| Four runs with the multi-token module, and two with colluders, on crowded cores | [Seeds 12201, 12221, 12202 and 12402 passed](last-checks-of-0.3.0.md) |
+| Late or unexplained errors on seeds 10501, 10631 and 10911, and in two `nodes` runs | Herds on seeds 12211 to 12213 passed, on eight cores |
+| Slow recoveries on seeds 9204 and 9411; a benchmark that did not end | Nothing |
+| A primary that took no connection for 160 s | Only [its workaround](bugs/a-primary-took-no-new-connection.md) |
+| Credit of 564 in place of 376 after a restore; a failed fetch among 3,000 jobs | Nothing |
+| The front's soak and the leader's benchmark miss their limits on pauses | Nothing |
+| A false 429 and a false 503 that were mended by reading | Nothing |
+| The store's CPU beside a limping coordinator; leaks in a failover | Memory was still growing after [an hour's soak](last-checks-of-0.3.0.md#the-soak) |
+| The suite's black-box checks fail on starved cores | The judge now knows [that its devices leave](bugs/the-check-forgot-that-its-devices-left.md) |
+
+One was traced: [starved parsers were taken for frozen](bugs/starved-parsers-were-taken-for-frozen.md).
+
+## Tests that were turned round or loosened
+
+| Test | Now |
+| --- | --- |
+| A ban that a restore undoes; a quoted call; the bench's time | They want the right outcome, and pass |
+| A loss of power; a plain rotation | They want the right outcome, and are expected to fail |
+| An answer on one disk; a name of hex digits | They still want 410 and 409, since no fix is possible |
+| Keys that 0.2.0 ended unseen; an id that it refused | Deleted with rolling upgrades from that release |
+| A herd's deadline, from 0.5 to 2 s | It is 0.5 s again |
+| Even placement, on 18 seeds | An expected failure wants 25 |
+| A token's hold, from 0.4 to 2 s; a burst's slowdown, from a quarter to double | **Not put back.** [The longer buffer](release-buffer.md#one-steady-pace) and [the one budget](one-budget.md) were chosen, and no promise has the old figures |
+| The handshakes' share | **Not put back,** since its mechanism is gone. `test_shedding.py` tests its successor |
+| A cut-off leader | Still tested in parts |
+| A declined call can be paid | It stays. The promise is that right work is paid once |
+| The judge frees the id of a stream that had no event | It stays, since an id is bound only before its first event |
+| The judge excuses all that was open beside a lost sibling front, and a job's `version_gone` by any fault | **Still lax.** A client can't tell which sibling it had |
+| The jobs' run has one seed; the module's accuracy limit was widened; the separate rig's judge was mended | Unchanged, and still without a second reader |
+| The last reviewers' own changes, and the dying founder | [They have been read](changed-tests.md) |
+
+## Never checked
+
+No cryptographer has read compact proofs, and the GPU trunk has not run on a card. The whole model has not run since its mends.
+No recorded fault run of the suite has jobs' deletes, restores or a downgrade.
