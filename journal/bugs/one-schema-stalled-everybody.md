@@ -17,6 +17,6 @@ The last check of a value has 20 more steps for each of its characters. Qwen3-Co
 
 **Cost.** In a very large schema, later fields get no sentence, and an error may not give the limits.
 
-**Not done.** A link still ends if any message can't be encoded. An error's text is cleaned where it is made.
+**Later.** Such a message now [fails only its stream](a-bad-message-ended-its-link.md). An error's text is cleaned where it is made.
 
 **Tests.** `tests/model/test_stated_limits.py` and `test_stray_calls.py`. `test_own_tokens.py` asserts one pass a token.

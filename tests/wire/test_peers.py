@@ -9,6 +9,7 @@ import pytest
 
 from shoal.deploy.certificates import make_authority, make_certificate
 from shoal.wire import peers
+from shoal.wire.chat_messages import Failed, FromEngine, Start, Stop, ToEngine, Token
 from shoal.wire.row_messages import Drop, Mixed
 from tests.clusters import eventually
 
@@ -131,3 +132,24 @@ async def test_a_dial_that_is_cancelled_as_it_succeeds_leaves_no_transport_on_a_
     for each in (transport, *transports):
         each.abort()
     listening.close()
+
+
+async def test_a_message_that_cannot_be_encoded_fails_only_its_stream():
+    at_engine, at_front, lost = [], [], []
+
+    def answer(link, message):
+        at_engine.append(message)
+        if isinstance(message, Start):
+            link.send(Failed(1, "grammar", refusal="\ud83d") if message.stream == 1 else Token(2, 7, b""))
+
+    engine = await peers.serve("127.0.0.1", 0, SECURITY, ToEngine, answer, lost.append)
+    address = engine.sockets[0].getsockname()
+    front = peers.Dialer(*address, SECURITY, FromEngine, lambda _, said: at_front.append(said), patience_s=60)
+    with contextlib.closing(engine), contextlib.closing(front):
+        await eventually(lambda: front.link)
+        for stream, seed in enumerate([1 << 64, 0, 0]):
+            front.link.send(Start(stream, b"", "", "", [], seed, 1.0, 1.0, 1, [], b"", None))
+        await eventually(lambda: lost or len(at_front) == 3)
+        broken = [Failed(stream, "grammar", is_engines_fault=True) for stream in (0, 1)]
+        assert at_front == [*broken, Token(2, 7, b"")]
+        assert Stop(1) in at_engine and not lost

@@ -5,7 +5,16 @@ from typing import Any, Literal
 
 import msgspec
 
-from shoal.wire.peers import Message
+from shoal.wire.peers import Instead, Message
+
+
+class OfStream(Message):
+    """An engine's word on one stream."""
+
+    stream: int
+
+    def if_unsendable(self) -> Instead:
+        return Instead(sent=[_broken(self.stream)], heard=[Stop(self.stream)])
 
 
 class Watch(Message):
@@ -49,6 +58,9 @@ class Start(Message):
     @property
     def in_party_as(self) -> str:
         return f"owner {self.owner}" if self.owner else self.account  # No account's name has a space.
+
+    def if_unsendable(self) -> Instead:
+        return Instead(heard=[_broken(self.stream)])
 
 
 class Mirror(Message):
@@ -111,27 +123,24 @@ class Changes(Message):
         return msgspec.structs.replace(load, **known)
 
 
-class Queued(Message):
+class Queued(OfStream):
     """The chat waits for admission. This is repeated every few seconds until `Started`."""
 
-    stream: int
     wait_s: float  # How much longer it should take.
 
 
-class Started(Message):
+class Started(OfStream):
     """The chat is let in. This is repeated, with `read_tokens`, as it is read or its tokens are held."""
 
-    stream: int
     cached_tokens: int
     is_shared: bool = False  # Another attempt pays for the prompt.
     read_tokens: int = 0  # From the prompt's start. Those taken back since the last kept one count too.
     taken_back: int = 0  # As in `Token`. Its caller may leave before the next one.
 
 
-class Token(Message):
+class Token(OfStream):
     """The next token. The engine ends the stream after a stop token, or after `max_tokens`."""
 
-    stream: int
     token: int
     digest: bytes  # The logits digest up to and including this token. Empty if another attempt brought it.
     scores: bytes = b""  # The sampler's log probabilities, if the request asks for them.
@@ -139,17 +148,15 @@ class Token(Message):
     taken_back: int = 0  # Tokens that its constraint has had computed in vain, and that nobody has paid for.
 
 
-class Waiting(Message):
+class Waiting(OfStream):
     """The chat needs a slice that has no holder. It goes on by itself when one comes."""
 
-    stream: int
     slice_name: str  # Empty once it waits no more. A token also says that.
 
 
-class Failed(Message):
+class Failed(OfStream):
     """This engine will not run the chat; another may, unless its grammar is at fault."""
 
-    stream: int
     # "full": it can never fit this engine's memory, or this engine can't reach a layer that others do.
     # "busy", after a token: its mirror is quicker.
     # "version": it lacks the model, or its release would answer otherwise.
@@ -165,6 +172,10 @@ class GossipMessage(Message, tag="Bulletin"):
     """News for the other fronts. An engine passes it on, unread, to all that watch it."""
 
     data: bytes
+
+
+def _broken(stream: int) -> Failed:
+    return Failed(stream, "grammar", is_engines_fault=True)
 
 
 ToEngine = Watch | Start | Mirror | Stop | GossipMessage

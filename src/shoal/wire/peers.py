@@ -11,10 +11,10 @@ import logging
 import random
 import ssl
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cache, lru_cache
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
 import aiofastnet
 import aiohappyeyeballs
@@ -38,10 +38,20 @@ REDIAL_S = (0.1, 0.4)
 _LENGTH = struct.Struct("<I")
 _LENGTH_BYTES = _LENGTH.size
 _encode = msgspec.msgpack.Encoder().encode
+_UNENCODABLE = ValueError, OverflowError, TypeError, msgspec.EncodeError
 
 
 class Message(msgspec.Struct, tag=True, array_like=True):
     """Base of all peer messages. New fields go last and have defaults, for rolling upgrades."""
+
+    def if_unsendable(self) -> "Instead | None":
+        """For one that can't be encoded. None ends the link, since its peer could not do without it."""
+        return None
+
+
+class Instead(NamedTuple):
+    sent: Sequence[Message] = ()
+    heard: Sequence[Message] = ()  # By the sender, as if from the peer.
 
 
 @dataclass(frozen=True)
@@ -128,10 +138,29 @@ class Link(asyncio.Protocol):
 
     def flush(self) -> None:
         self._has_written = True
-        body = _encode(self.outbox)
+        try:
+            body = _encode(self.outbox)
+        except _UNENCODABLE:
+            body = _encode([sent for message in self.outbox for sent in self._sendable(message)])
         self.outbox.clear()
         if not self._transport.is_closing():
             self._transport.write(_LENGTH.pack(len(body)) + body)
+
+    def _sendable(self, message: Message) -> Sequence[Message]:
+        try:
+            _encode(message)
+        except _UNENCODABLE as error:  # Its text may quote a chat.
+            log.error("a %s could not be encoded: %s", type(message).__name__, type(error).__name__)
+            if (instead := message.if_unsendable()) is None:
+                self.close()
+                return ()
+            self._loop.call_soon(self._hear_instead, list(instead.heard))
+            return instead.sent
+        return [message]
+
+    def _hear_instead(self, messages: list[Message]) -> None:
+        if self.open:
+            self._deliver(messages)
 
     def close(self) -> None:
         self._transport.abort()
