@@ -52,6 +52,7 @@ class Bazaar:
         self.devices: dict[str, DeviceReport] = {}
         self.grants: dict[str, Grant] = {}
         self.stalled: set[str] = set()
+        self.lost: set[str] = set()  # Slices that nobody can fetch.
         self.mute: set[str] = set()
         self.links: dict[str, float] = {}  # Bytes a second, for devices whose downloads take time.
         self.partial: dict[str, tuple[str, float]] = {}
@@ -135,7 +136,8 @@ class Bazaar:
         missing = next((digest for digest in wanted if digest not in device.cached), None)
         self.downloads += missing is not None and missing != device.loading
         device.loading = missing
-        if missing and device.device not in self.stalled and self._load(device, origin_share):
+        is_sent = missing and missing not in self.lost and device.device not in self.stalled
+        if is_sent and self._load(device, origin_share):
             kept = sorted(device.cached, key=lambda digest: digest not in wanted)
             while kept and kept[-1] not in wanted and self._bytes([*kept, missing]) > device.budget_bytes:
                 kept.pop()

@@ -52,10 +52,44 @@ def test_no_device_gives_up_a_serving_slice_once_downloads_stand_still(count):
     bazaar.stalled, bazaar.links = set(bazaar.devices), dict.fromkeys(bazaar.devices, SIZE / 5)
     bazaar.offer("a", a=OLD, b=NEW)
     bazaar.run(9)
-    before = bazaar.holders("a")
+    before = bazaar.downloads
     bazaar.run(300)
-    assert bazaar.holders("a") == before and not bazaar.market.carries("b")
+    assert sum(bazaar.holders("a")) == count and not bazaar.market.carries("b")
+    assert bazaar.downloads <= before + 3, "retests come after 30, 90 and 210 s"
     assert "slice store" in bazaar.market.status()["rollout_wait"]
     bazaar.stalled = set()
     bazaar.run(30)
+    assert bazaar.market.carries("b")
+
+
+def stalled_rollout():
+    bazaar = phones(12, pieces=1)
+    bazaar.stalled, bazaar.links = set(bazaar.devices), dict.fromkeys(bazaar.devices, SIZE / 5)
+    bazaar.offer("a", a=OLD, b=NEW)
+    bazaar.run(60)
+    return bazaar
+
+
+def test_a_rollout_that_never_gets_a_byte_leaves_the_fleet_serving():
+    assert sum(stalled_rollout().holders("a")) == 12
+
+
+def test_devices_that_cannot_download_do_not_hold_up_a_rollout():
+    bazaar = stalled_rollout()
+    bazaar.stalled = {name for name, device in bazaar.devices.items() if device.loading}
+    bazaar.run(900)
+    assert bazaar.market.carries("b")
+
+
+@pytest.mark.parametrize("kept", [0, 1])
+def test_a_serving_slice_that_nobody_can_fetch_does_not_hold_up_its_successor(kept):
+    bazaar, lost = phones(16, pieces=1), OLD[0][0].hash
+    bazaar.lost = {lost}
+    for device in [each for each in bazaar.devices.values() if lost in each.cached][kept:]:
+        bazaar.leave(device)
+    bazaar.run(120)
+    bazaar.offer("a", a=OLD, b=NEW)
+    bazaar.run(1)
+    assert lost in bazaar.market.status()["rollout_wait"]
+    bazaar.run(60)
     assert bazaar.market.carries("b")

@@ -197,6 +197,19 @@ async def test_a_damaged_slice_is_found_after_a_refusal_and_fetched_again(origin
     assert (origin.folder / f"{damaged.hash}.slice").read_bytes() == origin.files[damaged.hash]
 
 
+async def test_no_slice_is_deleted_for_one_that_is_not_sent(origin):
+    old, new = origin.offers[:2]
+    assign, downloads = follow(origin, shelf := origin.shelf(old.size_bytes), old.size_bytes)
+    assign(old)
+    await eventually(lambda: old.hash in shelf.slices)
+    origin.lasting_faults[new.hash] = "busy"
+    assign(new, old)
+    await eventually(lambda: downloads.trouble)
+    assert list(shelf.slices) == [old.hash]
+    origin.lasting_faults.clear()
+    await eventually(lambda: list(shelf.slices) == [new.hash])
+
+
 async def test_one_origin_that_fails_costs_no_pause(origin):
     shelf = origin.shelf()
     _, downloads = follow(origin, shelf)

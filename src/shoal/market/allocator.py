@@ -81,8 +81,26 @@ class Allocator:
         self._reviewed_at, self._cover_is_due = now, True
         self._reviewed_edits = -1 if holdings.book.coming else holdings.edits
         volunteers.forget_moves()
+        self._end_hopeless_downloads(now)
         review.bring_home(holdings, volunteers, now)
         self._survey = self._look_over_fleet(now)
+
+    def _end_hopeless_downloads(self, now: float) -> None:
+        """Each device gets back what it gave up, if it still has that."""
+        holdings = self._holdings
+        for device, holding in [*sparing.tied_up(holdings), *sparing.unable(holdings, now)]:
+            if holding.slot.filling:
+                device.failed_in_stock = device.stock
+            holdings.remove(device, holding)
+            for slot in sparing.still_served(holdings, device):
+                if slot.info.size_bytes <= device.free_bytes:
+                    holdings.add(device, slot, now)
+            cells = [each.slot.cell for each in device.holdings.values()]
+            if device.cell not in cells:
+                holdings.settle(device, next(iter(cells), None))
+            holdings.excuse(device)
+            holdings.recount(device, now)
+            self.volunteers.offer(device)
 
     def _look_over_fleet(self, now: float) -> Iterator[None]:
         holdings, volunteers = self._holdings, self.volunteers

@@ -28,6 +28,7 @@ MAX_RUNNING = 4000
 OUTAGE_WITNESSES = 8  # When this many trusted devices stall and nobody advances, the origin is to blame.
 OUTAGE_MEMORY_S = 120.0
 STUCK_WITNESSES = 2  # One stall may be the device's own fault, so another device may try.
+RETEST_S = 30.0  # So may several. One more device tries after this time, and then after twice as long.
 DEFERRED = -math.inf  # In place of a price.
 
 
@@ -41,6 +42,8 @@ class Downloads:
         self.origin_down = False
         self.stand_still = False  # Nothing advances, though too few may have stalled to blame the origin.
         self.stuck: set[Slot] = set()  # Their downloads keep stalling. Those that run show when that ends.
+        self.wants_retest = False  # One more device may try what stands still.
+        self._retest_s, self._tested_at = RETEST_S, 0.0
         self._rules, self._links = rules, Links()
         self._claimed = 0.0
         self._firsts = 0
@@ -135,6 +138,9 @@ class Downloads:
         self.running[device], self._trying = download, True
         if slot.stalls >= STUCK_WITNESSES:
             self.stuck.add(slot)
+        if self.wants_retest and (slot in self.stuck or not slot.takes_requests):
+            self.wants_retest, self._tested_at = False, download.advanced_at
+            self._retest_s *= 2
         device.network.newcomers_loading += download.newcomer
         late = self.late.pop(slot, None) is not None
         download.first = not slot.live and not slot.filling and (late or not slot.present)
@@ -153,6 +159,8 @@ class Downloads:
             return
         slot = download.holding.slot
         self._advanced_at = slot.delivered_at = now
+        if slot.stalls >= STUCK_WITNESSES:
+            self._retest_s, self._tested_at = RETEST_S, -math.inf
         slot.stalls = 0
         too_quick_to_measure = download.bytes_per_s is None and not roomy
         if too_quick_to_measure and download.began_at is not None:
@@ -220,6 +228,9 @@ class Downloads:
         self.stand_still = witnesses >= STUCK_WITNESSES and now - self._advanced_at > self._rules.stall_s
         slots = (each.holding.slot for each in self.running.values())
         self.stuck = {slot for slot in slots if slot.stalls >= STUCK_WITNESSES}
+        if not (self.stuck or self.stand_still):
+            self._retest_s, self._tested_at = RETEST_S, now
+        self.wants_retest = now >= self._tested_at + self._retest_s
 
     def measure(self, now: float) -> None:
         rates = {device: d.bytes_per_s for device, d in self.running.items() if d.bytes_per_s}

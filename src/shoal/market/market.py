@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
-from shoal.market import expectation, recall, rollouts, status
+from shoal.market import expectation, recall, rollouts, sparing, status
 from shoal.market.allocator import Allocator
 from shoal.market.catalogue import Catalogue, Offering
 from shoal.market.census import Census
@@ -233,6 +233,8 @@ class Market:
             if not device.present and not device.told and not device.barred_until:
                 continue  # An earlier leader's grant stands until the device is heard.
             slots = device.grant
+            if spares := sparing.still_served(self.holdings, device):
+                slots = [*slots, *(slot.key for slot in spares)]
             reason = "" if slots else self._idle_reason(device)
             news = device in changed or reason != device.idle_reason
             device.idle_reason = reason

@@ -97,16 +97,18 @@ def explain(holdings: FleetHoldings, idle: bool) -> str:
     filling = [slot for slot in holdings.catalogue.slots if slot.filling]
     if not (lacking := lack(holdings, filling)):
         return ""
+    stalled = [each.holding.slot for device, each in downloads.running.items() if device.stalled]
+    if lost := next((slot.info for slot in stalled if slot in downloads.stuck and not slot.filling), None):
+        lacking += f"; downloads of the serving version's file {lost.hash} stand still"
     if downloads.origin_down:
         return f"{lacking}; no download advances, so the origin seems to be down, or the slice store if any"
-    stalled = [each.holding.slot for device, each in downloads.running.items() if device.stalled]
     if stuck := next((slot.info for slot in stalled if slot.filling and slot.stalls), None):
         return (
             f"{lacking}; downloads of {stuck.name} stand still: check that the origin or the slice store "
             f"sends the file {stuck.hash} whole, and that its devices can fetch it"
         )
     moving = sum(each.holding.slot.filling and not each.holding.paused for each in downloads.running.values())
-    if not moving and any(each.first for each in downloads.running.values()):
+    if not moving and any(each.first and not device.stalled for device, each in downloads.running.items()):
         return f"{lacking}; the origin is first sending slices that the serving version has lost"
     if idle and holdings.catalogue.offering.is_staged:
         return f"{lacking}; the serving version needs the other devices until the switch"

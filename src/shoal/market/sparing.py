@@ -1,8 +1,8 @@
 """What the serving version can spare. Every way of granting a download asks `closed`.
 
 - A version that is not wanted, and has no chats, gets nothing.
-- A device deletes a slice before it downloads the next. So none gives up a serving slice for a slot whose
-  downloads stand still, unless no chat can run without that slot.
+- A device deletes a slice when the next begins to come. So none gives up a serving slice for a slot whose
+  downloads stand still, unless no chat can run without that slot, or a retest is due.
 - A staged version may wait for days, and so may one whose downloads stand still. Each gets only room that the
   serving version would not miss, and a staged one gives that back once it is missed.
 """
@@ -14,6 +14,7 @@ import numpy as np
 from shoal.market.book import Mask, Prices
 from shoal.market.catalogue import Slot
 from shoal.market.devices import Device, Holding
+from shoal.market.downloads import RETEST_S
 from shoal.market.holdings import FleetHoldings
 
 
@@ -26,7 +27,7 @@ def closed(holdings: FleetHoldings, device: Device, dropped: Sequence[Holding] =
         waiting = waiting & stuck & (not holdings.downloads.origin_down)
     refused = catalogue.unwanted
     if any(each.slot.takes_requests for each in dropped):
-        refused = refused | stuck
+        refused = refused | stuck | (catalogue.filling & (device.failed_in_stock == device.stock))
     if waiting.any() and _would_be_missed(holdings, device, dropped):
         refused = refused | waiting
     return refused
@@ -51,14 +52,55 @@ def reclaim(holdings: FleetHoldings, device: Device) -> tuple[list[Holding], Slo
     return (dropped, slot) if dropped else None
 
 
+def is_given_up(holdings: FleetHoldings, slot: Slot) -> bool:
+    """Nobody can fetch it, and the version that rolls out does without it."""
+    is_replaced = slot.outgoing and holdings.book.filling and not holdings.catalogue.offering.is_staged
+    return is_replaced and slot in holdings.downloads.stuck
+
+
+def tied_up(holdings: FleetHoldings) -> list[tuple[Device, Holding]]:
+    """The stalled downloads of slots that are given up, but for one of each, which shows if it is back."""
+    running = holdings.downloads.running.items()
+    found = [
+        (device, each.holding)
+        for device, each in running
+        if device.stalled and is_given_up(holdings, each.holding.slot)
+    ]
+    kept = {holding.slot: holding for _, holding in found}
+    return [(device, holding) for device, holding in found if holding is not kept[holding.slot]]
+
+
+def unable(holdings: FleetHoldings, now: float) -> list[tuple[Device, Holding]]:
+    """The stalled downloads of new slices that others have long since fetched."""
+    return [
+        (device, each.holding)
+        for device, each in holdings.downloads.running.items()
+        if each.holding.slot.filling
+        and each.advanced_at < each.holding.slot.delivered_at < now - RETEST_S
+        and still_served(holdings, device)
+    ]
+
+
+def still_served(holdings: FleetHoldings, device: Device) -> list[Slot]:
+    """What a stalled device has given up, but not yet deleted. It is granted last, and is in no book."""
+    if not device.stalled:
+        return []
+    spares = (
+        holdings.catalogue.by_hash.get(each) for each in sorted(device.cached) if each not in device.holdings
+    )
+    slots = (max(twins, key=lambda slot: slot.cell == device.cell) for twins in spares if twins)
+    return [slot for slot in slots if slot.takes_requests and device.computes(slot)]
+
+
 def _stuck(holdings: FleetHoldings) -> Mask:
     catalogue, downloads = holdings.catalogue, holdings.downloads
     stuck: Mask = ~holdings.book.takes_requests & downloads.stand_still
     for slot in downloads.stuck:
         twins = catalogue.by_hash.get(slot.info.hash, [])
-        if not slot.takes_requests or slot.only_drafts or any(each.live for each in twins):
+        can_wait = not slot.takes_requests or slot.only_drafts or is_given_up(holdings, slot)
+        if can_wait or any(each.live for each in twins):
             stuck[[each.index for each in twins]] = True
-    return stuck
+    return stuck & ~catalogue.filling if downloads.wants_retest else stuck
 
 
 def _would_be_missed(holdings: FleetHoldings, device: Device, dropped: Sequence[Holding]) -> bool:

@@ -24,7 +24,7 @@ from shoal.model.format import hash_file
 from shoal.wire.messages import MAX_SLICES, Offer
 from shoal.worker.downlink import Downlink
 from shoal.worker.host import DiskFull
-from shoal.worker.transfer import transfer
+from shoal.worker.transfer import first_byte, transfer
 
 log = logging.getLogger(__name__)
 
@@ -116,6 +116,9 @@ class DiskShelf:
                 log.warning("Dropped a stored slice: %s", error)
                 self.remove(slice_hash)
         self.slices |= remapped
+
+    async def ask_for(self, offer: Offer, origin: str) -> None:
+        await first_byte(self._session, f"{origin}/{offer.hash}")
 
     async def fetch(self, offer: Offer, origin: str, on_progress: Callable[[int], None]) -> None:
         try:

@@ -116,10 +116,6 @@ class Downloader:
             if offer is None or not self._origins:
                 await self._stirred.wait()
                 continue
-            if not self._make_room(offer.size_bytes):
-                self._on_change()
-                await self._host.sleep(PROGRESS_EVERY_S)
-                continue
             self.loading, self.loaded_bytes = offer, 0
             self._on_change()
             try:
@@ -139,17 +135,23 @@ class Downloader:
         assigned, needed = {offer.hash for offer in self._assignment.slices}, self._receipts.needed_slices()
         return sorted(spares, key=lambda name: (name in assigned, name in needed))
 
-    def _make_room(self, size_bytes: int) -> bool:
-        """Returns False if a slice must stay for now."""
-        shelf = self._host.shelf
+    def _in_the_way(self, size_bytes: int) -> list[str]:
+        shelf, found = self._host.shelf, list[str]()
         used_bytes = sum(map(shelf.size_bytes, shelf.slices))
         for spare in self._spares():
-            if used_bytes + size_bytes <= self._budget_bytes and len(shelf.slices) < MAX_SLICES:
+            if used_bytes + size_bytes <= self._budget_bytes and len(shelf.slices) - len(found) < MAX_SLICES:
                 break
             used_bytes -= shelf.size_bytes(spare)
-            if not self._evict(spare):
-                return False
-        return True
+            found.append(spare)
+        return found
+
+    async def _make_room(self, source: str, offer: Offer) -> None:
+        """No slice goes for one that the source does not send."""
+        if self._in_the_way(offer.size_bytes):
+            await self._host.shelf.ask_for(offer, source)
+            while not all(map(self._evict, self._in_the_way(offer.size_bytes))):
+                await self._host.sleep(PROGRESS_EVERY_S)
+            self._on_change()
 
     def _evict(self, slice_hash: str) -> bool:
         """Receipts that need the slice get their results. It leaves the memory when those are computed.
@@ -240,6 +242,7 @@ class Downloader:
         def on_progress(loaded_bytes: int) -> None:
             self.loaded_bytes = loaded_bytes
 
+        await self._make_room(source, offer)
         while True:
             while self._computing:
                 self._computed.clear()

@@ -35,6 +35,9 @@ class Shelf(Protocol):
 
     def size_bytes(self, slice_hash: str) -> int: ...
 
+    async def ask_for(self, offer: Offer, origin: str) -> None:
+        """Raises OSError unless the slice's first byte comes."""
+
     async def fetch(self, offer: Offer, origin: str, on_progress: Callable[[int], None]) -> None:
         """Download a slice, or resume. Raises OSError or BadInput; may be cancelled."""
 

@@ -12,7 +12,7 @@ from shoal.errors import BadInput
 from shoal.model.experts.slices import Slice, view_tensors
 from shoal.wire.messages import Offer
 from shoal.worker.downlink import Downlink
-from shoal.worker.transfer import transfer
+from shoal.worker.transfer import first_byte, transfer
 
 log = logging.getLogger(__name__)
 
@@ -41,6 +41,9 @@ class MemoryShelf:
             if await _hash(self._contents[slice_hash]) != slice_hash:
                 log.warning("Dropped slice %s, which does not match its hash", slice_hash[:12])
                 self.remove(slice_hash)
+
+    async def ask_for(self, offer: Offer, origin: str) -> None:
+        await first_byte(self._session, f"{origin}/{offer.hash}")
 
     async def fetch(self, offer: Offer, origin: str, on_progress: Callable[[int], None]) -> None:
         if offer not in self._unfinished:

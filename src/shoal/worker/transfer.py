@@ -15,6 +15,21 @@ CHUNK_BYTES = 256 << 10
 STALL_TIMEOUT = aiohttp.ClientTimeout(connect=6, sock_read=30)
 
 
+async def first_byte(session: aiohttp.ClientSession, url: str) -> None:
+    headers = {"Range": "bytes=0-0", "Accept-Encoding": "identity"}
+    try:
+        async with session.get(url, headers=headers, timeout=STALL_TIMEOUT, proxy=proxy_for(url)) as response:
+            response.raise_for_status()
+            if not await response.content.read(1):
+                raise ConnectionError(f"{url} is empty")
+    except aiohttp.ClientError as error:
+        raise _failure(error)(str(error)) from error
+
+
+def _failure(error: aiohttp.ClientError) -> type[OSError]:
+    return Silent if isinstance(error, TimeoutError) else ConnectionError
+
+
 async def transfer(
     session: aiohttp.ClientSession,
     downlink: Downlink | None,
@@ -50,7 +65,6 @@ async def _transfer_part(
                 if downlink:
                     await downlink.admit(len(chunk))
     except aiohttp.ClientError as error:
-        failure = Silent if isinstance(error, TimeoutError) else ConnectionError
-        raise (Broken if offset > wanted.start else failure)(str(error)) from error
+        raise (Broken if offset > wanted.start else _failure(error))(str(error)) from error
     is_part = response.status == HTTPStatus.PARTIAL_CONTENT and wanted.start < offset < wanted.stop
     return offset if is_part else None

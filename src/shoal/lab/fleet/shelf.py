@@ -52,6 +52,9 @@ class EmulatedShelf:
     def keep_old_weights(self) -> None:
         self._old_weights = {place_of(held): held for held in self.slices.values()} | self._old_weights
 
+    async def ask_for(self, offer: Offer, origin: str) -> None:
+        self._world.origin.check()
+
     async def fetch(self, offer: Offer, origin: str, on_progress: Callable[[int], None]) -> None:
         self._world.origin.check()
         genuine = await self._world.library.get(offer.hash, origin)

@@ -3,6 +3,7 @@
 import { sleep } from "../page.js";
 import { choice, uniform } from "./random.js";
 import { Damaged, MAX_SLICES } from "./shelf.js";
+import { askFor } from "./transfer.js";
 
 const RETRY_MS = [1000, 4000];
 // How often that pause doubles: after failures that cost little, and after downloads that were all in vain.
@@ -82,7 +83,6 @@ export class Downloads {
    */
   async #download(offer) {
     const { signal } = (this.#attempt = new AbortController());
-    await this.#makeRoom(offer.size_bytes);
     this.#onChange();
     let doublings = DOUBLINGS;
     const fronts = this.#fronts.length ? [choice(this.#fronts), choice(this.#fronts)] : [];
@@ -120,7 +120,9 @@ export class Downloads {
   async #fetchFrom(source, offer, signal) {
     for (;;) {
       const fetchedBytes = this.#shelf.fetchedBytes(offer);
-      const error = await this.#shelf.fetch(offer, source, signal).catch((failure) => failure);
+      const error = await this.#makeRoom(source, offer, signal)
+        .then(() => this.#shelf.fetch(offer, source, signal))
+        .catch((failure) => failure);
       if (!error || signal.aborted) return error;
       this.trouble =
         error instanceof RangeError
@@ -131,14 +133,20 @@ export class Downloads {
     }
   }
 
-  async #makeRoom(sizeBytes) {
+  /** No slice goes for one that the source does not send. */
+  async #makeRoom(source, offer, signal) {
+    let isSent = false;
     const { slices } = this.#shelf;
     let usedBytes = [...slices.values()].reduce((sum, { size }) => sum + size, 0);
     for (const [hash, { size }] of [...slices]) {
-      if (usedBytes + sizeBytes <= this.#budgetBytes && slices.size < MAX_SLICES) break;
+      if (usedBytes + offer.size_bytes <= this.#budgetBytes && slices.size < MAX_SLICES) break;
+      if (this.#wanted.has(hash)) continue;
+      if (!isSent) await askFor(`${source}/${offer.hash}`, signal);
+      isSent = true;
       if (this.#wanted.has(hash)) continue;
       usedBytes -= size;
       await this.#shelf.remove(hash);
+      this.#onChange();
     }
   }
 }

@@ -20,6 +20,18 @@ export async function receive(url, sink, throttle, signal) {
   }
 }
 
+/** Throws unless the first byte comes. */
+export async function askFor(url, signal) {
+  const answered = new Error();
+  const append = () => {
+    throw answered; // A server that ignores ranges would send all.
+  };
+  const sink = { size_bytes: 1, loadedBytes: 0, append, rewind() {} };
+  await receive(url, sink, { bytesPerS: Infinity }, signal).catch((error) => {
+    if (error !== answered) throw error;
+  });
+}
+
 async function receiveRange(url, sink, throttle, signal) {
   const transfer = new AbortController();
   signal.addEventListener("abort", () => transfer.abort(), { signal: transfer.signal });
