@@ -12,7 +12,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from shoal.market.book import Mask, Prices
-from shoal.market.catalogue import Slot
+from shoal.market.catalogue import RETIRED, Slot
 from shoal.market.devices import Device, Holding
 from shoal.market.downloads import RETEST_S
 from shoal.market.holdings import FleetHoldings
@@ -25,7 +25,8 @@ def closed(holdings: FleetHoldings, device: Device, dropped: Sequence[Holding] =
     waiting = catalogue.filling
     if not catalogue.offering.is_staged:  # While the origin is down, free room can only serve to test it.
         waiting = waiting & stuck & (not holdings.downloads.origin_down)
-    refused = catalogue.unwanted
+    refused = catalogue.unwanted.copy()
+    refused[[slot.index for slot in holdings.downloads.stuck if is_given_up(holdings, slot)]] = True
     if any(each.slot.takes_requests for each in dropped):
         refused = refused | stuck | (catalogue.filling & (device.failed_in_stock == device.stock))
     if waiting.any() and _would_be_missed(holdings, device, dropped):
@@ -55,7 +56,7 @@ def reclaim(holdings: FleetHoldings, device: Device) -> tuple[list[Holding], Slo
 def is_given_up(holdings: FleetHoldings, slot: Slot) -> bool:
     """Nobody can fetch it, and the version that rolls out does without it."""
     is_replaced = slot.outgoing and holdings.book.filling and not holdings.catalogue.offering.is_staged
-    return is_replaced and slot in holdings.downloads.stuck
+    return is_replaced and slot.index != RETIRED and slot in holdings.downloads.stuck
 
 
 def tied_up(holdings: FleetHoldings) -> list[tuple[Device, Holding]]:
