@@ -113,7 +113,9 @@ class Rig:
 
     network = None  # Of all devices. Otherwise each has its own.
 
-    def __init__(self, dispatchers=1, policy=Policy, seed=0, models=None, drafter=None, rules=RULES):
+    def __init__(
+        self, dispatchers=1, policy=Policy, seed=0, models=None, drafter=None, rules=RULES, **engine
+    ):
         random.seed(seed)
         self.rules, self.after_tick = rules, lambda station: None
         self.now, self.rng, self.policy, self.store = 100.0, random.Random(seed), policy, MemoryStore()
@@ -123,7 +125,7 @@ class Rig:
         self._events, self._serial = [], itertools.count()
         self.names = tuple(f"d{number}" for number in range(dispatchers))
         self.cells = [Cell(layer, self.names) for layer in range(LAYERS)]
-        self.engine = make_engine(self.models, drafter=drafter)
+        self.engine = make_engine(self.models, drafter=drafter, **engine)
         self.tell_engine()
         self.stations = {name: Station(self, name) for name in self.names}
         Actor(self).every(TICK_S, self.step_engine)
@@ -192,6 +194,7 @@ class Rig:
 
     def chat(self, *arguments, **options):
         reply = Reply(*arguments, clock=lambda: self.now, **options)
+        reply.began_at = self.now
         self.replies.append(reply.start_on(self.engine, self.now))
         return self.replies[-1]
 

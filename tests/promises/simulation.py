@@ -3,6 +3,7 @@
 python -m tests.promises.simulation FIRST_SEED LAST_SEED
 """
 
+import math
 import sys
 from collections import Counter
 from dataclasses import replace
@@ -10,22 +11,25 @@ from unittest.mock import patch
 
 from shoal.dispatch import tables
 from shoal.dispatch.planning.policy import Policy
+from shoal.engine.version import Version
 from shoal.lab.baselines.whole_proof_dispatch import WholeProofPolicy
 from shoal.model.experts.work import BOTH, HEADER, SUMS
 from shoal.wire import frames
 from shoal.worker.line import MAX_CALLS_IN_HAND
 from tests.engine.drafters import Oracle
+from tests.engine.test_memory import pages_bytes
 from tests.promises.invariants import check_tables, is_empty
 from tests.promises.lies import add_to_sums, flip_bit
 from tests.promises.rig import Rig
 from tests.promises.station import RULES
-from tests.promises.toys import SLICES, shaped_toy
+from tests.promises.toys import SLICES, shaped_toy, toy
 from tests.promises.wires import LEASE_S, NEAR_S, NEXT_DOOR_S
 from tests.store.fakes import Delay, away, direct
 
 FAULTS = 44
 LONGEST_FAULT_S = 1.5 * LEASE_S
 IMPATIENT = replace(RULES, proofs_timeout_s=1.0, call_timeout_s=4.0)  # So that faults outlast these too.
+LONGEST_STANDSTILL_S = 10.0
 CHECKED_SHARE = 0.1  # Of the ticks.
 
 # So that tables grow and shrink all the time, and a slot is soon used again.
@@ -33,10 +37,12 @@ cramped = patch.object(tables, "LEAST_SLOTS", 2)
 
 
 class Simulation:
+    calm_since = math.inf  # From then on, a dispatcher and an honest holder of each slice work.
+
     @cramped
-    def __init__(self, seed, policy=None, drafter=None, models=None):
+    def __init__(self, seed, policy=None, drafter=None, models=None, **engine):
         policy = policy or (Policy if seed % 3 else WholeProofPolicy)
-        self.rig = rig = Rig(3, policy, seed, models, drafter, IMPATIENT if seed % 4 > 1 else RULES)
+        self.rig = rig = Rig(3, policy, seed, models, drafter, IMPATIENT if seed % 4 > 1 else RULES, **engine)
         self.rng, self.cancelled, self.met, self.honest, self.liars = rig.rng, [], Counter(), [], []
         self._sizes, self._seated, rig.after_tick = {}, {}, self.check
         for model in rig.models:
@@ -51,7 +57,9 @@ class Simulation:
     def play(self, ends_with_revocation=False):
         """The rig itself checks the fence. Returns how many pieces met each fate, and what else was met."""
         rig, rng = self.rig, self.rng
-        faults = [getattr(self, name) for name in dir(self) if name.startswith("fault_")]
+        faults = [
+            getattr(self, name) for name in dir(self) if name.startswith("fault_") and getattr(self, name)
+        ]
         rig.warm_up()
         for _ in range(FAULTS):
             self.start_chat()
@@ -62,6 +70,7 @@ class Simulation:
         if ends_with_revocation:  # Not always, since it could free what the other faults left stuck.
             self.revoke_under_a_whole_row()
             rig.run(LONGEST_FAULT_S + 2)
+        self.calm_since = min(self.calm_since, rig.now)
         rig.finish(*(reply for reply in rig.replies if reply not in self.cancelled))
         for reply in self.cancelled:
             reply.assert_exact_so_far()
@@ -79,7 +88,14 @@ class Simulation:
         kept_drafts = rig.engine.metrics()["drafts_kept_total"]
         return self.met + Counter(rollbacks=rig.rollbacks, drafts=kept_drafts)
 
+    def assert_chats_advance(self):
+        for reply in self.rig.replies:
+            if not reply.done and reply not in self.cancelled:
+                since = max(self.calm_since, reply.began_at, *reply.heard_at[-1:])
+                assert self.rig.now < since + LONGEST_STANDSTILL_S, "a chat stands still"
+
     def check(self, station):
+        self.assert_chats_advance()
         if self.rng.random() < CHECKED_SHARE:
             check_tables(station.dispatcher)
             its = station.dispatcher._tables
@@ -268,7 +284,42 @@ class ShapesSimulation(Simulation):
         super().__init__(seed, Policy, models=[shaped_toy(*self.SHAPES[at]) for at in pair])
 
 
+class PublishingSimulation(Simulation):
+    """Versions of other widths come and retire, while long chats crowd a small memory.
+
+    One holder of each version is spared, and no dispatcher stays away, so chats must advance all the time.
+    """
+
+    KV_PAGES = 6
+    fault_pause_dispatcher = fault_retire_pools = fault_redial_in_a_crowd = fault_crash = None
+
+    def __init__(self, seed):
+        models = [toy(), shaped_toy(*ShapesSimulation.SHAPES[0]), toy(1)]
+        super().__init__(seed, Policy, models=models, kv_bytes=pages_bytes(self.KV_PAGES), promised_tokens=16)
+        self.spared = [self.rig.device(delay_s=0.002, model=model) for model in models]
+        self.serving, self.loaded, self.calm_since = models[0], set(models), self.rig.now
+
+    def any_device(self):
+        return self.rng.choice([device for device in self.rig.devices if device not in self.spared])
+
+    def start_chat(self):
+        rig, rng = self.rig, self.rng
+        running = [reply for reply in rig.replies if not reply.done and reply not in self.cancelled]
+        self.met["full memory"] += rig.engine.load().lacks_memory
+        if rng.random() < 0.2:
+            self.serving = rng.choice(rig.models)
+        needed = {self.serving, *(reply.model for reply in running)}
+        rig.engine.follow({model.version for model in needed}, rig.cells, 1, rig.now)
+        for model in needed - self.loaded:
+            rig.engine.add_version(Version(model, 1, ()))
+            self.met["publishes"] += 1
+        self.loaded = needed
+        for _ in range(5 - len(running)):
+            prompt = rng.choices(range(100), k=rng.choice([3, 60, 130]))
+            rig.chat(prompt, rng.choice([5, 20, 90]), model=self.serving)
+
+
 if __name__ == "__main__":
     for number in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
-        for simulation in Simulation, ChainSimulation, ShapesSimulation:
+        for simulation in Simulation, ChainSimulation, ShapesSimulation, PublishingSimulation:
             print(number, dict(simulation(number).play()), flush=True)
