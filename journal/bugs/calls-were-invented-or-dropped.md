@@ -19,4 +19,4 @@ Of 3,000 random replies, 1,666 were served. All split alike whole and streamed, 
 **Tests.** `tests/model/test_words_and_calls.py` and `test_stray_calls.py`. The testers' scripts pass unchanged. The control for the late name, and an older script for `"none"`, expect the replacement with 200, and now stop at the 422.
 A copy of the older one that also takes that error passes.
 
-**What is left.** A forced opening hides what the model would have written: words before a call beside a response format, or a refusal where a call is required. Seeing it would need reading ahead again. `tests/open/test_tools.py` shows both.
+**Later.** Revision 7 [removed the forced openings](forced-openings-hid-the-models-words.md), and [stores such answers in another way](going-back-gave-500-for-stored-calls.md).

@@ -108,16 +108,26 @@ def test_an_import_moves_each_layer_to_a_store_and_resumes(deepseek, tmp_path, o
                 keys = {"access_key_id": KEY_ID, "secret_access_key": KEY}
                 bucket = S3Store("models", client_options={"allow_http": True}, **keys)
                 bucket.delete(whole.manifest.slices[0][0].hash)
-            else:
-                with monkeypatch.context() as patch, pytest.raises(BadInput, match="will resume it"):
-                    patch.setenv("AWS_SECRET_ACCESS_KEY", "another")
-                    import_model(deepseek, out, upload=target)
             opened.clear()
             assert import_model(deepseek, out, upload=target, **SAME).version == whole.version
             assert opened == list(range(first_part, 9))
             assert {path.name for path in (out / "files").iterdir()} == whole.manifest.files().keys() - slices
             for info in slices.values():
                 assert asyncio.run(SliceStore(url).read(info))[:] == whole.read(info.hash)
+
+
+def test_a_refused_key_costs_no_finished_layer(deepseek, tmp_path, opened, monkeypatch):
+    out, target = tmp_path / "model", "s3://models"
+    with seaweedfs(tmp_path / "store", monkeypatch):
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr("shoal.model.importing.importer.write_picks", Mock(side_effect=KeyboardInterrupt))
+            import_model(deepseek, out, upload=target)
+        with monkeypatch.context() as patch, pytest.raises(BadInput, match="will resume it"):
+            patch.setenv("AWS_SECRET_ACCESS_KEY", "another")
+            import_model(deepseek, out, upload=target)
+        opened.clear()
+        import_model(deepseek, out, upload=target)
+    assert not opened
 
 
 @pytest.mark.parametrize("is_finished", [False, True])

@@ -1,0 +1,11 @@
+# A resumed or reused import kept the wrong theta
+
+**Found by** an independent test of imports (model-run). An import that 0.3.0 had begun with the wrong `rope_theta` kept it when it was resumed. `shoal up` also reused a finished one.
+
+**Cause.** Both went by the checkpoint's files, and not by what had been read from them.
+
+**Fix.** Both compare the stored RoPE table with the one that the config gives now. Also, equal YaRN settings in both places of a config no longer count as two values if one says `type` and the other `rope_type`.
+
+**Test.** `tests/model/test_import_runs.py`.
+
+**What is left.** `shoal up` with a Hugging Face name keeps its first import, as always.
