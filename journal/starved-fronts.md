@@ -9,7 +9,7 @@ and hearing a request and ending it took about 2.5 to 3.5 ms. Also, a turn of th
 
 | Option | Verdict |
 | --- | --- |
-| Start fewer of the herd's chats | A starved front started only 29 to 145 of 2,000, so little was left to save. Not built |
+| Start fewer of the herd's chats | A starved front started only 29 to 145 of 2,000, so little was left to save. [Tried later](#starting-fewer-chats), and not kept |
 | Give the front priority over the other roles | It takes the CPU from running replies, and does nothing against other programs. Not built |
 | Close the connection before its handshake | Free, but no explicit error |
 | Refuse after the loop's TLS transport, before aiohttp | About 2 ms by the profile. Not built |
@@ -31,7 +31,7 @@ Nothing is shed unless most new connections show keys, since a carrier's phones 
 
 With `--share 0.15`, which gave about 0.22 of a core, 1,375 were still late. The 200 streams and the other account take much of that share, and the handshakes need the rest. That is the limit.
 
-**The black-box check has not been judged with shedding.** One run of 85 s, seed 12801, had 16 in a turn, on five cores that another check used too. Its front got 0.19 to 0.34 of a core.
+**The black-box check, at first.** One run of 85 s, seed 12801, had 16 in a turn, on five cores that another check used too. Its front got 0.19 to 0.34 of a core.
 Of the herd, 328 were late, with up to 4.8 s of the recorders' stalls excused, and so were 4 of 767 others. That is no better than an earlier run at such a share. Shares of 0.35 to 0.5 were not tried.
 
 ### How many in a turn
@@ -46,3 +46,25 @@ A new connection needs about ten turns until it is heard, so long turns make a d
 
 The first try shed a connection once it had waited for 2 s. Those seconds went to hearing requests that were refused anyway, so the rule now looks ahead.
 The first rig starved the front with two busy loops, and gave it 0.14 of a core and not a third: Linux shares a core out by session.
+
+## Starting fewer chats
+
+We tried it for 0.3.1. While the port was behind, an account's requests got 429 as soon as they were read, once it had sent 16 in a second. These runs had `--share 0.15`, on four cores of a crowded machine.
+
+| Seed | Late, of the herd and of the others | The same, with fewer starts |
+| --- | --- | --- |
+| 12841 | 810; 4 | 1,002; 6 |
+| 12842 | 823; 15 | 443; 4 |
+| 12843 | 1,771; 120, while two other clusters ran on those cores | 486; 7 |
+
+Hundreds were late in every run, and the other account now got 429s too. Without the change, the front served at most 21 of the herd, so there was little to save. It was not kept.
+
+## The black-box check for 0.3.1
+
+`python -m checks local --faults surges --seconds 210` ran unchanged, on four cores of a crowded machine. It asks for six. These are all the seeds that we ran.
+
+| Seed | Verdict |
+| --- | --- |
+| 12851 | Passed |
+| 12852 | **Failed.** A bystander with a deadline of 0.5 s got its 504 after 1.08 s. Two requests with a revoked key got a herd's 429 and not 401. The seed also drew five herds and no restart, so that check was idle. Unit tests shared the cores for part of the run |
+| 12853 | Passed |

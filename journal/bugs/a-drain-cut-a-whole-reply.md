@@ -6,7 +6,7 @@ Found by an independent test of the front (model-run).
 
 **Cause.** The drain waited only for responses that are sent as they are made. Any other's rest was still in the process when that ended.
 
-**Fix.** At its end, the drain waits for every connection that has bytes on their way, while its reader keeps the pace that `docs/api.md` asks for.
+**Fix.** At its end, the drain waits for every connection that has a reply's bytes on their way, while its reader keeps the pace that `docs/api.md` asks for.
 A draining front asks the client to close the connection, and no longer closes it itself.
 
 **Test.** `test_a_drain_waits_for_the_reader_of_a_whole_reply`.

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import sys
 import time
+import weakref
 from collections.abc import AsyncIterator
 
 from aiohttp import web
@@ -48,6 +49,7 @@ from shoal.front.traffic import Traffic
 from shoal.ingress.forwarding import Forwarding
 from shoal.ingress.port import IDLE_CONNECTION_S, PublicPort
 from shoal.ingress.sites import Sites
+from shoal.ingress.strangers import Visit
 from shoal.process.role import Role
 from shoal.store import cadence
 from shoal.store.base import StoreAway
@@ -108,9 +110,10 @@ class Front:
         app = web.Application(middlewares=[self._port.pace, http.openai_errors, head.without_body])
         app[http.SITES] = Sites(role.settings, lambda: role.map)
         app.on_response_prepare.extend(
-            [head.stop_at_headers, http.add_common_headers, self._close_if_draining]
+            [head.stop_at_headers, http.add_common_headers, self._close_if_draining, self._note_reader]
         )
         self._replying = set(app.add_routes([*self._completions.routes(), *self._jobs.routes()]))
+        self._readers = weakref.WeakKeyDictionary[Visit, int]()  # Of replies, each with its handler's `id`.
         admin = self._admin = AdminRoutes(
             store, accounts, self._usage, lambda: admin_key(role.settings), role.settings.dir
         )
@@ -209,6 +212,12 @@ class Front:
             # The client closes it. Closing it here would give a slow reader under TLS only 30 s.
             response.headers["Connection"] = "close"
 
+    async def _note_reader(self, request: web.Request, response: web.StreamResponse) -> None:
+        """A drain waits only for these. Devices fetch slices again, and strangers must not hold it up."""
+        if request.match_info.route in self._replying and http.was_authorized(request):
+            with contextlib.suppress(web.HTTPBadRequest):  # Its client has gone.
+                self._readers[Visit.of(request)] = id(request.protocol)
+
     def _follow(self, cluster_map: ClusterMap) -> None:
         self._engines.follow(cluster_map)
         self._versions.old.follow(cluster_map, time.monotonic())
@@ -247,9 +256,11 @@ class Front:
             while (self._completions.open or self._completions.closing) and time.monotonic() < deadline_s:
                 await self._tick()
             assert self._runner.server
+            readers = set(self._readers.values())
+            connections = [each for each in self._runner.server.connections if id(each) in readers]
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(deadline_s - time.monotonic()):
-                    await asyncio.gather(*map(until_read, self._runner.server.connections))
+                    await asyncio.gather(*map(until_read, connections))
 
     async def _stop(self) -> None:
         self._completions.end_all()

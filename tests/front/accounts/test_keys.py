@@ -208,7 +208,7 @@ async def test_only_the_retry_of_the_request_that_overdrew_passes_the_limit(rig:
 
 async def test_an_attempt_pays_for_nothing_that_another_does(rig: Rig):
     ada = await bearer(rig, "create", "ada")
-    rig.script(automatic=False)
+    rig.script(automatic=False, busy_for_s=1)
     asking = asyncio.create_task(rig.ask({"prompt": [5] * 100, "max_tokens": 3}, **ada))
     stream = await rig.next_stream()
     number, word = stream.start.stream, stream.engine.words[0]

@@ -34,3 +34,16 @@ async def test_a_retry_from_a_checkpoint_does_not_pay_for_its_prompt_again(rig: 
     rig.script(automatic=True)
     assert (await rig.ask(body, "id"))[0] == 200
     assert sum(charges) == 50 + 6
+
+
+async def test_an_attempt_that_was_told_to_pay_still_does_after_a_lost_link(rig: Rig, charges):  # noqa: F811
+    rig.script(automatic=False)
+    async with await rig.post({"prompt": [5] * 100, "max_tokens": 6, "stream": True}) as response:
+        first = await rig.next_stream()
+        rig.script(busy_for_s=1)
+        first.engine.restart()
+        again = await rig.next_stream()
+        again.link.send(Started(again.start.stream, 50, is_shared=True))
+        again.send()
+        await response.read()
+    assert sum(charges) == 50 + 6

@@ -6,6 +6,7 @@ import json
 import socket
 import sys
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -141,3 +142,11 @@ async def test_a_retry_that_catches_up_may_pause_as_a_first_attempt_may(rig: Rig
         await until(lambda: all(each.heading and each.running for each in rig.fronts[0]._replies.open))
     stream.send()
     assert (await read_all(link)).endswith(b"[DONE]\n\n")
+
+
+async def test_a_drain_waits_for_no_connection_without_a_reply(rig: Rig, monkeypatch):
+    monkeypatch.setattr(server, "until_read", waits := AsyncMock())
+    assert (await rig.get("/healthz"))[0] == 200 and rig.fronts[0]._runner.server.connections
+    rig.tasks[0].cancel()
+    await asyncio.wait(rig.tasks[:1])
+    assert not waits.called

@@ -235,7 +235,6 @@ class RemoteChat:
                 self.on_free(len(self.start.prompt) if cost.is_shared else started.cached_tokens)
         elif not self.tokens:  # After a move, the engine's cache also has what was read for this attempt.
             cost.cached_tokens = min(cost.cached_tokens, started.cached_tokens)
-            cost.is_shared |= started.is_shared
 
     def on_token(self, token: Token, now_s: float) -> None:
         if self.waiting_for:
