@@ -12,6 +12,11 @@ Until the market answers, the stand-in confirms as before, so a leader of an ear
 
 **Rejected.** A market on each side would fight over devices that reach both. Moving the lead can't help if each side has layers of its own.
 
+**The first fix caused a bug,** which an independent test of it found (model-run). When two sites were cut apart with their devices, the market counted the far holders, and left its own side uncovered.
+So it now takes the way through the store only if its own side can't serve alone: it lacks a layer's dispatchers, or room for the model.
+
+**Still open.** If the leader's side can serve alone, a new device that reaches only the other side gets no slices. To mend that, the market needs books for each side.
+
 **Test.** `tests/market/test_detours.py`.
 
 **Cost.** During such a cut, each dispatcher beyond it costs the store up to ten writes a second. Every steward reads one more record each 3 s.

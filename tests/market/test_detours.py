@@ -1,6 +1,7 @@
 """The market cannot dial a dispatcher, but both sides reach the store."""
 
 import asyncio
+import contextlib
 import socket
 from types import SimpleNamespace
 
@@ -29,16 +30,16 @@ async def first_slices(dispatcher, device):
             return slots[0]
 
 
-@pytest.mark.parametrize("part_bytes", [detour.PART_BYTES, 16])
-async def test_a_new_device_gets_a_slice_beyond_a_cut(part_bytes, monkeypatch):
-    monkeypatch.setattr(detour, "PART_BYTES", part_bytes)
-    monkeypatch.setattr(detour, "POLL_S", 0.01)
-    store, dispatcher = MemoryStore(), Dispatcher()
-    process = await dispatcher.start("0")
+@contextlib.asynccontextmanager
+async def cut(*near):
+    """One layer, whose dispatchers are these and a far one."""
+    store, far = MemoryStore(), Dispatcher()
+    process, *direct = [await each.start(str(at)) for at, each in enumerate([far, *near])]
     with socket.socket() as shut:
         shut.bind(("127.0.0.1", 0))
-        beyond = replace(process, port=shut.getsockname()[1])
-        cluster_map = ClusterMap(7, 1, "far", [], [], [beyond], [Cell(0, ("0",))], ["a"], "a")
+        dialled = [replace(process, port=shut.getsockname()[1]), *direct]
+        cells = [Cell(0, tuple(each.name for each in dialled))]
+        cluster_map = ClusterMap(7, 1, "far", [], [], dialled, cells, ["a"], "a")
         manifests = {"a": SimpleNamespace(draft_layers=[], slices=layers(1, 1), arithmetic=1)}
         market = service.MarketService(7, SECURITY, may_decide=lambda: True)
         market.origin_bytes_per_s = 1e12
@@ -46,14 +47,32 @@ async def test_a_new_device_gets_a_slice_beyond_a_cut(part_bytes, monkeypatch):
         running = [asyncio.create_task(each) for each in (market.run(), market.answer_detours(store))]
         stand_in = StandIn(cluster_map, Offering.of(cluster_map, manifests), [process], SECURITY, True, store)
         try:
-            assert await first_slices(dispatcher, volunteer("new", 1)) == [(0, "a/0/0")]
-            store.network = away
-            await eventually(lambda: not market._links and not stand_in._led)
-            store.network = direct
-            assert await first_slices(dispatcher, volunteer("later", 1)) == [(0, "a/0/0")]
+            yield market, stand_in, store, far
         finally:
             stand_in.close()
             for task in running:
                 task.cancel()
             await asyncio.wait(running)
-            dispatcher.server.close()
+            for each in far, *near:
+                each.server.close()
+
+
+@pytest.mark.parametrize("part_bytes", [detour.PART_BYTES, 16])
+async def test_a_new_device_gets_a_slice_beyond_a_cut(part_bytes, monkeypatch):
+    monkeypatch.setattr(detour, "PART_BYTES", part_bytes)
+    monkeypatch.setattr(detour, "POLL_S", 0.01)
+    async with cut() as (market, stand_in, store, far):
+        assert await first_slices(far, volunteer("new", 1)) == [(0, "a/0/0")]
+        store.network = away
+        await eventually(lambda: not market._links and not stand_in._led)
+        store.network = direct
+        assert await first_slices(far, volunteer("later", 1)) == [(0, "a/0/0")]
+
+
+async def test_far_devices_count_only_while_the_leaders_side_lacks_room():
+    async with cut(near := Dispatcher()) as (market, _, _, far):
+        await near.inbox.get()
+        near.link.send(Report([], [], []))
+        assert await first_slices(far, volunteer("far", 1))
+        near.link.send(Report([volunteer("near", 1)], [], []))
+        await eventually(lambda: list(market._links) == ["1"])

@@ -71,6 +71,22 @@ class Roster:
             self.unread[device] = None
             self._bar(device, max(news.barred_s, self._bars.get(device.id, (now,))[0] - now), now)
 
+    def has_room_at(self, dispatchers: set[str]) -> bool:
+        """Whether the devices that answer these dispatchers could hold the serving version between them."""
+        offering, seen = self._holdings.catalogue.offering, set[Device]()
+        serving = offering.serving or ""
+        layers = offering.needed_layers(serving) if serving in offering.versions else []
+        sizes = [info.size_bytes for layer in layers for info in layer]
+        lacking_bytes, least_bytes = sum(sizes), min(sizes, default=0)
+        for name in dispatchers:
+            for device in self._by_dispatcher.get(name, ()):
+                report = device.reports[name]
+                if report.answering and report.budget_bytes >= least_bytes and device not in seen:
+                    seen.add(device)
+                    if (lacking_bytes := lacking_bytes - report.budget_bytes) <= 0:
+                        return True
+        return False
+
     def longest_bar_s(self, device: Device) -> float:
         return self._bars.get(device.id, (0.0, 0.0))[1]
 

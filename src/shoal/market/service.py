@@ -14,7 +14,7 @@ from shoal.market.market import Market
 from shoal.model.format import Manifest, SliceInfo
 from shoal.model.picks import Picks
 from shoal.store.base import Store, StoreAway
-from shoal.wire.cluster_map import ClusterMap
+from shoal.wire.cluster_map import Cell, ClusterMap
 from shoal.wire.market_messages import Grants, Lead, Report
 from shoal.wire.peers import Dialer, Link, Security
 
@@ -60,6 +60,7 @@ class MarketService:
         # Those waits are in time spent listening, since the market's own pause is nobody's silence.
         self._quiet_until = self._listened_s = self._round_at = 0.0
         self._following = self._rebuilt = False
+        self._cells: list[Cell] = []
         self._serial = 0
         self._heard_s = 0.0  # The CPU time of reports since the last round.
 
@@ -86,7 +87,7 @@ class MarketService:
         # A leader that lacks a manifest would revoke the grants of that version.
         if not self._following and list(offering.versions) != cluster_map.versions:
             return
-        self._following = True
+        self._following, self._cells = True, cluster_map.cells
         self._market.follow(offering, time.monotonic())
         self._dial({(process.name, process.host, process.port) for process in cluster_map.dispatchers})
 
@@ -109,7 +110,7 @@ class MarketService:
             while True:
                 await asyncio.sleep(DETOURS_SOUGHT_EVERY_S)
                 with contextlib.suppress(StoreAway):
-                    for key, record in await store.scan(PREFIX) if self._unlinked() else ():
+                    for key, record in await store.scan(PREFIX) if self._needs_detours() else ():
                         name = key.removeprefix(PREFIX)
                         if name in self._unlinked() and Detour.awaits(record, self._epoch):
                             detour = Detour(store, key, record.revision)
@@ -119,11 +120,20 @@ class MarketService:
     async def _keep_detour(self, store: Store, name: str, detour: Detour) -> None:
         with contextlib.suppress(StoreAway, ConnectionError):
             with contextlib.suppress(TimeoutError):
-                while self._links.get(name) is detour:
+                while self._links.get(name) is detour and self._needs_detours():
                     await detour.speak()
                     await detour.listen(Report, partial(self._hear, name, detour))
             await store.delete(PREFIX + name)
         self._closed(name, detour)
+
+    def _needs_detours(self) -> bool:
+        """Not if its own side could serve alone. Holders beyond the cut would hide its gaps."""
+        direct = {name for name, link in self._links.items() if not isinstance(link, Detour)}
+        if len(direct) >= len(self._dialers):
+            return False
+        reached = {cell.layer for cell in self._cells if direct.intersection(cell.dispatchers)}
+        lacks_a_layer = any(cell.layer not in reached and not cell.only_drafts for cell in self._cells)
+        return lacks_a_layer or not self._market.roster.has_room_at(direct)
 
     def _unlinked(self) -> set[str]:
         return {name for name, _, _ in self._dialers} - self._links.keys()
