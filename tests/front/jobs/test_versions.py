@@ -68,7 +68,7 @@ async def test_a_job_that_never_started_outlasts_its_version(rig, here, there):
 
 
 async def test_an_answered_id_is_not_checked_against_a_later_version(rig, here):
-    pinned = job(model=f"toy@{rig.models[0].version}")
+    pinned = job(model=rig.models[0].version)
     plain = await here.responses.create(**pinned | {"background": False}, **NAMED)
     rig.serve(rig.models[1])
     assert (await ended(here, (await here.responses.create(**pinned, **NAMED)).id)).output == plain.output
