@@ -8,6 +8,8 @@
 
 **Fix.** `restore` and `set-aside` first write `restore-begun` in the folder, and withdraw any leave to found. The draft is no such trace, since a restore that fails for want of room deletes it.
 
+**Failed try.** The note was first written after the backup had been verified. A second test (model-run) stopped the restore before that.
+
 **Cost.** Whoever gives up a restore on a new disk needs `--bootstrap` for an empty store.
 
 **Tests.** `tests/store/test_undoing.py`, which kills the restore at every step.

@@ -223,3 +223,13 @@ async def test_a_folder_knows_a_foreign_backup_without_a_mark_though_its_store_i
     write_private(tmp_path / "secret", "a" * 32)
     done = await asyncio.to_thread(shoal_store, *arguments)
     assert (done.exit_code == 0) == (origin == "ours") == any((tmp_path / "a").glob("replaced*"))
+
+
+@pytest.mark.parametrize("command", ["restore", "set-aside"])
+def test_no_start_founds_a_store_after_a_backup_has_failed_its_check(tmp_path, command):
+    (damaged := tmp_path / "backup").write_bytes(b"damaged")
+    config = lone_coordinator(tmp_path, "new")
+    assert shoal_store(command, damaged, "--config", config).exit_code
+    (settings := load_settings(config)).dir.mkdir(exist_ok=True)
+    with pytest.raises(BadInput, match="gone or empty"):
+        stores.take_bootstrap(settings, flag=False)

@@ -36,7 +36,7 @@ from shoal.errors import BadInput
 from shoal.front.jobs.backups import reconcile
 from shoal.ledger import records
 from shoal.process.supervisor import own_folder
-from shoal.store import backup, endings, forcing, keys, lineage, mark
+from shoal.store import backup, endings, forcing, keys, lineage, mark, sqlite_file
 from shoal.store.base import Store, StoreAway
 from shoal.store.guard import NotTheLatest, StraySecret
 from shoal.store.replicas import repairs
@@ -207,12 +207,18 @@ def verify(file: Path) -> None:
 @config_option
 def set_aside(file: Path, config: Settings) -> None:
     """Verify the backup FILE, then move this stopped coordinator's store aside. Each member needs it."""
+    _begin_early(config)
     backup.verify(file)
     _check_own(file, config)
     _check_secret(file, config)
     _tell_of_lost_writes(file)
-    begin_restore(config)
     _set_aside(config)
+
+
+def _begin_early(config: Settings) -> None:
+    """A folder with an SQLite store can found no other, so it stays untouched until the backup has passed."""
+    if not sqlite_file.exists(config.dir / EMBEDDED_NAME):
+        begin_restore(config)
 
 
 def _tell_of_lost_writes(file: Path) -> None:
@@ -261,6 +267,7 @@ def _has_another_ledger(file: Path, config: Settings) -> bool:
 def _set_aside(config: Settings, fill: Callable[[Store], Awaitable[int]] | None = None) -> None:
     """An embedded store's successor is made by `fill` first."""
     with own_folder(config.dir):
+        begin_restore(config)
         if kept := _run(replacing.replace_embedded(config, fill) if fill else replacing.set_aside(config)):
             click.echo(f"The old store is kept in {kept}.")
 
@@ -289,6 +296,7 @@ def restore(file: Path, config: Settings, trial: bool, yes: bool) -> None:
 
     Members first need `shoal store set-aside`, and then run under `shoal store serve --bootstrap`.
     """
+    _begin_early(config)
     if is_in_the_way := _run(replacing.is_in_the_way(config, backup.verify(file))):
         _check_replaceable(file, config, trial)
     seen = mark.Witness(config.dir).read()
@@ -305,7 +313,6 @@ def restore(file: Path, config: Settings, trial: bool, yes: bool) -> None:
     click.echo(TRIAL if trial else REAL)
     if not yes:
         click.confirm("Restore?", abort=True)
-    begin_restore(config)
     ousted = _run(replacing.present_mark(config))
 
     def later() -> dict[str, bytes]:

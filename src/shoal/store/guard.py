@@ -266,6 +266,5 @@ class Guarded:
     def _another(self) -> NotTheLatest:
         return NotTheLatest(
             f"the store is not the one that {self._expected.witness.path} names. "
-            "Check the settings and put that one back. If that one was made by mistake, stop this "
-            f"coordinator and empty its folder. Otherwise {FORCE}"
+            f"Put that one back, or empty the folder if it was a mistake, or {FORCE}"
         )
