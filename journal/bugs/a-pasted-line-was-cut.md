@@ -6,6 +6,7 @@ Found by an independent test of the clients (model-run).
 
 **Cause.** The earlier fix let readline edit lines. But between two prompts the terminal edits them itself, and drops the rest.
 
-**Fix.** The terminal's own editing is off for the whole chat, and comes back at the exit.
+**Fix.** The terminal's own editing is off for the whole chat, and comes back at the exit. The first form missed that a
+shell turns it on again after Ctrl-Z, which a test of the fix found (model-run).
 
 **Test.** `test_a_long_line_that_is_pasted_during_a_reply_arrives_whole` in `tests/cli/test_chat_input.py`.

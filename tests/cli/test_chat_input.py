@@ -3,6 +3,7 @@
 import asyncio
 import os
 import pty
+import signal
 import sys
 import termios
 
@@ -66,7 +67,8 @@ async def test_a_long_line_on_a_terminal_arrives_whole(tmp_path):
     assert len((tmp_path / "line").read_text()) == 4500
 
 
-async def test_a_long_line_that_is_pasted_during_a_reply_arrives_whole(tmp_path):
+@pytest.mark.parametrize("was_suspended", [False, True])
+async def test_a_long_line_that_is_pasted_during_a_reply_arrives_whole(tmp_path, was_suspended):
     ours, theirs = pty.openpty()
     os.mkfifo(reply := tmp_path / "reply")
     program = (
@@ -82,6 +84,9 @@ async def test_a_long_line_that_is_pasted_during_a_reply_arrives_whole(tmp_path)
     echo = bytearray()
     os.write(ours, b"first\r")
     with await asyncio.to_thread(reply.open, "w"):
+        if was_suspended:
+            termios.tcsetattr(theirs, termios.TCSANOW, modes)
+            await eventually(lambda: termios.tcgetattr(theirs) != modes or child.send_signal(signal.SIGCONT))
         await asyncio.to_thread(os.write, ours, b"x" * 4500 + b"\r")
         await eventually(lambda: echo.count(b"x") >= 4000)
     await child.wait()

@@ -4,6 +4,7 @@ import asyncio
 import atexit
 import contextlib
 import importlib
+import signal
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -147,10 +148,14 @@ def _leave_editing_to_readline() -> None:
     import termios
     import tty
 
-    modes = termios.tcgetattr(sys.stdin)
-    atexit.register(termios.tcsetattr, sys.stdin, termios.TCSANOW, modes.copy())
-    modes[tty.LFLAG] &= ~termios.ICANON
-    termios.tcsetattr(sys.stdin, termios.TCSANOW, modes)
+    def turn_editing_off(*_: object) -> None:
+        modes = termios.tcgetattr(sys.stdin)
+        modes[tty.LFLAG] &= ~termios.ICANON
+        termios.tcsetattr(sys.stdin, termios.TCSANOW, modes)
+
+    atexit.register(termios.tcsetattr, sys.stdin, termios.TCSANOW, termios.tcgetattr(sys.stdin))
+    signal.signal(signal.SIGCONT, turn_editing_off)  # After Ctrl-Z, a shell turns it on again.
+    turn_editing_off()
 
 
 def _lines() -> Iterator[str]:

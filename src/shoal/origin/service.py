@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable
-from functools import partial
 
 import aiohttp
 from aiohttp import web
@@ -33,13 +32,20 @@ def _file_server(role: Role, may_send: Callable[[str], bool] | None, guard: Midd
     """With `may_send` it is for the public."""
     sites = Sites(role.settings, lambda: role.map)
 
+    def refuse_other_sites(request: web.Request) -> None:
+        if refusal := sites.refusal(request.headers.get("Host", ""), request.headers.get("Origin")):
+            raise web.HTTPForbidden(text=refusal)
+
+    async def metrics(request: web.Request) -> web.Response:
+        refuse_other_sites(request)
+        return await metrics_page(role, role.status())
+
     async def send(request: web.Request) -> web.StreamResponse:
         name = request.match_info["file"]
         path = role.library.files / name
         if may_send is None:
             return send_file(path, allowed=True)
-        if refusal := sites.refusal(request.headers.get("Host", ""), request.headers.get("Origin")):
-            raise web.HTTPForbidden(text=refusal)
+        refuse_other_sites(request)
         response = send_to_stranger(request, path, may_send(name), role.bans)
         if not sites.allows_all:
             response.headers["Vary"] = "Origin"  # Or a browser's cache would answer a page that is refused.
@@ -50,11 +56,9 @@ def _file_server(role: Role, may_send: Callable[[str], bool] | None, guard: Midd
 
     app = web.Application(middlewares=[guard])
     app.add_routes([web.get(f"/{FILE}", send), web.options(f"/{FILE}", allow)])
+    if may_send and not role.settings.count("front"):
+        app.router.add_get("/metrics", metrics)
     return app
-
-
-async def _metrics(role: Role, request: web.Request) -> web.Response:
-    return await metrics_page(role, role.status())
 
 
 async def _set_up(app: web.Application, stack: contextlib.AsyncExitStack) -> web.AppRunner:
@@ -90,8 +94,6 @@ async def main(role: Role) -> None:
         port = PublicPort(Forwarding(role.settings.trusted_proxies, None), uploads.is_operators)
         public = _file_server(role, replicator.is_slice, port.pace)
         public.add_subapp("/publish", uploads.app)
-        if not role.settings.count("front"):
-            public.router.add_get("/metrics", partial(_metrics, role))
         public[THROUGHPUT] = _reported_throughput(role)
         if role.settings.on_loopback and not role.settings.api_keys:
             await stack.enter_async_context(local_key.offering(uploads.local_key, role.settings.publish_url))
