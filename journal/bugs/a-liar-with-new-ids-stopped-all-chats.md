@@ -15,6 +15,9 @@ The same attack then caused 4 rollbacks, and all 19 chats ended.
 **Rejected.** Barring the address would stop a carrier's honest phones. Trusting by age fails, since ids can be made early and left to age.
 Making suspects a last resort, like slow devices, leaves the liar nearest when all holders share its network.
 
+**The first fix caused a bug,** which an independent test of it found (model-run). Fifteen lies from one address put every device that redialled on probation, and the liar's one honest id then served alone, slowly.
+Now only a network's first lie counts against the fleet, a redial keeps a device's count, and a slow holder keeps nobody out.
+
 **Test.** `tests/dispatch/test_probation.py`.
 
 **Cost.** For up to ten minutes, a liar's new neighbours add no capacity until they have passed their trials. Each dispatcher learns by itself,

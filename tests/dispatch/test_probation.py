@@ -2,6 +2,7 @@
 
 import pytest
 
+from shoal.dispatch.devices.health import Event
 from shoal.dispatch.planning.calls import BATCH, REPLY
 from tests.promises.lies import add_to_sums, flip_bit
 from tests.promises.rig import Rig
@@ -85,3 +86,47 @@ def test_a_liars_neighbours_keep_earning_and_a_new_one_gets_real_work():
     assert all(pool.ranking.holders[0].device.id == newcomer.id for pool in pools)
     rig.run(3)
     assert all(rig.balances()[device.name] for device in (*phones, newcomer))
+
+
+def after_many_lies(rig, liar):
+    dispatcher = rig.station.dispatcher
+    seen = dispatcher._lease_manager.devices[liar.id]
+    seen.right_pieces = rig.rules.most_pieces_after_lies
+    for _ in range(20):
+        dispatcher._planner.probation.on_lie(seen, rig.now)
+    return [policy.pool for policy in dispatcher._planner.policies.values()]
+
+
+def test_one_networks_lies_put_no_other_on_probation():
+    rig = Rig()
+    kept = rig.device()
+    rig.warm_up()
+    pools = after_many_lies(rig, kept)
+    rig.phones()
+    rig.warm_up()
+    assert not any(pool.on_probation for pool in pools)
+
+
+def test_a_device_keeps_its_right_work_when_it_redials():
+    rig = Rig()
+    rig.network = "shared"
+    kept, veteran = rig.device(), rig.device()
+    rig.warm_up()
+    after_many_lies(rig, veteran)
+    pools = after_many_lies(rig, kept)
+    veteran.wire.close()
+    rig.warm_up()
+    assert all(len(pool.ranking.holders) == 2 for pool in pools)
+
+
+def test_a_slow_holder_does_not_keep_those_on_probation_from_serving():
+    rig = Rig()
+    rig.network = "shared"
+    kept, _ = rig.device(), rig.phones()
+    rig.warm_up()
+    pool, probation = after_many_lies(rig, kept)[0], rig.station.dispatcher._planner.probation
+    pool.arrange(rig.now, probation=probation)
+    [alone] = pool.ranking.holders
+    alone.device.on(Event.UNFIT, rig.now)
+    pool.arrange(rig.now, probation=probation)
+    assert not pool.ranking.lacks_holders

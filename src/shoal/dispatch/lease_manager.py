@@ -51,6 +51,7 @@ class LeaseManager:
         self._secret, self._rules = ticket_secret, rules
         self._left_seats: list[int] = []
         self._doubted: OrderedDict[str, Conduct] = OrderedDict()  # A redial does not clear a doubt.
+        self._worked: OrderedDict[str, tuple[float, int]] = OrderedDict()  # Nor what ends a probation.
         # So that a device that redials gets its leases back while the market is away.
         self._remembered: OrderedDict[str, Grant] = OrderedDict()
 
@@ -65,6 +66,7 @@ class LeaseManager:
             self.remove(earlier, now)
         self.devices[device.id], self.holders[device] = device, {}
         device.grant = self._remembered.pop(device.id, None)
+        device.joined_at, device.right_pieces = self._worked.pop(device.id, (now, 0))
         if conduct := self._doubted.pop(device.id, None):
             device.conduct, conduct.pong_s = conduct, 0.0
             device.on(Event.UNFIT, now)
@@ -78,6 +80,8 @@ class LeaseManager:
             del self.holders[device]
             self._left_seats.append(device.seat)
             self.register.on_gone(device, now)
+            if device.right_pieces:
+                _remember(self._worked, device.id, (device.joined_at, device.right_pieces))
             if device.grant and device.grant.slots:
                 _remember(self._remembered, device.id, device.grant)
             if device.state not in COUNTING and not device.conduct.is_fit(False):

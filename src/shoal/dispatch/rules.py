@@ -123,7 +123,7 @@ class Rules:
     probation_growth: int = 4
     most_pieces_after_lies: int = 4096
     most_pieces_after_drops: int = 64
-    lies_forgiven_a_fleet: int = 8
+    networks_forgiven: int = 8  # With more that lie, all newcomers must.
 
     # With fewer holders a slice, one outage can take them all. Those that are quiet so long are then pinged.
     thin_holders: int = 8

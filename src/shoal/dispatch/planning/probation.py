@@ -21,6 +21,7 @@ class Spell:
 
     def __init__(self, forgiven: int, now: float) -> None:
         self.began_at, self.pieces, self._forgiven = now, 0, forgiven
+        self.has_lies = False  # Only a network's first counts against the fleet.
 
     def on_failure(self, right_pieces: int, growth: int, most: int) -> None:
         if self._forgiven:
@@ -39,8 +40,10 @@ class Probation:
     def on_lie(self, device: ConnectedDevice, now: float) -> None:
         rules = self._rules
         if self._is_over(self._fleets, now):
-            self._fleets = Spell(rules.lies_forgiven_a_fleet, now)
-        for spell in self._fleets, self._spell_of(device.domain, now):
+            self._fleets = Spell(rules.networks_forgiven, now)
+        networks = self._spell_of(device.domain, now)
+        spells, networks.has_lies = [networks] if networks.has_lies else [networks, self._fleets], True
+        for spell in spells:
             spell.on_failure(device.right_pieces, rules.probation_growth, rules.most_pieces_after_lies)
 
     def on_unanswered(self, device: ConnectedDevice, now: float) -> None:
@@ -51,7 +54,7 @@ class Probation:
             self._spell_of(device.domain, now).on_failure(device.right_pieces, growth, most)
 
     def set_aside(self, members: Members, seats: Seats, now: float) -> Flags:
-        """The holders that get only trials. A slice with no other keeps the one that has done the most."""
+        """Those that get only trials. A slice that no other serves keeps the one that has done most."""
         self._forget(now)
         by_network = {network: spell.pieces for network, spell in self._by_network.items() if spell.pieces}
         of_newcomers = 0 if self._is_over(self._fleets, now) else self._fleets.pieces
@@ -62,9 +65,11 @@ class Probation:
         is_new = np.array([device.joined_at for device in devices]) > self._fleets.began_at
         asked = np.maximum([by_network.get(device.domain, 0) for device in devices], is_new * of_newcomers)
         aside: Flags = done < asked
-        offers = members.holds & np.isfinite(seats.handicap_s[members.seats])[:, None]
-        for lacking in np.flatnonzero(offers.any(0) & ~offers[~aside].any(0)):
-            aside[np.where(offers[:, lacking], done, -1).argmax()] = False  # Of equals, the earliest.
+        handicap_s = seats.handicap_s[members.seats]
+        for able in handicap_s == 0, handicap_s < inf:
+            offers = members.holds & able[:, None]
+            for lacking in np.flatnonzero(offers.any(0) & ~offers[~aside].any(0)):
+                aside[np.where(offers[:, lacking], done, -1).argmax()] = False  # Of equals, the earliest.
         return aside
 
     def _spell_of(self, network: str, now: float) -> Spell:
