@@ -79,3 +79,21 @@ async def test_an_idle_device_that_has_earned_can_get_an_owner():
     later.describe("d", "attic", "ada")
     await later.commit()
     assert (await Balances(store).of("d")).owner == "ada"
+
+
+async def test_many_idle_labels_let_a_commit_end_while_credit_keeps_coming(monkeypatch):
+    writer, writes = CreditWriter(MemoryStore()), []
+    open_batch = writer._open_batch
+
+    async def while_credit_comes(value):
+        writes.append(len(value))
+        assert len(writes) < 10
+        writer.credit("busy", *writer.issue("busy", 1), 1)
+        return await open_batch(value)
+
+    monkeypatch.setattr(writer, "_open_batch", while_credit_comes)
+    writer.credit("busy", *writer.issue("busy", 1), 1)
+    for number in range(3000):
+        writer.describe(f"idle-{number}", "機" * 60, "人" * 60)
+    await writer.commit()
+    assert not writer.unstored().labels

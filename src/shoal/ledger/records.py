@@ -118,6 +118,11 @@ class CreditBatch(Stored):
                 room -= len(device) + len(encode(self.labels[device]))
             if room <= 0:
                 break
+        for device in self.labels.keys() - part.labels.keys():
+            if room <= 0:
+                break
+            part.labels[device] = self.labels[device]
+            room -= len(device) + len(encode(self.labels[device]))
         return part
 
     def _entries(self) -> Iterator[tuple[bytes, str, Edges]]:
