@@ -39,7 +39,7 @@ def hanging_up(device):
     ("fail", "right_pieces"), [(false_sums, 0), (false_sums, 6), (false_proofs, 0), (hanging_up, 0)]
 )
 def test_a_networks_new_ids_stop_getting_work_that_chats_wait_for(fail, right_pieces, monkeypatch):
-    rig, spoilt = Rig(), set()
+    rig, spoilt, joined_at = Rig(), set(), {}
     rig.network = "shared"
     rig.phones()
     rig.warm_up()
@@ -53,12 +53,13 @@ def test_a_networks_new_ids_stop_getting_work_that_chats_wait_for(fail, right_pi
 
     monkeypatch.setattr(dispatcher._planner, "pass_on", note)
     reply = rig.chat(max_tokens=20)
-    while len(rig.devices) < 150 and len(rig.replies) < 25:
-        assert rig.rollbacks + len(spoilt) < 50
+    while len(rig.devices) < 150:
+        assert rig.rollbacks + len(spoilt) < 50 and len(rig.replies) < 50
         if reply.done:
             reply = rig.chat([len(rig.replies)], max_tokens=20)
         for at, rogue in enumerate(rogues):
-            if rig.station.barred_s(rogue) or not rogue.wire.open:
+            is_impatient = rig.now > joined_at.setdefault(rogue, rig.now) + 2  # Trials ask for no proofs.
+            if rig.station.barred_s(rogue) or not rogue.wire.open or is_impatient:
                 rogue.alive, rogues[at] = False, rig.device()
             elif (
                 manager.holders.get(seen := manager.devices.get(rogue.id))

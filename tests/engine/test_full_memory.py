@@ -7,7 +7,7 @@ import pytest
 from tests.engine.fleet import Fleet
 from tests.engine.test_admission import ask, narrow_fleet, run_out
 from tests.engine.test_memory import pages_bytes
-from tests.promises.toys import Reply
+from tests.promises.toys import Reply, toy
 
 
 def full_fleet(seed=0):
@@ -75,3 +75,25 @@ def test_chats_that_wait_for_memory_are_told_when_running_replies_will_have_ende
     began, last = fleet.now, [ask(fleet, 5, max_tokens=120) for _ in range(6)][-1]
     fleet.run_until(lambda: last.cached_tokens is not None)
     assert 0.7 < last.waits_s[0] / (fleet.now - began) < 1.4
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_no_chat_is_passed_for_long_under_random_publishes(seed):
+    fleet, passed = full_fleet(seed), Counter()
+    rng, serving, crowd = fleet.rng, toy(), []
+    long = fleet.start(Reply([7] * 10, rng.randint(550, 700)))
+    publishes = {rng.randint(1, 40), *rng.sample(range(400, 550), 2)}
+    while not long.done:
+        if publishes and len(long.tokens) >= min(publishes):
+            publishes.remove(min(publishes))
+            serving = toy(1) if serving is toy() else toy()
+        ended = sum(each.done for each in crowd)
+        crowd = [each for each in crowd if not each.done]
+        for chat in long, *crowd:
+            passed[chat, len(chat.tokens)] += ended
+            assert passed[chat, len(chat.tokens)] < 50
+        for _ in range(6 - len(crowd)):
+            prompt = rng.choices(range(200), k=rng.choice([110, 150]))
+            crowd.append(fleet.start(Reply(prompt, rng.randint(5, 30), account="crowd", model=serving)))
+        fleet.turn()
+    long.assert_exact()

@@ -16,6 +16,7 @@ from shoal.model.experts.slices import Slice
 from shoal.model.toy import make_toy
 from shoal.origin.library_writer import LibraryWriter
 from shoal.origin.replicator import Replicator
+from tests.promises.lies import flip_bit
 from tests.slice_stores import FaultyStore
 
 SECRET, NAMES = bytes(32), ("c0", "c1", "c2")
@@ -77,3 +78,17 @@ async def test_keys_that_one_made_alone_are_not_copied(model, tmp_path, monkeypa
             await origin.retired_keys.fetch_from(urls["c0"])
             await origin.install(model.version)
             assert has_right_keys(origin, model)
+
+
+@pytest.mark.parametrize("bit", [0, -1])
+async def test_damaged_keys_are_mended_from_one_peer_without_the_store(model, tmp_path, monkeypatch, bit):
+    async with origins(tmp_path, model, monkeypatch) as ((_, damaged, peer), urls):
+        del urls["c0"]
+        await asyncio.gather(damaged.install(model.version), peer.install(model.version))
+        monkeypatch.setattr(damaged.key_maker, "_read", Mock(side_effect=OSError))
+        info = model.manifest.slices[0][0]
+        path = damaged._library.keys_dir / info.hash
+        path.write_bytes(flip_bit(path.read_bytes(), bit))
+        damaged.key_maker._writer = LibraryWriter(damaged._library)
+        await damaged.key_maker.obtain(model.version, info)
+        assert has_right_keys(damaged, model)

@@ -80,6 +80,13 @@ class Library:
         with self._saving:
             write_private(self.keys_dir / slice_hash, self._seal(slice_hash, keys) + keys)
 
+    def once_had(self, slice_hash: str, keys: bytes) -> bool:
+        """Whether a damaged file here still shows that it held these keys."""
+        with contextlib.suppress(OSError):
+            stored = (self.keys_dir / slice_hash).read_bytes()
+            return stored.startswith(self._seal(slice_hash, keys)) != (stored[SEAL_BYTES:] == keys)
+        return False
+
     def unseal(self, slice_hash: str, stored: bytes) -> bytes | None:
         """The keys in a file of them, unless it is damaged, another slice's, or made with another secret."""
         keys = stored[SEAL_BYTES:]

@@ -77,7 +77,9 @@ class KeyMaker:
                 keys = None if failure else await asyncio.to_thread(self._library.keys, info.hash)
             else:
                 keys = await self._ask(peers[name], info.hash, version if is_to_make else None)
-            if keys and keys in copies.values():
+            if keys and (
+                keys in copies.values() or await asyncio.to_thread(self._library.once_had, info.hash, keys)
+            ):
                 await asyncio.to_thread(self._adopt, info, keys, copies)
                 break
             if keys:
