@@ -9,3 +9,5 @@
 **Test.** `tests/front/ids/test_stored_splits.py`.
 
 **Cost.** Such an answer takes two records.
+
+**A failed try.** At first the earlier rules were given two settings that those releases don't know. An independent test (model-run) then got a second answer from 0.3.0 for words before a required call. `tests/model/test_words_and_calls.py` covers that.

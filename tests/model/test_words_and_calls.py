@@ -254,3 +254,12 @@ def test_the_rest_of_a_call_that_closes_its_thought_is_no_content(monkeypatch, d
 def test_arguments_may_come_before_the_name_under_a_response_format(monkeypatch):
     script(monkeypatch, {'<tool_call>[{"arguments": {"a": 1}, "name": "pay"}]': 60})
     assert reply(offering(LISTED, schema=closed(b=DOSE))) == ("", [ONE])
+
+
+@pytest.mark.parametrize("words", ["", "So. "])
+@pytest.mark.parametrize(
+    ("asked", "text"), [({"choice": "required"}, CALL), ({"schema": closed(b=DOSE)}, '{"b": 7}')]
+)
+def test_words_that_count_as_thinking_are_kept_from_earlier_releases(monkeypatch, asked, text, words):
+    script(monkeypatch, {words + text: 60})
+    assert generate(offering(TAGGED, **asked), 200).answer.is_split_anew == bool(words)

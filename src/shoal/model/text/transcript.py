@@ -73,8 +73,9 @@ class Transcript:
         self._reply = Reply(
             self._text.speller(shown), ends, resolved.stop, resolved.max_tokens, markup, self._reading
         )
-        revisions = (None, 5, 6) if markup.openers else ()
-        self._splitters = [Splitter(replace(markup, as_of=each)) for each in revisions]
+        known = replace(markup, has_preface=False, brackets="")  # Earlier releases pass over these.
+        readings = markup, replace(known, as_of=5), replace(known, as_of=6)
+        self._splitters = list(map(Splitter, readings)) if markup.openers else []
         self._is_split_anew = False
         self.pieces: list[str] = []
         self.scores: list[Scored] | None = None if resolved.options.logprobs is None else []
