@@ -263,3 +263,19 @@ def test_arguments_may_come_before_the_name_under_a_response_format(monkeypatch)
 def test_words_that_count_as_thinking_are_kept_from_earlier_releases(monkeypatch, asked, text, words):
     script(monkeypatch, {words + text: 60})
     assert generate(offering(TAGGED, **asked), 200).answer.is_split_anew == bool(words)
+
+
+def test_no_gap_comes_between_a_thought_and_the_answer(monkeypatch):
+    script(monkeypatch, {'<think>Hm.</think>\n\n{"b": 7}': 60})
+    for stop in [], ["\n\n"]:
+        assert reply(offering(TAGGED, schema=closed(b=DOSE), thinking="may"), stop) == ('{"b": 7}', [])
+
+
+@pytest.mark.parametrize(
+    "words", ["<tool_call>\n```json\n", "So: <tool_calls>", "<function_call> ", "I call: "]
+)
+@pytest.mark.parametrize("call", [TAGGED.call(*ONE), '{"arguments": {"a": 1}, "name": "pay"}'])
+def test_a_misspelled_call_after_words_is_no_answer(monkeypatch, words, call):
+    script(monkeypatch, {words + call: 60})
+    with pytest.raises(ValueRefused, match="not a call"):
+        reply(offering(TAGGED, schema={"type": "object"}))

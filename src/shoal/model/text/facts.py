@@ -98,8 +98,7 @@ class Facts:
             self._reading = _Tokens(self._constraint)
             self._check_thought(reply, reading)
         values = list(zip(reading.names, reading.arguments, strict=True))
-        if ends_in_call(reading.preface + "\n" * (not reading.splitter.is_in_preface), self._known_tools):
-            raise ValueRefused(_NO_CALL)
+        self._check_preface(reading)
         if self._constraint.content and not (values or reading.splitter.has_reached_calls):
             values = [("", reading.content)]
         elif self._vocabulary.means_values:
@@ -153,6 +152,13 @@ class Facts:
         after = reading.content[max(reading.content_before_calls, len(reading.content) - REACH) :]
         signs = {'"arguments"', '{"name"', *dialect.marks}.difference(dialect.openers)
         if any(sign in after for sign in signs):
+            raise ValueRefused(_NO_CALL)
+
+    def _check_preface(self, reading: Reading) -> None:
+        """No call may pass for words, or begin in them and pass for the answer."""
+        words, answer = reading.preface, reading.content[:REACH]
+        texts = words + "\n" * (not reading.splitter.is_in_preface), words + answer, answer
+        if words and any(ends_in_call(text, self._known_tools) for text in texts):
             raise ValueRefused(_NO_CALL)
 
     def _check_thought(self, reply: list[int], reading: Reading) -> None:

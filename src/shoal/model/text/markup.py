@@ -278,7 +278,7 @@ class Splitter:
         if mark == END_THINK:
             self._state, self._trims = Splitter._before_content, True
         elif mark in self._markup.brackets:
-            self._state = Splitter._content
+            self._state, self._gap = Splitter._content, ""
             return _before_fence(self._take(at))
         elif may_be_none and (empty := _NO_CALLS.match(held, end)):
             end = empty.end()
