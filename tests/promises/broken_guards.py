@@ -50,7 +50,7 @@ def counting_once():
 
 
 def id_binding():
-    async def bind(self, key, binding):
+    async def bind(self, key, binding, reserved=None, old_content=b""):
         return binding
 
     async def forget(self, key):
