@@ -4,6 +4,6 @@
 
 **Cause.** Revision 7 took the tag for words, and looked for calls only within the words.
 
-**Fix.** After words, the answer's start is searched too, alone and with them. A call there gets 422.
+**Fix.** After words, the answer's start is searched too, alone and with them. A call there gets 422, and so does a call's closing mark within the words.
 
 **Test.** `tests/model/test_words_and_calls.py`.

@@ -279,3 +279,11 @@ def test_a_misspelled_call_after_words_is_no_answer(monkeypatch, words, call):
     script(monkeypatch, {words + call: 60})
     with pytest.raises(ValueRefused, match="not a call"):
         reply(offering(TAGGED, schema={"type": "object"}))
+
+
+@pytest.mark.parametrize("dialect", DIALECTS)
+def test_a_call_without_its_opener_does_not_pass_for_thinking(monkeypatch, dialect):
+    first = dialect.write([ONE], str).removeprefix(dialect.openers[0])
+    script(monkeypatch, {f"I pay both. {first}{dialect.write([TWO], str)}": 60})
+    with pytest.raises(ValueRefused, match="not a call"):
+        reply(offering(dialect, "required"))

@@ -148,15 +148,18 @@ class Facts:
         """No call, and no rest of one, may pass for content."""
         if ends_in_call(reading.content + "\n" * is_end, self._known_tools):
             raise ValueRefused(_NO_CALL if self._constraint.tools else _UNWANTED_CALL)
+        self._check_signs(reading.content[max(reading.content_before_calls, len(reading.content) - REACH) :])
+
+    def _check_signs(self, words: str) -> None:
         dialect = self._constraint.dialect
-        after = reading.content[max(reading.content_before_calls, len(reading.content) - REACH) :]
         signs = {'"arguments"', '{"name"', *dialect.marks}.difference(dialect.openers)
-        if any(sign in after for sign in signs):
+        if any(sign in words for sign in signs):
             raise ValueRefused(_NO_CALL)
 
     def _check_preface(self, reading: Reading) -> None:
         """No call may pass for words, or begin in them and pass for the answer."""
         words, answer = reading.preface, reading.content[:REACH]
+        self._check_signs(words[-REACH:])
         texts = words + "\n" * (not reading.splitter.is_in_preface), words + answer, answer
         if words and any(ends_in_call(text, self._known_tools) for text in texts):
             raise ValueRefused(_NO_CALL)
