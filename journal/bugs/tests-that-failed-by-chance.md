@@ -44,3 +44,7 @@ examples in each run.
 **Progress while tokens are held.** `test_a_front_hears_of_progress_while_tokens_are_held_or_taken_back` wants a report for each token. On a busy machine one report covered two.
 That is right when two passes settle together, which 1 of 400 seeds also gave. The test's own seed did not fix its turns, since they went on while a real parser worked.
 Its picks now wait for their masks. Its seed and its assertion are unchanged.
+
+**An old disk that held nothing.** `test_a_disk_from_before_the_store_was_founded_anew_waits_untouched` failed once on a crowded
+machine: its old disk reported no data, so there was no other store to refuse. That member had been killed right after its first
+copy, which probably was not on its disk yet. The test now stops it in order. Its assertions are unchanged.

@@ -238,7 +238,8 @@ async def test_the_members_suspend_the_keys_of_a_forced_start_and_then_take_in_n
 
 async def test_a_disk_from_before_the_store_was_founded_anew_waits_untouched(tmp_path):
     async with founded(tmp_path) as members:
-        members.kill("abc")
+        await members.stop("c")  # Killed so soon after its first copy, it may have no log on its disk.
+        members.kill("ab")
         (tmp_path / "c").rename(tmp_path / "c-old")
         for name in "ab":
             members.spoil_disk(name, "empty")
