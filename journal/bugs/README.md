@@ -33,6 +33,16 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [One request's schema or tools stalled everybody](one-schema-stalled-everybody.md)
 - [The prompt said false things, and left true ones out](the-prompt-said-false-things.md)
 - [Values changed, broke their schema, or were refused though valid](values-changed-or-broke-their-schema.md)
+- [A blank line came before the answer](a-blank-line-came-before-the-answer.md)
+- [A call's arguments closed its thought](a-call-closed-its-own-thought.md)
+- [A misspelled call passed as the answer](a-misspelled-call-passed-as-the-answer.md)
+- [A single call dropped what followed it](a-single-call-dropped-what-followed.md)
+- [A stop string after a call was missed](a-stop-after-a-call-was-missed.md)
+- [An unlisted key had to come after the required ones](an-unlisted-key-had-to-come-last.md)
+- [Beside a response format, a call with its arguments first got 422](arguments-first-failed-beside-a-format.md)
+- [Forced openings hid what the model would have written](forced-openings-hid-the-models-words.md)
+- [The last check of a value held up an engine](the-last-check-held-up-an-engine.md)
+- [The words around a call were glued together](words-around-a-call-were-glued.md)
 
 ## Request ids and stored answers
 
@@ -50,6 +60,37 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A late refusal left an id bound](a-late-refusal-left-an-id-bound.md)
 - [A retry waited for a prompt that it did not need](a-retry-waited-for-its-prompt.md)
 - [A replayed response listed other tools than the first](a-replay-listed-other-tools.md)
+- [One damaged record stopped all retries, or the sweep of answers](a-damaged-checkpoint-stopped-retries.md)
+- [After a lost link to its engine, nobody paid for a prompt](a-lost-link-made-a-prompt-free.md)
+- [An id had two records, and gave another request's answer](an-id-had-two-records.md)
+- [A request with `prefix` got another request's answer](prefix-got-the-first-answer.md)
+- [Retries paid for a prompt again](retries-paid-for-a-prompt-again.md)
+- [Two attempts under one id showed other usage](retries-showed-other-usage.md)
+
+## Jobs, files and batches
+
+- [A background retry was checked as a new request](background-retry-checked-as-new.md)
+- [Batch lines took their account's chats](batch-lines-took-their-accounts-chats.md)
+- [A burst of batches locked others out](burst-of-batches.md)
+- [A job's early stream was corrupt](early-stream-of-job.md)
+- [The end of a job could go untold](end-of-job-went-untold.md)
+- [A new job could wait 5 s for nothing](job-waited-after-missed-head.md)
+- [A job went back to `queued`](job-went-back-to-queued.md)
+- [A lone coordinator's wrong clock ended jobs](lone-clock-ended-jobs.md)
+- [Four long jobs held up all others of their account](long-jobs-blocked-short-ones.md)
+- [The manual's nginx refused batch files](nginx-refused-batch-files.md)
+- [One unreadable record stopped everybody's jobs](one-record-stopped-all-jobs.md)
+- [Passing states ended jobs for good](passing-states-ended-jobs.md)
+- [A poll threw a finished batch's answers away](poll-threw-batch-answers-away.md)
+- [A job that never began failed with `version_gone`](queued-job-lost-its-version.md)
+- [A restore undid cancels, and brought deleted results back](restore-undid-cancels.md)
+- [A revoked key's queued jobs still started](revoked-key-started-jobs.md)
+- [A file's name refused its upload](semicolons-refused-upload.md)
+- [A line separator split a batch's result](separator-split-batch-result.md)
+- [A stalled POST brought a deleted job back](stalled-post-revived-job.md)
+- [Streaming a job took a chat](streaming-a-job-took-a-chat.md)
+- [Uploads at several fronts took everybody's room](uploads-took-all-room.md)
+- [A woken front dated jobs back](woken-front-dated-jobs-back.md)
 
 ## Deadlines, overload and limits at a front
 
@@ -79,6 +120,13 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A herd without keys got keyed chats refused](keyless-herd-shed-keyed-chats.md)
 - [A stranger stopped all chats, or filled a process](strangers-work-was-not-counted.md)
 - [An account's use was counted twice, or dropped](use-was-counted-twice-or-dropped.md)
+- [A made id's nonce gave a second chat](a-nonce-gave-a-second-chat.md)
+- [Two requests raced for an account's last chat, and both lost](both-lost-the-last-chat.md)
+- [Each prompt of a request had its own copy of the grammar](each-prompt-had-its-own-grammar.md)
+- [Free echoes filled the store](free-echoes-filled-the-store.md)
+- [Retries counted as more chats](retries-counted-as-more-chats.md)
+- [Retries under one id filled a front with parsed bodies](retries-held-large-bodies.md)
+- [Starved parsers were taken for frozen](starved-parsers-were-taken-for-frozen.md)
 
 ## Streams, errors and clients
 
@@ -106,6 +154,12 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The chat page changed what replies said](the-chat-page-changed-replies.md)
 - [The chat page lost drafts, typing and finished replies](the-chat-page-lost-drafts-and-replies.md)
 - [`shoal chat` and its client sent other text, or sent it elsewhere](the-terminal-chat-sent-other-text-elsewhere.md)
+- [A message that could not be encoded ended its link](a-bad-message-ended-its-link.md)
+- [A slice's download held up a drain](a-download-held-up-a-drain.md)
+- [A drain cut a whole reply that was still being read](a-drain-cut-a-whole-reply.md)
+- [`shoal chat` cut a line that was pasted during a reply](a-pasted-line-was-cut.md)
+- [A retried stream dropped a reader that paused](a-retry-dropped-its-paused-reader.md)
+- [An erased draft returned, and three faults of the chat page's address](an-erased-draft-returned.md)
 
 ## Engines
 
@@ -124,6 +178,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Prompts stayed at their least pace after the fleet became slower](window-stays-at-floor.md)
 - [With full memory, long prompts starved running replies and short prompts](full-memory-starved-short-prompts.md)
 - [Short prompts passed long ones anew at every layer](long-prompts-passed-at-every-layer.md)
+- [An absent engine was taken to hold any context of a later version](an-absent-engine-held-any-context.md)
+- [Memory was shared, but given out by version](memory-was-shared-but-given-out-by-version.md)
+- [The line gave false waits and causes](the-line-gave-false-waits-and-causes.md)
 
 ## Dispatchers
 
@@ -135,6 +192,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A limping dispatcher made more work for itself](limping-dispatcher.md)
 - [A restarted standby issued no leases for 3 s](standby-without-leases.md)
 - [Bars did not follow a device, and a failed probe entered the ledger](bars-did-not-follow-a-device.md)
+- [A liar with new ids stopped all chats](a-liar-with-new-ids-stopped-all-chats.md)
+- [Batch work starved at the dispatcher](batch-work-starved-at-the-dispatcher.md)
+- [Busy holders were flooded, and a slow one set its own standard](busy-holders-were-flooded.md)
 
 ## Publishing, rollouts and the market
 
@@ -161,6 +221,16 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [An import dropped a setting, and every reply differed](an-import-dropped-settings.md)
 - [An ordinary slice store stopped a publish, or was called damaged](an-ordinary-slice-store-stopped-a-publish.md)
 - [Rollouts and staging took the service down](rollouts-took-the-service-down.md)
+- [A cut left new devices without slices](a-cut-left-new-devices-without-slices.md)
+- [A refused key wiped an unfinished import](a-refused-key-wiped-an-import.md)
+- [A staged version hid the fleet's load](a-staged-version-hid-the-load.md)
+- [An import differed between processors](an-import-differed-between-processors.md)
+- [A resumed or reused import kept the wrong theta](an-import-kept-an-old-wrong-theta.md)
+- [Devices deleted a serving slice for one that never came](devices-deleted-a-slice-for-nothing.md)
+- [Two kinds of modelopt's FP8 checkpoints were refused](modelopts-checkpoints-were-refused.md)
+- [One machine's faulty check keys would have reached all](one-machines-check-keys-reached-all.md)
+- [Stalled downloads held up a rollout](stalled-downloads-held-up-a-rollout.md)
+- [Wide experts failed an import while it converted](wide-experts-failed-an-import-late.md)
 
 ## Workers and the join page
 
@@ -203,6 +273,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A device's credit went back to its former owner](a-former-owner-came-back.md)
 - [A resting worker overlooked its receipts](a-resting-worker-overlooked-receipts.md)
 - [Credit on a coordinator's disk was changed, or left behind](credit-on-a-coordinators-disk.md)
+- [A new name or owner waited for work](a-new-owner-waited-for-work.md)
 
 ## The store
 
@@ -232,6 +303,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A primary took no new connection, and calls waited for one](a-primary-took-no-new-connection.md)
 - [A primary whose disk hung stopped the store's writes](a-hung-disk-kept-its-primary.md)
 - [The driver shunned a primary with a lower term](the-driver-shunned-a-lower-term.md)
+- [A gate awaited a member that had been dropped](a-gate-awaited-a-dropped-member.md)
+- [A hung front failed its sibling's requests](a-hung-front-held-up-its-siblings.md)
+- [The status allowed a stop that ended the store](the-status-missed-a-cut-between-secondaries.md)
 
 ## Backups and restores
 
@@ -262,6 +336,12 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A restore undid a last ban, or an `--off` that new terms had followed](a-restore-undid-a-last-ban-or-ended-keys.md)
 - [A restore into three members was slow](a-slow-restore.md)
 - [Restores and trials let a program choose between two stores](the-store-picked-a-winner.md)
+- [After a broken-off restore, the next start founded an empty store](a-broken-off-restore-founded-an-empty-store.md)
+- [Another cluster's backup from 0.2.0 replaced a store that could not be read](a-foreign-old-backup-replaced-an-unreadable-store.md)
+- [A real restore took over a trial's folder](a-real-restore-took-a-trials-folder.md)
+- [A coordinator with a corrected `store_uri` stopped the live cluster](a-stray-folder-stopped-the-live-store.md)
+- [A trial stranded devices that restarted beside it](a-trial-stranded-restarted-devices.md)
+- [A ban was confirmed though no folder had saved it](an-order-was-confirmed-unsaved.md)
 
 ## Leaders, coordinators and bans
 
@@ -276,6 +356,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A leader that reached only the store kept the lead](a-cut-off-leader-kept-the-lead.md)
 - [The lead went to a cut-off coordinator, or round for ever](the-lead-moved-for-the-worse.md)
 - [Two cuts moved no lead](cuts-that-move-no-lead.md)
+- [A coordinator without a front had no alerts](a-coordinator-without-a-front-had-no-alerts.md)
 
 ## Secrets, certificates and set-up
 
@@ -315,6 +396,15 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A rolling upgrade refused every publish](an-upgrade-refused-every-publish.md)
 - [The first upgraded coordinator shut 0.3.0 out of the store](an-upgrade-shut-0.3.0-out.md)
 - [Renames reached the wire and the metrics](renames-reached-the-wire.md)
+- [After going back to 0.2.1, the same request got 409](a-false-409-after-going-back.md)
+- [A second upgrade refused the latest admin key](a-second-upgrade-refused-the-latest-key.md)
+- [An upgrade kept a replaced admin key, and refused the latest](an-upgrade-kept-a-replaced-admin-key.md)
+- [An upgrade split a stored answer anew](an-upgrade-split-an-answer-anew.md)
+- [After going back to 0.2.1, an honest worker was dropped again and again](going-back-dropped-an-honest-worker.md)
+- [After going back to 0.3.0, stored answers gave 500](going-back-gave-500-for-stored-calls.md)
+- [Release 0.2.0 served an upgraded store, and gave a second answer](release-0.2.0-served-an-upgraded-store.md)
+- [A plain `shoal up` could not go back to 0.2.1](up-could-not-go-back.md)
+- [An upgrade failed a running job with tools](upgrade-failed-running-job.md)
 
 ## Tests and benchmarks
 
@@ -322,3 +412,4 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Tests that were loosened or dropped](loosened-tests.md)
 - [The bench's way to the devices read below zero (partly open)](a-way-that-took-less-than-no-time.md)
 - [A process blamed its own pauses on others](pauses-blamed-on-others.md)
+- [The black-box check called a true refusal false](the-check-forgot-that-its-devices-left.md)
