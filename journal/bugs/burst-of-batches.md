@@ -6,8 +6,8 @@ Found by an independent test of jobs (model-run).
 
 **Cause.** A job counted only once it was stored.
 
-**Fix.** A front counts those that it is storing. A batch also stores its ticket first, and then counts the store's.
+**Fix.** A front counts those that it is storing. A batch also stores its ticket first, and then counts the store's. Of several that don't fit together, the later give way. The first form had no such order, and an independent test (model-run) saw a burst get only 9 of its 100 places.
 
 **Test.** `tests/front/jobs/test_shares.py`.
 
-**Cost.** Two batches that race for the last place may both get 429. An id that loses such a race stays tied to its content.
+**Cost.** A batch that races for the last places may wait 3 s for its answer. An id that loses such a race stays tied to its content.

@@ -6,7 +6,7 @@ Found by an independent test of jobs (model-run).
 
 **Cause.** Scans failed whole.
 
-**Fix.** Scans and sweeps of jobs pass over such a record, and log a damaged one. A damaged ticket is written anew when its job is fetched.
+**Fix.** Scans and sweeps of jobs pass over such a record, and log a damaged one. A damaged ticket is written anew when its job is fetched. A later test (model-run) found that an unreadable job kept its version from retiring, so a ticket holds that only until its deadline.
 
 **Test.** `tests/front/jobs/test_unreadable.py`.
 

@@ -6,7 +6,7 @@ Found by an independent test of jobs (model-run).
 
 **Cause.** An id is bound when an engine takes the chat, but the ticket held the version only from the start.
 
-**Fix.** The ticket holds it from the binding. If the version goes all the same, a job that never started [begins again](upgrade-failed-running-job.md).
+**Fix.** The ticket holds it from the binding.
 
 **Test.** `tests/front/jobs/test_versions.py`.
 

@@ -145,9 +145,7 @@ class Front:
         role = self._role
         role.follow_map(self._follow)
         role.report_metrics(self._metrics)
-        role.busy_versions = lambda: list(
-            {*self._replies.busy_versions(), *self._jobs.runner.roster.versions}
-        )
+        role.busy_versions = lambda: list({*self._replies.busy_versions(), *self._jobs.runner.versions})
         self._answers.resume()
         await self._runner.setup()
         listen = role.public_socket(), role.public_tls, role.x25519_tls

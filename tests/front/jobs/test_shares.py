@@ -7,6 +7,7 @@ import pytest
 from shoal.front.accounts import keys
 from shoal.front.accounts.keys import Account
 from shoal.front.jobs import attempts, files, runner
+from shoal.front.jobs.storage import Storage
 from tests.front.jobs.clients import ended, job, jsonl, line, once, results, sdk, submit, take
 from tests.front.jobs.test_passing_states import make_one_engine_large
 from tests.front.scripted import until
@@ -29,10 +30,22 @@ async def test_an_accounts_room_holds_across_fronts(here, there, monkeypatch):
 
 async def test_batches_that_come_at_once_keep_to_their_accounts_share(rig, here, there, monkeypatch):
     monkeypatch.setitem(runner.MAX_JOBS, "batch", 4)
+    monkeypatch.setattr(runner, "YIELD_S", 20.0)
+    put, together = Storage.put_ticket, asyncio.Barrier(4)
+
+    async def put_together(*arguments):
+        ticket = await put(*arguments)
+        await together.wait()
+        monkeypatch.setattr(Storage, "put_ticket", put)
+        return ticket
+
+    monkeypatch.setattr(Storage, "put_ticket", put_together)
+    for front in rig.fronts:
+        monkeypatch.setattr(front._jobs.runner.roster, "end_scan", lambda _: None)
     rig.script(automatic=False)
     file = await here.files.create(**FILE)
     order = {"input_file_id": file.id, "endpoint": "/v1/chat/completions", "completion_window": "24h"}
-    assert await accepted(each.batches.create(**order) for each in [here, there] * 10) <= 2
+    assert await accepted(each.batches.create(**order) for each in [here, there] * 10) == 2
 
 
 async def test_a_revoked_keys_job_leaves_an_engines_line(rig, monkeypatch):

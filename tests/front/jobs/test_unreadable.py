@@ -8,6 +8,8 @@ import pytest
 from shoal.front.accounts.keys import Account
 from shoal.front.jobs.storage import HEADS, PARTS, TICKETS, Storage
 from tests.front.jobs.clients import ended, job, jsonl, line, once, sdk, submit, sweep_after
+from tests.front.jobs.test_passing_states import set_clocks
+from tests.front.scripted import until
 
 FILE = {"file": ("a", jsonl([line("a")])), "purpose": "batch"}
 
@@ -22,6 +24,15 @@ async def test_a_damaged_head_stops_no_upload(rig, here, there):
     await here.files.create(**FILE)
     damage_first(rig, HEADS)
     await once(there.batches.retrieve, (await submit(there, jsonl([line("a")]))).id, "completed")
+
+
+async def test_a_damaged_job_holds_no_version_past_its_deadline(rig, here, monkeypatch):
+    rig.script(automatic=False)
+    await once(here.responses.retrieve, (await here.responses.create(**job())).id, "in_progress")
+    damage_first(rig, HEADS)
+    await rig.fronts[0]._jobs.runner.stop("it is lost")
+    set_clocks(rig, monkeypatch, 86_500)
+    await until(lambda: not rig.roles[1].busy_versions())  # The first goes by its monotonic clock.
 
 
 async def test_a_damaged_ticket_hides_no_job(rig, here, there):

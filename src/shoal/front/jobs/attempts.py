@@ -48,7 +48,6 @@ class Progress:
         self.bound = asyncio.Event()  # An engine has taken some attempt, so its id is bound
         self.version = ""  # to this one.
         self.due_s: float | None = None  # By the monotonic clock, in the process that accepted it.
-        self.reruns = 0  # Of the run that `transcript` is from.
         self.refusal = ""  # The last, until an engine takes it.
         self.listeners: set[asyncio.Event] = set()
         self.trace = Trace(TURN, time.monotonic())

@@ -22,7 +22,7 @@ from shoal.front.jobs import objects
 from shoal.front.jobs.clock import Clock
 from shoal.front.jobs.lines import MAX_FILE_BYTES, Splitter, check_format
 from shoal.front.jobs.records import BatchJob, Claim, Content, File, Name, key_of, keys_of, new_id
-from shoal.front.jobs.storage import PART_BYTES, Storage, even_if_cancelled, not_found
+from shoal.front.jobs.storage import PART_BYTES, YIELD_POLL_S, YIELD_S, Storage, even_if_cancelled, not_found
 from shoal.ingress.fair_queue import has_room
 from shoal.model.text.fields import RequestError, convert
 from shoal.store.base import StoreAway
@@ -32,7 +32,6 @@ MAX_STORED_BYTES = 2 << 30  # Of all files. An account may hold as much as it le
 LEAST_BYTES = 128 << 10  # That a file or a batch counts for, which bounds their number.
 USE_KEPT_S = 5.0
 CLAIM_S, CLAIM_STEP_BYTES = 120.0, 8 << 20
-YIELD_S, YIELD_POLL_S = 3.0, 0.1  # For the uploads that are to give way.
 MAX_UPLOADS = 64  # At once, shared in the same way.
 MAX_UPLOAD_S = 6 * 3600
 FIELD_BYTES, MAX_FIELDS = 8192, 8

@@ -1,6 +1,5 @@
 """Jobs and files as OpenAI's objects and events. No I/O."""
 
-import dataclasses
 import hashlib
 import itertools
 from collections.abc import Iterator, Mapping
@@ -20,8 +19,6 @@ from shoal.model.text.transcript import ChoiceAnswer, Transcript
 
 # Of the event that ends a failed or cancelled response. Nobody knows how far each of its streams had come.
 BROKEN_OFF_NUMBER = 2**31 - 1
-TEXTLESS_EVENTS = 3  # Created, queued and in progress.
-RERUN_NUMBERS = 2**26  # Each run of a job has numbers of its own, so that no stream joins two replies.
 MAX_PAGE = 10_000
 
 _encode, _decode = msgspec.json.encode, msgspec.json.Decoder(Json).decode
@@ -39,7 +36,6 @@ def queued_response(heading: Heading, id: str, now_s: float) -> bytes:
 
 def completed(job: ResponseJob, heading: Heading, answer: ChoiceAnswer, now_s: float) -> ResponseJob:
     times = {"created_at": int(job.created_s), "completed_at": int(now_s)}
-    heading = dataclasses.replace(heading, request_id=job.request_id)
     final = _as_job(Response(heading).whole([answer]), job.id) | times
     job = replace(job, body=b"", final=_encode(final))
     return replace(job, unseen_answer=answer) if answer.is_split_anew else replace(job, answer=answer)
@@ -84,16 +80,6 @@ class ResponseEvents:
             Heading(request=request, request_id=job.request_id, created=0, model_name="", version="", seed=0)
         )
         self._pieces: int | None = None  # How many have become events. None before the start.
-        self._skipped = 0
-        self.turn_to(job)
-
-    def turn_to(self, job: ResponseJob) -> None:
-        """Raises if its reader has part of a reply that the job has given up."""
-        skipped, has_text = job.reruns * RERUN_NUMBERS, job.is_open or job.answer or job.unseen_answer
-        if has_text and TEXTLESS_EVENTS <= self._after < skipped:
-            message = "An upgrade of Shoal made this response begin again. Stream it from its start."
-            raise ApiError(410, "version_gone", message, param="starting_after")
-        self._skipped = skipped
 
     def opening(self) -> list[Json]:
         return self._numbered([_event("created", self._queued), _event("queued", self._queued)])
@@ -124,10 +110,7 @@ class ResponseEvents:
 
     def _numbered(self, events: list[Json]) -> list[Json]:
         for event in events:
-            number = next(self._numbers)
-            event["sequence_number"] = number + self._skipped * (
-                TEXTLESS_EVENTS <= number < BROKEN_OFF_NUMBER
-            )
+            event["sequence_number"] = next(self._numbers)
         new = [event for event in events if event["sequence_number"] > self._after]
         self._after = new[-1]["sequence_number"] if new else self._after
         return new

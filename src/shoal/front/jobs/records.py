@@ -119,8 +119,6 @@ class ResponseJob(Job, frozen=True, kw_only=True):
     answer: ChoiceAnswer | None = None  # With `final`, unless it failed or was cancelled.
     unseen_answer: ChoiceAnswer | None = None  # In its place, if earlier revisions would split it otherwise.
     timing: str = ""  # With `final`: the `Server-Timing` of the front that ran it to its end.
-    reruns: int = 0  # How often it began again, since a new release could not go on with its reply.
-    seed: int = 0  # With `reruns`: that of its first run.
 
     @property
     def weight(self) -> int:

@@ -24,13 +24,12 @@ from shoal.front.requests.admission import Admission
 from shoal.front.requests.attempt import Attempt, Listener
 from shoal.front.requests.replies import Replies
 from shoal.front.requests.trace import Trace
-from shoal.model.text.body import REVISION, Kind, Request
+from shoal.model.text.body import Kind, Request
 from shoal.model.text.fields import RequestError
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
 from shoal.process.role import Role
 
 CHATS_POLL_S, KEY_POLL_S = 0.1, 0.5
-CLOCKS_APART_S = 60.0
 
 
 class Reply(NamedTuple):
@@ -68,15 +67,9 @@ def attempt_at(
     return Attempt(account, request_id, request, body, MAX_DEADLINE_S, ends_s, trace, is_batch=is_batch)
 
 
-def _id_of_run(job: ResponseJob) -> str:
-    """The job's own id stays bound to its first run, so it never gets another's answer."""
-    return f"{job.name.nonce}-{job.reruns}" if job.reruns else job.request_id
-
-
 def _attempt_of(job: ResponseJob, account: Account, trace: Trace) -> Attempt:
     request = _parse(job.body, "response")
-    request = replace(request, seed=job.seed) if job.reruns else request
-    return attempt_at(account, _id_of_run(job), request, job.body, trace, False)
+    return attempt_at(account, job.request_id, request, job.body, trace, False)
 
 
 class Requester:
@@ -148,20 +141,7 @@ class Requester:
             if error.status != 401 or not has_started:
                 raise
             account = Account(job.account)  # As a running chat does, it outlives its key.
-        if progress.reruns != job.reruns:
-            progress.reruns, progress.transcript = job.reruns, None
         return await self._run(_attempt_of(job, account, progress.trace), progress, has_started)
-
-    async def rerun_of(self, job: ResponseJob, has_started: bool) -> ResponseJob | None:
-        """For a job whose reply can't go on. It may begin again after an upgrade, or if it never started.
-
-        An answer is kept for longer than a job may run, so nobody has had one that was bound for this job.
-        """
-        bound = await self.admission.known(_attempt_of(job, Account(job.account), Progress().trace))
-        is_own = bound and bound.created_s > job.created_s - CLOCKS_APART_S
-        if bound and is_own and (bound.read_as < REVISION or not has_started):
-            return replace(job, reruns=job.reruns + 1, seed=bound.seed)
-        return None
 
     async def run_line(self, name: str, kind: Kind, body: bytes, progress: Progress) -> Reply:
         """Nothing of it is shown until its batch has stored it, so it needs no id that is bound for good."""

@@ -272,15 +272,7 @@ class Responses:
                 return job
             progress.trace.facts["job"] = job.id
             has_started = ticket.has_started or progress.started.is_set()
-            try:
-                return await self._requester.run_response(job, progress, has_started)
-            except ApiError as error:
-                if error.code != "version_gone" or not (
-                    rerun := await self._requester.rerun_of(job, has_started or progress.started.is_set())
-                ):
-                    raise
-            await self._end(job.name, lambda stored: rerun if stored == job else stored)
-            return await attempt()
+            return await self._requester.run_response(job, progress, has_started)
 
         turns = self._rejoining if ticket.has_started else self._turns
         as_chat = partial(self._requester.as_chat, ticket, partial(self._runner.roster.is_mine, ticket))

@@ -98,10 +98,6 @@ class Roster:
     def is_finished(self, name: Name) -> bool:
         return name in self.finished or any(name in peer.finished for peer in self._peers.values())
 
-    @property
-    def versions(self) -> set[str]:
-        return {ticket.version for ticket in self.tickets.values() if ticket.version}
-
     def tick(self, is_fit: bool, now_s: float) -> None:
         if now_s - self._ticked_s > SILENT_S / 2:
             self._awake_s = now_s

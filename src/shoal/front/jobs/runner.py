@@ -16,7 +16,7 @@ from shoal.front.jobs.attempts import Progress
 from shoal.front.jobs.clock import Clock
 from shoal.front.jobs.records import Job, Kind, Name, Ticket
 from shoal.front.jobs.roster import News, Roster
-from shoal.front.jobs.storage import Storage, Unreadable, even_if_cancelled
+from shoal.front.jobs.storage import YIELD_POLL_S, YIELD_S, Storage, Unreadable, even_if_cancelled
 from shoal.ingress.fair_queue import has_room
 from shoal.store.base import StoreAway
 
@@ -34,11 +34,14 @@ J = TypeVar("J", bound=Job)
 Work = Callable[[Ticket, Progress], Awaitable[Job | None]]  # Returns once the job has ended, or is gone.
 
 
-def _check_room(kind: Kind, account: str, others: Iterable[Ticket]) -> None:
+def _has_room(kind: Kind, account: str, others: Iterable[Ticket]) -> bool:
     tickets = [ticket for ticket in others if ticket.kind == kind]
     own = sum(ticket.weight for ticket in tickets if ticket.account == account)
-    if not has_room(own, sum(ticket.weight for ticket in tickets), MAX_JOBS[kind]):
-        raise ApiError(429, "too_many_jobs", "Too many jobs have not ended. Wait, or cancel some.")
+    return has_room(own, sum(ticket.weight for ticket in tickets), MAX_JOBS[kind])
+
+
+def _too_many() -> ApiError:
+    return ApiError(429, "too_many_jobs", "Too many jobs have not ended. Wait, or cancel some.")
 
 
 class Runner:
@@ -62,14 +65,28 @@ class Runner:
     def progress(self, name: Name) -> Progress:
         return self._progress.setdefault(name, Progress())
 
+    @property
+    def versions(self) -> set[str]:
+        """Those that jobs may yet run on. The ticket of one that can't be read outlasts its deadline."""
+        tickets = self.roster.tickets.values()
+        return {ticket.version for ticket in tickets if ticket.version and self._may_run(ticket)}
+
     async def left_s(self, job: Job | Ticket) -> float:
-        if (due_s := self.progress(job.name).due_s) is not None:
-            return due_s - time.monotonic()
-        if (left_s := self.clock.left_alone_s(job.due)) is not None:
+        if (left_s := self._steadily_left_s(job)) is not None:
             return left_s
         if job.ends_s <= self.clock.earliest():
             await self.clock.is_sure.wait()
         return job.ends_s - self.clock.earliest()
+
+    def _may_run(self, ticket: Ticket) -> bool:
+        if (left_s := self._steadily_left_s(ticket)) is not None:
+            return left_s > 0
+        return ticket.ends_s > self.clock.earliest() or not self.clock.is_sure.is_set()
+
+    def _steadily_left_s(self, job: Job | Ticket) -> float | None:
+        if (progress := self._progress.get(job.name)) and progress.due_s is not None:
+            return progress.due_s - time.monotonic()
+        return self.clock.left_alone_s(job.due)
 
     async def accept(self, kind: Kind, head: J, over: Name | None = None) -> J:
         """Returns the job that has its id, which is an earlier one if there is one."""
@@ -96,18 +113,23 @@ class Runner:
     def check_room(self, kind: Kind, account: str, key: str = "") -> None:
         """Attempts at one `key` make one job."""
         tickets = (self.roster.tickets | self._coming).values()
-        _check_room(kind, account, (ticket for ticket in tickets if ticket.name.key != key))
+        if not _has_room(kind, account, (ticket for ticket in tickets if ticket.name.key != key)):
+            raise _too_many()
 
     async def _claim_room(self, ticket: Ticket) -> None:
         """It writes before it counts, so of two fronts at least one sees the other's."""
         await self._storage.put_ticket(ticket)
-        try:
+        last_s, rank = time.monotonic() + YIELD_S, (ticket.created_s, ticket.name)
+        while True:
             stored = await patiently(lambda: self._storage.tickets(f"{ticket.kind}/"))
-            _check_room(ticket.kind, ticket.account, (t for t in stored if t.name.key != ticket.name.key))
-        except ApiError as error:
-            if error.status == 429:
+            others = [each for each in stored if each.name.key != ticket.name.key]
+            if _has_room(ticket.kind, ticket.account, others):
+                return
+            earlier = [each for each in others if (each.created_s, each.name) < rank]
+            if time.monotonic() > last_s or not _has_room(ticket.kind, ticket.account, earlier):
                 await self.retire(ticket.name)
-            raise
+                raise _too_many()
+            await asyncio.sleep(YIELD_POLL_S)
 
     async def recall(self, kind: Kind, head: J) -> J | None:
         """For a job that had not ended. Its news may be late, or a backup may lack its ticket.

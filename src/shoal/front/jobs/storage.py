@@ -32,6 +32,7 @@ TICKETS, HEADS, PARTS = "jobs/active/", "jobs/head/", "jobs/part/"
 CLAIMS = "jobs/coming/"
 PART_BYTES = 1 << 20
 DELETED_AT_ONCE = 32
+YIELD_S, YIELD_POLL_S = 3.0, 0.1  # A claim to room waits for later ones to give way.
 SWEPT = "clock/jobs"
 MAX_SWEEP_S = 300  # Sweeps come every minute, so they catch up after the cluster was stopped.
 

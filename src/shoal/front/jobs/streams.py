@@ -99,20 +99,19 @@ class Streams:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(await self._runner.left_s(job)):
                     await self._send_while_open(stream, job)
-            stream.events.turn_to(job := await self._refresh(job))
+            job = await self._refresh(job)
         if answer := job.answer or job.unseen_answer:
             await self._catch_up(stream, answer)
         stream.outlet.send_headers(timing(job))
         stream.outlet.send(stream.events.closing(job))
 
     async def _send_while_open(self, stream: _Stream, job: ResponseJob) -> None:
-        while job.name in self._runner.roster.tickets and stream.progress.reruns <= job.reruns:
+        while job.name in self._runner.roster.tickets:
             stream.has_news.clear()
             if self._is_stopping or (self._obstacle and stream.outlet.ticks_since_event > STALLED_TICKS):
                 raise errors.unavailable(self._obstacle)
-            progress = stream.progress
-            if progress.transcript and progress.started.is_set() and progress.reruns == job.reruns:
-                await self._catch_up(stream, progress.transcript)
+            if stream.progress.transcript and stream.progress.started.is_set():
+                await self._catch_up(stream, stream.progress.transcript)
             await stream.has_news.wait()
 
     async def _catch_up(self, stream: _Stream, so_far: Transcript | ChoiceAnswer) -> None:
