@@ -8,6 +8,13 @@
 
 **Failed try.** The command was first changed to advise restarting both together. That did nothing for a crash.
 
-**Fix.** If every member of the newest configuration reports the same members, nobody else is awaited. A member can vote only after two disks have its addition, and at most one disk is bad. A member that has moved then goes by its name at every gate, since plans use names. Each gate also reports its own obstacle.
+**A fix that was undone.** If every member of the newest configuration reported the same members, nobody else was awaited. The
+reasoning was that a member votes only once two disks have its addition. But one of those two can be its own.
+An independent test of the fix (model-run) started one old disk beside a retired machine. The two served the old store: an id got
+a second answer, and a revoked key worked. That is worse than the outage, so the rule is gone.
 
-**Tests.** `tests/store/test_repairs.py`.
+**Left to try.** Excuse a silent member only if this disk has noted that its own configuration once had it.
+
+**What stays.** Each gate reports its own obstacle, so the status always names a cause.
+
+**Tests.** `tests/store/test_repairs.py`. The outage is in `tests/open/test_store.py`.

@@ -7,7 +7,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from shoal.cluster.admin_keys import PREFIX
+from shoal.cluster import admin_keys
 from shoal.cluster.library import Library
 from shoal.cluster.state import MEMBERS_PREFIX
 from shoal.config import secrets
@@ -27,7 +27,9 @@ from tests.store.fakes import MemoryStore
 from tests.store.test_backup import put
 
 
-async def test_a_second_upgrade_takes_a_key_that_the_old_release_rotated_in_between(tmp_path):
+async def test_a_second_upgrade_starts_with_a_key_that_the_old_release_rotated_in_between(
+    tmp_path, monkeypatch
+):
     before, latest = (as_of_0_2_1(FIRST.with_new_admin_key()) for _ in range(2))
     settings, witness = Mock(dir=tmp_path), mark.Witness(tmp_path)
     secrets.refuse_outdated(settings, before)
@@ -37,9 +39,12 @@ async def test_a_second_upgrade_takes_a_key_that_the_old_release_rotated_in_betw
         secrets.refuse_outdated(settings, latest)
     witness.path.write_bytes(summed.with_sum(b'{"id": "store", "beats": {"a": 1}}'))  # As 0.2.1 writes it.
     secrets.refuse_outdated(settings, latest)
-    for digest in secrets.overtaken_keys(tmp_path):
-        await store.put_if_absent(PREFIX + digest, b"")
-    assert [await is_replaced(store, each) for each in (before, latest)] == [True, False]
+    monkeypatch.setattr(admin_keys, "followed", Mock(side_effect=[latest, EOFError]))
+    with pytest.raises(EOFError):  # At its second look.
+        await admin_keys.note_replaced_forever(store, settings)
+    assert await is_replaced(store, latest)  # It could as well be an older, stolen one.
+    assert await is_replaced(store, before)
+    assert not await is_replaced(store, latest.with_new_admin_key())
     witness.path.write_bytes(summed.with_sum(b'{"id": "store", "beats": {"a": 2}}'))
     with pytest.raises(BadInput):
         secrets.refuse_outdated(settings, before)

@@ -6,7 +6,7 @@ A note is never removed, and a rotation always makes a key that has none. See jo
 import asyncio
 import contextlib
 
-from shoal.config.secrets import Secrets, followed, key_digest, overtaken_keys, unordered_secret
+from shoal.config.secrets import Secrets, followed, key_digest, unordered_secret
 from shoal.config.settings import Settings
 from shoal.errors import BadInput
 from shoal.store import mark
@@ -62,11 +62,11 @@ def notes_against(secrets: Secrets) -> list[str]:
 async def note_replaced_forever(store: Store, settings: Settings) -> None:
     """So that a key ends for good even if nobody uses the next one."""
     noted: set[tuple[str, str]] = set()
-    identity, overtaken = "", {(digest, "") for digest in overtaken_keys(settings.dir)}
+    identity = ""
     while True:
         # Whoever next gives a key is told of a bad file. A store that is away must not hold up the next look.
         with contextlib.suppress(BadInput, StoreAway, TimeoutError):
-            notes = notes_of(followed(settings)) | overtaken
+            notes = notes_of(followed(settings))
             async with asyncio.timeout(LOOK_S):
                 marked = await store.peek(mark.KEY) if notes else None
                 if marked and (found := mark.decode(marked.value).id) != identity:

@@ -228,7 +228,10 @@ def refuse_outdated(settings: Settings, secrets: Secrets) -> None:
 
 
 def _note_overtaken(data_dir: Path, secrets: Secrets) -> None:
-    """A key that came while the folder was back on 0.2.1 has replaced those from before, and names none."""
+    """A key that came while the folder was back on 0.2.1 names none from before, and may start.
+
+    It may be an older one that this folder never saw, so the store lets neither count.
+    """
     known = _known(data_dir)
     earlier = {trace for trace in known if secrets.lacks_any([trace])}
     if earlier and all(trace.startswith("admin-") for trace in earlier) and not secrets.history <= known:

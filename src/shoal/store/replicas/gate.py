@@ -8,10 +8,7 @@ Each reads the end of its log on a port where it cannot vote. The third starts a
 equals the highest. The rules hold because every acknowledged write is on two disks.
 
 "All" are the members of the settings and of the newest stored configuration, but for silent ones that have
-successors. If all of that configuration report it, a silent one that it lacks is not awaited: to vote, it
-must have been added on two of their disks.
-
-Logs of different stores are never compared, and no member joins another store than its own.
+successors. Logs of different stores are never compared, and no member joins another store than its own.
 """
 
 from collections.abc import Collection
@@ -241,14 +238,7 @@ def _stands(plan: Plan | None, reports: Reports) -> bool:
 
 
 def _awaited(reports: Reports, members: Collection[str]) -> set[str]:
-    return set() if is_forced(reports) or are_complete(reports) else set(members) - reports.keys()
-
-
-def are_complete(reports: Reports) -> bool:
-    """Whether every member of the newest configuration reports, and has stored the same members."""
-    hosts = set(stored_hosts(reports))
-    agreeing = {each.seat for each in reports.values() if each.config and set(each.config.hosts) == hosts}
-    return len(hosts) > 1 and agreeing == hosts
+    return set() if is_forced(reports) else set(members) - reports.keys()
 
 
 def is_forced(reports: Reports) -> bool:

@@ -13,14 +13,7 @@ from aiohttp import web
 from shoal.addresses import bind_host
 from shoal.errors import BadInput
 from shoal.renewal import load_certificate
-from shoal.store.replicas.gate import (
-    GateReport,
-    Reports,
-    are_complete,
-    stored_hosts,
-    successors,
-    were_taken_out,
-)
+from shoal.store.replicas.gate import GateReport, Reports, stored_hosts, successors, were_taken_out
 from shoal.store.replicas.settings import MemberAddress, MemberSettings
 
 ANSWER_S = 1.0
@@ -82,7 +75,6 @@ class Gates:
         """
         reports, members = dict(reports), dict(self._settings.members)
         asked, vacated = {address.mongod for address in members.values()}, []
-        namesakes = {}
         while unknown := set(stored_hosts(reports)) - asked:
             asked.add(host := min(unknown))
             address = next(iter(members.values())).beside(host)
@@ -92,15 +84,9 @@ class Gates:
             elif report:
                 name = report.name if report.name and report.name not in members else host
                 members[name], reports[name] = address, report
-                if name == host and report.name and report.name not in reports:
-                    namesakes[report.name] = host
             else:
                 members[host] = address
                 vacated.append(host)
-        if are_complete(reports):  # So these have moved. A plan needs the same names at every gate.
-            for name, host in namesakes.items():
-                members[name], reports[name] = members.pop(host), reports.pop(host)
-                self.failures.pop(name, None)
         hosts = {name: address.mongod for name, address in self._settings.members.items()}
         silent = [host for host in vacated if host in members]
         is_meant = were_taken_out(silent, self._settings.name, reports)

@@ -237,8 +237,7 @@ class Member:
             founding.allow(self._settings)
             self._report.founding = True
         await self._start_mongod()
-        expected = () if gate.are_complete(reports) else self._settings.members  # A dropped one stays out.
-        members = {name: self._members[name] for name in (*expected, *reports)}
+        members = {name: self._members[name] for name in (*self._settings.members, *reports)}
         forced = forcing.owed(self._settings.dir)
         await self._once_started(lambda: self._own.impose(plan, members, forced))
         self._report.phase, self._report.voters, self._outdated = Phase.RUNNING, plan.voters, False
