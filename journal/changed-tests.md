@@ -319,6 +319,7 @@ The look takes over 3 s, as the store's election would, and nothing holds the jo
 
 So sparing the store's rounds did not slow that look, and the margin is about 5 s. A look that is delayed by 15 s fails in the same way. It passes if the workers are paused for just that look.
 The test now does that, with the same assertions, lengths and seeds, and a second reader (model-run) agreed. The job could still end before the fault, which comes after 1 to 2 s of its 5 s.
+It later failed so on a crowded machine, and the workers now pause from its tenth event on.
 
 ## 0.3.1: the first fixes
 
@@ -370,3 +371,15 @@ These are the review's own, and nobody else has read them.
 | `test_layer_time`, the fleet's `test_audit` | The emulator gives means, and the way to the devices must be exact |
 | `test_limits_of_restores` | Deleted. It asserted a lost ban, and `test_orders` wants that kept |
 | `test_herds`: a key's look-up | Its deadline is 0.5 s again |
+
+Independent tests of the later fixes (model-run) read these.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| `test_probation` | An assertion became a quiet end of its loop | No. It was put back |
+| `test_going_back` | It replaces a test that wanted `name` left out of the hash, which would give two requests one answer | Yes, for a true 410 |
+| `test_an_attempt_pays_for_nothing_that_another_does` | Its scripted engine had acted out another bug | Yes |
+| `test_growth`: an old disk | Its member stops in order. The reader could not repeat the failure in 18 kills | Yes |
+| `broken_guards` | A stand-in takes two new arguments | Yes |
+| `test_repairs` | The tests of a fix that was undone left with it, and one now expects to fail | Not read |
+| `test_old_releases`: a second upgrade | Neither key of 0.2.1 works, where it wanted the unseen one to | Not read |

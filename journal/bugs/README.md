@@ -303,7 +303,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A primary took no new connection, and calls waited for one](a-primary-took-no-new-connection.md)
 - [A primary whose disk hung stopped the store's writes](a-hung-disk-kept-its-primary.md)
 - [The driver shunned a primary with a lower term](the-driver-shunned-a-lower-term.md)
-- [A gate awaited a member that had been dropped](a-gate-awaited-a-dropped-member.md)
+- [A gate awaited a member that had been dropped (open)](a-gate-awaited-a-dropped-member.md)
 - [A hung front failed its sibling's requests](a-hung-front-held-up-its-siblings.md)
 - [The status allowed a stop that ended the store](the-status-missed-a-cut-between-secondaries.md)
 
@@ -404,7 +404,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [After going back to 0.3.0, stored answers gave 500](going-back-gave-500-for-stored-calls.md)
 - [Release 0.2.0 served an upgraded store, and gave a second answer](release-0.2.0-served-an-upgraded-store.md)
 - [A plain `shoal up` could not go back to 0.2.1](up-could-not-go-back.md)
-- [An upgrade failed a running job with tools](upgrade-failed-running-job.md)
+- [An upgrade failed a running job with tools (open)](upgrade-failed-running-job.md)
 
 ## Tests and benchmarks
 

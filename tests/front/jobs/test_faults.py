@@ -63,14 +63,15 @@ async def test_jobs_outlive_the_coordinator_that_accepted_them(up):
                 **job(PROMPT, max_output_tokens=TOKENS), stream=True, extra_body={"seed": seed}
             )
             events = await take(stream, 10)
-            unwatched = await victim.responses.create(
-                **job(PROMPT, max_output_tokens=TOKENS), extra_body={"seed": 9}
-            )
-            batch = await submit(victim, jsonl(LINES))
-            cluster.signal(cluster.coordinators[seed], fault)
-
             id = events[0]["response"]["id"]
-            with paused_workers(cluster):  # Or the job could end while this waits for the store's election.
+            with paused_workers(
+                cluster
+            ):  # Or the job could end before the fault, or in the store's election.
+                unwatched = await victim.responses.create(
+                    **job(PROMPT, max_output_tokens=TOKENS), extra_body={"seed": 9}
+                )
+                batch = await submit(victim, jsonl(LINES))
+                cluster.signal(cluster.coordinators[seed], fault)
                 assert (await other.responses.retrieve(id)).status in ("queued", "in_progress")
             while "response" not in events[-1]:
                 try:
