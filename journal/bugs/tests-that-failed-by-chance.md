@@ -48,3 +48,7 @@ Its picks now wait for their masks. Its seed and its assertion are unchanged.
 **An old disk that held nothing.** `test_a_disk_from_before_the_store_was_founded_anew_waits_untouched` failed once on a crowded
 machine: its old disk reported no data, so there was no other store to refuse. That member had been killed right after its first
 copy, which probably was not on its disk yet. The test now stops it in order. Its assertions are unchanged.
+
+**A failure that held itself.** `test_a_request_leaves_nothing_for_the_garbage_collector` failed when a scan of jobs fell into its
+outage of the store. A helper raised the failure that it had been given, and so its frame and that failure held each other.
+The callers now raise it, and `tests/store/test_sound.py` needs no luck to show that.

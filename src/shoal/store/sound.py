@@ -19,9 +19,9 @@ def _report(key: str) -> None:
     log.error("the store's record %r is damaged, and is passed over: restore a backup", key)
 
 
-def _key_to_pass(failure: StoreAway, prefix: str, after: str) -> str:
+def _key_to_pass(failure: StoreAway, prefix: str, after: str) -> str | None:
     if not isinstance(key := damaged_key(failure), str) or key <= after or not key.startswith(prefix):
-        raise failure
+        return None
     _report(key)
     return key
 
@@ -34,7 +34,8 @@ async def sound_page(store: Store, prefix: str, after: str, limit: int) -> list[
         try:
             page = await store.scan(prefix, after, step)
         except StoreAway as failure:
-            key = _key_to_pass(failure, prefix, after)
+            if not (key := _key_to_pass(failure, prefix, after)):
+                raise
             after, step = (key, limit) if step == 1 else (after, step // 2)
             continue
         found += page
@@ -63,4 +64,6 @@ async def scan_large_sound(store: Store, prefix: str) -> AsyncIterator[tuple[str
                 yield item
             return
         except StoreAway as failure:
-            after = _key_to_pass(failure, prefix, after)
+            if not (key := _key_to_pass(failure, prefix, after)):
+                raise
+            after = key
