@@ -38,15 +38,15 @@ A third (model-run) held each against 0.3.1, mostly by reading its tests. An ite
 | --- | --- |
 | 0.2.0 can serve an upgraded store in MongoDB, and answer an id again | `test_release_0_2_0_cannot_lead_an_upgraded_store` |
 | Work is unpaid if its device loses power as its dispatcher dies, or after a plain rotation | `test_unsettled_work.py` |
-| A receipt without a result is unpaid once its slices have retired | † Only keeping every result would mend it |
+| A receipt without a result is unpaid once its slices have retired | `tests/open/test_workers.py`. Only keeping every result would mend it |
 | A lone coordinator's wrong clock can still end jobs after a reboot | `test_a_lone_coordinators_clock_ends_no_job_after_a_reboot` |
 | A reply's tokens count only at its end, so a killed front forgets them | `test_tokens_are_in_an_accounts_use_before_their_reply_ends` |
-| A batch's unsaved lines are computed and charged again after a lost front | † |
+| A batch's unsaved lines are computed and charged again after a lost front | `tests/open/test_coordinators.py` |
 | The chat page's Stop misses a job whose acceptance was lost | `test_stop_ends_a_job_whose_acceptance_was_lost` |
 | A [starved front](starved-fronts.md) misses deadlines in a herd | † It shows only in real time |
 | Strangers can chat through a plain tunnel to a keyless `shoal up` | † They look like local callers, and programs rely on needing no key |
 | A version of another shape is placed evenly on 20 seeds of 30, where 0.2.1 had 25 | `test_a_version_of_another_shape_is_placed_evenly_as_often_as_in_0_2_1` |
-| `double-outage` misses its limit, and `churn` has gaps, on some seeds. [0.2.1 does too](expected-demand.md#luck-and-what-is-still-missed) | † |
+| `double-outage` misses its limit, and `churn` has gaps, on some seeds. [0.2.1 does too](expected-demand.md#luck-and-what-is-still-missed) | `tests/open/test_judge_and_simulator.py`, for `churn` |
 | A batch lengthens chats' gaps on a small fleet | † Tests don't assert speed |
 
 ## No fix is possible

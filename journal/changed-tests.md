@@ -381,5 +381,7 @@ Independent tests of the later fixes (model-run) read these.
 | `test_an_attempt_pays_for_nothing_that_another_does` | Its scripted engine had acted out another bug | Yes |
 | `test_growth`: an old disk | Its member stops in order. The reader could not repeat the failure in 18 kills | Yes |
 | `broken_guards` | A stand-in takes two new arguments | Yes |
-| `test_repairs` | The tests of a fix that was undone left with it, and one now expects to fail | Not read |
-| `test_old_releases`: a second upgrade | Neither key of 0.2.1 works, where it wanted the unseen one to | Not read |
+| `test_repairs` | The tests of a fix that was undone left with it, and one now expects to fail | No. Its case on real members is gone |
+| `test_old_releases`: a second upgrade | Neither key of 0.2.1 works, where it wanted the unseen one to | Safer, but it asks for less |
+| `test_faults`: jobs outlive their coordinator | Workers pause before the fault | Yes, though the fault no longer comes amid flowing tokens |
+| `test_sparing`: downloads stand still | It allows three retests | No. Its devices never delete a slice at a stall, which hides what retests cost |

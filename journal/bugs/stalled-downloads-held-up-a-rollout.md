@@ -13,3 +13,12 @@ During a rollout, all but one of the devices that wait for a lost old slice are 
 **Tests.** The last two in `tests/market/test_sparing.py`.
 
 **Cost.** While a slice store sends wrong bytes, or its devices run an earlier release, each retest costs the serving version one spare holder. That is six in the first hour.
+
+**Giving up a lost slice was undone,** so that half is open again (`tests/open/test_downloads.py`). An independent test of the fix
+(model-run) showed that two devices which could not download made the market give up a healthy serving slice, while a version that
+did not fit was waiting. Newcomers were refused it, and every chat failed. That takes less than a lost file does, so it was worse.
+The fix also failed where only one device could stall. The rollout still names the lost file.
+
+**Left to try.** Give a slice up only if its successor fits, and retest it on a device that has not stalled.
+
+**Also open,** from the same test: an error page with status 200 passes for a first byte, and retests then cost further holders.

@@ -81,8 +81,7 @@ def test_devices_that_cannot_download_do_not_hold_up_a_rollout():
     assert bazaar.market.carries("b")
 
 
-@pytest.mark.parametrize("kept", [0, 1])
-def test_a_serving_slice_that_nobody_can_fetch_does_not_hold_up_its_successor(kept):
+def rollout_beside_a_lost_slice(kept):
     bazaar, lost = phones(16, pieces=1), OLD[0][0].hash
     bazaar.lost = {lost}
     for device in [each for each in bazaar.devices.values() if lost in each.cached][kept:]:
@@ -90,6 +89,18 @@ def test_a_serving_slice_that_nobody_can_fetch_does_not_hold_up_its_successor(ke
     bazaar.run(120)
     bazaar.offer("a", a=OLD, b=NEW)
     bazaar.run(1)
-    assert lost in bazaar.market.status()["rollout_wait"]
-    bazaar.run(60)
-    assert bazaar.market.carries("b")
+    return bazaar
+
+
+@pytest.mark.parametrize("kept", [0, 1])
+def test_a_rollout_names_the_serving_slice_that_nobody_can_fetch(kept):
+    assert OLD[0][0].hash in rollout_beside_a_lost_slice(kept).market.status()["rollout_wait"]
+
+
+def test_two_devices_that_cannot_download_keep_no_serving_slice_from_newcomers_in_a_rollout():
+    bazaar = rollout_beside_a_lost_slice(0)
+    bazaar.stalled, bazaar.lost = set(bazaar.devices), set()
+    bazaar.run(20)
+    bazaar.join("healthy", 3, slices=1, network="elsewhere")
+    bazaar.run(20)
+    assert min(bazaar.holders("a"))

@@ -88,9 +88,8 @@ class Allocator:
     def _end_hopeless_downloads(self, now: float) -> None:
         """Each device gets back what it gave up, if it still has that."""
         holdings = self._holdings
-        for device, holding in [*sparing.tied_up(holdings), *sparing.unable(holdings, now)]:
-            if holding.slot.filling:
-                device.failed_in_stock = device.stock
+        for device, holding in sparing.unable(holdings, now):
+            device.failed_in_stock = device.stock
             holdings.remove(device, holding)
             for slot in sparing.still_served(holdings, device):
                 if slot.info.size_bytes <= device.free_bytes:

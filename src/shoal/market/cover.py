@@ -97,10 +97,7 @@ class Cover:
     def _aims(self) -> list[Aim]:
         """Only an outage is worth planning for while the origin is full."""
         holdings = self._holdings
-        lost = {
-            slot for slot in holdings.downloads.stuck if not slot.live and sparing.is_given_up(holdings, slot)
-        }
-        aims = [aim for aim in _aims(holdings.catalogue) if lost.isdisjoint(aim.slots)]
+        aims = _aims(holdings.catalogue)
         may_move = self.engaged or holdings.downloads.admits(holdings.rules.urgent_price)
         return aims if may_move or any(aim.in_outage for aim in aims) else []
 

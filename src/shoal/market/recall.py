@@ -5,7 +5,6 @@ from collections import Counter
 from shoal.market.catalogue import RETIRED, Catalogue, Slot
 from shoal.market.devices import NONE, Device
 from shoal.market.holdings import FleetHoldings
-from shoal.market.sparing import is_given_up
 from shoal.wire.cluster_map import layer_of
 
 
@@ -18,7 +17,6 @@ def recall(holdings: FleetHoldings, device: Device, now: float) -> None:
     else:
         at_hand = [*device.cached, device.loading] if device.loading else device.cached
         found = [slot for digest in at_hand for slot in catalogue.by_hash.get(digest, ())]
-        found = [slot for slot in found if slot.info.hash in device.cached or not is_given_up(holdings, slot)]
         if not found:
             return
         found.sort(key=lambda slot: slot.index)

@@ -12,7 +12,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from shoal.market.book import Mask, Prices
-from shoal.market.catalogue import RETIRED, Slot
+from shoal.market.catalogue import Slot
 from shoal.market.devices import Device, Holding
 from shoal.market.downloads import RETEST_S
 from shoal.market.holdings import FleetHoldings
@@ -25,8 +25,7 @@ def closed(holdings: FleetHoldings, device: Device, dropped: Sequence[Holding] =
     waiting = catalogue.filling
     if not catalogue.offering.is_staged:  # While the origin is down, free room can only serve to test it.
         waiting = waiting & stuck & (not holdings.downloads.origin_down)
-    refused = catalogue.unwanted.copy()
-    refused[[slot.index for slot in holdings.downloads.stuck if is_given_up(holdings, slot)]] = True
+    refused = catalogue.unwanted
     if any(each.slot.takes_requests for each in dropped):
         refused = refused | stuck | (catalogue.filling & (device.failed_in_stock == device.stock))
     if waiting.any() and _would_be_missed(holdings, device, dropped):
@@ -51,24 +50,6 @@ def reclaim(holdings: FleetHoldings, device: Device) -> tuple[list[Holding], Slo
     slot = holdings.catalogue.slots[bids.argmax()]
     dropped = device.room_from(staged, slot.info.size_bytes)
     return (dropped, slot) if dropped else None
-
-
-def is_given_up(holdings: FleetHoldings, slot: Slot) -> bool:
-    """Nobody can fetch it, and the version that rolls out does without it."""
-    is_replaced = slot.outgoing and holdings.book.filling and not holdings.catalogue.offering.is_staged
-    return is_replaced and slot.index != RETIRED and slot in holdings.downloads.stuck
-
-
-def tied_up(holdings: FleetHoldings) -> list[tuple[Device, Holding]]:
-    """The stalled downloads of slots that are given up, but for one of each, which shows if it is back."""
-    running = holdings.downloads.running.items()
-    found = [
-        (device, each.holding)
-        for device, each in running
-        if device.stalled and is_given_up(holdings, each.holding.slot)
-    ]
-    kept = {holding.slot: holding for _, holding in found}
-    return [(device, holding) for device, holding in found if holding is not kept[holding.slot]]
 
 
 def unable(holdings: FleetHoldings, now: float) -> list[tuple[Device, Holding]]:
@@ -98,8 +79,7 @@ def _stuck(holdings: FleetHoldings) -> Mask:
     stuck: Mask = ~holdings.book.takes_requests & downloads.stand_still
     for slot in downloads.stuck:
         twins = catalogue.by_hash.get(slot.info.hash, [])
-        can_wait = not slot.takes_requests or slot.only_drafts or is_given_up(holdings, slot)
-        if can_wait or any(each.live for each in twins):
+        if not slot.takes_requests or slot.only_drafts or any(each.live for each in twins):
             stuck[[each.index for each in twins]] = True
     return stuck & ~catalogue.filling if downloads.wants_retest else stuck
 
