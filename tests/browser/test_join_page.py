@@ -377,6 +377,23 @@ async def test_another_clusters_work_takes_no_room_from_a_tabs_receipts(phone, s
     assert counts == [0, 63, 0, 63, 63, 63]
 
 
+async def test_a_tab_takes_no_error_page_for_the_beginning_of_a_slice(phone, script, rng):
+    page, _ = await serving(phone, script, make_files(rng, 1))
+    passes = """async ([length, status, headers]) => {
+      const { askFor } = await import("/web/join/transfer.js");
+      globalThis.fetch = async () => new Response(new Uint8Array(length), { status, headers });
+      return askFor("/slice", 5000, new AbortController().signal).then(() => true, () => false);
+    }"""
+    for size_bytes in 11, 5000:
+        for answer in (
+            [size_bytes, 200, {}],
+            [size_bytes, 200, {"Content-Length": str(size_bytes)}],
+            [1, 206, {"Content-Range": f"bytes 0-0/{size_bytes}"}],
+        ):
+            assert await page.evaluate(passes, answer) == (size_bytes == 5000), answer
+    assert await page.evaluate(passes, [1, 206, {}]), "a slice store need not expose its Content-Range"
+
+
 async def test_a_tab_saves_receipts_strictly_and_tries_a_failed_save_again(phone, script, rng):
     files = make_files(rng, 1)
     page, peer = await serving(phone, script, files)

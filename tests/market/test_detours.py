@@ -14,7 +14,7 @@ from shoal.market.stand_in import StandIn
 from shoal.wire.cluster_map import Cell, ClusterMap
 from shoal.wire.market_messages import Grants, Report
 from tests.clusters import eventually
-from tests.market.bazaar import layers, volunteer
+from tests.market.bazaar import SIZE, Bazaar, layers, volunteer
 from tests.market.test_service import SECURITY, Dispatcher
 from tests.store.fakes import MemoryStore, away, direct
 
@@ -76,3 +76,12 @@ async def test_far_devices_count_only_while_the_leaders_side_lacks_room():
         assert await first_slices(far, volunteer("far", 1))
         near.link.send(Report([volunteer("near", 1)], [], []))
         await eventually(lambda: list(market._links) == ["1"])
+
+
+@pytest.mark.parametrize(("last_bytes", "fits"), [(SIZE, False), (SIZE // 2 + 1, False), (SIZE // 2, True)])
+def test_room_on_the_leaders_side_counts_in_whole_slices(last_bytes, fits):
+    bazaar = Bazaar(layers(1, 4, last=last_bytes))
+    for device in bazaar.join("near", 3, slices=1):
+        device.budget_bytes += SIZE // 2
+    bazaar.run(1)
+    assert bazaar.market.roster.has_room_at({"one", "two"}) == fits

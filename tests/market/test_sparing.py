@@ -62,6 +62,20 @@ def test_no_device_gives_up_a_serving_slice_once_downloads_stand_still(count):
     assert bazaar.market.carries("b")
 
 
+def test_retests_that_cost_their_slices_take_none_from_a_busy_fleet():
+    bazaar = phones(48, pieces=16)
+    bazaar.stalled, bazaar.links = set(bazaar.devices), dict.fromkeys(bazaar.devices, SIZE / 5)
+    bazaar.offer("a", a=OLD, b=NEW)
+    holders = []
+    for _ in range(30):
+        bazaar.run(8)
+        for device in bazaar.devices.values():
+            if device.loading:  # Its download breaks off midway.
+                device.cached = []
+        holders.append(sum(bazaar.holders("a")))
+    assert holders[-1] == holders[2]
+
+
 def stalled_rollout():
     bazaar = phones(12, pieces=1)
     bazaar.stalled, bazaar.links = set(bazaar.devices), dict.fromkeys(bazaar.devices, SIZE / 5)

@@ -33,6 +33,8 @@ from tests.clusters import eventually
 from tests.model.expert_cases import random_tensors
 from tests.promises.toys import toy, weights
 
+ERROR_PAGES = "page", "chunked page", "part of a page"
+
 
 class Origin:
     def __init__(self, folder):
@@ -57,6 +59,13 @@ class Origin:
         self.starts.append(request.http_range.start)
         if fault == "busy":
             raise web.HTTPServiceUnavailable
+        if fault in ERROR_PAGES:
+            page = web.Response(text="maintenance")
+            if fault == "chunked page":
+                page.enable_chunked_encoding()
+            if fault == "part of a page":
+                return web.Response(status=206, text="m", headers={"Content-Range": "bytes 0-0/11"})
+            return page
         data = self.files[request.match_info["hash"]]
         if fault == "no ranges":
             return web.Response(body=data)
@@ -197,12 +206,13 @@ async def test_a_damaged_slice_is_found_after_a_refusal_and_fetched_again(origin
     assert (origin.folder / f"{damaged.hash}.slice").read_bytes() == origin.files[damaged.hash]
 
 
-async def test_no_slice_is_deleted_for_one_that_is_not_sent(origin):
+@pytest.mark.parametrize("fault", ["busy", *ERROR_PAGES])
+async def test_no_slice_is_deleted_for_one_that_is_not_sent(origin, fault):
     old, new = origin.offers[:2]
     assign, downloads = follow(origin, shelf := origin.shelf(old.size_bytes), old.size_bytes)
     assign(old)
     await eventually(lambda: old.hash in shelf.slices)
-    origin.lasting_faults[new.hash] = "busy"
+    origin.lasting_faults[new.hash] = fault
     assign(new, old)
     await eventually(lambda: downloads.trouble)
     assert list(shelf.slices) == [old.hash]

@@ -18,6 +18,7 @@ from collections import OrderedDict
 
 import numpy as np
 
+from shoal.market import packing
 from shoal.market.devices import SHORT_LIST, Device, Network
 from shoal.market.holdings import FleetHoldings
 from shoal.wire.market_messages import DeviceReport, Report
@@ -73,19 +74,20 @@ class Roster:
 
     def has_room_at(self, dispatchers: set[str]) -> bool:
         """Whether the devices that answer these dispatchers could hold the serving version between them."""
-        offering, seen = self._holdings.catalogue.offering, set[Device]()
-        serving = offering.serving or ""
-        layers = offering.needed_layers(serving) if serving in offering.versions else []
-        sizes = [info.size_bytes for layer in layers for info in layer]
-        lacking_bytes, least_bytes = sum(sizes), min(sizes, default=0)
+        offering = self._holdings.catalogue.offering
+        sizes = [
+            info.size_bytes for layer in offering.needed_layers(offering.serving or "") for info in layer
+        ]
+        rooms: dict[Device, int] = {}
+        places, largest_bytes = 0, max(sizes, default=1)
         for name in dispatchers:
             for device in self._by_dispatcher.get(name, ()):
                 report = device.reports[name]
-                if report.answering and report.budget_bytes >= least_bytes and device not in seen:
-                    seen.add(device)
-                    if (lacking_bytes := lacking_bytes - report.budget_bytes) <= 0:
+                if report.answering and device not in rooms:
+                    rooms[device] = report.budget_bytes
+                    if (places := places + report.budget_bytes // largest_bytes) >= len(sizes):
                         return True
-        return False
+        return bool(packing.share_sizes(sizes, rooms))
 
     def longest_bar_s(self, device: Device) -> float:
         return self._bars.get(device.id, (0.0, 0.0))[1]

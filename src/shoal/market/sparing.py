@@ -22,6 +22,8 @@ def closed(holdings: FleetHoldings, device: Device, dropped: Sequence[Holding] =
     """By slot: whether the device may not take it, in place of `dropped` or else in its free room."""
     catalogue = holdings.catalogue
     stuck = _stuck(holdings)
+    if holdings.downloads.wants_retest and _may_be_risked(holdings, dropped):
+        stuck &= ~catalogue.filling
     waiting = catalogue.filling
     if not catalogue.offering.is_staged:  # While the origin is down, free room can only serve to test it.
         waiting = waiting & stuck & (not holdings.downloads.origin_down)
@@ -81,7 +83,15 @@ def _stuck(holdings: FleetHoldings) -> Mask:
         twins = catalogue.by_hash.get(slot.info.hash, [])
         if not slot.takes_requests or slot.only_drafts or any(each.live for each in twins):
             stuck[[each.index for each in twins]] = True
-    return stuck & ~catalogue.filling if downloads.wants_retest else stuck
+    return stuck
+
+
+def _may_be_risked(holdings: FleetHoldings, dropped: Sequence[Holding]) -> bool:
+    """For a retest. That costs nothing if the devices that have stalled still have their old slices."""
+    serving = (each for each in dropped if each.slot.takes_requests)
+    worth = sum(holdings.book.usual_price(each.slot, without=each.capacity) for each in serving)
+    stalled = (device for device in holdings.downloads.running if device.stalled)
+    return worth < holdings.rules.urgent_price or all(still_served(holdings, each) for each in stalled)
 
 
 def _would_be_missed(holdings: FleetHoldings, device: Device, dropped: Sequence[Holding]) -> bool:

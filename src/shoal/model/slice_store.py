@@ -27,6 +27,14 @@ class SliceStoreAway(BadInput):
     """Another try may do better."""
 
 
+def stated_extent(response: aiohttp.ClientResponse) -> tuple[int | None, int | None]:
+    """Where the response begins, and the size of the whole file, as far as its headers say."""
+    if response.status != HTTPStatus.PARTIAL_CONTENT:
+        return 0, None if "Content-Encoding" in response.headers else response.content_length
+    said = re.fullmatch(r"bytes (\d{1,20})-\d+/(\d{1,20})", response.headers.get("Content-Range", ""))
+    return (int(said[1]), int(said[2])) if said else (None, None)
+
+
 class SliceStore:
     def __init__(self, url: str) -> None:
         self.url = url.rstrip("/")
@@ -105,14 +113,7 @@ class SliceStore:
 
     def _first_byte(self, info: SliceInfo, response: aiohttp.ClientResponse) -> int | None:
         """Where the response begins, if it says. It must not be of a file of another size."""
-        first: int | None = None
-        size_bytes = None
-        if response.status != HTTPStatus.PARTIAL_CONTENT:
-            first, size_bytes = 0, None if "Content-Encoding" in response.headers else response.content_length
-        elif said := re.fullmatch(
-            r"bytes (\d{1,20})-\d+/(\d{1,20})", response.headers.get("Content-Range", "")
-        ):
-            first, size_bytes = map(int, said.groups())
+        first, size_bytes = stated_extent(response)
         if size_bytes not in (None, info.size_bytes):
             raise BadInput(
                 f"{self.url}/{info.hash} does not have that hash: it is sent with {size_bytes:,} bytes, "

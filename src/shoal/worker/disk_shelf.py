@@ -118,7 +118,7 @@ class DiskShelf:
         self.slices |= remapped
 
     async def ask_for(self, offer: Offer, origin: str) -> None:
-        await first_byte(self._session, f"{origin}/{offer.hash}")
+        await first_byte(self._session, f"{origin}/{offer.hash}", offer.size_bytes)
 
     async def fetch(self, offer: Offer, origin: str, on_progress: Callable[[int], None]) -> None:
         try:

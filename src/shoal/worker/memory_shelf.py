@@ -43,7 +43,7 @@ class MemoryShelf:
                 self.remove(slice_hash)
 
     async def ask_for(self, offer: Offer, origin: str) -> None:
-        await first_byte(self._session, f"{origin}/{offer.hash}")
+        await first_byte(self._session, f"{origin}/{offer.hash}", offer.size_bytes)
 
     async def fetch(self, offer: Offer, origin: str, on_progress: Callable[[int], None]) -> None:
         if offer not in self._unfinished:

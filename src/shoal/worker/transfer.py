@@ -6,22 +6,30 @@ from http import HTTPStatus
 import aiohttp
 
 from shoal.errors import BadInput
+from shoal.model.slice_store import stated_extent
 from shoal.worker.downlink import Downlink
 from shoal.worker.host import Broken, Silent
 from shoal.worker.network import proxy_for
 
 CHUNK_BYTES = 256 << 10
+PAGE_BYTES = 256 << 10  # An answer that states no length is taken for an error page if it ends sooner.
 # `connect` covers a proxy's answer too. It leaves time for another source before the market sees a stall.
 STALL_TIMEOUT = aiohttp.ClientTimeout(connect=6, sock_read=30)
 
 
-async def first_byte(session: aiohttp.ClientSession, url: str) -> None:
+async def first_byte(session: aiohttp.ClientSession, url: str, size_bytes: int) -> None:
+    """Raises unless the file begins to come. An error page may have any status."""
     headers = {"Range": "bytes=0-0", "Accept-Encoding": "identity"}
     try:
         async with session.get(url, headers=headers, timeout=STALL_TIMEOUT, proxy=proxy_for(url)) as response:
             response.raise_for_status()
-            if not await response.content.read(1):
-                raise ConnectionError(f"{url} is empty")
+            _, stated_bytes = stated_extent(response)
+            if stated_bytes not in (None, size_bytes):
+                raise ConnectionError(f"{url} has {stated_bytes:,} bytes, not {size_bytes:,}")
+            is_vague = stated_bytes is None and response.status != HTTPStatus.PARTIAL_CONTENT
+            await response.content.readexactly(min(size_bytes, PAGE_BYTES) if is_vague else 1)
+    except EOFError:
+        raise ConnectionError(f"{url} is shorter than granted") from None
     except aiohttp.ClientError as error:
         raise _failure(error)(str(error)) from error
 

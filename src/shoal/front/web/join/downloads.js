@@ -141,7 +141,7 @@ export class Downloads {
     for (const [hash, { size }] of [...slices]) {
       if (usedBytes + offer.size_bytes <= this.#budgetBytes && slices.size < MAX_SLICES) break;
       if (this.#wanted.has(hash)) continue;
-      if (!isSent) await askFor(`${source}/${offer.hash}`, signal);
+      if (!isSent) await askFor(`${source}/${offer.hash}`, offer.size_bytes, signal);
       isSent = true;
       if (this.#wanted.has(hash)) continue;
       usedBytes -= size;

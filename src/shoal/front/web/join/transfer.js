@@ -6,6 +6,7 @@ const RANGE_BYTES = 16 << 20; // Bounds what a browser buffers when the network 
 const LEAST_RANGE_BYTES = 64 << 10;
 const RANGE_S = 0.25;
 const CHUNK_BYTES = 512 << 10;
+const PAGE_BYTES = 256 << 10; // An answer that ends sooner may be an error page.
 const STALL_MS = 30_000;
 const PARTIAL_CONTENT = 206;
 
@@ -20,13 +21,21 @@ export async function receive(url, sink, throttle, signal) {
   }
 }
 
-/** Throws unless the first byte comes. */
-export async function askFor(url, signal) {
+/** Throws unless the file begins to come. An error page may have any status. */
+export async function askFor(url, sizeBytes, signal) {
   const answered = new Error();
-  const append = () => {
-    throw answered; // A server that ignores ranges would send all.
+  let awaitedBytes = 1;
+  const inspect = ({ status, headers }) => {
+    // Another site may hide its Content-Range, and the Content-Encoding that would explain another length.
+    const stated = Number(headers.get("Content-Range")?.split("/")[1]);
+    if (stated && stated !== sizeBytes) throw new Error("the origin sends a file of another size");
+    const isVague = status !== PARTIAL_CONTENT && Number(headers.get("Content-Length")) !== sizeBytes;
+    if (isVague) awaitedBytes = Math.min(sizeBytes, PAGE_BYTES);
   };
-  const sink = { size_bytes: 1, loadedBytes: 0, append, rewind() {} };
+  const append = (chunk) => {
+    if ((awaitedBytes -= chunk.length) <= 0) throw answered; // A server that ignores ranges would send all.
+  };
+  const sink = { size_bytes: 1, loadedBytes: 0, inspect, append, rewind() {} };
   await receive(url, sink, { bytesPerS: Infinity }, signal).catch((error) => {
     if (error !== answered) throw error;
   });
@@ -48,6 +57,7 @@ async function receiveRange(url, sink, throttle, signal) {
       throw new Error("the origin can't be reached");
     });
     if (!response.ok) throw new Error(`the origin answered ${response.status}`);
+    sink.inspect?.(response);
     if (response.status !== PARTIAL_CONTENT) sink.rewind();
     const reader = readerOf(response.body);
     for (let chunk = new Uint8Array(CHUNK_BYTES); ; ) {
