@@ -10,6 +10,6 @@ Found by an independent test of jobs (model-run).
 
 **Test.** `test_a_lone_coordinators_clock_ends_and_hides_no_job` in `tests/front/jobs/test_passing_states.py`.
 
-**What remains.** After a reboot, a clock that is a day ahead looks exactly like a day without power. Only Linux names its boots here.
+**Later.** [A reboot](a-wrong-clock-after-a-reboot.md) and [a full account](a-wrong-clock-deleted-files.md) needed fixes of their own.
 
 **Cost.** Time in which the machine sleeps does not count.

@@ -1,54 +1,18 @@
 """Open bugs of background responses, batches and files."""
 
-import contextlib
 from functools import partial
 
-import openai
 import pytest
 
 from shoal.front.accounts.keys import Account
-from shoal.front.jobs import files
-from shoal.front.jobs.records import key_of
-from shoal.front.jobs.storage import HEADS
 from shoal.front.requests import admission
 from tests.front.conftest import *  # noqa: F403
 from tests.front.jobs.clients import ended, job, jsonl, line, once, sdk, submit
-from tests.front.jobs.test_passing_states import NINE_DAYS_S, make_one_engine_large, set_clocks
-from tests.front.jobs.test_shares import FILE
+from tests.front.jobs.test_passing_states import make_one_engine_large
 from tests.front.jobs.test_unreadable import damage_first
 from tests.front.scripted import chat, until
 
 is_open = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
-
-
-async def lone_clock(rig, monkeypatch):
-    clock = rig.fronts[1]._jobs.clock
-    await clock.is_sure.wait()
-    monkeypatch.setattr(clock, "hear", lambda *_: None)
-    clock._others.clear()
-    return clock
-
-
-@is_open(reason="after a reboot, a clock that is ahead looks like time without power")
-async def test_a_lone_coordinators_clock_ends_no_job_after_a_reboot(rig, monkeypatch):
-    rig.script(automatic=False)
-    async with sdk(rig.urls[0]) as before, sdk(rig.urls[1]) as after:
-        id = (await before.responses.create(**job())).id
-        (await lone_clock(rig, monkeypatch))._boot = "another"
-        set_clocks(rig, monkeypatch, NINE_DAYS_S)
-        assert not (await after.responses.retrieve(id)).error
-
-
-@is_open(reason="files that seem expired give way to their account's next upload")
-async def test_a_lone_coordinators_clock_deletes_no_file_of_a_full_account(rig, monkeypatch):
-    monkeypatch.setattr(files, "MAX_STORED_BYTES", 3 * files.LEAST_BYTES)
-    await lone_clock(rig, monkeypatch)
-    async with sdk(rig.urls[1], await rig.fronts[1]._accounts.create(Account("ada"))) as ada:
-        file = await ada.files.create(**FILE)
-        set_clocks(rig, monkeypatch, NINE_DAYS_S - 1.5 * 86_400)
-        with contextlib.suppress(openai.APIStatusError):
-            await ada.files.create(**FILE)
-    assert await rig.store.real.get(HEADS + key_of("file", "ada", file.id))
 
 
 @is_open(reason="a line keeps its place among those that run, between its attempts", raises=TimeoutError)

@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 from shoal.front.engines.gossip import coordinator_of
-from shoal.front.jobs.records import Uptime
+from shoal.front.jobs.records import Job, Ticket, Uptime
 
 KEPT_S = 3600.0  # How long a silent coordinator's clock still counts.
 SET_BACK_S, JITTER_S = 3.0, 1.0
@@ -63,13 +63,26 @@ class Clock:
         """For what ends. Most clocks have reached this time."""
         return statistics.median_low(self._readings())
 
-    def uptime_in(self, wait_s: float) -> Uptime | None:
-        return Uptime(self._boot, time.monotonic() + wait_s) if self._boot else None
+    def uptime_in(self, wait_s: float) -> Uptime:
+        return Uptime(self._boot or f"any of {self._own}", time.monotonic() + wait_s)
+
+    @property
+    def is_alone(self) -> bool:
+        return len(self._readings()) == 1
 
     def left_alone_s(self, due: Uptime | None) -> float | None:
         """A lone coordinator has no other's clock to check its own by, but it has its machine's uptime."""
-        is_known = due and due.boot == self._boot and len(self._readings()) == 1
+        is_known = due and due.boot == self._boot and self.is_alone
         return due.at_s - time.monotonic() if due and is_known else None
+
+    def most_left_s(self, job: Job | Ticket) -> float:
+        """A lone clock that is ahead looks like time without power, so the uptime must agree with it."""
+        left_s, span_s, now = job.ends_s - self.earliest(), job.ends_s - job.created_s, self.uptime_in(0)
+        if not self.is_alone:
+            return left_s
+        if job.due and job.due.boot == now.boot and job.due.at_s - now.at_s <= span_s:
+            return max(left_s, job.due.at_s - now.at_s)
+        return max(left_s, span_s - now.at_s)  # The job may have come just before this boot.
 
     def _readings(self) -> list[float]:
         ages = [(its_s, time.monotonic() - heard_s) for its_s, heard_s in self._others.values()]

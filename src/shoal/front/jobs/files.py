@@ -13,7 +13,7 @@ import msgspec
 from aiohttp import BodyPartReader, content_disposition_filename, parse_content_disposition, web
 
 from shoal.client import MAX_DEADLINE_S
-from shoal.front.accounts.keys import Account
+from shoal.front.accounts.keys import ANONYMOUS, Account
 from shoal.front.accounts.shares import party_of
 from shoal.front.errors import ApiError
 from shoal.front.http import BODY_TIMEOUT_S, confirm, json_response
@@ -33,6 +33,7 @@ LEAST_BYTES = 128 << 10  # That a file or a batch counts for, which bounds their
 USE_KEPT_S = 5.0
 CLAIM_S, CLAIM_STEP_BYTES = 120.0, 8 << 20
 MAX_UPLOADS = 64  # At once, shared in the same way.
+MAX_NAMED = 20  # Files in one error.
 MAX_UPLOAD_S = 6 * 3600
 FIELD_BYTES, MAX_FIELDS = 8192, 8
 
@@ -46,8 +47,8 @@ def _too_large() -> ApiError:
     return ApiError(413, "too_large", f"A file may have {MAX_FILE_BYTES >> 20} MiB.", param="file")
 
 
-def _full() -> ApiError:
-    return ApiError(413, "storage_full", "The account's files take all their room. Delete some.")
+def _full(advice: str = "") -> ApiError:
+    return ApiError(413, "storage_full", f"The account's files take all their room. Delete some.{advice}")
 
 
 class Room:
@@ -60,14 +61,14 @@ class Room:
         self._claimed: dict[str, Claim] = {}
         self._own: dict[str, Claim] = {}  # Ahead of what the store has of them.
 
-    async def check(self, account: str, size_bytes: int) -> None:
+    async def check(self, account: str, size_bytes: int, advice: str = "") -> None:
         """Raises unless so many bytes fit beside what is stored. Uploads that may yet fail don't count."""
         wanted = self._claim(account, size_bytes)
         for age_s in USE_KEPT_S, 0.0:  # Some may have been deleted since, at any front.
             await self._count(age_s)
             if self._fits("", wanted, {}):
                 return
-        raise _full()
+        raise _full(advice)
 
     async def hold(self, key: str, account: str, size_bytes: int, is_whole: bool) -> None:
         """Raises unless an upload may have so many bytes. They count until it is released."""
@@ -315,11 +316,16 @@ class Files:
         except ApiError as error:
             if error.code != "storage_full":
                 raise
+        sure_s = await self._storage.next_sweep_s() if self._clock.is_alone else self._storage.now()
+        hidden = []
         for file in await self._storage.heads(File, keys_of("file", account)):
-            if file.expires_s <= self._storage.now() and self._clock.is_sure.is_set():
+            if file.expires_s <= sure_s:
                 with contextlib.suppress(ApiError):
                     await even_if_cancelled(self._delete(file))
-        await self._room.check(account, size_bytes)
+            elif file.expires_s <= self._storage.now() and account != ANONYMOUS.name:
+                hidden.append(file.id)
+        advice = f" These seem to have expired: {', '.join(hidden[:MAX_NAMED])}." if hidden else ""
+        await self._room.check(account, size_bytes, advice)
 
     async def _delete(self, file: File) -> None:
         if file.purpose == "batch":

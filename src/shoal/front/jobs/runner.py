@@ -72,16 +72,18 @@ class Runner:
         return {ticket.version for ticket in tickets if ticket.version and self._may_run(ticket)}
 
     async def left_s(self, job: Job | Ticket) -> float:
+        """Ask again once that has passed."""
         if (left_s := self._steadily_left_s(job)) is not None:
             return left_s
-        if job.ends_s <= self.clock.earliest():
-            await self.clock.is_sure.wait()
-        return job.ends_s - self.clock.earliest()
+        if (left_s := job.ends_s - self.clock.earliest()) > 0:
+            return left_s
+        await self.clock.is_sure.wait()
+        return self.clock.most_left_s(job)
 
     def _may_run(self, ticket: Ticket) -> bool:
         if (left_s := self._steadily_left_s(ticket)) is not None:
             return left_s > 0
-        return ticket.ends_s > self.clock.earliest() or not self.clock.is_sure.is_set()
+        return self.clock.most_left_s(ticket) > 0 or not self.clock.is_sure.is_set()
 
     def _steadily_left_s(self, job: Job | Ticket) -> float | None:
         if (progress := self._progress.get(job.name)) and progress.due_s is not None:

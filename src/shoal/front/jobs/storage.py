@@ -251,6 +251,11 @@ class Storage:
         for start in range(0, len(keys), DELETED_AT_ONCE):
             await asyncio.gather(*map(self._store.delete, keys[start : start + DELETED_AT_ONCE]))
 
+    async def next_sweep_s(self) -> float:
+        """The time that a sweep would now go by."""
+        swept = await patiently(lambda: self._get(SWEPT))
+        return min(self.now(), int(swept.value) + MAX_SWEEP_S) if swept else 0.0
+
     async def sweep(self, now_s: float) -> None:
         """Its time is stored, and moves only so far at once. So a wrong clock does not delete everything."""
         if not await sound_page(self._store, PARTS, "", 1):

@@ -1,0 +1,77 @@
+"""A coordinator that has no other's clock to check its own by."""
+
+import contextlib
+import time
+from types import SimpleNamespace
+
+import openai
+import pytest
+
+from shoal.front.accounts.keys import Account
+from shoal.front.jobs import clock as clocks
+from shoal.front.jobs import files
+from shoal.front.jobs.records import key_of
+from shoal.front.jobs.storage import HEADS
+from tests.front.jobs.clients import job, sdk, sweep_after
+from tests.front.jobs.test_passing_states import NINE_DAYS_S, set_clocks
+from tests.front.jobs.test_shares import FILE
+
+
+async def lone_clock(rig, monkeypatch):
+    clock = rig.fronts[1]._jobs.clock
+    await clock.is_sure.wait()
+    monkeypatch.setattr(clock, "hear", lambda *_: None)
+    clock._others.clear()
+    return clock
+
+
+@pytest.mark.parametrize(
+    ("boots", "uptime_s", "due_s"),
+    [(("one", "another"), 60, 86_400), (("", ""), 60, 86_400), (("", ""), 500_060, 586_400)],
+    ids=["a reboot", "a reboot without a name", "a restart in a boot without a name"],
+)
+async def test_a_lone_coordinators_clock_ends_no_job_after_a_reboot(
+    rig, here, there, monkeypatch, boots, uptime_s, due_s
+):
+    def set_uptime(at_s):
+        monkeypatch.setattr(clocks, "time", SimpleNamespace(time=lambda: time.time(), monotonic=lambda: at_s))
+
+    rig.script(automatic=False)
+    before, after = rig.fronts[0]._jobs.clock, await lone_clock(rig, monkeypatch)
+    (before._boot, after._boot), after._own = boots, before._own
+    set_uptime(500_000)
+    id = (await here.responses.create(**job())).id
+    set_uptime(uptime_s)
+    set_clocks(rig, monkeypatch, 1.5 * 86_400)
+    assert not (await there.responses.retrieve(id)).error
+    with monkeypatch.context() as patch:
+        set_clocks(rig, patch, NINE_DAYS_S)
+        assert not (await there.responses.retrieve(id)).error
+    set_uptime(due_s)
+    assert "deadline" in (await there.responses.retrieve(id)).error.message
+
+
+async def test_a_lone_coordinators_clock_deletes_no_file_of_a_full_account(rig, monkeypatch):
+    monkeypatch.setattr(files, "MAX_STORED_BYTES", 3 * files.LEAST_BYTES)
+    await lone_clock(rig, monkeypatch)
+    async with sdk(rig.urls[1], await rig.fronts[1]._accounts.create(Account("ada"))) as ada:
+        file = await ada.files.create(**FILE)
+        set_clocks(rig, monkeypatch, NINE_DAYS_S - 1.5 * 86_400)
+        with contextlib.suppress(openai.APIStatusError):
+            await ada.files.create(**FILE)
+    assert await rig.store.real.get(HEADS + key_of("file", "ada", file.id))
+
+
+@pytest.mark.parametrize("has_key", [True, False])
+async def test_expired_files_give_way_once_the_sweeps_agree(rig, monkeypatch, has_key):
+    monkeypatch.setattr(files, "MAX_STORED_BYTES", 3 * files.LEAST_BYTES)
+    await lone_clock(rig, monkeypatch)
+    key = await rig.fronts[1]._accounts.create(Account("ada")) if has_key else "unused"
+    async with sdk(rig.urls[1], key) as client:
+        file = await client.files.create(**FILE)
+        set_clocks(rig, monkeypatch, 7.5 * 86_400)
+        with pytest.raises(openai.APIStatusError, match="all their room") as refusal:
+            await client.files.create(**FILE)
+        assert (file.id in str(refusal.value)) == has_key
+        await sweep_after(rig, 0)
+        await client.files.create(**FILE)
