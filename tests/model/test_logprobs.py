@@ -16,6 +16,8 @@ from shoal.model.toy import make_toy
 from tests.model.grammars import spelled
 from tests.model.test_tools import AUTO, CALL, THINKS, prepare
 
+JSON = {"response_format": {"type": "json_object"}}
+
 
 @pytest.fixture(scope="module")
 def toy(tmp_path_factory):
@@ -53,13 +55,36 @@ def logprobs(request, answer, name):
         (AUTO, CALL, ""),
         (AUTO, f"<think>hm</think>So <b\n{CALL}", "So <b"),
         (AUTO, "a <tool", "a <tool"),
+        (AUTO, f"So\n{CALL} done", "So done"),
+        (AUTO, "No<tool_call>[] call", "No call"),
+        (JSON, '{"n": [1, 2,3,\n "ø"]}', '{"n": [1, 2,3,\n "ø"]}'),
+        (JSON, '```json\n{"a": 1, "b": 2}', '{"a": 1, "b": 2}'),
+        (JSON, '{"n": [1,], "m": [2, ]}', '{"n": [1,], "m": [2, ]}'),
+        (JSON | {"max_tokens": 10}, '{"n": [1, 2]}', '{"n": [1, '),
+        (JSON | {"stop": " 2"}, '{"n": [1, 2]}', '{"n": [1,'),
+        (JSON | {"stop": ", "}, '{"n": [1, 2]}', '{"n": [1'),
     ],
 )
 def test_a_chat_lists_just_the_tokens_of_its_content(toy, body, text, content):
     vocabulary, request, resolved = prepare(toy, THINKS, body | {"logprobs": True}, stop_tokens=[0])
     listed = logprobs(request, answer_to(vocabulary, resolved, [*spelled(text), 0]), "content")
     assert [each["bytes"] for each in listed] == [[byte] for byte in content.encode()]
-    assert lowest_revision(request, vocabulary.text) == (7 if "tools" in body else 2)
+    assert lowest_revision(request, vocabulary.text) == (7 if {"tools", *JSON} & set(body) else 2)
+
+
+def test_an_answer_keeps_the_list_of_the_revision_that_made_it(toy):
+    vocabulary, request, resolved = prepare(toy, THINKS, AUTO | {"logprobs": True}, stop_tokens=[0])
+    answer = answer_to(vocabulary, resolved, [*spelled(f"So{CALL} done"), 0])
+    assert answer.is_split_anew
+    listed = logprobs(request, msgspec.structs.replace(answer, revision=6), "content")
+    assert "".join(each["token"] for each in listed) == f"So{CALL} done"
+
+
+def test_a_comma_that_is_held_back_has_its_own_offset(toy):
+    vocabulary, body = Vocabulary(toy), JSON | {"prompt": "so:", "logprobs": 0, "max_tokens": 11}
+    request = parse_request(json.dumps(body).encode(), "completion")
+    answer = answer_to(vocabulary, resolve_batch(request, vocabulary)[0], spelled('{"n": [1, 2'))
+    assert logprobs(request, answer, "text_offset") == list(range(3, 14))
 
 
 def test_an_answer_that_release_0_2_0_stored_lists_what_it_did(toy):

@@ -1,6 +1,8 @@
 """A reply has the calls that the model made, and no others. Words around them are its content."""
 
+import itertools
 import json
+import random
 
 import pytest
 from msgspec.structs import replace
@@ -287,3 +289,36 @@ def test_a_call_without_its_opener_does_not_pass_for_thinking(monkeypatch, diale
     script(monkeypatch, {f"I pay both. {first}{dialect.write([TWO], str)}": 60})
     with pytest.raises(ValueRefused, match="not a call"):
         reply(offering(dialect, "required"))
+
+
+def texts_by_kind(markup, pieces, is_cut=False):
+    splitter, texts = Splitter(markup), {}
+    for kind, text in [part for piece in pieces for part in splitter.feed(piece)] + splitter.finish(is_cut):
+        texts[kind] = texts.get(kind, "") + text
+    return texts
+
+
+THOUGHTFUL = Markup(thinking="may", openers=TAGGED.openers, may_draft_calls=True, drops_cut_mark=True)
+
+
+@pytest.mark.parametrize(
+    "rules", [{"calls_anywhere": True}, {"has_preface": True}, {"has_preface": True, "brackets": "{"}]
+)
+def test_a_reply_is_split_alike_however_it_is_cut_into_pieces(rules):
+    markup, chance = replace(THOUGHTFUL, **rules), random.Random(1)
+    bits = ["a", "b ", " c", " ", "\n\n", "<tool_call> x", "<", "```json\n"]
+
+    def words():
+        return "".join(chance.choices(bits, k=chance.randrange(3)))
+
+    for _ in range(2000):
+        ending = '{"b": 1}' if markup.brackets and chance.random() < 0.5 else CALL + words()
+        text = f"<think>{words()}</think>" * chance.randrange(2) + words() + ending
+        cuts = [0, *sorted(chance.sample(range(len(text)), chance.randrange(len(text)))), len(text)]
+        pieces = [text[start:end] for start, end in itertools.pairwise(cuts)]
+        assert texts_by_kind(markup, pieces) == texts_by_kind(markup, [text]), pieces
+
+
+def test_no_blank_line_comes_before_the_words_after_a_required_call():
+    markup = replace(THOUGHTFUL, has_preface=True)
+    assert texts_by_kind(markup, [f"<think>Hm</think>{CALL}Done"])["content"] == "Done"

@@ -1,5 +1,6 @@
 """OpenAI's completion objects and stream chunks, for chats and plain prompts."""
 
+import bisect
 import hashlib
 import itertools
 from collections import deque
@@ -114,10 +115,11 @@ class Completion:
         """A chat lists the tokens of its content, as soon as they are known to be that."""
         if not self._is_chat or (new and new[0].start is None):
             return new
-        unlisted, (first, end), listed = self._unlisted[index], self._splitters[index].content_span, []
+        unlisted, spans, listed = self._unlisted[index], self._splitters[index].content_spans, []
         unlisted += new
-        while unlisted and (start := unlisted[0].start or 0) < end:
-            if (scored := unlisted.popleft()).length and start + scored.length > first:
+        while unlisted and spans and (start := unlisted[0].start or 0) < spans[-1].stop:
+            span = spans[bisect.bisect_right(spans, start, key=lambda each: each.stop)]
+            if (scored := unlisted.popleft()).length and start + scored.length > span.start:
                 listed.append(scored)
         return listed
 

@@ -76,7 +76,7 @@ class Splitter:
     def __init__(self, markup: Markup, is_verbatim: bool = False) -> None:
         """If it `is_verbatim`, words after a call have just the white space that the model wrote."""
         self.calls = 0
-        self.content_span = 0, 0  # Where in the text the content so far stands.
+        self.content_spans: list[range] = []  # Where in the text the content so far stands.
         self.parameters: ParameterReader | None = None  # Of the last call, in the style "xml".
         self._fed = 0
         self._markup, self._is_verbatim = markup, is_verbatim
@@ -180,15 +180,19 @@ class Splitter:
     def _preface(self) -> Iterator[TextPart]:
         if words := self._text_until([*self._markup.openers, *self._markup.brackets]):
             yield TextPart("reasoning", self._after_gap(words))
+        if not self.is_in_preface:
+            self._gap = ""
 
     def _content(self) -> Iterator[TextPart]:
         openers = self._markup.openers if self._markup.calls_anywhere or self.calls else ()
         at, text = self._fed - len(self._held), self._text_until(openers)
         if text:
-            start, end = self.content_span
-            self.content_span = start if end else at, at + len(text)
-            if 0 < end < at and not (self._is_verbatim or self._markup.as_of):
+            spans, start = self.content_spans, at
+            if spans and (spans[-1].stop == at or self._markup.as_of):
+                start = spans.pop().start
+            elif spans and not self._is_verbatim:
                 self._gap = " "
+            spans.append(range(start, at + len(text)))
             yield TextPart("content", self._after_gap(text))
 
     def _after_gap(self, words: str) -> str:
@@ -199,7 +203,7 @@ class Splitter:
     def _before_call(self) -> Iterator[TextPart]:
         if self.calls and self._markup.as_of != 5 and (end := _END_OF_CALLS.match(self._held)):
             self._held, self._state = self._held[end.end() :], Splitter._content
-            self._trims = not (self.content_span[1] or self._is_verbatim)
+            self._trims = not (self.content_spans or self._is_verbatim)
             return
         head, early = _CALL_HEADS[self._markup.style].search(self._held), _EARLY_ARGUMENTS.search(self._held)
         if early and not (head and head.start() < early.start()):
@@ -278,7 +282,7 @@ class Splitter:
         if mark == END_THINK:
             self._state, self._trims = Splitter._before_content, True
         elif mark in self._markup.brackets:
-            self._state, self._gap = Splitter._content, ""
+            self._state = Splitter._content
             return _before_fence(self._take(at))
         elif may_be_none and (empty := _NO_CALLS.match(held, end)):
             end = empty.end()

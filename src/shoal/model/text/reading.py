@@ -36,6 +36,10 @@ class Reading:
         return cursor
 
     @property
+    def held(self) -> str:
+        return self._comma
+
+    @property
     def is_after_comma(self) -> bool:
         """The cursor has not passed it yet."""
         return bool(self._comma)

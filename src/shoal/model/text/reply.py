@@ -43,10 +43,16 @@ class Reply:
             self.finish_reason = "stop" if stopped else "length"
         spelling = b"" if stopped else self._spell(token)
         new = self._decoder.decode(spelling, self.finish_reason is not None)
-        if self._reading:
-            new = self._reading.feed(new) + (self._reading.finish() if self.finish_reason else "")
-        start, self._characters = self._characters, self._characters + len(new)
-        self.span = start, self._characters + bool(self._decoder.getstate()[0]) if spelling else start
+        start, held = self._characters, ""
+        if reading := self._reading:
+            was_held, new, held = reading.held, reading.feed(new), reading.held
+            has_lost_comma = not (new + held).startswith(was_held)
+            start += len(was_held) - has_lost_comma
+            if self.finish_reason:
+                new, held = new + reading.finish(), ""
+        self._characters += len(new)
+        end = self._characters + len(held) + bool(self._decoder.getstate()[0])
+        self.span = start, end if spelling else start
         if self._stop:
             new = self._up_to_stop(new)
         self.text += new
@@ -68,8 +74,10 @@ class Reply:
             return ""
         self._held += text
         new = "".join(part.text for part in parts if part.kind == "content")
-        content, (_, last) = self._content + new, self._splitter.content_span
-        self._places += range(last - len(new), last)
+        content = self._content + new
+        if new:
+            last = self._splitter.content_spans[-1].stop
+            self._places += range(last - len(new), last)
         if found := [content.index(stop) for stop in self._stop if stop in content]:
             self._has_met_stop, end = True, min(found)
         elif self._splitter.has_reached_calls:
