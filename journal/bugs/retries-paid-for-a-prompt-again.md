@@ -11,4 +11,4 @@ Charging only what has been read was rejected: progress is reported now and then
 
 **Tests.** `test_only_the_first_attempt_is_told_to_pay_for_a_prompt`, and `tests/front/ids/test_one_bill.py`.
 
-**Cost.** A few MB at each engine. A retry that has no checkpoint and reaches another engine still pays again.
+**Cost.** A few MB at each engine. A retry at another engine needed [a later fix](a-lost-engine-charged-a-prompt-again.md).

@@ -1,4 +1,4 @@
-"""Open bugs of check keys, of a batch's bill, and of going back."""
+"""Open bugs of check keys and of going back."""
 
 import asyncio
 import json
@@ -9,13 +9,11 @@ import pytest
 
 from shoal.front.ids import sealing
 from shoal.front.ids.records import PREFIX
-from shoal.front.jobs import batch_runs
 from shoal.model.toy import make_toy
 from tests.front.conftest import *  # noqa: F403
 from tests.front.ids.test_going_back import HASHED, SAID, USER
-from tests.front.jobs.clients import jsonl, line, once, results, sdk, submit
 from tests.front.jobs.test_one_id import charges  # noqa: F401
-from tests.front.scripted import chat, until
+from tests.front.scripted import chat
 from tests.origin.test_key_maker import has_right_keys, origins
 
 is_open = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
@@ -34,34 +32,6 @@ async def test_a_faulty_coordinator_that_made_its_keys_alone_is_outvoted_later(t
         for origin in *others, faulty:
             await origin._scrub(toy.version)
         assert has_right_keys(faulty, toy)
-
-
-@is_open(reason="a line is charged as it runs, and its result is stored later")
-async def test_a_batch_costs_no_more_for_a_lost_front(rig, monkeypatch, charges):  # noqa: F811
-    monkeypatch.setattr(batch_runs, "SAVE_S", 3600.0)  # The front is lost between two saves.
-    content = jsonl([line("ended", seed=1), line("waiting", seed=2)])
-    lost, heir = (front._jobs.runner for front in rig.fronts)
-    monkeypatch.setattr(lost.roster, "is_mine", lambda ticket: True)
-    monkeypatch.setattr(heir.roster, "is_mine", lambda ticket: lost._has_stopped)
-    run_line, first_has_ended = batch_runs._Run._run_line, asyncio.Event()
-
-    async def hold_the_second_line(run, index, entry):
-        await until(lambda: index == 0 or lost._has_stopped)
-        await run_line(run, index, entry)
-        first_has_ended.set()
-
-    async with sdk(rig.urls[0]) as here, sdk(rig.urls[1]) as there:
-        await once(here.batches.retrieve, (await submit(here, content)).id, "completed")
-        price = sum(charges)
-        charges.clear()
-
-        monkeypatch.setattr(batch_runs._Run, "_run_line", hold_the_second_line)
-        batch = await submit(here, content)
-        await until(first_has_ended.is_set)
-        await lost.stop("it was killed")
-        ended = await once(there.batches.retrieve, batch.id, "completed")
-        assert len(await results(there, ended.output_file_id)) == 2
-    assert sum(charges) == price
 
 
 @is_open(reason="journal/bugs/a-false-409-after-going-back.md")

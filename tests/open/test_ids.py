@@ -14,19 +14,6 @@ from tests.front.scripted import chat, until
 is_open = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
 
-@is_open(reason="before a reply's first token, only its engine knows that its prompt is paid for")
-async def test_a_retry_pays_nothing_again_though_its_engine_was_lost_in_the_prompt(rig, charges):  # noqa: F811
-    body = {"prompt": [5] * 100, "max_tokens": 6}
-    rig.script(automatic=False)
-    async with await rig.post(body | {"stream": True}, "id"):
-        stream = await rig.next_stream()
-    await rig.until_metric("open_requests", 0)
-    stream.engine.die()
-    rig.script(automatic=True)
-    await rig.ask(body, "id")
-    assert sum(charges) == 50 + 6
-
-
 @is_open(reason="while the store is away, two fronts can't learn whose answer it will keep")
 async def test_attempts_that_end_while_the_store_is_away_show_one_usage(rig, monkeypatch):
     monkeypatch.setattr(answers, "WAIT_S", 0.0)
@@ -42,15 +29,3 @@ async def test_attempts_that_end_while_the_store_is_away_show_one_usage(rig, mon
         stream.send()
     first, second = await asyncio.gather(*asking)
     assert first == second
-
-
-@is_open(reason="a cached prompt is free, and its echo is stored")
-async def test_a_cached_prompts_echo_stores_no_more_than_is_paid_for(rig, charges):  # noqa: F811
-    rig.script(automatic=False, busy_for_s=1)
-    asking = asyncio.create_task(rig.ask({"prompt": "the sea " * 10_000, "echo": True, "max_tokens": 1}))
-    stream = await rig.next_stream()
-    stream.link.send(Started(stream.start.stream, len(stream.start.prompt) - 1))
-    stream.send()
-    await asking
-    stored_bytes = sum(len(record.value) for _, record in await rig.store.real.scan("answer/"))
-    assert stored_bytes < 1000 * sum(charges)

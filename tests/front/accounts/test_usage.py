@@ -71,7 +71,7 @@ async def test_a_draining_front_goes_on_writing_use_and_checkpoints(rig: Rig):
             second.send(2)
             await ending.read()
             prompt = len(first.start.prompt)
-            used = {"ada": {"requests": 2, "tokens": 2 * (prompt - prompt // 2) + 6}}
+            used = {"ada": {"requests": 2, "tokens": 2 * (prompt - prompt // 2) + 6 + 2}}
             reader, store = Usage(rig.store, "reader", rig.folder), rig.store.real
             while await reader.read_all() != used or not await store.scan(checkpoints.PREFIX):
                 await asyncio.sleep(0.01)

@@ -4,9 +4,19 @@ import asyncio
 
 import pytest
 
+from shoal.front.accounts import quotas
+from shoal.front.accounts.keys import Account
+from shoal.front.jobs import batch_runs
 from shoal.wire.chat_messages import Started
+from tests.front.accounts.test_keys import bearer
+from tests.front.jobs.clients import jsonl, line, once, results, sdk, submit
 from tests.front.jobs.test_one_id import charges  # noqa: F401
 from tests.front.scripted import Rig, chat, until
+
+
+async def used_tokens(rig):
+    await rig.fronts[1]._usage.write()
+    return (await rig.fronts[0]._usage.read_all())["ada"]["tokens"]
 
 
 @pytest.mark.parametrize("front", [0, 1])
@@ -47,3 +57,103 @@ async def test_an_attempt_that_was_told_to_pay_still_does_after_a_lost_link(rig:
         again.send()
         await response.read()
     assert sum(charges) == 50 + 6
+
+
+async def test_a_retry_pays_nothing_again_though_its_engine_was_lost_in_the_prompt(rig, charges):  # noqa: F811
+    body = {"prompt": [5] * 100, "max_tokens": 6}
+    rig.script(automatic=False)
+    async with await rig.post(body | {"stream": True}, "id"):
+        stream = await rig.next_stream()
+    await rig.until_metric("open_requests", 0)
+    stream.engine.die()
+    rig.script(automatic=True)
+    await rig.ask(body, "id")
+    assert sum(charges) == 50 + 6
+
+
+async def test_a_cached_prompts_echo_stores_no_more_than_is_paid_for(rig, charges):  # noqa: F811
+    rig.script(automatic=False, busy_for_s=1)
+    asking = asyncio.create_task(rig.ask({"prompt": "the sea " * 10_000, "echo": True, "max_tokens": 1}))
+    stream = await rig.next_stream()
+    stream.link.send(Started(stream.start.stream, len(stream.start.prompt) - 1))
+    stream.send()
+    await asking
+    stored_bytes = sum(len(record.value) for _, record in await rig.store.real.scan("answer/"))
+    assert stored_bytes < 1000 * sum(charges)
+
+
+async def test_tokens_are_in_an_accounts_use_before_their_reply_ends(rig):
+    """A front that is killed loses whatever it has not counted."""
+    ada = await bearer(rig, "create", "ada")
+    rig.script(automatic=False)
+    async with await rig.post(chat(stream=True), **ada) as response:
+        stream = await rig.next_stream()
+        stream.send(2)
+        async for event in response.content:
+            if b'"content":"' in event and b'"content":""' not in event:
+                break
+        await rig.fronts[0]._checkpoints.write()
+        prompt = len(stream.start.prompt)
+        assert await used_tokens(rig) == prompt - prompt // 2 + 2
+        stream.send()
+        await response.read()
+    await rig.until_metric("open_requests", 0)
+    assert await used_tokens(rig) == prompt - prompt // 2 + stream.sent
+
+
+async def test_scored_echoes_of_a_cached_prompt_are_free_only_so_far(rig, monkeypatch):
+    monkeypatch.setattr(quotas, "FREE_ECHO_MINUTES", 1, raising=False)
+    ada = await bearer(rig, "create", "ada", "--tokens-per-minute", "100")
+    rig.script(automatic=False, busy_for_s=1)
+    for used in 1, 1 + 100:
+        body = {"prompt": [5] * 100, "echo": True, "logprobs": 0, "max_tokens": 0}
+        asking = asyncio.create_task(rig.ask(body, **ada))
+        stream = await rig.next_stream()
+        stream.link.send(Started(stream.start.stream, 99))
+        stream.send()
+        assert (await asking)[0] == 200
+        await rig.until_metric("open_requests", 0)
+        assert await used_tokens(rig) == used
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+async def test_a_batchs_line_counts_once_though_it_breaks_off(rig, is_cancelled):
+    rig.script(automatic=False)
+    owner, heir = rig.fronts
+    await until(lambda: any(peer.is_fit for peer in heir._jobs.runner.roster._peers.values()))
+    async with sdk(rig.urls[0], await owner._accounts.create(Account("ada"))) as ada:
+        batch, stream = await submit(ada, jsonl([line("a")])), await rig.next_stream()
+        stream.send(2)
+        await until(lambda: owner._traffic.tokens + heir._traffic.tokens == 2)
+        rig.script(automatic=not is_cancelled)
+        await (ada.batches.cancel(batch.id) if is_cancelled else owner._jobs.runner.stop("it is lost"))
+        await once(ada.batches.retrieve, batch.id, "cancelled" if is_cancelled else "completed")
+    prompt = len(stream.start.prompt)
+    assert await used_tokens(rig) == prompt - prompt // 2 + (2 if is_cancelled else 4)
+
+
+async def test_a_batch_costs_no_more_for_a_lost_front(rig, monkeypatch, charges):  # noqa: F811
+    monkeypatch.setattr(batch_runs, "SAVE_S", 3600.0)  # The front is lost between two saves.
+    content = jsonl([line("ended", seed=1), line("waiting", seed=2)])
+    lost, heir = (front._jobs.runner for front in rig.fronts)
+    monkeypatch.setattr(lost.roster, "is_mine", lambda ticket: True)
+    monkeypatch.setattr(heir.roster, "is_mine", lambda ticket: lost._has_stopped)
+    run_line, first_has_ended = batch_runs._Run._run_line, asyncio.Event()
+
+    async def hold_the_second_line(run, index, entry):
+        await until(lambda: index == 0 or lost._has_stopped)
+        await run_line(run, index, entry)
+        first_has_ended.set()
+
+    async with sdk(rig.urls[0]) as here, sdk(rig.urls[1]) as there:
+        await once(here.batches.retrieve, (await submit(here, content)).id, "completed")
+        price = sum(charges)
+        charges.clear()
+
+        monkeypatch.setattr(batch_runs._Run, "_run_line", hold_the_second_line)
+        batch = await submit(here, content)
+        await until(first_has_ended.is_set)
+        await lost.stop("it was killed")
+        ended = await once(there.batches.retrieve, batch.id, "completed")
+        assert len(await results(there, ended.output_file_id)) == 2
+    assert sum(charges) == price

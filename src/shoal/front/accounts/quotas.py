@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass
 
+from shoal.allowance import Allowance
 from shoal.front import errors
 from shoal.front.accounts.keys import ANONYMOUS, Account
 from shoal.front.accounts.shares import party_of
@@ -22,6 +23,7 @@ MAX_OPEN_READS, READ_WAIT_S = 1024, 30.0
 MAX_OPEN_ATTEMPTS = 64  # At one request.
 CACHED_KNOWN_S = 2.0  # How long a request may wait to hear whether earlier ones have really overdrawn.
 SURE_POLL_S = 0.02
+FREE_ECHO_MINUTES = 60  # Of an account's tokens, that its free echoes may take at once.
 
 
 class _Debt:
@@ -120,6 +122,7 @@ class Bill:
     tokens: int = 0
     has_passed: bool = False  # Its account's limit of tokens, if that has one.
     unstarted: int = 0  # Of its prompts. Each is charged in full, though it may be cached.
+    is_counted: bool = True  # In its account's use. A batch counts a line only when it stores its result.
 
 
 class Quotas:
@@ -134,6 +137,7 @@ class Quotas:
         self._reading = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(READS_AT_ONCE))
         self._retried = _Retried(counts.held)
         self._slots: dict[int, list[ChoiceSlots]] = {}  # By request.
+        self._free_echoes: dict[tuple[str, int], Allowance] = {}
 
     def enter(self, account: Account, key: str, now_s: float) -> None:
         """Count a request, or refuse it. A further attempt at an open request needs no chat of its own."""
@@ -176,7 +180,7 @@ class Quotas:
             requests = _Debt(self._lasting, account, "requests", limit)
             requests.check(now_s, f"The account '{account.name}' may send {limit} requests a minute.")
             requests.add(1, now_s)
-        self._count(account, requests=1)
+        self.count(account, requests=1)
 
     def _attempts(self, key: str) -> float:
         return self._held.total(f"attempts {_number(key)}")
@@ -317,6 +321,18 @@ class Quotas:
         """As soon as its engine has said that so much of a prompt need not be read."""
         self._change(bill, max(bill.tokens - free_tokens, 0), max(bill.unstarted - 1, 0), time.monotonic())
 
+    def waives_echo(self, account: Account, is_scored: bool, cached_tokens: int) -> bool:
+        """The store keeps an echo for a day, though it takes no work. But scoring needs to repeat prompts."""
+        if not (is_scored and (limit := account.tokens_per_minute)):
+            return is_scored
+        fresh = Allowance(FREE_ECHO_MINUTES * limit, limit / 60, now_s := time.monotonic())
+        return self._free_echoes.setdefault((account.name, limit), fresh).spend(cached_tokens, now_s)
+
+    def count_tokens(self, bill: Bill, tokens: int) -> None:
+        """In its account's use, and not against its limit."""
+        if bill.is_counted and tokens:
+            self.count(bill.account, tokens=tokens)
+
     def settle(self, bill: Bill, used_tokens: int, now_s: float) -> None:
         if bill.has_passed:
             self._held.add(f"passed {bill.key}", -1)
@@ -325,18 +341,18 @@ class Quotas:
 
     def _change(self, bill: Bill, tokens: int, unstarted: int, now_s: float) -> None:
         self.charge(bill.account, tokens - bill.tokens, now_s)
+        self.count_tokens(bill, tokens - bill.tokens)
         if bill.account.tokens_per_minute:
             self._held.add(f"unstarted {bill.account.name}", unstarted - bill.unstarted)
         bill.tokens, bill.unstarted = tokens, unstarted
 
     def charge(self, account: Account, tokens: int, now_s: float) -> None:
-        self._count(account, tokens=tokens)
         if account.tokens_per_minute:
             self._tokens(account).add(tokens, now_s)
 
     def _tokens(self, account: Account) -> _Debt:
         return _Debt(self._lasting, account, "tokens", account.tokens_per_minute)
 
-    def _count(self, account: Account, **amounts: int) -> None:
+    def count(self, account: Account, **amounts: int) -> None:
         if account is not ANONYMOUS:
             self._count_use(account.name, **amounts)

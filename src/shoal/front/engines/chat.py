@@ -26,6 +26,7 @@ from shoal.front.traffic import Traffic
 from shoal.model.text.fields import RequestError, TooLong
 from shoal.model.text.grammar import GrammarFailed
 from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
+from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.wire.chat_messages import Failed, Mirror, Start, Started, Token
 
 RESTART_S = 5.0  # How long a chat that only one release can run waits for an engine of it.
@@ -67,8 +68,13 @@ class _Cost:
 
     cached_tokens: int | None = None  # Of the prompt. None until an engine has started it.
     is_shared: bool = False  # Another attempt pays for the prompt.
+    is_cache_free: bool = True
     new_tokens: int = 0
     taken_back: int = 0
+
+    @property
+    def free_tokens(self) -> int:
+        return (self.cached_tokens or 0) if self.is_cache_free else 0
 
 
 class RemoteChat:
@@ -82,6 +88,7 @@ class RemoteChat:
         marks: Marks,
         transcript: Transcript,
         around: ChatSurroundings,
+        is_prompt_paid: bool = False,
     ) -> None:
         self.start, self.transcript = start, transcript
         self.status = Status.UNPLACED
@@ -94,6 +101,7 @@ class RemoteChat:
         self.on_piece: OnPiece | None = None
         self.on_change: Callable[[], None] | None = None  # Hears whenever it waits for something else.
         self.on_free: Callable[[int], None] | None = None  # Hears once how much of its prompt costs nothing.
+        self.waives_cached: Callable[[int], bool] | None = None  # Says once if so many are free.
         self._marks, self._around = marks, around
         self._least_tokens = least_tokens  # Of the reply, that an engine must have room for.
         self._digest, self._digested = progress.digest, len(self.tokens)  # It can go on only from there.
@@ -101,7 +109,7 @@ class RemoteChat:
         self._stream: _Stream | None = None  # None while it is unplaced, and once it has ended.
         self._failure: Exception | None = None  # Only once it has ended.
         self._changed: asyncio.Future[None] | None = None
-        self._losses, self._cost = Losses(), _Cost(is_shared=bool(self.tokens))
+        self._losses, self._cost = Losses(), _Cost(is_shared=is_prompt_paid)
         for token in self.tokens:
             transcript.push(token, b"")
         self._end_if_complete()
@@ -231,8 +239,9 @@ class RemoteChat:
         self._losses.on_started()
         if cost.cached_tokens is None:
             cost.cached_tokens, cost.is_shared = started.cached_tokens, cost.is_shared or started.is_shared
+            cost.is_cache_free = not self.waives_cached or self.waives_cached(started.cached_tokens)
             if self.on_free:
-                self.on_free(len(self.start.prompt) if cost.is_shared else started.cached_tokens)
+                self.on_free(len(self.start.prompt) if cost.is_shared else cost.free_tokens)
         elif not self.tokens:  # After a move, the engine's cache also has what was read for this attempt.
             cost.cached_tokens = min(cost.cached_tokens, started.cached_tokens)
 
@@ -349,9 +358,16 @@ class RemoteChat:
     # What others read:
 
     def progress(self) -> ReplyProgress | None:
-        if not self._digested or self.transcript.finish_reason or not self._can_resume:
+        if self.transcript.finish_reason:
             return None
-        return ReplyProgress(self.tokens[: self._digested], self._digest, *self.placement.copies)
+        if self._digested and self._can_resume:
+            return ReplyProgress(self.tokens[: self._digested], self._digest, *self.placement.copies)
+        is_paid = self._cost.cached_tokens is not None or self._cost.is_shared
+        return ReplyProgress([], FIRST_DIGEST, *self.placement.copies) if is_paid else None
+
+    def new_tokens_in(self, progress: ReplyProgress) -> int:
+        """Those that this attempt pays for."""
+        return max(self._cost.new_tokens - (len(self.tokens) - len(progress.tokens)), 0)
 
     def missing_slice(self, uncovered: Container[str]) -> str | None:
         """An engine that reaches less than another is believed only if the leader agrees."""
@@ -361,9 +377,9 @@ class RemoteChat:
     @property
     def used_tokens(self) -> int:
         """What this attempt has cost the fleet. A scored prompt comes back among its tokens."""
-        if (cached_tokens := self._cost.cached_tokens) is None:
+        if self._cost.cached_tokens is None:
             return 0
-        uncached = len(self.start.prompt) - cached_tokens
+        uncached = len(self.start.prompt) - self._cost.free_tokens
         read = 0 if self._cost.is_shared else max(uncached, 0)
         return read + max(min(self._cost.new_tokens, uncached + len(self.tokens)), 0) + self._cost.taken_back
 

@@ -29,7 +29,7 @@ RECORD_KEPT_S = 86_400  # Of a front that no longer runs.
 
 
 class ReplyProgress(msgspec.Struct, frozen=True, array_like=True):
-    tokens: list[int]  # Never a whole reply.
+    tokens: list[int]  # Never a whole reply. If there are none, it says only that the prompt is paid for.
     digest: bytes
     engine: str | None  # Where the chat's state is,
     mirror: str | None  # and where its copy is.
@@ -39,6 +39,9 @@ class ReplyCheckpoint(msgspec.Struct):
     written_s: float
     replies: dict[bytes, msgspec.Raw]  # Each a sealed `ReplyProgress`, opened only for a retry.
 
+
+# Hears of a checkpoint that is about to be written, and returns what to call once it has been.
+OnWrite = Callable[[ReplyProgress], Callable[[], None]]
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(ReplyCheckpoint).decode
@@ -62,16 +65,22 @@ class Checkpoints:
 
     def __init__(self, store: Store, front: str) -> None:
         self._store, self._key = store, PREFIX + front
-        self._running: dict[Callable[[], ReplyProgress | None], tuple[bytes, Seal]] = {}
+        self._running: dict[Callable[[], ReplyProgress | None], tuple[bytes, Seal, OnWrite | None]] = {}
         self._stopped: dict[bytes, tuple[float, msgspec.Raw]] = {}  # Each with its expiry, oldest first.
         self._written: dict[bytes, msgspec.Raw] | None = None  # None until the record has been read.
         self._revision: int | None = None
         self._reads: Cache[list[ReplyCheckpoint]] = Cache(READ_KEPT_S)
 
     @contextlib.contextmanager
-    def following(self, key: bytes, seal: Seal, read: Callable[[], ReplyProgress | None]) -> Iterator[None]:
-        """`read` gives None when there is nothing to go on from: before the first token, and at the end."""
-        self._running[read] = key, seal
+    def following(
+        self,
+        key: bytes,
+        seal: Seal,
+        read: Callable[[], ReplyProgress | None],
+        on_write: OnWrite | None = None,
+    ) -> Iterator[None]:
+        """`read` gives None when there is nothing to go on from: before the start, and at the end."""
+        self._running[read] = key, seal, on_write
         try:
             yield
         finally:
@@ -101,7 +110,14 @@ class Checkpoints:
         """Returns how many bytes that took: none if nothing has changed."""
         if self._written is None:
             await self._inherit()
-        replies = self._collect()
+        replies, confirmations = self._collect()
+        size_bytes = await self._put(replies)
+        if self._written == replies:
+            for confirm in confirmations:
+                confirm()
+        return size_bytes
+
+    async def _put(self, replies: dict[bytes, msgspec.Raw]) -> int:
         if replies == self._written:
             return 0
         value = _encode(ReplyCheckpoint(time.time(), replies))
@@ -136,12 +152,12 @@ class Checkpoints:
         if len(self._stopped) > MAX_STOPPED:
             del self._stopped[next(iter(self._stopped))]
 
-    def _collect(self) -> dict[bytes, msgspec.Raw]:
+    def _collect(self) -> tuple[dict[bytes, msgspec.Raw], list[Callable[[], None]]]:
         """Running replies first, then those that stopped last, as far as they fit."""
         now_s = time.monotonic()
         self._stopped = {key: entry for key, entry in self._stopped.items() if entry[0] > now_s}
-        running = [(read(), key, seal) for read, (key, seal) in self._running.items()]
-        entries = [(key, _close(progress, key, seal)) for progress, key, seal in running if progress]
+        running = [(progress, *each) for read, each in self._running.items() if (progress := read())]
+        entries = [(key, _close(progress, key, seal)) for progress, key, seal, _ in running]
         entries += [(key, raw) for key, (_, raw) in reversed(self._stopped.items())]
         replies: dict[bytes, msgspec.Raw] = {}
         room_bytes = MAX_RECORD_BYTES
@@ -149,4 +165,6 @@ class Checkpoints:
             if key not in replies and len(key) + len(raw) <= room_bytes:
                 replies[key] = raw
                 room_bytes -= len(key) + len(raw)
-        return replies
+        return replies, [
+            on_write(progress) for progress, key, _, on_write in running if on_write and key in replies
+        ]

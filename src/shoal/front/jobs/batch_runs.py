@@ -8,12 +8,13 @@ from collections.abc import AsyncIterator, Callable
 from functools import partial
 
 from shoal.api.response import format_of
+from shoal.front.accounts.quotas import Bill
 from shoal.front.errors import ApiError
 from shoal.front.jobs import objects
 from shoal.front.jobs.attempts import STOPPED, Progress, outcome_name
 from shoal.front.jobs.files import Room
 from shoal.front.jobs.lines import Entries, Entry, Line, Splitter
-from shoal.front.jobs.records import BatchJob, File, Ticket
+from shoal.front.jobs.records import BatchJob, Content, File, Ticket
 from shoal.front.jobs.requester import Reply, Requester
 from shoal.front.jobs.runner import Runner
 from shoal.front.jobs.storage import PART_BYTES, Storage, not_found, persistently
@@ -60,6 +61,7 @@ class BatchRuns:
             return await run.to_its_end()
         finally:
             progress.listeners.remove(run.has_news)
+            run.refund_unstored()
 
     async def slots(self, account: str) -> asyncio.Semaphore:
         chats = (await persistently(lambda: self.requester.account(account))).chats
@@ -75,6 +77,7 @@ class _Run:
         self._runs, self._storage, self._batch = runs, runs.storage, batch
         self._unsaved: dict[str, dict[int, bytes]] = {"output": {}, "error": {}}  # By the line's index.
         self._unsaved_bytes = 0
+        self._bills: dict[int, list[Bill]] = {}  # Of the lines whose results it has not stored.
         self._finishing = contextlib.ExitStack()  # While it has answers that the store lacks.
 
     async def to_its_end(self) -> BatchJob:
@@ -89,6 +92,10 @@ class _Run:
             await self._give_up_rest(stop)
         await self._change(lambda batch: batch.ended(self._runs.runner.clock.now()))
         return self._batch
+
+    def refund_unstored(self) -> None:
+        for bills in self._bills.values():
+            self._runs.requester.settle_line(bills, is_stored=False)
 
     async def _compute(self) -> ApiError | None:
         """Returns why it stopped, unless every line has a result."""
@@ -160,6 +167,8 @@ class _Run:
         except asyncio.CancelledError:
             trace.write("batch_line", STOPPED)
             raise
+        finally:
+            self._bills.setdefault(index, []).extend(progress.bills)
         if isinstance(outcome, ApiError):
             file, status, body = "error", outcome.status, outcome.body()
         else:
@@ -204,6 +213,9 @@ class _Run:
                 content = await persistently(partial(self._storage.put_parts, self._batch.name, data))
                 add = partial(BatchJob.with_results, which=which, indexes=indexes, content=content)
                 await self._change(add)
+                if content.parts[0] in self._batch.results.get(which, Content()).parts:
+                    for index in indexes:
+                        self._runs.requester.settle_line(self._bills.pop(index, []), is_stored=True)
             for index in ready:
                 del unsaved[index]
         if not any(self._unsaved.values()):

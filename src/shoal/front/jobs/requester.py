@@ -14,7 +14,7 @@ from shoal.api.request import parse_request
 from shoal.client import MAX_DEADLINE_S
 from shoal.front import errors
 from shoal.front.accounts.keys import Account, Accounts
-from shoal.front.accounts.quotas import Quotas
+from shoal.front.accounts.quotas import Bill, Quotas
 from shoal.front.engines.chat import OnPiece
 from shoal.front.errors import ApiError
 from shoal.front.jobs.attempts import FINAL_CODES, Progress, Turns
@@ -97,6 +97,14 @@ class Requester:
     def count_request(self, account: Account) -> None:
         self._quotas.count_request(account, time.monotonic())
 
+    def settle_line(self, bills: list[Bill], is_stored: bool) -> None:
+        """A line is paid for only at the front that stores its result."""
+        for bill in bills:
+            if is_stored:
+                self._quotas.count(bill.account, tokens=bill.tokens)
+            else:
+                self._quotas.settle(bill, 0, time.monotonic())
+
     async def stored_reply(self, job: ResponseJob) -> Reply | None:
         try:
             plan = await self.admission.stored(_attempt_of(job, Account(job.account), Progress().trace))
@@ -154,6 +162,8 @@ class Requester:
             raise errors.unavailable("its version is about to retire") from None
         finally:
             del self._spare[attempt]
+            if attempt.bill and attempt.bill.tokens:
+                progress.bills.append(attempt.bill)
 
     @contextlib.asynccontextmanager
     async def _while_key_lasts(self, name: str, progress: Progress) -> AsyncIterator[None]:

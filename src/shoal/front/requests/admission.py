@@ -406,9 +406,12 @@ class Admission:
             progress = found.get(key) or ReplyProgress([], FIRST_DIGEST, *copies)
             transcript = Transcript(prompt.vocabulary, resolved)
             marks, least_tokens = prompt.marks[index // n], _least_tokens(request, resolved)
-            chat = RemoteChat(start, least_tokens, progress, marks, transcript, self._around)
+            chat = RemoteChat(start, least_tokens, progress, marks, transcript, self._around, key in found)
             if index % n == 0:  # Each prompt was charged once.
                 chat.on_free = functools.partial(self._quotas.refund, bill)
+            is_scored = resolved.options.logprobs is not None
+            if request.extras.echo and (is_scored or index % n == 0):  # Each choice stores its own scores.
+                chat.waives_cached = functools.partial(self._quotas.waives_echo, attempt.account, is_scored)
             return chat
 
         return make

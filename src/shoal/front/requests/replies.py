@@ -7,7 +7,9 @@ written nothing, and of two fronts that race, the one that loses has shown nothi
 import asyncio
 import math
 import time
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Callable, Iterator
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -17,7 +19,7 @@ from shoal.front.engines.chat import ChatSurroundings, RemoteChat, Status
 from shoal.front.engines.isolation import Isolation
 from shoal.front.errors import ApiError
 from shoal.front.ids.answers import Answers
-from shoal.front.ids.checkpoints import Checkpoints
+from shoal.front.ids.checkpoints import Checkpoints, ReplyProgress
 from shoal.front.ids.records import Records
 from shoal.front.requests.admission import Admission, Plan
 from shoal.front.requests.attempt import Attempt, Listener, Step
@@ -36,11 +38,19 @@ UNMAPPING_S = 10.0  # After `away_s`, for a map without the coordinators that ar
 class _Choices:
     """A chat exists only while it runs. Those of many attempts at a large `n` would slow collections."""
 
-    def __init__(self, attempt: Attempt, plan: Plan, listener: Listener, checkpoints: Checkpoints) -> None:
+    def __init__(
+        self,
+        attempt: Attempt,
+        plan: Plan,
+        listener: Listener,
+        checkpoints: Checkpoints,
+        count_early: Callable[[int], None],
+    ) -> None:
         self.used_tokens = self._reply_tokens = 0  # By the chats that are closed.
         self.answers: dict[int, ChoiceAnswer] = {}  # In the order in which they end.
         self._attempt, self._plan, self._listener, self._checkpoints = attempt, plan, listener, checkpoints
         self._chats: dict[int, RemoteChat] = {}
+        self._count_early, self._counted = count_early, Counter[int]()
         self._refusals: dict[int, str] = {}  # The lowest choice's is the request's, so retries get the same.
 
     async def offer_first(self) -> RemoteChat:
@@ -96,9 +106,9 @@ class _Choices:
         chat.on_piece = await self._listener.begin(index, chat.transcript)
         attempt.running.append(chat)
         attempt.on_change()
-        answer = None
+        answer, on_write = None, partial(self._before_checkpoint, index)
         try:
-            with self._checkpoints.following(chat.start.key, self._plan.seal, chat.progress):
+            with self._checkpoints.following(chat.start.key, self._plan.seal, chat.progress, on_write):
                 if await chat.has_started():
                     self._listener.start(index)
                 answer = await chat.answer()
@@ -115,6 +125,15 @@ class _Choices:
             self.answers[index] = answer
         self._close(index)
 
+    def _before_checkpoint(self, index: int, progress: ReplyProgress) -> Callable[[], None]:
+        return partial(self._after_checkpoint, index, self._chats[index].new_tokens_in(progress))
+
+    def _after_checkpoint(self, index: int, new_tokens: int) -> None:
+        """No retry pays for these, so they count now, in case this front is killed."""
+        if index in self._chats:
+            self._count_early(new_tokens - self._counted[index])
+            self._counted[index] = new_tokens
+
     def _open(self, index: int) -> RemoteChat:
         if index not in self._chats:
             assert self._plan.make_chat
@@ -125,6 +144,7 @@ class _Choices:
     def _close(self, index: int) -> None:
         chat = self._chats.pop(index)
         chat.close()
+        self._count_early(-self._counted.pop(index, 0))
         self.used_tokens += chat.used_tokens
         self._reply_tokens += len(chat.tokens)
         self._attempt.trace.facts.update(
@@ -155,13 +175,13 @@ class Replies:
 
     async def run(self, attempt: Attempt, listener: Listener) -> list[ChoiceAnswer]:
         """Raises `ApiError` or `RequestError`. It keeps no time: its caller cancels it at the deadline."""
-        bill = Bill(attempt.account, attempt.quota_key)
-        choices = None
+        bill = attempt.bill = Bill(attempt.account, attempt.quota_key, is_counted=not attempt.is_batch)
+        choices, count_early = None, partial(self._quotas.count_tokens, bill)
         self.open.add(attempt)
         try:
             plan = await self._admission.plan(attempt, bill)
             while not plan.stored:
-                choices = _Choices(attempt, plan, listener, self._checkpoints)
+                choices = _Choices(attempt, plan, listener, self._checkpoints, count_early)
                 with self._quotas.holding(attempt.account, bill.key, plan.weight, attempt.is_batch):
                     first = await choices.offer_first()
                     attempt.step, (engine, mirror) = Step.BINDING, first.placement.copies

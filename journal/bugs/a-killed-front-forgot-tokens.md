@@ -1,0 +1,13 @@
+# A killed front forgot the tokens of its unfinished replies
+
+Found by [a review of the manual's limits](../admitted.md) (model-run).
+
+**How it showed.** A retry went on from its checkpoint, and nobody paid for the tokens before that.
+
+**Cause.** A reply's tokens entered its account's use only at its end.
+
+**Fix.** They enter it as soon as a stored checkpoint has them. Counting each at once was rejected, since a retry may pay for those after the checkpoint.
+
+**Test.** `test_tokens_are_in_an_accounts_use_before_their_reply_ends`.
+
+**Cost.** One addition for each running reply at each checkpoint. What no checkpoint had is free if nobody asks for it again: about the last 2 s, and a reply with `logprobs`.
