@@ -39,6 +39,13 @@ class ApiError(Exception):
         return {"X-Should-Retry": "false"} if self.status in (409, 504) else {}
 
 
+class Unreadable(ApiError):
+    """It fails only the calls that need this very record. A restore or a secret may bring that back."""
+
+    def __init__(self, cause: str = "its record in the store is damaged") -> None:
+        super().__init__(503, "unavailable", f"This coordinator can't read that: {cause}.")
+
+
 def store_away() -> ApiError:
     return ApiError(503, "store_away", "The store is away. Send the request again under the same id.")
 

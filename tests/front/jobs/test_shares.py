@@ -8,9 +8,10 @@ from shoal.front.accounts import keys
 from shoal.front.accounts.keys import Account
 from shoal.front.jobs import attempts, files, runner
 from shoal.front.jobs.storage import Storage
+from shoal.front.weights import Weight
 from tests.front.jobs.clients import ended, job, jsonl, line, once, results, sdk, submit, take
 from tests.front.jobs.test_passing_states import make_one_engine_large
-from tests.front.scripted import until
+from tests.front.scripted import PATIENCE_S, chat, until
 
 FILE = {"file": ("a", jsonl([line("a")])), "purpose": "batch"}
 
@@ -86,3 +87,30 @@ async def test_streaming_a_job_takes_no_chat(rig):
         async with await there.responses.retrieve(id, stream=True) as stream:
             await take(stream, 3)
             assert [front._jobs._requester._quotas.may_chat(account) for front in rig.fronts] == [False, True]
+
+
+async def test_a_line_that_waits_for_an_absent_engine_lets_a_short_one_pass(rig):
+    process = rig._processes[2]
+    rig.unmap(await make_one_engine_large(rig))
+    async with sdk(rig.urls[0], await rig.fronts[0]._accounts.create(Account("ada", chats=1))) as ada:
+        batch = await submit(ada, jsonl([line("long", max_tokens=200), line("short")]))
+        await once(ada.batches.retrieve, batch.id, lambda found: found.request_counts.completed)
+        rig.map(process)
+        assert (await once(ada.batches.retrieve, batch.id, "completed")).request_counts.completed == 2
+
+
+async def test_a_heavy_job_that_waits_for_the_store_holds_up_no_heavy_chat(rig, here, monkeypatch):
+    monkeypatch.setattr("shoal.front.requests.completions.weigh_body", lambda body: Weight(1, 1))
+    is_saving, may_save, create = asyncio.Event(), asyncio.Event(), Storage.create
+
+    async def create_late(*arguments):
+        is_saving.set()
+        await may_save.wait()
+        return await create(*arguments)
+
+    monkeypatch.setattr(Storage, "create", create_late)
+    async with asyncio.timeout(PATIENCE_S), asyncio.TaskGroup() as tasks:
+        tasks.create_task(here.responses.create(**job()))
+        await is_saving.wait()
+        assert (await rig.ask(chat()))[0] == 200
+        may_save.set()

@@ -8,16 +8,16 @@ import pytest
 from shoal.front.accounts.keys import Account
 from shoal.front.jobs.storage import HEADS, PARTS, TICKETS, Storage
 from tests.front.jobs.clients import ended, job, jsonl, line, once, sdk, submit, sweep_after
-from tests.front.jobs.test_passing_states import set_clocks
-from tests.front.scripted import until
+from tests.front.jobs.test_passing_states import order, set_clocks
+from tests.front.scripted import chat, until
 
 FILE = {"file": ("a", jsonl([line("a")])), "purpose": "batch"}
 
 
-def damage_first(rig, prefix):
+def damage_first(rig, prefix, by=1):
     with contextlib.closing(sqlite3.connect(rig.folder / "store.db")) as db, db:
         first = "SELECT min(key) FROM checksums WHERE key >= ?"
-        db.execute(f"UPDATE checksums SET checksum = checksum + 1 WHERE key = ({first})", [prefix])
+        db.execute(f"UPDATE checksums SET checksum = checksum + {by} WHERE key = ({first})", [prefix])
 
 
 async def test_a_damaged_head_stops_no_upload(rig, here, there):
@@ -67,3 +67,34 @@ async def test_what_a_lost_secret_sealed_stops_no_list_and_no_delete(rig, monkey
         file = await ada.files.create(**FILE)
         assert (await ada.files.list()).data == [file] and not (await ada.batches.list()).data
         assert (await ada.files.delete(file.id)).deleted
+
+
+async def test_a_job_whose_binding_is_damaged_leaves_its_chat_free(rig, monkeypatch):
+    monkeypatch.setattr("shoal.front.jobs.runner.RETRY_S", 3600)  # Each try takes the chat for a moment.
+    rig.script(automatic=False)
+    key, heir = await rig.fronts[0]._accounts.create(Account("ada", chats=1)), rig.fronts[1]._jobs.runner
+    await until(lambda: any(peer.is_fit for peer in heir.roster._peers.values()))
+    async with sdk(rig.urls[0], key) as ada:
+        await once(ada.responses.retrieve, (await ada.responses.create(**job())).id, "in_progress")
+    damage_first(rig, "request/")
+    rig.script(automatic=True)
+    await rig.fronts[0]._jobs.runner.stop("it is lost")
+    await until(lambda: any(heir.progress(name).refusal for name in heir.tasks))
+    assert (await rig.ask(chat(), front=1, Authorization=f"Bearer {key}"))[0] == 200
+
+
+@pytest.mark.parametrize("is_mended", [True, False])
+async def test_a_batch_waits_for_a_damaged_part_of_its_input(rig, here, monkeypatch, is_mended):
+    monkeypatch.setattr("shoal.front.jobs.batch_runs.DAMAGE_POLL_S", 0.05, raising=False)
+    file, part, tries = await here.files.create(**FILE), Storage.part, []
+    monkeypatch.setattr(Storage, "part", lambda *arguments: tries.append(1) or part(*arguments))
+    key, _ = (await rig.store.real.scan(PARTS))[-1]
+    damage_first(rig, key)
+    id = (await here.batches.create(**order(file))).id
+    await until(lambda: len(tries) > 1)
+    if is_mended:
+        damage_first(rig, key, by=-1)
+    else:
+        await here.batches.cancel(id)
+    counts = (await once(here.batches.retrieve, id, "completed" if is_mended else "cancelled")).request_counts
+    assert (counts.completed, counts.failed) == (is_mended, not is_mended)

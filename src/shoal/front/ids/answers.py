@@ -20,11 +20,18 @@ from msgspec.structs import replace
 from shoal.durable import write_private
 from shoal.front import errors
 from shoal.front.cache import Cache
-from shoal.front.ids.records import STORE_PATIENCE_S, STORE_RETRY_S, Binding, Gather, patiently
+from shoal.front.ids.records import (
+    STORE_PATIENCE_S,
+    STORE_RETRY_S,
+    Binding,
+    Gather,
+    patiently,
+    unless_damaged,
+)
 from shoal.front.ids.sealing import Seal
 from shoal.front.weights import echoed_bytes
 from shoal.model.text.transcript import ChoiceAnswer
-from shoal.store.base import MAX_VALUE_BYTES, Store, StoreAway, upsert
+from shoal.store.base import MAX_VALUE_BYTES, Record, Store, StoreAway, upsert
 from shoal.store.sound import scan_large_sound
 from shoal.tracebacks import drop_locals
 
@@ -144,7 +151,7 @@ class Answers:
 
     async def _find(self, key: str, binding: Binding, seal: Seal) -> list[ChoiceAnswer]:
         store_key = _answer_key(key, binding.created_s)
-        record = await patiently(lambda: self._store.get(store_key))
+        record = await self._get(store_key)
         if record is None:
             return []
         kept = msgspec.msgpack.decode(record.value, type=_Kept)
@@ -160,7 +167,7 @@ class Answers:
         return msgspec.msgpack.decode(plain, type=list[ChoiceAnswer]) if plain else []
 
     async def binding(self, key: str, created_s: float) -> Binding | None:
-        record = await patiently(lambda: self._store.get(_answer_key(key, created_s)))
+        record = await self._get(_answer_key(key, created_s))
         return msgspec.msgpack.decode(record.value, type=_Kept).binding if record else None
 
     async def keep(
@@ -245,9 +252,12 @@ class Answers:
 
     async def _part(self, store_key: str, name: str, seal: Seal) -> bytes:
         """Empty if it is gone or damaged."""
-        record = await patiently(lambda: self._store.get(store_key + name))
+        record = await self._get(store_key + name)
         sealed = record and msgspec.msgpack.decode(record.value, type=_Kept).sealed
         return (sealed and seal.open(sealed, name.encode())) or b""
+
+    async def _get(self, store_key: str) -> Record | None:
+        return await patiently(lambda: unless_damaged(self._store.get(store_key)))
 
     async def _read_clock(self) -> float:
         record = await self._store.get(CLOCK_KEY)

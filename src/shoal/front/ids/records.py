@@ -18,6 +18,7 @@ from shoal.model.format import Model
 from shoal.model.text.body import REVISION, Defaults
 from shoal.patience import patience
 from shoal.store.base import Store, StoreAway
+from shoal.store.sound import damaged_key
 from shoal.tracebacks import drop_locals
 
 STORE_PATIENCE_S = 5.0
@@ -139,13 +140,23 @@ async def patiently(call: Callable[[], Awaitable[T]]) -> T:
         raise errors.store_away() from None
 
 
+async def unless_damaged(call: Awaitable[T]) -> T:
+    """Tells one damaged record from an outage of the store, which is waited out."""
+    try:
+        return await call
+    except StoreAway as failure:
+        if damaged_key(failure):
+            raise errors.Unreadable from None
+        raise
+
+
 class Records:
     def __init__(self, store: Store, gather: Gather) -> None:
         self._store, self._gather = store, gather
 
     async def find(self, key: str) -> Binding | None:
         """It may miss a binding, which `bind` then finds."""
-        record = await patiently(lambda: self._store.peek(PREFIX + key))
+        record = await patiently(lambda: unless_damaged(self._store.peek(PREFIX + key)))
         return None if record is None or (found := _decode(record.value)).is_void else found
 
     async def bind(

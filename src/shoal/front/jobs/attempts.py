@@ -8,9 +8,8 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from shoal.front.accounts.quotas import Bill
-from shoal.front.errors import ApiError
+from shoal.front.errors import ApiError, Unreadable
 from shoal.front.http import as_api_error
-from shoal.front.jobs.storage import Unreadable
 from shoal.front.requests.trace import Trace
 from shoal.model.text.transcript import Transcript
 
@@ -85,8 +84,9 @@ class Turns:
         progress: Progress,
         attempt: Callable[[], Awaitable[T]],
         as_chat: Callable[[], contextlib.AbstractAsyncContextManager[None]] = contextlib.nullcontext,
+        on_misfit: Callable[[], None] = lambda: None,
     ) -> T | ApiError:
-        """An error is one that every attempt would get."""
+        """An error is one that every attempt would get. `on_misfit` hears that only smaller ones fit."""
         own = _Slot(self._own_slots.setdefault(account, asyncio.Semaphore(ACCOUNT_STARTING)))
         common, pause_s, other_errors = _Slot(self._slots), FIRST_PAUSE_S, 0
 
@@ -109,7 +109,8 @@ class Turns:
                 await common.hold()
                 try:
                     return await attempt()
-                except Unreadable:  # It must not keep its account's turn and chat meanwhile.
+                except Unreadable as damage:  # It must not keep its account's turn and chat meanwhile.
+                    progress.refusal = str(damage)
                     raise
                 except Exception as failure:
                     error = as_api_error(failure)
@@ -123,6 +124,7 @@ class Turns:
                 if error.code != "rate_limit_exceeded" and self._fleet_has_room():
                     free_both()
                     if error.code == "overloaded" and not progress.started.is_set():
+                        on_misfit()
                         has_chat = False
                         await chat.aclose()
                 elif error.code != "overloaded":

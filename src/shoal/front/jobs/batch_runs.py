@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import time
 import weakref
-from collections.abc import AsyncIterator, Callable
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Container
 from functools import partial
 
 from shoal.api.response import format_of
 from shoal.front.accounts.quotas import Bill
-from shoal.front.errors import ApiError
+from shoal.front.errors import ApiError, Unreadable
 from shoal.front.jobs import objects
 from shoal.front.jobs.attempts import STOPPED, Progress, outcome_name
 from shoal.front.jobs.files import Room
@@ -17,14 +18,15 @@ from shoal.front.jobs.lines import Entries, Entry, Line, Splitter
 from shoal.front.jobs.records import BatchJob, Content, File, Ticket
 from shoal.front.jobs.requester import Reply, Requester
 from shoal.front.jobs.runner import Runner
-from shoal.front.jobs.storage import PART_BYTES, Storage, not_found, persistently
+from shoal.front.jobs.storage import PART_BYTES, Storage, file_gone, not_found, persistently
 from shoal.model.text.body import Kind
 
 MAX_RUNNING_LINES = 256  # Of one account, if its limit on chats is no lower.
 # Results are stored this often, and ever less often: each write lists all of the batch's parts.
 SAVE_S, SAVE_S_PER_PART = 2.0, 0.1
 LOOK_S = 30.0  # In case the news of its cancelling was lost.
-OTHERS_POLL_S = 0.05
+OTHERS_POLL_S, DAMAGE_POLL_S = 0.05, 5.0
+REREAD_S_PER_PART = 0.2  # Before a file is read again, for the lines that gave way.
 TURN_S = 0.005  # Of the loop.
 KINDS: dict[str, Kind] = {
     "/v1/chat/completions": "chat",
@@ -36,12 +38,23 @@ _CANCELLED = ApiError(409, "batch_cancelled", "The batch was cancelled before th
 _EXPIRED = ApiError(504, "batch_expired", "The batch's time ran out before this line had ended.")
 
 
-async def _read_lines(storage: Storage, file: File) -> AsyncIterator[Line]:
+class _GivesWay(Exception):
+    """A line that fits no engine now leaves its slot to one that waits."""
+
+
+async def _read_lines(storage: Storage, file: File, may_wait: bool) -> AsyncIterator[Line]:
+    async def read(part: str) -> bytes:
+        while True:
+            try:
+                return await persistently(partial(storage.part, file.name, part))
+            except Unreadable:
+                if not may_wait:
+                    raise file_gone() from None
+            await asyncio.sleep(DAMAGE_POLL_S)  # Another member of the store may have it whole.
+
     splitter = Splitter()
     for part in (*file.content.parts, None):
-        for line in splitter.feed(
-            await persistently(partial(storage.part, file.name, part)) if part else b""
-        ):
+        for line in splitter.feed(await read(part) if part else b""):
             yield line
 
 
@@ -50,6 +63,7 @@ class BatchRuns:
         self.runner = runner
         self.storage, self.requester, self.room, self.turns = storage, requester, room, requester.turns()
         self._slots = weakref.WeakValueDictionary[tuple[str, int], asyncio.Semaphore]()
+        self.waiting = Counter[str]()  # Each account's batches that wait for a slot.
 
     async def work(self, job: Ticket | BatchJob, progress: Progress) -> BatchJob | None:
         batch = await persistently(lambda: self.storage.read(BatchJob, job.name))
@@ -63,10 +77,17 @@ class BatchRuns:
             progress.listeners.remove(run.has_news)
             run.refund_unstored()
 
-    async def slots(self, account: str) -> asyncio.Semaphore:
+    async def take_slot(self, account: str) -> asyncio.Semaphore:
+        """Returns what to release."""
         chats = (await persistently(lambda: self.requester.account(account))).chats
         count = min(chats or MAX_RUNNING_LINES, MAX_RUNNING_LINES)
-        return self._slots.setdefault((account, count), asyncio.Semaphore(count))
+        slots = self._slots.setdefault((account, count), asyncio.Semaphore(count))
+        self.waiting[account] += 1
+        try:
+            await slots.acquire()
+        finally:
+            self.waiting -= Counter([account])
+        return slots
 
 
 class _Run:
@@ -78,6 +99,7 @@ class _Run:
         self._unsaved: dict[str, dict[int, bytes]] = {"output": {}, "error": {}}  # By the line's index.
         self._unsaved_bytes = 0
         self._bills: dict[int, list[Bill]] = {}  # Of the lines whose results it has not stored.
+        self._gave_way: set[int] = set()  # They run after all others, and hold no memory until then.
         self._finishing = contextlib.ExitStack()  # While it has answers that the store lacks.
 
     async def to_its_end(self) -> BatchJob:
@@ -128,10 +150,10 @@ class _Run:
             await asyncio.gather(running, return_exceptions=True)
         return _CANCELLED if self._batch.cancelling_s else _EXPIRED
 
-    async def _left(self) -> AsyncIterator[tuple[int, Entry]]:
+    async def _left(self, may_wait: bool) -> AsyncIterator[tuple[int, Entry]]:
         """The lines without a result."""
         entries, index, turn_s = Entries(self._batch.endpoint), 0, time.monotonic()
-        async for line in _read_lines(self._storage, self._batch.input):
+        async for line in _read_lines(self._storage, self._batch.input, may_wait):
             entry = entries.read(line)
             if not self._batch.is_done(index):
                 yield index, entry
@@ -141,14 +163,22 @@ class _Run:
                 turn_s = time.monotonic()
 
     async def _run_lines(self) -> None:
+        await self._run_pass(range(self._batch.input.lines))
+        while again := self._gave_way:
+            self._gave_way = set()
+            await asyncio.sleep(REREAD_S_PER_PART * len(self._batch.input.content.parts))
+            await self._run_pass(again)
+
+    async def _run_pass(self, indexes: Container[int]) -> None:
         try:
             async with asyncio.TaskGroup() as lines:
-                async for index, entry in self._left():
+                async for index, entry in self._left(may_wait=True):
+                    if index not in indexes:
+                        continue
                     if entry.problem:
                         self._add_error(index, entry, ApiError(400, "bad_input", entry.problem))
                         continue
-                    slots = await self._runs.slots(self._batch.account)
-                    await slots.acquire()
+                    slots = await self._runs.take_slot(self._batch.account)
                     lines.create_task(self._run_line(index, entry)).add_done_callback(partial(_free, slots))
         except ExceptionGroup as failures:
             raise failures.exceptions[0] from None
@@ -160,10 +190,17 @@ class _Run:
             kind = KINDS[batch.endpoint]
             return await self._runs.requester.run_line(batch.account, kind, entry.body, progress)
 
+        def give_way() -> None:
+            if self._runs.waiting[batch.account]:
+                raise _GivesWay
+
         trace = progress.trace
         trace.account, trace.facts = batch.account, {"job": batch.id, "line": id}
         try:
-            outcome = await self._runs.turns.insist(batch.account, progress, attempt)
+            outcome = await self._runs.turns.insist(batch.account, progress, attempt, on_misfit=give_way)
+        except _GivesWay:
+            self._gave_way.add(index)
+            return
         except asyncio.CancelledError:
             trace.write("batch_line", STOPPED)
             raise
@@ -180,7 +217,7 @@ class _Run:
 
     async def _give_up_rest(self, cause: ApiError) -> None:
         try:
-            async for index, entry in self._left():
+            async for index, entry in self._left(may_wait=False):
                 self._add_error(
                     index, entry, ApiError(400, "bad_input", entry.problem) if entry.problem else cause
                 )

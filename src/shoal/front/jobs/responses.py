@@ -33,6 +33,7 @@ from shoal.front.requests.completions import JobView
 from shoal.front.requests.events import EventStream
 from shoal.front.requests.exchange import Exchange
 from shoal.front.requests.trace import Trace
+from shoal.model.text.body import Request
 from shoal.model.text.fields import RequestError
 from shoal.store.base import StoreAway
 
@@ -69,12 +70,14 @@ class Responses:
         self.streams = Streams(runner, self._refresh)
         runner.works["response"] = self._work
 
-    async def accept(self, exchange: Exchange, account: Account, body: bytes) -> JobView:
-        parsed, request_id, now_s = (
-            parse_request(body, "response"),
-            exchange.request_id,
-            self._runner.clock.now(),
-        )
+    def accept(self, exchange: Exchange, account: Account, body: bytes) -> Awaitable[JobView]:
+        """It parses the body at once. All that may wait comes when its result is awaited."""
+        return self._accept(exchange, account, body, parse_request(body, "response"), _first_hash(body))
+
+    async def _accept(
+        self, exchange: Exchange, account: Account, body: bytes, parsed: Request, content: bytes
+    ) -> JobView:
+        request_id, now_s = exchange.request_id, self._runner.clock.now()
         if exchange.outlet and not parsed.stream:
             raise RequestError(f"{EARLY_HEADER} needs 'stream'", "stream")
         ends_s, due = now_s + exchange.left_s, self._runner.clock.uptime_in(exchange.left_s)
@@ -83,7 +86,7 @@ class Responses:
         id = "resp_" + hmac.digest(self._id_secret, owner, "sha256")[:24].hex()
         key, exchange.trace.facts["job"] = key_of("response", account.name, id), id
         attempt = attempt_at(account, exchange.given_id, parsed, body, exchange.trace, False)
-        admission, content = self._requester.admission, _first_hash(body)
+        admission = self._requester.admission
         last = await self._storage.last(ResponseJob, key) if exchange.given_id else None
         job = last if last and self._storage.is_kept(last) else None
         known = await admission.known(attempt)

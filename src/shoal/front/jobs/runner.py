@@ -10,13 +10,13 @@ from typing import TypeVar
 
 import msgspec
 
-from shoal.front.errors import ApiError
+from shoal.front.errors import ApiError, Unreadable
 from shoal.front.ids.records import patiently
 from shoal.front.jobs.attempts import Progress
 from shoal.front.jobs.clock import Clock
 from shoal.front.jobs.records import Job, Kind, Name, Ticket
 from shoal.front.jobs.roster import News, Roster
-from shoal.front.jobs.storage import YIELD_POLL_S, YIELD_S, Storage, Unreadable, even_if_cancelled
+from shoal.front.jobs.storage import YIELD_POLL_S, YIELD_S, Storage, even_if_cancelled
 from shoal.ingress.fair_queue import has_room
 from shoal.store.base import StoreAway
 

@@ -18,14 +18,14 @@ from typing import Any, TypeVar, cast
 import msgspec
 
 from shoal.front.accounts.shares import party_of
-from shoal.front.errors import ApiError
-from shoal.front.ids.records import STORE_RETRY_S, patiently
+from shoal.front.errors import ApiError, Unreadable
+from shoal.front.ids.records import STORE_RETRY_S, patiently, unless_damaged
 from shoal.front.ids.sealing import Seal
 from shoal.front.jobs.objects import as_marked
 from shoal.front.jobs.records import Claim, Content, Envelope, Head, Kind, Name, Ticket
 from shoal.store import endings
 from shoal.store.base import Record, Store, StoreAway, update
-from shoal.store.sound import damaged_key, scan_sound, sound_page
+from shoal.store.sound import scan_sound, sound_page
 from shoal.tracebacks import drop_locals
 
 TICKETS, HEADS, PARTS = "jobs/active/", "jobs/head/", "jobs/part/"
@@ -44,16 +44,13 @@ _envelope = msgspec.msgpack.Decoder(Envelope).decode
 _ticket = msgspec.msgpack.Decoder(Ticket).decode
 
 
-class Unreadable(ApiError):
-    """It fails only the calls that need this very record. A restore or a secret may bring that back."""
-
-    def __init__(self, cause: str) -> None:
-        super().__init__(503, "unavailable", f"This coordinator can't read that: {cause}.")
-
-
 def not_found(kind: Kind) -> ApiError:
     """Its `param` tells it from the 404 of a front that lacks the route."""
     return ApiError(404, "not_found", f"This account has no such {kind}. It may have expired.", param="id")
+
+
+def file_gone() -> ApiError:
+    return ApiError(410, "file_gone", "The file was deleted, or the store no longer has it whole.")
 
 
 async def even_if_cancelled(writes: Coroutine[Any, Any, T]) -> T:
@@ -239,11 +236,9 @@ class Storage:
 
     async def part(self, name: Name, part: str) -> bytes:
         key = _part_key(name, part)
-        record = None
-        with contextlib.suppress(Unreadable):
-            record = await patiently(lambda: self._get(key))
+        record = await patiently(lambda: self._get(key))
         if record is None:
-            raise ApiError(410, "file_gone", "The file was deleted, or the store no longer has it whole.")
+            raise file_gone()
         return self._open(key, record.value)
 
     async def delete_parts(self, name: Name, content: Content) -> None:
@@ -282,12 +277,7 @@ class Storage:
         await self._store.delete(part_key)
 
     async def _get(self, key: str) -> Record | None:
-        try:
-            return await self._store.get(key)
-        except StoreAway as failure:
-            if damaged_key(failure):
-                raise Unreadable("its record in the store is damaged") from None
-            raise
+        return await unless_damaged(self._store.get(key))
 
     async def _record_of(self, name: Name) -> Record | None:
         record = await self._get(HEADS + name.key)

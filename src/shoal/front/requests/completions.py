@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+import weakref
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -69,6 +70,7 @@ class Completions:
         self._gossip, self._traffic, self._claims = around.gossip, around.traffic, claims
         self._quotas, self._line, self._deadlines = quotas, line, Deadlines()
         self._heavy_bodies = Rests()
+        self._heavy_jobs = weakref.WeakValueDictionary[str, asyncio.Lock]()
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -138,9 +140,11 @@ class Completions:
             if job_body := without_background(body):
                 self._quotas.count_request(account, time.monotonic())
                 await exchange.wait_in_line(party, len(body))
-                async with self._parsing(weigh_body(body)):
-                    await confirm(exchange.request)
-                    view, exchange.outcome = await self.accept_job(exchange, account, job_body), "accepted"
+                async with self._accepting(party, weight := weigh_body(body)):
+                    async with self._parsing(weight):
+                        await confirm(exchange.request)
+                        acceptance = self.accept_job(exchange, account, job_body)
+                    view, exchange.outcome = await acceptance, "accepted"
                 return view
         self._quotas.enter(account, key, time.monotonic())
         try:
@@ -166,6 +170,12 @@ class Completions:
                 return await self._reply(exchange, attempt)
         finally:
             self._quotas.leave(account, key)
+
+    def _accepting(self, party: str, weight: Weight) -> contextlib.AbstractAsyncContextManager[None]:
+        """A party has one heavy job at a time parsed and waiting for the store, which bounds their memory."""
+        if not weight.extra_bytes:
+            return contextlib.nullcontext()
+        return self._heavy_jobs.setdefault(party, asyncio.Lock())
 
     def _parsing(self, weight: Weight) -> contextlib.AbstractAsyncContextManager[None]:
         return self._heavy_bodies.turn() if weight.extra_bytes else contextlib.nullcontext()
