@@ -6,7 +6,7 @@ Found by an independent test of jobs (model-run).
 
 **Cause.** A refused job kept its turn, as if the refusal held for all jobs.
 
-**Fix.** It keeps its turn only while the fleet has no room, or its account is overdrawn. One that does not fit a fleet with room also frees its chat. A batch's line still keeps its place among those that its account may run.
+**Fix.** It keeps its turn only while the fleet has no room, or its account is overdrawn. One that does not fit a fleet with room also frees its chat. A batch's lines needed [a later fix](long-lines-blocked-short-ones.md).
 
 **Test.** `tests/front/jobs/test_shares.py`.
 

@@ -10,4 +10,6 @@ Found by independent tests of the front and of clients' records (model-run).
 
 **Test.** `test_attempts_that_overlap_show_the_usage_that_was_stored`.
 
-**Cost.** The later attempt reads a large answer's parts. Attempts that end at two fronts while the store is away can't learn which is first.
+**Cost.** The later attempt reads a large answer's parts.
+
+**What remains.** Attempts that end at two fronts while the store is away can't learn which is first. Each engine has its own cache, so the counts truly differ, and fronts that are cut apart can't agree on one. The only ways out are to end no reply while the store is away, or never to show cached tokens. Both break a larger promise. The test is in `tests/open/test_ids.py`.

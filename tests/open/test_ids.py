@@ -1,4 +1,4 @@
-"""Open bugs: what a retry is charged and shown after a fault, and what a cached echo stores."""
+"""An open bug: the usage that attempts show after a fault."""
 
 import asyncio
 from functools import partial

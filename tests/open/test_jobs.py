@@ -1,4 +1,4 @@
-"""Open bugs of background responses, batches and files."""
+"""An open bug of background responses."""
 
 from functools import partial
 

@@ -191,7 +191,7 @@ class _Run:
             return await self._runs.requester.run_line(batch.account, kind, entry.body, progress)
 
         def give_way() -> None:
-            if self._runs.waiting[batch.account]:
+            if self._runs.waiting[batch.account] or self._gave_way:
                 raise _GivesWay
 
         trace = progress.trace
