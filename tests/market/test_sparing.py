@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.market.bazaar import SIZE, Bazaar
+from tests.market.bazaar import SIZE, Bazaar, layers
 from tests.market.test_expected_demand import NEW, OLD, ask, join
 
 
@@ -118,3 +118,66 @@ def test_two_devices_that_cannot_download_keep_no_serving_slice_from_newcomers_i
     bazaar.join("healthy", 3, slices=1, network="elsewhere")
     bazaar.run(20)
     assert min(bazaar.holders("a"))
+
+
+@pytest.mark.parametrize("kept", [0, 1])
+def test_a_serving_slice_that_nobody_can_fetch_does_not_hold_up_its_successor(kept):
+    bazaar = rollout_beside_a_lost_slice(kept)
+    bazaar.run(60)
+    assert bazaar.market.carries("b")
+
+
+def fleet_that_lost_a_slice(count, slices=1):
+    """So many devices are left, and none of them has the first slice."""
+    bazaar, lost = Bazaar(OLD), OLD[0][0].hash
+    bazaar.join("device", count, slices)
+    bazaar.run(30)
+    bazaar.lost = {lost}
+    for device in bazaar.devices.values():
+        device.cached = device.proven = [each for each in device.cached if each != lost]
+    bazaar.run(40)
+    return bazaar
+
+
+@pytest.mark.parametrize("download_s", [1, 100])
+@pytest.mark.parametrize("is_all_lost", [False, True])
+@pytest.mark.parametrize(("count", "slices"), [(4, 1), (5, 1), (7, 1), (40, 1), (2, 2), (1, 4), (1, 8)])
+def test_any_fleet_with_room_for_the_successor_gets_past_a_lost_slice(count, slices, is_all_lost, download_s):
+    bazaar = fleet_that_lost_a_slice(count, slices)
+    bazaar.lost |= {info.hash for info in OLD[0] if is_all_lost}
+    bazaar.links = dict.fromkeys(bazaar.devices, SIZE / download_s)
+    bazaar.offer("a", a=OLD, b=NEW)
+    for _ in range(200 + 4 * download_s):
+        bazaar.run(1)
+        if bazaar.market.carries("b"):
+            return
+    pytest.fail(bazaar.market.status()["rollout_wait"])
+
+
+@pytest.mark.parametrize("successor", ["too large", "lost too"])
+@pytest.mark.parametrize("count", [4, 5, 8])
+def test_a_lost_slice_that_is_back_is_fetched_while_its_successor_cannot_serve(count, successor):
+    bazaar = fleet_that_lost_a_slice(count)
+    new = layers(1, 9, "b") if successor == "too large" else NEW
+    bazaar.lost |= {new[0][0].hash} if successor == "lost too" else set()
+    bazaar.offer("a", a=OLD, b=new)
+    bazaar.run(300)
+    bazaar.lost.remove(OLD[0][0].hash)
+    bazaar.run(45)
+    assert min(bazaar.holders("a"))
+
+
+def test_a_device_that_once_could_not_download_is_tried_again_if_the_rollout_needs_it():
+    bazaar = phones(9, pieces=0)
+    bazaar.links = dict.fromkeys(bazaar.devices, SIZE / 5)
+    bazaar.offer("a", a=OLD, b=NEW)
+    bazaar.run(3)
+    bazaar.stalled = {next(name for name, device in bazaar.devices.items() if device.loading)}
+    bazaar.run(200)
+    for name, device in list(bazaar.devices.items()):
+        if name not in bazaar.stalled and not any(info.hash in device.cached for info in NEW[0][1:]):
+            bazaar.leave(device)
+    assert len(bazaar.devices) == 4
+    bazaar.stalled, bazaar.lost = set(), {info.hash for info in OLD[0]}
+    bazaar.run(200)
+    assert bazaar.market.carries("b")

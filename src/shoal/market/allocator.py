@@ -88,9 +88,11 @@ class Allocator:
     def _end_hopeless_downloads(self, now: float) -> None:
         """Each device gets back what it gave up, if it still has that."""
         holdings = self._holdings
-        for device, holding in sparing.unable(holdings, now):
-            device.failed_in_stock = device.stock
-            holdings.remove(device, holding)
+        for device, holding in [*sparing.unable(holdings, now), *sparing.tied_up(holdings, now)]:
+            holdings.downloads.give_up(device, holding.slot, now)
+            for each in list(device.holdings.values()):
+                if each is holding or (holding.slot.outgoing and each.slot.outgoing and not each.cached):
+                    holdings.remove(device, each)
             for slot in sparing.still_served(holdings, device):
                 if slot.info.size_bytes <= device.free_bytes:
                     holdings.add(device, slot, now)

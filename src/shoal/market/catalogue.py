@@ -79,6 +79,7 @@ class Slot:
     away_capacity: float = 0.0
     delivered_at: float = 0.0  # When a download of it last ended well,
     stalls: int = 0  # and how many of proven devices have stalled since.
+    seems_lost: bool = False  # Since then, a device has been let off fetching it.
 
     heat: float = 1.0  # Its demand over the mean: as expected at first, and then as measured.
     coming_heat: float = 0.0  # Under the wanted version, if that shares it and would overload it. Else 0.
@@ -149,6 +150,7 @@ class Catalogue:
             slot.draining = slot.outgoing and slot not in serving
             slot.unwanted = slot not in used
         self.filling = np.array([slot.filling for slot in self.slots], dtype=bool)
+        self.outgoing = np.array([slot.outgoing for slot in self.slots], dtype=bool)
         self.unwanted = np.array([slot.unwanted for slot in self.slots], dtype=bool)
 
     def size_class(self, budget_bytes: int) -> int:

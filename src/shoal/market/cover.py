@@ -4,7 +4,7 @@ Prices never move a last holder. But chats need only one whole cell of each laye
 holder of anything else is worth less than a gap there. The aims are, in order: the serving version; the
 wanted one, if only that fits; both; and those that only finish their chats. Nothing is given up for an aim
 that does not fit, and a rollout never takes the last holder from a version that has chats.
-A staged version is no aim.
+A staged version is no aim. If a slice that the serving version lacks seems lost, the wanted one goes first.
 """
 
 import heapq
@@ -75,6 +75,8 @@ class Cover:
         for aim in aims:
             needed = max((slot.arithmetic for slot in aim.slots), default=1)
             usable = [device for device in fit if device.arithmetic >= needed]
+            if any(slot.outgoing and not slot.present for slot in aim.slots):
+                usable = [device for device in usable if device.id not in self._holdings.downloads.let_off]
             slots = _left_to(usable, aim.slots)
             plan = packing.around_holders(slots, usable)
             if plan is None and aim.may_repack and (plan := packing.afresh(slots, usable)):
@@ -97,7 +99,7 @@ class Cover:
     def _aims(self) -> list[Aim]:
         """Only an outage is worth planning for while the origin is full."""
         holdings = self._holdings
-        aims = _aims(holdings.catalogue)
+        aims = _aims(holdings.catalogue, sparing.is_successor_sound(holdings))
         may_move = self.engaged or holdings.downloads.admits(holdings.rules.urgent_price)
         return aims if may_move or any(aim.in_outage for aim in aims) else []
 
@@ -136,7 +138,7 @@ class Cover:
         return device.room_from(spares, slot.info.size_bytes)
 
 
-def _aims(catalogue: Catalogue) -> list[Aim]:
+def _aims(catalogue: Catalogue, is_successor_sound: bool) -> list[Aim]:
     """The best first. None while each version has holders, or will."""
     offering = catalogue.offering
     versions = [each for each in offering.versions if each not in offering.unused]
@@ -160,7 +162,9 @@ def _aims(catalogue: Catalogue) -> list[Aim]:
             for each in [wanted, *lacking[::-1]]
         ]
     sparing = [Aim(_in_best_cells(catalogue, [serving, *draining]), True, may_repack=False)] * bool(draining)
-    return [*sparing, Aim(needed, True), *[Aim(next_needed, True)] * (wanted != serving)]
+    mending, replacing = [*sparing, Aim(needed, True)], [Aim(next_needed, True)] * (wanted != serving)
+    seems_lost = any(slot.seems_lost and slot.outgoing and not slot.present for slot in needed)
+    return replacing + mending if seems_lost and is_successor_sound else mending + replacing
 
 
 def _in_best_cells(catalogue: Catalogue, versions: list[str]) -> list[Slot]:

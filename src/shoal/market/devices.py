@@ -100,7 +100,6 @@ class Device:
     trusted: bool = False
     struck: bool = False
     stalled: bool = False
-    failed_in_stock: int = -1  # It could not fetch a new version's slice that others could.
     # How far it has come with any slice since it last proved one, and by when it must come further.
     furthest_bytes: int = -1
     advance_by: float = math.inf

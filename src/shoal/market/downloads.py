@@ -43,6 +43,8 @@ class Downloads:
         self.stand_still = False  # Nothing advances, though too few may have stalled to blame the origin.
         self.stuck: set[Slot] = set()  # Their downloads keep stalling. Those that run show when that ends.
         self.wants_retest = False  # One more device may try what stands still.
+        self.unable: set[str] = set()  # Devices that could not fetch a new slice that others could.
+        self.let_off: dict[str, float] = {}  # Until when each is to fetch nothing that a rollout replaces.
         self._retest_s, self._tested_at = RETEST_S, 0.0
         self._rules, self._links = rules, Links()
         self._claimed = 0.0
@@ -104,6 +106,12 @@ class Downloads:
             self._advanced_at = now
             device.stalled = False
 
+    def give_up(self, device: Device, slot: Slot, now: float) -> None:
+        if slot.filling:
+            self.unable.add(device.id)
+        else:
+            self.let_off[device.id], slot.seems_lost = now + RETEST_S, True
+
     def make_way(self, now: float) -> list[Device]:
         """Pauses what would slow a first copy, the least advanced first. Returns the devices affected."""
         if not self._firsts or self._claimed <= self.origin_bytes_per_s:
@@ -161,7 +169,7 @@ class Downloads:
         self._advanced_at = slot.delivered_at = now
         if slot.stalls >= STUCK_WITNESSES:
             self._retest_s, self._tested_at = RETEST_S, -math.inf
-        slot.stalls = 0
+        slot.stalls, slot.seems_lost = 0, False
         too_quick_to_measure = download.bytes_per_s is None and not roomy
         if too_quick_to_measure and download.began_at is not None:
             rate = download.size_bytes / max(QUICK_S, now - download.began_at)
@@ -220,6 +228,7 @@ class Downloads:
             download, slot = stalled[device], stalled[device].holding.slot
             slot.stalls += not download.newcomer and download.advanced_at >= slot.delivered_at
         self._find_stuck(stalled.values(), now)
+        self.let_off = {name: until for name, until in self.let_off.items() if now < until}
         return marked
 
     def _find_stuck(self, stalled: Iterable[Download], now: float) -> None:

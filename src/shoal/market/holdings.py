@@ -36,6 +36,7 @@ class FleetHoldings:
         self.edits += 1
         self.book.restock(catalogue)
         self.downloads.late.clear()
+        self.downloads.unable.clear()
 
     @property
     def roomy(self) -> bool:

@@ -209,6 +209,10 @@ class Market:
         deciding = self._caught_up and not self._outdated and now >= self.roster.frozen_until
         holdings.book.demand.measured_s += TICK_S * self._caught_up
         self._plateau.tick(holdings, TICK_S if deciding else 0.0)
+        offering = holdings.catalogue.offering
+        is_at_rest = self._plateau.is_reached and not offering.is_staged
+        if holdings.downloads.unable and is_at_rest and self.uncovered(offering.wanted):
+            holdings.downloads.unable.clear()  # Without them the rollout would never end.
         is_aided = any(slot.present > len(slot.live) for slot in rollouts.unready(holdings))
         self._unaided_s = self._unaided_s + TICK_S if deciding and not is_aided else 0.0
         holdings.tick(now)

@@ -15,7 +15,8 @@ def recall(holdings: FleetHoldings, device: Device, now: float) -> None:
         holdings.inherit(now)
         _settle_among(holdings, device, slots)
     else:
-        at_hand = [*device.cached, device.loading] if device.loading else device.cached
+        loading = None if device.id in holdings.downloads.let_off else device.loading
+        at_hand = [*device.cached, loading] if loading else device.cached
         found = [slot for digest in at_hand for slot in catalogue.by_hash.get(digest, ())]
         if not found:
             return

@@ -98,8 +98,9 @@ def explain(holdings: FleetHoldings, idle: bool) -> str:
     if not (lacking := lack(holdings, filling)):
         return ""
     stalled = [each.holding.slot for device, each in downloads.running.items() if device.stalled]
-    if lost := next((slot.info for slot in stalled if slot in downloads.stuck and not slot.filling), None):
-        lacking += f"; downloads of the serving version's file {lost.hash} stand still"
+    lost = [slot for slot in stalled if slot in downloads.stuck and not slot.filling]
+    if lost := lost or [slot for slot in holdings.catalogue.slots if slot.seems_lost and slot.takes_requests]:
+        lacking += f"; downloads of the serving version's file {lost[0].info.hash} stand still"
     if downloads.origin_down:
         return f"{lacking}; no download advances, so the origin seems to be down, or the slice store if any"
     if stuck := next((slot.info for slot in stalled if slot.filling and slot.stalls), None):

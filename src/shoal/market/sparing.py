@@ -5,6 +5,7 @@
   downloads stand still, unless no chat can run without that slot, or a retest is due.
 - A staged version may wait for days, and so may one whose downloads stand still. Each gets only room that the
   serving version would not miss, and a staged one gives that back once it is missed.
+- A device that stalls on a slice which a rollout replaces is let off such downloads for a while.
 """
 
 from collections.abc import Sequence
@@ -29,7 +30,10 @@ def closed(holdings: FleetHoldings, device: Device, dropped: Sequence[Holding] =
         waiting = waiting & stuck & (not holdings.downloads.origin_down)
     refused = catalogue.unwanted
     if any(each.slot.takes_requests for each in dropped):
-        refused = refused | stuck | (catalogue.filling & (device.failed_in_stock == device.stock))
+        refused = refused | stuck | (catalogue.filling & (device.id in holdings.downloads.unable))
+    if device.id in holdings.downloads.let_off:
+        lacked = np.array([slot.info.hash not in device.cached for slot in catalogue.slots], dtype=bool)
+        refused = refused | (catalogue.outgoing & lacked)
     if waiting.any() and _would_be_missed(holdings, device, dropped):
         refused = refused | waiting
     return refused
@@ -63,6 +67,26 @@ def unable(holdings: FleetHoldings, now: float) -> list[tuple[Device, Holding]]:
         and each.advanced_at < each.holding.slot.delivered_at < now - RETEST_S
         and still_served(holdings, device)
     ]
+
+
+def tied_up(holdings: FleetHoldings, now: float) -> list[tuple[Device, Holding]]:
+    """The stalled downloads of slices that a rollout replaces, unless its own downloads do no better."""
+    downloads = holdings.downloads
+    if not is_successor_sound(holdings):
+        return []
+    return [
+        (device, each.holding)
+        for device, each in downloads.running.items()
+        if device.stalled
+        and each.holding.slot.outgoing
+        and (each.holding.slot in downloads.stuck or each.advanced_at < now - RETEST_S)
+    ]
+
+
+def is_successor_sound(holdings: FleetHoldings) -> bool:
+    """Whether a version is rolling out, and nothing shows that it cannot be fetched."""
+    is_rolling_out = holdings.book.filling and not holdings.catalogue.offering.is_staged
+    return is_rolling_out and not any(slot.filling for slot in holdings.downloads.stuck)
 
 
 def still_served(holdings: FleetHoldings, device: Device) -> list[Slot]:
