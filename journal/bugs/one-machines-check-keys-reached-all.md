@@ -12,6 +12,7 @@ One that is outvoted while it installs a version takes the others' keys, and the
 
 **Test.** `tests/origin/test_key_maker.py`.
 
-**Cost.** Coordinators download each slice from a slice store twice, not once. A coordinator that has only one live peer now needs the slice store for keys that it has lost whole. For damaged ones it does not, since what is left of the file confirms the peer's.
+**Cost.** Coordinators download each slice from a slice store twice, not once.
 
-**Limits.** A faulty machine that made its keys before any peer could, keeps them for its own dispatchers. A retired slice's keys can't be made again, so one peer's are still taken.
+**Limits.** A retired slice's keys can't be made again, so one peer's are still taken.
+This fix left [two more bugs](check-keys-without-a-second-maker.md).

@@ -1,6 +1,5 @@
-"""Open bugs of check keys and of going back."""
+"""Open bugs of going back."""
 
-import asyncio
 import json
 from functools import partial
 
@@ -9,29 +8,12 @@ import pytest
 
 from shoal.front.ids import sealing
 from shoal.front.ids.records import PREFIX
-from shoal.model.toy import make_toy
 from tests.front.conftest import *  # noqa: F403
 from tests.front.ids.test_going_back import HASHED, SAID, USER
 from tests.front.jobs.test_one_id import charges  # noqa: F401
 from tests.front.scripted import chat
-from tests.origin.test_key_maker import has_right_keys, origins
 
 is_open = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
-
-
-@is_open(reason="journal/bugs/one-machines-check-keys-reached-all.md")
-async def test_a_faulty_coordinator_that_made_its_keys_alone_is_outvoted_later(tmp_path, monkeypatch):
-    toy = make_toy(tmp_path / "toy")
-    monkeypatch.setattr("shoal.origin.replicator.SCRUB_S", 3600.0)
-    async with origins(tmp_path, toy, monkeypatch) as ((faulty, *others), _):
-        with monkeypatch.context() as alone:
-            alone.setattr(faulty.key_maker, "_peers", dict)
-            await faulty.install(toy.version)
-        await asyncio.gather(*(origin.install(toy.version) for origin in others))
-        assert all(has_right_keys(origin, toy) for origin in others)
-        for origin in *others, faulty:
-            await origin._scrub(toy.version)
-        assert has_right_keys(faulty, toy)
 
 
 @is_open(reason="journal/bugs/a-false-409-after-going-back.md")

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import signal
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -11,11 +13,15 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 
 from shoal.cluster.library import Library
+from shoal.config.secrets import derive
 from shoal.model.experts.proof import Checker
 from shoal.model.experts.slices import Slice
+from shoal.model.format import Model
+from shoal.model.slice_store import SliceStoreAway
 from shoal.model.toy import make_toy
 from shoal.origin.library_writer import LibraryWriter
 from shoal.origin.replicator import Replicator
+from tests.clusters import chat, chat_body, eventually, readiness_when, roles_of, signal_each
 from tests.promises.lies import flip_bit
 from tests.slice_stores import FaultyStore
 
@@ -92,3 +98,50 @@ async def test_damaged_keys_are_mended_from_one_peer_without_the_store(model, tm
         damaged.key_maker._writer = LibraryWriter(damaged._library)
         await damaged.key_maker.obtain(model.version, info)
         assert has_right_keys(damaged, model)
+
+
+async def test_a_faulty_coordinator_that_made_its_keys_alone_is_outvoted_later(model, tmp_path, monkeypatch):
+    async with origins(tmp_path, model, monkeypatch) as ((faulty, *others), _):
+        with monkeypatch.context() as alone:
+            alone.setattr(faulty.key_maker, "_peers", dict)
+            await faulty.install(model.version)
+        await asyncio.gather(*(origin.install(model.version) for origin in others))
+        for origin in *others, faulty:
+            await origin.key_maker.review(model.version)
+            assert has_right_keys(origin, model)
+            assert bool(origin._library.corrected_at()) == (origin is faulty)
+
+
+@pytest.mark.parametrize("lender", ["c0", "c1"])
+async def test_one_peers_keys_are_borrowed_until_the_store_is_back(model, tmp_path, monkeypatch, lender):
+    async with origins(tmp_path, model, monkeypatch) as (every, urls):
+        peer, borrower, is_faulty = every[NAMES.index(lender)], every[2], lender == "c0"
+        del urls["c1" if is_faulty else "c0"]
+        peer.key_maker._peers = dict
+        await peer.install(model.version)
+        name = model.manifest.slices[0][0].hash
+        with monkeypatch.context() as outage:
+            outage.setattr(borrower.key_maker, "_read", Mock(side_effect=SliceStoreAway("it is away")))
+            await borrower.install(model.version)
+            await borrower.key_maker.review(model.version)
+        assert borrower._library.keys(name) == peer._library.keys(name)
+        assert not await peer.key_maker._ask(urls["c2"], name, None), "they would count as a second vote"
+        await borrower.key_maker.review(model.version)
+        assert has_right_keys(borrower, model) and await peer.key_maker._ask(urls["c2"], name, None)
+        assert bool(borrower._library.corrected_at()) == is_faulty
+
+
+@pytest.mark.cluster
+async def test_a_dispatcher_restarts_once_its_coordinators_keys_are_outvoted(up):
+    cluster = up("--coordinators", 3, "--workers", 3)
+    faulty, name = cluster.coordinators[0], Model.open(cluster.model_dir).manifest.slices[0][0].hash
+    folder = Path(faulty["dir"])
+    library = Library(folder / "library", derive(folder.parent / "secret", "check"))
+    assert await chat(cluster.url, chat_body(1)) == cluster.expected(chat_body(1))
+    right, dispatchers = await eventually(lambda: library.keys(name)), roles_of(faulty, "dispatcher")
+    library.save_keys(name, flip_bit(right, -1))
+    signal_each(roles_of(faulty, "origin"), signal.SIGKILL)  # It may have reviewed the right keys already.
+    await eventually(lambda: library.keys(name) == right)
+    await eventually(lambda: not any(each.is_running() for each in dispatchers))
+    await readiness_when(cluster.url, 200)
+    assert await chat(cluster.url, chat_body(2)) == cluster.expected(chat_body(2))

@@ -28,12 +28,13 @@ class Library:
     def __init__(self, root: Path, check_secret: bytes = b"") -> None:
         self.root, self._check_secret = root, check_secret
         self.files, self.keys_dir, self.ready = root / "files", root / "keys", root / "ready"
+        self.borrowed = root / "borrowed"  # Names the keys that rest on one peer's word.
         self._missed_keys: set[str] | None = None
         self._saving = threading.Lock()  # The same keys may come from two sides at once.
         self.make_folders()
 
     def make_folders(self) -> None:
-        for folder in (self.files, self.keys_dir, self.ready):
+        for folder in (self.files, self.keys_dir, self.ready, self.borrowed):
             folder.mkdir(parents=True, exist_ok=True)
 
     def model(self, version: str) -> Model:
@@ -75,10 +76,30 @@ class Library:
         with contextlib.suppress(OSError):
             path.chmod(path.stat().st_mode)
 
-    def save_keys(self, slice_hash: str, keys: bytes) -> None:
+    def save_keys(self, slice_hash: str, keys: bytes, is_borrowed: bool = False) -> None:
         """Durably: they outlive their slice, for late claims, and cannot be made again then."""
         with self._saving:
+            if is_borrowed:
+                write_private(self.borrowed / slice_hash, b"")
             write_private(self.keys_dir / slice_hash, self._seal(slice_hash, keys) + keys)
+            if not is_borrowed:
+                (self.borrowed / slice_hash).unlink(missing_ok=True)
+
+    def is_borrowed(self, slice_hash: str) -> bool:
+        return (self.borrowed / slice_hash).exists()
+
+    def seal_of(self, slice_hash: str) -> bytes | None:
+        """What its file of keys begins with, if that is whole."""
+        return self._seal(slice_hash, keys) if (keys := self.keys(slice_hash)) else None
+
+    def note_correction(self) -> None:
+        """Keys that a dispatcher may have loaded were wrong, and have been replaced."""
+        (self.root / "corrected").touch()
+
+    def corrected_at(self) -> int | None:
+        with contextlib.suppress(OSError):
+            return (self.root / "corrected").stat().st_mtime_ns
+        return None
 
     def once_had(self, slice_hash: str, keys: bytes) -> bool:
         """Whether a damaged file here still shows that it held these keys."""

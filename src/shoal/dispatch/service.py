@@ -5,6 +5,7 @@ import contextlib
 import logging
 import math
 import resource
+import signal
 import time
 from collections.abc import Callable
 from dataclasses import replace
@@ -48,6 +49,7 @@ from shoal.wire.row_messages import ToDispatcher
 
 log = logging.getLogger(__name__)
 
+KEYS_POLL_S = 2.0
 MOST_COMMITS_A_ROUND = 80  # Of all dispatchers together, or the store's cost would grow with the cluster.
 
 
@@ -178,6 +180,14 @@ class DispatcherService:
         unstored.keep()
 
 
+async def end_once_corrected(library: Library, corrected_at: int | None) -> None:
+    """Work in flight rests on the keys that were loaded, so the supervisor starts a new dispatcher."""
+    while await asyncio.to_thread(library.corrected_at) in (None, corrected_at):
+        await asyncio.sleep(KEYS_POLL_S)
+    log.warning("its check keys have been corrected, so it restarts")
+    signal.raise_signal(signal.SIGTERM)
+
+
 async def main(
     role: Role,
     rules: Rules | None = None,
@@ -189,6 +199,7 @@ async def main(
     settings, rules = role.settings, rules or Rules()
     honoured = role.secrets.derive_all("check")[1 : 1 + role.secrets.honoured]
     earlier = [Keyring(secret, Library(settings.library_dir, secret).keys) for secret in honoured]
+    corrected_at = role.library.corrected_at()
     keyring = Keyring(role.secret("check"), role.library.keys, earlier)
     writer = CreditWriter(store := role.open_store())
     trial = await trials.path_once_known(settings.dir, store)
@@ -229,7 +240,10 @@ async def main(
     )
     try:
         await asyncio.gather(
-            service.commit_forever(unstored), dispatcher.limp.watch_forever(), ticker.failure
+            service.commit_forever(unstored),
+            dispatcher.limp.watch_forever(),
+            ticker.failure,
+            end_once_corrected(role.library, corrected_at),
         )
     except asyncio.CancelledError:
         await service.settle(unstored)

@@ -1,8 +1,10 @@
-"""Gets a slice's check keys. Wrong ones would bar its honest holders, so no peer's are taken on its word.
+"""Gets a slice's check keys. Wrong ones would bar its honest holders, so no peer's are kept on its word.
 
 Keys are the same wherever they are made. A coordinator keeps those that two coordinators have alike, or else
 its own. Every slice ranks the coordinators in an order of its own, and they are asked to make its keys in
 that order. So each is made twice in a cluster, and more often only where views or keys differ.
+While the slice store is away, one peer's are borrowed. A review makes those anew, and lets two peers outvote
+keys that were made alone.
 """
 
 import asyncio
@@ -19,11 +21,12 @@ from http import HTTPStatus
 import aiohttp
 from aiohttp import web
 
+from shoal.cluster.library import SEAL_BYTES
 from shoal.errors import BadInput
 from shoal.model.experts.proof import Checker
 from shoal.model.experts.slices import Slice, view_tensors
 from shoal.model.format import Damaged, SliceInfo, read_verified
-from shoal.model.slice_store import SliceStore
+from shoal.model.slice_store import SliceStore, SliceStoreAway
 from shoal.origin.library_writer import LibraryWriter
 from shoal.process.role import Role
 
@@ -48,6 +51,8 @@ class KeyMaker:
         self._session, self._peers = session, peers
         self._making: dict[str, asyncio.Task[Exception | None]] = {}
         self._unconfirmed: set[str] = set()  # Made here, and not yet held against the peers'.
+        self._seconded: set[str] = set()  # A review has found the same keys at a peer.
+        self._has_corrected = False
         self._turns = asyncio.Semaphore(PARALLEL_SLICES)
         self._silent_at: dict[str, float] = {}
 
@@ -85,20 +90,57 @@ class KeyMaker:
             if keys:
                 copies[name] = keys
         else:
-            if failure:
+            if isinstance(failure, SliceStoreAway) and len(copies) == 1:
+                await asyncio.to_thread(self._save, info, *copies.values(), is_borrowed=True)
+            elif failure:
                 raise failure
             if len(copies) > 1:
                 log.error("%s differ in the check keys of %s: a machine is faulty", sorted(copies), info.name)
         self._unconfirmed.discard(info.hash)
         self.failed.discard(info.hash)
 
+    async def review(self, version: str) -> None:
+        """Once all keys are seconded, this asks nobody."""
+        slices = self._library.model(version).manifest.slices_by_hash()
+        is_store_away = False
+        for name in random.sample(doubtful := list(slices.keys() - self._seconded), len(doubtful)):
+            if not is_store_away and self._library.is_borrowed(name):
+                is_store_away = bool(await asyncio.shield(self._start(version, slices[name])))
+            if len(peers := self._peers()) >= 2:
+                await self._put_to_vote(slices[name], peers)
+        if self._has_corrected:
+            self._library.note_correction()
+            self._has_corrected = False
+
+    async def _put_to_vote(self, info: SliceInfo, peers: Mapping[str, str]) -> None:
+        seals: list[bytes] = []
+        for url in peers.values():
+            if not (seal := await self._request(url, info.hash, None, f"bytes=0-{SEAL_BYTES - 1}")):
+                continue
+            if seal in seals:
+                if keys := await self._ask(url, info.hash, None):
+                    await asyncio.to_thread(self._adopt, info, keys, {})
+                return
+            own = await asyncio.to_thread(self._library.seal_of, info.hash)
+            if seal == own and not self._library.is_borrowed(info.hash):
+                self._seconded.add(info.hash)
+                return
+            seals.append(seal)
+
+    def _save(self, info: SliceInfo, keys: bytes, *, is_borrowed: bool = False) -> None:
+        before = self._library.keys(info.hash)
+        self._library.save_keys(info.hash, keys, is_borrowed)
+        self._seconded.discard(info.hash)
+        if before not in (None, keys):
+            self._has_corrected = True
+
     def _adopt(self, info: SliceInfo, agreed: bytes, copies: Mapping[str, bytes]) -> None:
-        own = self._library.keys(info.hash)
+        own = None if self._library.is_borrowed(info.hash) else self._library.keys(info.hash)
         for name, keys in {**copies, self._role.settings.name: own or agreed}.items():
             if keys != agreed:
                 log.error("%s made wrong check keys for %s: its machine is faulty", name, info.name)
         if own != agreed:
-            self._library.save_keys(info.hash, agreed)
+            self._save(info, agreed)
 
     async def _make_for_peer(self, request: web.Request) -> web.StreamResponse:
         name, version = request.match_info["slice"], request.match_info["version"]
@@ -121,7 +163,7 @@ class KeyMaker:
         """A failure is returned, since all who waited for it may have gone."""
         try:
             async with self._turns:
-                if not await self._writer.verify_keys(info.hash):
+                if self._library.is_borrowed(info.hash) or not await self._writer.verify_keys(info.hash):
                     self._unconfirmed.add(info.hash)
                     await asyncio.to_thread(self._make, version, info, await self._read(info))
         except (BadInput, OSError) as error:
@@ -134,18 +176,25 @@ class KeyMaker:
 
     async def _ask(self, url: str, slice_hash: str, version: str | None) -> bytes | None:
         """Given a version, the peer makes them. Their seal shows that they are whole, and this slice's."""
+        return self._library.unseal(slice_hash, await self._request(url, slice_hash, version))
+
+    async def _request(self, url: str, slice_hash: str, version: str | None, byte_range: str = "") -> bytes:
+        """Empty if the peer sends no keys."""
+        headers = {"Range": byte_range} if byte_range else {}
         method, suffix = ("POST", f"/of/{version}") if version else ("GET", "")
         if time.monotonic() - self._silent_at.get(url, -math.inf) < SILENT_S:
-            return None
+            return b""
         status, body = int(HTTPStatus.ACCEPTED), b""
         with contextlib.suppress(aiohttp.ClientError):
             try:
                 while status == HTTPStatus.ACCEPTED:
-                    async with self._session.request(method, f"{url}/keys/{slice_hash}{suffix}") as got:
+                    async with self._session.request(
+                        method, f"{url}/keys/{slice_hash}{suffix}", headers=headers
+                    ) as got:
                         status, body = got.status, await got.read()
             except TimeoutError:
                 self._silent_at[url] = time.monotonic()
-        return self._library.unseal(slice_hash, body)
+        return body if status in (HTTPStatus.OK, HTTPStatus.PARTIAL_CONTENT) else b""
 
     async def _read(self, info: SliceInfo) -> bytes | mmap.mmap:
         path, store_url = self._library.files / info.hash, self._role.settings.slice_store
@@ -162,7 +211,7 @@ class KeyMaker:
         shape, loaded = (architecture.hidden, architecture.intermediate), Slice(view_tensors(data))
         if loaded.layout != (info.layer, info.first_expert, info.experts, *shape):
             raise BadInput(f"the file {info.hash} is not {info.name}, as the manifest says")
-        self._library.save_keys(info.hash, Checker(self._role.secret("check"), *shape).make_keys(loaded))
+        self._save(info, Checker(self._role.secret("check"), *shape).make_keys(loaded))
         log.debug("made the keys of %s", info.hash)
 
 

@@ -163,6 +163,7 @@ class LibraryWriter:
                 is_retired = (name := path.name.removesuffix(HIDDEN)) not in kept
                 if is_retired and time.time() - path.stat().st_mtime > DAY_S:
                     path.unlink()
+                    (self.library.borrowed / name).unlink(missing_ok=True)
                     self._unrounded.discard(name)
                 elif is_retired and may_go_back:
                     if not path.suffix and self._is_rounded(name):

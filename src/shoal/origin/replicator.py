@@ -30,7 +30,7 @@ ROUND_S = 2.0
 SCRUB_S = 1.0  # Of each round, so that checking old files never holds up new ones for long.
 PARALLEL_FILES = 4
 KEY_BYTES_PER_WIDTH = 16  # A real expert's keys weigh less than this, times the sum of its two widths.
-RETIRED_KEYS_S = 30.0
+RETIRED_KEYS_S = REVIEW_KEYS_S = 30.0
 GIVEN_UP_S = 5.0  # A publisher that is at work sends its next file sooner.
 
 
@@ -98,7 +98,13 @@ class Replicator:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._fetch_retired_keys())
+            tasks.create_task(self._review_keys())
             await self._keep_versions()
+
+    async def _review_keys(self) -> None:
+        while True:
+            await asyncio.sleep(REVIEW_KEYS_S)
+            await _try_each(self.key_maker.review, list(self._slices), {})
 
     def _files_in_use(self) -> set[str]:
         versions = {*self._library.ready_versions(), *(_needed(self._state) if self._state else ())}

@@ -70,4 +70,6 @@ class RetiredKeys:
         return web.json_response({name: ages[name] for name in ages.keys() - self._in_use()})
 
     async def _send(self, request: web.Request) -> web.FileResponse:
-        return web.FileResponse(self._library.keys_file(request.match_info["slice"]))
+        if self._library.is_borrowed(name := request.match_info["slice"]):
+            raise web.HTTPNotFound  # They would pass for a second maker's.
+        return web.FileResponse(self._library.keys_file(name))
