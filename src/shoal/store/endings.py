@@ -24,10 +24,13 @@ class Deleted(msgspec.Struct, frozen=True, tag=True):
     key: str
     holding: bytes  # Tells the record from a later one under that key.
     dependants: str  # The prefix of the records that go with it.
+    readers: tuple[str, ...] = ()  # While the store has any of these keys, the dependants are left to expire.
 
     async def repeat(self, store: Store) -> None:
         if (record := await store.get(self.key)) and self.holding in record.value:
             await store.delete(self.key)
+        if any([await store.get(key) for key in self.readers]):
+            return
         async for key, _ in scan_large(store, self.dependants):
             await store.delete(key)
 

@@ -5,9 +5,10 @@ import asyncio
 import openai
 import pytest
 
-from shoal.front.jobs.storage import HEADS, Storage
+from shoal.front.jobs.storage import HEADS, PARTS, Storage
 from shoal.store import endings
 from tests.front.jobs.clients import ended, job, jsonl, line, once, submit, sweep_after
+from tests.store.fakes import MemoryStore
 
 NAMED = {"extra_headers": {"Idempotency-Key": "one"}}
 
@@ -48,6 +49,28 @@ async def test_a_deleted_result_stays_deleted_after_a_restore(rig, here, there):
     with pytest.raises(openai.NotFoundError):
         await there.files.content(batch.output_file_id)
     assert (await there.files.content(batch.error_file_id)).content
+
+
+async def test_a_batch_that_a_restore_reopens_still_reads_its_deleted_input(rig, here, there):
+    rig.script(automatic=False)
+    batch = await submit(here, jsonl([line("a")]))
+    unread = await here.files.create(file=jsonl([line("b")]), purpose="batch")
+    stream = await rig.next_stream()
+    backup = await rig.store.real.scan("jobs/")
+    rig.script(automatic=True)
+    stream.send()
+    await once(here.batches.retrieve, batch.id, "completed")
+    for id in batch.input_file_id, unread.id:
+        await here.files.delete(id)
+    restored = MemoryStore()
+    for key, record in backup:
+        await restored.put_if_absent(key, record.value)
+    await endings.repeat(rig.roles[0].settings.dir, restored)
+    assert sum(bool(record.value) for _, record in await restored.scan(PARTS)) == 1
+    await restore(rig, reversed(await restored.scan("jobs/")))
+    assert (await once(there.batches.retrieve, batch.id, "completed")).request_counts.completed == 1
+    with pytest.raises(openai.NotFoundError):
+        await there.files.content(batch.input_file_id)
 
 
 async def test_a_stalled_post_does_not_bring_a_deleted_job_back(rig, here, there, monkeypatch):

@@ -330,7 +330,9 @@ class Files:
     async def _delete(self, file: File) -> None:
         if file.purpose == "batch":
             await self._withdraw(file)
-            await self._storage.delete_for_good(file.name)
+            batches = await self._storage.heads(BatchJob, keys_of("batch", file.account))
+            readers = [batch.name for batch in batches if batch.input.id == file.id]
+            await self._storage.delete_for_good(file.name, readers=readers)
         else:
             which = file.id.rpartition("-")[2]
             await self._storage.mark_for_good(file.name, which)

@@ -10,7 +10,7 @@ import contextlib
 import hashlib
 import secrets
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -151,11 +151,15 @@ class Storage:
             marked = endings.Marked(HEADS + name.key, name.nonce.encode(), mark)
             await endings.note(self._folder, marked, name.expires_s)
 
-    async def delete_for_good(self, name: Name, gravestone: Head | None = None) -> None:
-        """At its owner's word, which no restore may undo."""
+    async def delete_for_good(
+        self, name: Name, gravestone: Head | None = None, readers: Iterable[Name] = ()
+    ) -> None:
+        """At its owner's word, which no restore may undo. But one may reopen its `readers`."""
         if self._folder:
             parts = _part_key(name, "").removesuffix(f"/{name.key}")
-            deleted = endings.Deleted(HEADS + name.key, name.nonce.encode(), parts)
+            deleted = endings.Deleted(
+                HEADS + name.key, name.nonce.encode(), parts, tuple(map(_ticket_key, readers))
+            )
             await endings.note(self._folder, deleted, name.expires_s)
         await (self._bury(name, gravestone) if gravestone else self.delete(name))
 
