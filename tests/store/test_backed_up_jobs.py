@@ -7,7 +7,7 @@ import msgspec
 from shoal.front.jobs.backups import reconcile
 from shoal.front.jobs.records import Envelope
 from shoal.store.backup import back_up, copy_into
-from shoal.store.base import Record
+from shoal.store.base import Record, StoreAway
 from tests.store.fakes import MemoryStore
 
 
@@ -44,3 +44,16 @@ async def test_a_batch_that_ends_during_a_backup_has_its_input_or_its_results(tm
     while await restored_with_a_delete_before(call, tmp_path / str(call)):
         call += 1
     assert call > len(RUNNING)
+
+
+async def test_large_heads_are_backed_up_over_a_slow_link(tmp_path):
+    class SlowStore(MemoryStore):
+        async def scan(self, *arguments, **named):
+            if len(page := await super().scan(*arguments, **named)) > 4:
+                raise StoreAway
+            return page
+
+    live = {key: record for name in range(10) for key, record in stored(name, b"large").items()}
+    await back_up(SlowStore(live), tmp_path / "backup", "credit/", "credit/head", reconcile=reconcile)
+    await copy_into(copy := MemoryStore(), tmp_path / "backup")
+    assert copy.records.keys() == live.keys()

@@ -138,3 +138,11 @@ async def test_an_id_that_an_unheard_old_front_has_yet_to_store_is_not_gone(rig:
     assert error_of(await rig.ask(chat(**JSON), "id")) == (503, "unavailable")
     await rig.store.real.put_if_absent(key, answer.value)
     assert await rig.ask(chat(**JSON), "id") == first
+
+
+async def test_no_job_is_accepted_that_would_wait_for_the_upgrades_end(rig: Rig):
+    add_unheard_coordinator(rig)
+    for more, status in ({"text": {"format": {"type": "json_object"}}}, 503), ({}, 200):
+        body = {"input": "hello", "max_output_tokens": 4, "background": True} | more
+        async with rig.session.post(f"{rig.urls[0]}/v1/responses", json=body) as response:
+            assert response.status == status

@@ -6,7 +6,9 @@ import pytest
 
 from shoal.front.accounts import keys
 from shoal.front.accounts.keys import Account
+from shoal.front.errors import ApiError
 from shoal.front.jobs import attempts, files, runner
+from shoal.front.jobs.batch_runs import BatchRuns
 from shoal.front.jobs.storage import Storage
 from shoal.front.weights import Weight
 from tests.front.jobs.clients import ended, job, jsonl, line, once, results, sdk, submit, take
@@ -114,3 +116,34 @@ async def test_a_heavy_job_that_waits_for_the_store_holds_up_no_heavy_chat(rig, 
         await is_saving.wait()
         assert (await rig.ask(chat()))[0] == 200
         may_save.set()
+
+
+async def test_a_batchs_running_lines_outlive_its_key_though_others_wait(rig, monkeypatch):
+    accounts = rig.fronts[0]._accounts
+    for front in rig.fronts:
+        monkeypatch.setattr(front._accounts, "_by_key", keys.Cache(0))
+    rig.script(automatic=False)
+    take_slot, refused = BatchRuns.take_slot, asyncio.Event()
+
+    async def take_or_tell(*arguments):
+        try:
+            return await take_slot(*arguments)
+        except ApiError:
+            refused.set()
+            raise
+
+    monkeypatch.setattr(BatchRuns, "take_slot", take_or_tell)
+    async with sdk(rig.urls[0], await accounts.create(Account("eve", chats=2))) as eve:
+        batch = await submit(eve, jsonl(map(line, "abcd")))
+    first, second = [await rig.next_stream() for _ in range(2)]
+    for stream in first, second:
+        stream.send(1)
+    await until(lambda: sum(front._traffic.tokens for front in rig.fronts) == 2)
+    await accounts.revoke("eve")
+    rig.script(automatic=True)
+    first.send()
+    await until(refused.is_set)
+    async with sdk(rig.urls[0], await accounts.rotate("eve", keys.Limits())) as eve:
+        second.send()
+        done = await once(eve.batches.retrieve, batch.id, "completed")
+        assert {each["custom_id"] for each in await results(eve, done.output_file_id)} >= {"a", "b"}

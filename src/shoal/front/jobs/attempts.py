@@ -86,7 +86,7 @@ class Turns:
         as_chat: Callable[[], contextlib.AbstractAsyncContextManager[None]] = contextlib.nullcontext,
         on_misfit: Callable[[], None] = lambda: None,
     ) -> T | ApiError:
-        """An error is one that every attempt would get. `on_misfit` hears that only smaller ones fit."""
+        """An error is one that every attempt would get. `on_misfit` hears that only others can run."""
         own = _Slot(self._own_slots.setdefault(account, asyncio.Semaphore(ACCOUNT_STARTING)))
         common, pause_s, other_errors = _Slot(self._slots), FIRST_PAUSE_S, 0
 
@@ -123,7 +123,7 @@ class Turns:
                 # It keeps its place only against those that would get the same refusal.
                 if error.code != "rate_limit_exceeded" and self._fleet_has_room():
                     free_both()
-                    if error.code == "overloaded" and not progress.started.is_set():
+                    if error.code in ("overloaded", "unavailable") and not progress.started.is_set():
                         on_misfit()
                         has_chat = False
                         await chat.aclose()

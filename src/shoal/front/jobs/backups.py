@@ -5,7 +5,7 @@ import msgspec
 from shoal.front.jobs.records import Envelope
 from shoal.front.jobs.storage import HEADS, PARTS
 from shoal.store.backup import Copied
-from shoal.store.base import Store, scan_all, scan_large
+from shoal.store.base import Store, scan_large
 
 
 async def reconcile(store: Store, copied: Copied) -> None:
@@ -18,14 +18,14 @@ async def reconcile(store: Store, copied: Copied) -> None:
     for part in copied.revisions(PARTS):
         expires_s, nonce, _, name = part.removeprefix(PARTS).split("/", 3)
         parts.setdefault(HEADS + name, {})[nonce] = f"{PARTS}{expires_s}/{nonce}/"
-    present = {key async for key, _ in scan_all(store, HEADS)}
+    present = {key async for key, _ in scan_large(store, HEADS)}
     for key in copied.revisions(HEADS).keys() - present:
         copied.drop(key)
         for prefix in parts.get(key, {}).values():
             for part in copied.revisions(prefix):
                 copied.drop(part)
     revisions = copied.revisions(HEADS)
-    async for key, head in scan_all(store, HEADS):
+    async for key, head in scan_large(store, HEADS):
         if revisions.pop(key, head.revision) != head.revision:
             nonce = msgspec.msgpack.decode(head.value, type=Envelope).nonce
             if own := parts.get(key, {}).get(nonce):

@@ -170,6 +170,7 @@ class _Run:
             await self._run_pass(again)
 
     async def _run_pass(self, indexes: Container[int]) -> None:
+        refusal = None
         try:
             async with asyncio.TaskGroup() as lines:
                 async for index, entry in self._left(may_wait=True):
@@ -178,10 +179,16 @@ class _Run:
                     if entry.problem:
                         self._add_error(index, entry, ApiError(400, "bad_input", entry.problem))
                         continue
-                    slots = await self._runs.take_slot(self._batch.account)
+                    try:
+                        slots = await self._runs.take_slot(self._batch.account)
+                    except ApiError as error:  # The lines that run outlive their key.
+                        refusal = error
+                        break
                     lines.create_task(self._run_line(index, entry)).add_done_callback(partial(_free, slots))
         except ExceptionGroup as failures:
             raise failures.exceptions[0] from None
+        if refusal:
+            raise refusal
 
     async def _run_line(self, index: int, entry: Entry) -> None:
         batch, progress, id = self._batch, Progress(), objects.line_id(self._batch, index)

@@ -3,9 +3,8 @@
 import codecs
 from typing import NamedTuple
 
-import msgspec
-
 from shoal.front.errors import ApiError
+from shoal.front.requests.background import raw_fields
 from shoal.model.text.fields import MAX_BODY_BYTES, Json, RequestError, decode_body
 
 MAX_FILE_BYTES = 200 << 20
@@ -86,17 +85,18 @@ class Entries:
             custom_id = _custom_id(given)
             if (first := self._numbers.setdefault(custom_id, line.number)) != line.number:
                 raise RequestError(f"line {first} has the same 'custom_id'")
-            return Entry(line.number, custom_id, self._body(given))
+            self._check(given)
+            # As it was written, since a float would round a schema's bounds.
+            return Entry(line.number, custom_id, bytes(raw_fields(line.text)["body"]))
         except RequestError as error:
             return Entry(line.number, custom_id, b"", f"Line {line.number}: {error}.")
 
-    def _body(self, given: Json) -> bytes:
+    def _check(self, given: Json) -> None:
         for name, wanted in ("method", "POST"), ("url", self._endpoint):
             if given.get(name) not in (None, wanted):
                 raise RequestError(f"'{name}' must be '{wanted}' in this batch")
         if not isinstance(given.get("body"), dict):
             raise RequestError("'body' must be an object, which holds the request")
-        return msgspec.json.encode(given["body"])
 
 
 def _decode(text: bytes) -> Json:

@@ -38,15 +38,17 @@ def completed(job: ResponseJob, heading: Heading, answer: ChoiceAnswer, now_s: f
     times = {"created_at": int(job.created_s), "completed_at": int(now_s)}
     final = _as_job(Response(heading).whole([answer]), job.id) | times
     job = replace(job, body=b"", final=_encode(final))
-    return replace(job, unseen_answer=answer) if answer.is_split_anew else replace(job, answer=answer)
+    if answer.is_split_anew:
+        return replace(job, unseen_answer=answer, unseen_queued=job.queued, queued=b"{}")
+    return replace(job, answer=answer)
 
 
 def failed(job: ResponseJob, error: ApiError) -> ResponseJob:
-    return replace(job, body=b"", final=_encode(_decode(job.queued) | {"status": "failed"} | error.body()))
+    return replace(job, body=b"", final=_encode(_decode(job.as_queued) | {"status": "failed"} | error.body()))
 
 
 def cancelled(job: ResponseJob) -> ResponseJob:
-    return replace(job, body=b"", final=_encode(_decode(job.queued) | {"status": "cancelled"}))
+    return replace(job, body=b"", final=_encode(_decode(job.as_queued) | {"status": "cancelled"}))
 
 
 def as_marked(head: Head, marks: tuple[str, ...]) -> Head:
@@ -66,16 +68,17 @@ def timing(job: ResponseJob) -> dict[str, str]:
 def response_object(job: ResponseJob, place: int | None) -> Json:
     if job.final:
         return _decode(job.final)
-    return _decode(job.queued) | ({"shoal": {"place": place}} if place else {"status": "in_progress"})
+    return _decode(job.as_queued) | ({"shoal": {"place": place}} if place else {"status": "in_progress"})
 
 
 class ResponseEvents:
     """A job's events after some number. They follow from its head and its tokens alone, at any front."""
 
     def __init__(self, job: ResponseJob, after: int) -> None:
-        self._queued, self._after, self._numbers = _decode(job.queued), after, itertools.count()
+        self._queued, self._after, self._numbers = _decode(job.as_queued), after, itertools.count()
         # The events between the first and the last need only the request's id, and the names of its tools.
-        request = parse_request(_encode({"input": "-", "tools": self._queued["tools"]}), "response")
+        body = {"input": "-", "tools": self._queued["tools"], "tool_choice": "none"}
+        request = parse_request(_encode(body), "response")
         self._format = Response(
             Heading(request=request, request_id=job.request_id, created=0, model_name="", version="", seed=0)
         )

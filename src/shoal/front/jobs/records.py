@@ -118,6 +118,7 @@ class ResponseJob(Job, frozen=True, kw_only=True):
     final: bytes = b""  # The response object that it ended with. This is set once.
     answer: ChoiceAnswer | None = None  # With `final`, unless it failed or was cancelled.
     unseen_answer: ChoiceAnswer | None = None  # In its place, if earlier revisions would split it otherwise.
+    unseen_queued: bytes = b""  # Then this replaces `queued`, so that they can't stream it without its text.
     timing: str = ""  # With `final`: the `Server-Timing` of the front that ran it to its end.
 
     @property
@@ -127,6 +128,10 @@ class ResponseJob(Job, frozen=True, kw_only=True):
     @property
     def is_open(self) -> bool:
         return not self.final
+
+    @property
+    def as_queued(self) -> bytes:
+        return self.unseen_queued or self.queued
 
     def gravestone(self) -> "ResponseJob":
         """Takes its place after a delete, so that no late write brings it back. It has expired already."""

@@ -214,7 +214,9 @@ class Admission:
     async def check(self, attempt: Attempt) -> Model:
         """Returns the serving version, or raises what that has against the request's content."""
         version = await self.versions.serving(attempt.request)
-        return (await self._prepare(attempt, attempt.request, version)).vocabulary.model
+        vocabulary = (await self._prepare(attempt, attempt.request, version)).vocabulary
+        self.versions.check_fronts(lowest_revision(attempt.request, vocabulary.text))
+        return vocabulary.model
 
     @property
     def has_room(self) -> bool:
@@ -294,7 +296,9 @@ class Admission:
         await self._quotas.until_sure(bill)  # Nothing is awaited from here until its first chat is sent.
         model, weight = prompt.vocabulary.model, _weigh(request, prompt)
         revision = max(lowest_revision(request, prompt.vocabulary.text), CONFIRMING_REVISION)
-        self.versions.check_revision(revision, may_be_retried=bool(attempt.request_id))
+        if attempt.request_id:
+            self.versions.check_fronts(revision)
+        self.versions.check_engines(revision)
         length = len(prompt.batch[0].prompt) + _least_tokens(request, prompt.batch[0])
         if not self._engines.have_room(model.version, revision, length):
             raise self._no_room()

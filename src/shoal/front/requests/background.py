@@ -6,13 +6,13 @@ import msgspec
 
 from shoal.model.text.fields import RequestError
 
-_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+raw_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
 
 def without_background(body: bytes) -> bytes | None:
     """None unless the body asks for that."""
     with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-        fields = _fields(body)
+        fields = raw_fields(body)
         if bytes(fields.pop("background", b"")) == b"true":
             if bytes(fields.get("store", b"")) == b"false":
                 raise RequestError("a background response is stored, so 'store' can't be false", "store")

@@ -65,13 +65,15 @@ class Versions:
             return version
         raise errors.unavailable(cause if self._role.map else "it is starting")
 
-    def check_revision(self, revision: int, may_be_retried: bool) -> None:
+    def check_fronts(self, revision: int) -> None:
         """An older front would end a retry of a later revision for good, so it gets the first attempt too."""
-        if may_be_retried and self._role.map and self.are_fronts_mixed:
+        if self._role.map and self.are_fronts_mixed:
             others = self._engines.revisions(self._role.map.revisions, OLDEST_REVISION)
             if min(others, default=revision) < revision:
                 cause = "until that ends, a request like this one needs an older coordinator"
                 raise errors.other_release(cause)
+
+    def check_engines(self, revision: int) -> None:
         if (reached := self._engines.reached) and not any(engine.knows(revision) for engine in reached):
             raise errors.other_release("no engine of this release can be reached")
 

@@ -1,0 +1,13 @@
+# 0.3.0 streamed a new job without its text
+
+Found by an independent test of going back (model-run).
+
+**How it showed.** A stream that was resumed at 0.3.0 skipped its remaining deltas, and said `response.completed`.
+
+**Cause.** [An earlier fix](an-upgrade-split-an-answer-anew.md) hides an answer that 0.3.0 would split otherwise. That release streams a job without an answer as it does a cancelled one.
+
+**Fix.** Such a job also hides the object from which a stream begins. So 0.3.0 fails the stream before its first event, and can still fetch the response whole.
+
+**Test.** `test_release_0_3_0_cannot_stream_a_job_whose_text_it_cannot_see`.
+
+**Cost.** A job's record has one more field. The error at 0.3.0 is a plain 500.
