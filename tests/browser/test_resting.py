@@ -119,6 +119,19 @@ async def test_the_total_neither_falls_nor_lags_when_the_ledger_is_asked_amid_wo
     assert shown == [10, 10, 10, 10, 10, 510, 517, 517, 517, 519]
 
 
+async def test_work_that_the_ledger_tells_of_before_the_network_thread_does_counts_once(phone, script):
+    shown = await (await open_page(phone, script)).evaluate(
+        """async () => {
+          const total = new (await import("/web/join/total.js")).Total();
+          const steps = [["noteLedger", 100, 1], ["noteStart", 0], ["noteSpell", 0, 0, 2],
+            ["noteLedger", 103, 4], ["noteSpell", 0, 0, 3], ["noteSpell", 0, 3, 5], ["noteSpell", 3, 0, 6],
+            ["noteLedger", 203, 7], ["noteSpell", 3, 0, 8], ["noteSpell", 5, 0, 9]];
+          return steps.map(([step, ...given]) => total[step](...given) ?? total.pieces);
+        }"""
+    )
+    assert shown == [100, 100, 100, 103, 103, 103, 103, 203, 203, 205]
+
+
 async def test_no_note_outlasts_the_slices_or_the_identity_that_it_tells_of(phone, script, rng, tmp_path):
     page, peer = await serving(phone, script, files := make_files(rng, 1))
     await answer_a_call(peer, files, rng)

@@ -83,7 +83,7 @@ export async function askTotal() {
   askedAt = Date.now();
   const answer = await getJson(`/v1/credits/${shown.id}`).catch(() => null);
   if (answer?.device !== shown.id || ask !== asks) return;
-  total.noteLedger(answer.total);
+  total.noteLedger(answer.total, Date.now());
   showLabels(answer);
   showTotal();
 }
@@ -100,8 +100,8 @@ export function noteSpell(pieces) {
 }
 
 /** The same, or null when the lending has ended. */
-export function noteCredit(pieces, isConnected = false, unsettledPieces = 0) {
-  if (pieces !== null) total.noteSpell(pieces, unsettledPieces);
+export function noteCredit(pieces, { connected: isConnected = false, unsettledPieces, countedAt } = {}) {
+  if (pieces !== null) total.noteSpell(pieces, unsettledPieces, countedAt);
   const returns = isConnected && !connected; // The identity may have served elsewhere meanwhile.
   const isFirst = pieces && !credited; // New labels are stored with it.
   [credited, connected] = [pieces, isConnected];

@@ -129,7 +129,7 @@ async function start() {
         setText("credit", count(credited));
         showStatus(status, choices.budget_bytes);
         showTraffic();
-        noteCredit(credited, status.connected, status.unsettledPieces);
+        noteCredit(credited, status);
       },
       onRest(why) {
         setLending(RESUMING); // If the browser ends it now, its slices were not the cause.

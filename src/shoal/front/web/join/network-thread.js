@@ -139,6 +139,7 @@ function tick() {
     refused: receipts.refusedPieces,
     unsettled: receipts.count,
     unsettledPieces: receipts.unsettledPieces,
+    countedAt: Date.now(),
   });
 }
 

@@ -2,6 +2,7 @@
 
 export class Total {
   #inLedger = null; // Its last answer.
+  #answeredAt = Infinity;
   #earlier = 0; // The ledger has at least this much besides `#credited`. Claims may make it negative.
   #credited = 0; // Since the tap on Start. It is in the ledger.
   #unsettled = null; // The ledger may have these too. Null until a spell has said.
@@ -11,10 +12,10 @@ export class Total {
     return this.#inLedger === null ? null : Math.max(this.#inLedger, this.#credited, this.#earlier + this.#credited);
   }
 
-  noteLedger(total) {
-    const earlier = total - this.#credited - this.#unsettled;
-    const hasGrown = this.#inLedger !== null && total >= this.#inLedger; // A restored backup may have less.
-    [this.#inLedger, this.#earlier] = [total, hasGrown ? Math.max(earlier, this.#earlier) : earlier];
+  noteLedger(total, at) {
+    // A restored backup may have less.
+    if (total < this.#inLedger) this.#earlier = total - this.#credited - this.#unsettled;
+    [this.#inLedger, this.#answeredAt] = [total, at];
   }
 
   /** `credited` is what earlier spells have earned since the tap on Start. */
@@ -23,8 +24,10 @@ export class Total {
   }
 
   /** The receipts that a spell begins with may be in the ledger already, and must not count twice. */
-  noteSpell(credited, unsettled) {
+  noteSpell(credited, unsettled, countedAt) {
     if (this.#unsettled === null) this.#earlier -= credited - this.#credited + unsettled;
     [this.#credited, this.#unsettled] = [credited, unsettled];
+    // Counts that are older than the ledger's answer may lack work that it has.
+    if (countedAt >= this.#answeredAt) this.#earlier = Math.max(this.#earlier, this.#inLedger - credited - unsettled);
   }
 }
