@@ -8,4 +8,4 @@
 
 **Test.** `tests/model/test_import_runs.py`.
 
-**What is left.** `shoal up` with a Hugging Face name keeps its first import, as always.
+**With a Hugging Face name,** `shoal up` compares its import with the configs in the hub's cache, and imports again if all of them show it wrong. The check asks no network, so an import whose cache was emptied stays.

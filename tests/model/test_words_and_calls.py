@@ -322,3 +322,8 @@ def test_a_reply_is_split_alike_however_it_is_cut_into_pieces(rules):
 def test_no_blank_line_comes_before_the_words_after_a_required_call():
     markup = replace(THOUGHTFUL, has_preface=True)
     assert texts_by_kind(markup, [f"<think>Hm</think>{CALL}Done"])["content"] == "Done"
+
+
+def test_a_draft_that_trails_off_before_its_arguments_leaves_the_answer_alone(monkeypatch):
+    script(monkeypatch, {'<think><tool_call>{"name": "pay", "arguments": ... no</think>{"b": 1}': 60})
+    assert reply(offering(TAGGED, schema=closed(b=DOSE), thinking="may")) == ('{"b": 1}', [])

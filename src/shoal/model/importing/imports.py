@@ -7,10 +7,11 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from shoal.errors import BadInput
 from shoal.model.format import MANIFEST_NAME, Model, is_writers_file
 from shoal.model.importing.config import read_config
 from shoal.model.importing.importer import import_model, rope_error
-from shoal.model.importing.source import folder_stamp, read_json
+from shoal.model.importing.source import cached_revisions, folder_stamp, read_json
 from shoal.model.picks import PICKS_NAME
 
 _STAMP_NAME = "source.stamp"
@@ -20,7 +21,7 @@ _ROUNDING = 1e-5
 def find_or_import(source: str, imports: Path, say: Callable[[str], None]) -> Path:
     """The model folder for `source`, which is one itself, a checkpoint's folder, or a Hugging Face name.
 
-    A name stays at the revision that it had when it was first imported.
+    A name stays at the revision that it had when it was first imported, unless that import was wrong.
     """
     if (Path(source) / MANIFEST_NAME).exists():
         return Path(source).absolute()
@@ -28,7 +29,9 @@ def find_or_import(source: str, imports: Path, say: Callable[[str], None]) -> Pa
     stamp = folder_stamp(Path(source)) if Path(source).is_dir() else ""
     places = (imports / (f"{name}.import-{number}" if number else name) for number in itertools.count())
     for out in places:
-        if _is_current(out, stamp) and not (stamp and _has_wrong_theta(out, Path(source))):
+        if _is_current(out, stamp) and not (
+            _has_wrong_theta(out, Path(source)) if stamp else _contradicts_cache(out, source)
+        ):
             return out
         if _may_replace(out):
             break
@@ -60,6 +63,15 @@ def _has_wrong_theta(place: Path, source: Path) -> bool:
         return False
     ends = Model((place / MANIFEST_NAME).read_bytes(), place).manifest.ends
     return rope_error(place / "files" / ends.hash, read_config(settings)) > _ROUNDING
+
+
+def _contradicts_cache(place: Path, name: str) -> bool:
+    """An import doesn't say which revision it is of, so each one in the hub's cache must show it wrong."""
+    revisions = cached_revisions(name)
+    try:
+        return bool(revisions) and all(_has_wrong_theta(place, each) for each in revisions)
+    except (BadInput, ValueError):  # A revision that is unreadable, or of another shape.
+        return False
 
 
 def _may_replace(place: Path) -> bool:

@@ -68,6 +68,12 @@ class FolderSource:
         return sorted(map(_inside, set(index.weight_map.values()))), index
 
 
+def cached_revisions(name: str) -> list[Path]:
+    """The folders in which the hub's cache has this checkpoint's config. It asks no network."""
+    cache = Path(huggingface_hub.constants.HF_HUB_CACHE) / f"models--{name.replace('/', '--')}"
+    return [config.parent for config in cache.glob("snapshots/*/config.json")]
+
+
 class HubSource(FolderSource):
     """A checkpoint on Hugging Face. Shards that are not in its cache go to `scratch`, a few at a time."""
 

@@ -1,5 +1,7 @@
-"""A body's decimals are read as floats. A bound that this would round gets its digits in a key beside it."""
+"""Decimals are read as floats. A bound or constant that this rounds gets its digits in a key beside it."""
 
+import contextlib
+import json
 import re
 from decimal import Decimal
 from typing import Self
@@ -11,10 +13,13 @@ _PREFIX = "x-exact-"
 _FLOAT_DIGITS = 17  # As many as any program prints of a float.
 _DECIMAL = r"-?[0-9]{1,400}+\.[0-9]{1,400}+(?:[eE][-+]?[0-9]{1,3})?+(?![0-9])"
 _LONG_BOUND = re.compile(rf'"({"|".join(_BOUNDS)})"\s*+:\s*+(?=[-.0-9]{{19}})({_DECIMAL})'.encode())
+_FLAT_LIST = r'\[(?:[^\]\[{"]++|"(?:[^"\\]++|\\.)*+")*+\]'
+_CONSTANTS = re.compile(rf'"(enum|const)"\s*+:\s*+({_DECIMAL}|{_FLAT_LIST})'.encode())
+_LONG_DECIMAL = re.compile(rf'(?<![-.0-9"])(?=[-.0-9]{{19}}){_DECIMAL}'.encode())
 
 
-class _Exact(float):
-    """Bounds are compared by their `repr`."""
+class Exact(float):
+    """Numbers are compared by their `repr`."""
 
     written: str
 
@@ -26,16 +31,36 @@ class _Exact(float):
     def __repr__(self) -> str:
         return self.written
 
+    def is_integer(self) -> bool:
+        return Decimal(self.written) == int(self)
+
+    def __int__(self) -> int:
+        return int(Decimal(self.written))
+
 
 def with_exact_bounds(body: bytes) -> bytes:
-    def noted(bound: re.Match[bytes]) -> bytes:
-        is_long = len(bytes(Decimal(bound[2].decode()).as_tuple().digits).rstrip(b"\0")) > _FLOAT_DIGITS
-        return bound[0] + b',"%s%s":"%s"' % (_PREFIX.encode(), bound[1], bound[2]) * is_long
+    def noted(found: re.Match[bytes]) -> bytes:
+        if not any(_is_long(each.decode()) for each in _LONG_DECIMAL.findall(found[2])):
+            return found[0]
+        return found[0] + f',"{_PREFIX}{found[1].decode()}":{json.dumps(found[2].decode())}'.encode()
 
-    return _LONG_BOUND.sub(noted, body)
+    return _CONSTANTS.sub(noted, _LONG_BOUND.sub(noted, body)) if _LONG_DECIMAL.search(body) else body
 
 
-def exact_bounds(schema: Json) -> dict[str, float]:
-    notes = {name: str(schema[_PREFIX + name]) for name in _BOUNDS if _PREFIX + name in schema}
-    exact = {name: _Exact(text) for name, text in notes.items() if re.fullmatch(_DECIMAL, text)}
-    return {name: bound for name, bound in exact.items() if bound == schema.get(name)}
+def exact_bounds(schema: Json) -> Json:
+    exact: Json = {}
+    for name in (*_BOUNDS, "enum", "const"):
+        text = schema.get(_PREFIX + name)
+        if isinstance(text, str) and re.fullmatch(_FLAT_LIST if name == "enum" else _DECIMAL, text):
+            with contextlib.suppress(ValueError):  # A client may send such a key itself.
+                if json.loads(text) == schema.get(name):
+                    exact[name] = json.loads(text, parse_float=_number)
+    return exact
+
+
+def _number(text: str) -> float:
+    return Exact(text) if re.fullmatch(_DECIMAL, text) and _is_long(text) else float(text)
+
+
+def _is_long(decimal: str) -> bool:
+    return len(bytes(Decimal(decimal).as_tuple().digits).rstrip(b"\0")) > _FLOAT_DIGITS

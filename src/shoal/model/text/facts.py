@@ -174,8 +174,9 @@ class Facts:
             return
         whole, draft = Splitter(markup), Splitter(replace(markup, thinking="no"))
         whole.feed(thought)
-        draft.feed(thought[start:])
-        if whole.is_thinking and draft.is_in_arguments:
+        last = draft.feed(thought[start:])[-1:]
+        has_trailed_off = any(kind == "arguments" and not text.startswith("{") for kind, text in last)
+        if whole.is_thinking and draft.is_in_arguments and (draft.parameters or not has_trailed_off):
             draft.feed(closing + reading.content[: reading.content_before_calls])
             if not draft.is_in_arguments:
                 raise ValueRefused(_CALL_ACROSS_THOUGHT)

@@ -185,7 +185,7 @@ def _limits_of_choices(cases: list[Case]) -> str:
 def _limits_by_kind(case: Case) -> Iterator[str]:
     if (listed := constants(case)) is not None:
         is_short = sum(map(len, listed)) <= _LONGEST_LIMIT
-        yield f"one of {_to_json(list(listed.values()))}" if listed and is_short else ""
+        yield f"one of {_constants_to_json(listed.values())}" if listed and is_short else ""
         return
     allowed = kinds(case)
     for kind in allowed:
@@ -228,7 +228,7 @@ def kind_limits(parts: list[Keywords]) -> str:
 def enum_limits(parts: list[Keywords], kind: type | tuple[type, ...] = object) -> str:
     """Of the enums that list a value of this kind."""
     enums = (part.enum for part in parts if any(isinstance(value, kind) for value in part.enum or []))
-    return _joined(f"one of {_to_json(enum)}" for enum in enums)
+    return _joined(f"one of {_constants_to_json(enum)}" for enum in enums if enum)
 
 
 def string_limits(parts: list[Keywords]) -> str:
@@ -246,7 +246,7 @@ def key_limits(parts: list[Keywords]) -> str:
 def _number(part: Keywords) -> str:
     if part.enum is not None:
         has_numbers = any(kind_of(value) in ("integer", "number") for value in part.enum)
-        return f"one of {_to_json(part.enum)}" if has_numbers else ""
+        return f"one of {_constants_to_json(part.enum)}" if has_numbers else ""
     if "integer" in _types(part) and "number" not in _types(part):
         return f"an integer {_bounds(part)}".strip()
     return f"a decimal number {_bounds(part)}".strip() if "number" in _types(part) or _bounds(part) else ""
@@ -334,3 +334,8 @@ def _joined(limits: Iterable[str]) -> str:
 
 def _to_json(value: object) -> str:
     return json.dumps(value, ensure_ascii=False)
+
+
+def _constants_to_json(values: Iterable[object]) -> str:
+    """Only its `repr` has all the digits of a long decimal."""
+    return f"[{', '.join(repr(each) if isinstance(each, float) else _to_json(each) for each in values)}]"

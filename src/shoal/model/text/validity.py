@@ -148,7 +148,7 @@ class Validity(Fields):
     def _equals(self, value: Any, constant: Any) -> bool:
         self._rules.spend()
         if isinstance(value, Decimal):
-            return type(constant) in (int, float) and value == Decimal(repr(constant))
+            return kind_of(constant) in ("integer", "number") and value == Decimal(repr(constant))
         if isinstance(value, list):
             is_alike = isinstance(constant, list) and len(constant) == len(value)
             return is_alike and all(map(self._equals, value, constant))

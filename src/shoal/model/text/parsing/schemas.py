@@ -2,6 +2,7 @@
 
 import itertools
 from collections.abc import Sequence
+from decimal import Decimal
 from functools import cached_property
 from typing import Annotated, Any, Literal, get_args
 from urllib.parse import unquote
@@ -9,7 +10,7 @@ from urllib.parse import unquote
 import msgspec
 from msgspec import UNSET, Meta
 
-from shoal.model.text.exact_bounds import exact_bounds
+from shoal.model.text.exact_bounds import Exact, exact_bounds
 from shoal.model.text.fields import Json
 from shoal.model.text.parsing.rules import Rules, Unsupported
 
@@ -87,7 +88,9 @@ Case = list[Keywords]  # One way to meet a schema: a value meets all of these, t
 
 
 def kind_of(value: object) -> Kind:
-    return "integer" if isinstance(value, float) and value.is_integer() else _KINDS[type(value)]
+    if isinstance(value, float):
+        return "integer" if value.is_integer() else "number"
+    return _KINDS[type(value)]
 
 
 def kinds(case: Case) -> list[Kind]:
@@ -118,7 +121,9 @@ def _with_integers(value: object) -> object:
         return {key: _with_integers(each) for key, each in value.items()}
     if isinstance(value, list):
         return list(map(_with_integers, value))
-    return int(value) if isinstance(value, float) and value.is_integer() else value
+    if isinstance(value, float) and value.is_integer():
+        return int(value)
+    return msgspec.Raw(f"{Decimal(repr(value)):f}".rstrip("0")) if isinstance(value, Exact) else value
 
 
 class Document:
@@ -212,7 +217,11 @@ class Document:
                 notes = {name: value for name, value in schema.items() if name.startswith("x-exact-")}
                 return Keywords(anyOf=[valid | notes, {"type": "null"}])
             self.forgo("'nullable' can't be enforced at the root")
-        return msgspec.structs.replace(msgspec.convert(valid, Keywords), **exact_bounds(schema))
+        keywords = msgspec.convert(valid, Keywords)
+        if exact := exact_bounds(schema):
+            given: Json = msgspec.structs.asdict(keywords) | {"enum": valid.get("enum")}
+            return Keywords(**given | exact)
+        return keywords
 
     def _target(self, reference: str | None) -> Schema:
         if reference is None:

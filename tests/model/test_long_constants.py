@@ -1,0 +1,41 @@
+"""A constant keeps the digits that a float would lose."""
+
+import json
+
+import pytest
+
+from shoal.api.request import parse_request
+from shoal.model.text.facts import ValueRefused
+from tests.model.grammars import generate, script
+from tests.model.test_facts import held_to
+
+LONG = "0.123456789012345678"
+
+
+def written(monkeypatch, schema, value):
+    """The value that a client gets, if it sends this schema for it and the model writes this one."""
+    form = {"name": "n", "schema": {"type": "object", "properties": {"a": "SCHEMA"}}}
+    body = {
+        "messages": [{"role": "user", "content": "Hi"}],
+        "response_format": {"type": "json_schema", "json_schema": form},
+    }
+    request = parse_request(json.dumps(body).replace('"SCHEMA"', schema).encode(), "chat")
+    script(monkeypatch, {f'{{"a":{value}}}': 60})
+    return generate(held_to(request.extras.schema)).text.removeprefix('{"a":').removesuffix("}")
+
+
+@pytest.mark.parametrize("number", [LONG, "-1.000000000000000001", "12345678901234567891.0"])
+@pytest.mark.parametrize(
+    "schema", ['{"const": N}', '{"enum": ["]\\"", 2.5, N, null]}', '{"enum": [N], "nullable": true}']
+)
+def test_a_long_constant_is_allowed_and_stated_with_all_its_digits(monkeypatch, schema, number):
+    schema = schema.replace("N", number)
+    assert written(monkeypatch, schema, number) == number
+    with pytest.raises(ValueRefused, match=number.removesuffix(".0")):
+        written(monkeypatch, schema, repr(float(number)))
+
+
+def test_constants_that_round_alike_stay_apart(monkeypatch):
+    values = ["0.100000000000000001", "0.100000000000000002", "0.1", '"x"']
+    for value in values:
+        assert written(monkeypatch, f'{{"enum": [{", ".join(values)}]}}', value) == value
