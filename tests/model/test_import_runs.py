@@ -146,9 +146,9 @@ def test_an_earlier_releases_wrong_theta_is_not_kept(deepseek, tmp_path, monkeyp
     assert again.manifest.files() == fresh.manifest.files()
 
 
-def test_a_names_wrong_theta_is_not_kept_either(deepseek, tmp_path, monkeypatch):
+def import_name_with_wrong_theta(deepseek, tmp_path, monkeypatch):
     snapshot = shutil.copytree(deepseek, tmp_path / "hub" / "models--sea--tiny" / "snapshots" / Hub.COMMIT)
-    config, rope, said = snapshot / "config.json", Config.rope, []
+    config, rope = snapshot / "config.json", Config.rope
     edit_json(config, rope_scaling=json.loads(config.read_text())["rope_parameters"])
     monkeypatch.setattr(huggingface_hub.constants, "HF_HUB_CACHE", str(tmp_path / "hub"))
     monkeypatch.setattr(huggingface_hub, "model_info", lambda _: Mock(sha=Hub.COMMIT))
@@ -159,7 +159,11 @@ def test_a_names_wrong_theta_is_not_kept_either(deepseek, tmp_path, monkeypatch)
     with monkeypatch.context() as earlier:
         earlier.setattr(Config, "rope", lambda self: rope(self._replace(rope_theta=7.0)))
         find_or_import("sea/tiny", tmp_path / "old", print)
-    fresh = Model.open(find_or_import("sea/tiny", tmp_path / "new", print))
+
+
+def test_a_names_wrong_theta_is_not_kept_either(deepseek, tmp_path, monkeypatch):
+    import_name_with_wrong_theta(deepseek, tmp_path, monkeypatch)
+    fresh, said = Model.open(find_or_import("sea/tiny", tmp_path / "new", print)), []
     for _ in range(2):
         again = Model.open(find_or_import("sea/tiny", tmp_path / "old", said.append))
         assert (again.manifest.files(), said) == (fresh.manifest.files(), ["Importing sea/tiny"])
