@@ -18,6 +18,7 @@ from tests.clusters import PATIENCE_S
 from tests.model.expert_cases import random_tensors
 
 CHUNK_BYTES = 1 << 16
+HEARTBEAT_S = 2.0  # A tab hangs up after four without an answer, and none is answered while a test computes.
 
 
 def hash_of(file):
@@ -97,7 +98,7 @@ class Script:
     def forget_peers(self):
         self._peers = asyncio.Queue()
 
-    async def welcome(self, cluster="", heartbeat_s=0.5):
+    async def welcome(self, cluster="", heartbeat_s=HEARTBEAT_S):
         peer = await self.next_peer()
         peer.hello = await peer.hear(messages.Hello)
         peer.say(messages.Welcome(heartbeat_s, 30.0, cluster))

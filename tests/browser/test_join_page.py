@@ -14,7 +14,7 @@ from shoal.version import __version__
 from shoal.wire import frames, messages
 from shoal.worker.identity import FILE_NAME, load_identity
 from tests.browser.phone import join, shows
-from tests.browser.scripted import load, make_files, serving, ticket
+from tests.browser.scripted import HEARTBEAT_S, load, make_files, serving, ticket
 from tests.clusters import PATIENCE_S, eventually
 from tests.model.expert_cases import random_work
 
@@ -446,9 +446,11 @@ async def test_large_claims_go_one_at_a_time_and_a_slow_uplink_is_not_hung_up_on
     on_frame, claims = peer.on_frame, []
 
     def crawl(frame):
-        if frame[0] == frames.CLAIM:
-            claims.append(peer.heartbeats)
+        if frame[0] == frames.PART:  # No renewal comes after the last part's answer.
             peer.renewal_delay_s = 1000
+            peer.say(peer.renewal)
+        elif frame[0] == frames.CLAIM:
+            claims.append(peer.heartbeats)
         on_frame(frame)
 
     peer.on_frame = crawl
@@ -459,7 +461,7 @@ async def test_large_claims_go_one_at_a_time_and_a_slow_uplink_is_not_hung_up_on
 async def test_a_large_claim_goes_in_parts_which_calls_pass(phone, script, rng):
     files = make_files(rng, 1, 256, 2048)
     _, peer = await serving(phone, script, files)
-    peer.say(messages.Welcome(0.5, 30.0, takes_parts=True))
+    peer.say(messages.Welcome(HEARTBEAT_S, 30.0, takes_parts=True))
     work = encode_work(random_work(rng, load(files), rows=8, picks=4))
     peer.call(0, [0], work)
     result = await peer.result()
