@@ -59,6 +59,7 @@ def test_the_audit_notices_a_broken_guard(tmp_path, guard, changes, field):
     assert (status, report[field] > 0) == (PROMISE_BROKEN, True), report
 
 
+@pytest.mark.alone  # A front that gets no core for 0.3 s does miss a deadline of 3 s.
 def test_with_every_guard_in_place_the_same_faults_break_nothing(tmp_path):
     events = [*PAUSE["events"], UNCOVERED["events"][0] | {"at_s": 7, "for_s": 3}]
     status, report = bench(tmp_path, LIARS | HURRIED | {"events": events, "duration_s": 12})

@@ -36,6 +36,23 @@ def paused_workers(cluster):
             cluster.signal(worker, signal.SIGCONT)
 
 
+@contextlib.asynccontextmanager
+async def job_held_halfway(cluster, client, seed):
+    """Its stream and first ten events. One that ends before its workers are paused is passed over."""
+    # The client builds its parsers on first use, which may take as long as a whole job.
+    await take(await client.responses.create(**job(PROMPT), stream=True))
+    while True:
+        stream = await client.responses.create(
+            **job(PROMPT, max_output_tokens=TOKENS), stream=True, extra_body={"seed": seed}
+        )
+        events = await take(stream, 10)
+        with paused_workers(cluster):
+            if (await client.responses.retrieve(events[0]["response"]["id"])).usage is None:
+                yield stream, events
+                return
+        await stream.close()
+
+
 async def check_job(client, model_dir, id, seed):
     done = await once(client.responses.retrieve, id, lambda found: found.usage or found.error, PATIENCE_S)
     assert not done.error
@@ -59,14 +76,8 @@ async def test_jobs_outlive_the_coordinator_that_accepted_them(up):
     for seed, fault in enumerate([signal.SIGSTOP, signal.SIGKILL]):
         async with sdk(cluster.urls[seed]) as victim, sdk(cluster.urls[2]) as other:
             victim, other = patient(victim), patient(other)
-            stream = await victim.responses.create(
-                **job(PROMPT, max_output_tokens=TOKENS), stream=True, extra_body={"seed": seed}
-            )
-            events = await take(stream, 10)
-            id = events[0]["response"]["id"]
-            with paused_workers(
-                cluster
-            ):  # Or the job could end before the fault, or in the store's election.
+            async with job_held_halfway(cluster, victim, seed) as (stream, events):
+                id = events[0]["response"]["id"]
                 unwatched = await victim.responses.create(
                     **job(PROMPT, max_output_tokens=TOKENS), extra_body={"seed": 9}
                 )
