@@ -37,6 +37,7 @@ def as_admin(action: Callable[..., None]) -> Callable[..., None]:
 
             settings = load_settings(config)
             url, ca, admin_key = settings.url, settings.ca_file, secrets.admin_key(settings)
+            _check_trials_url(settings.dir, url, ca)
         if not admin_key:
             raise click.UsageError("set SHOAL_ADMIN_KEY, or give a coordinator's settings with --config")
 
@@ -46,6 +47,17 @@ def as_admin(action: Callable[..., None]) -> Callable[..., None]:
         action(send, **rest)
 
     return wrapper
+
+
+def _check_trials_url(folder: Path, url: str, ca: Path | None) -> None:
+    """A trial's settings may be a copy of a live coordinator's."""
+    from shoal.cluster import trials
+    from shoal.store.mark import Witness
+
+    if (seen := Witness(folder).read()) and seen.is_trial:
+        directory = call("GET", f"{url}/v1/directory", ca, "dispatchers")
+        if "trial_dispatchers" not in directory:
+            raise click.ClickException(f"{url}: {trials.MISDIRECTED}")
 
 
 def _given(limits: dict[str, int | None]) -> dict[str, int]:

@@ -1,7 +1,8 @@
-"""To devices, the trial of a restore is another cluster, even at a live coordinator's address.
+"""The trial of a restore is another cluster, even at a live coordinator's address.
 
 It has its own name and tickets, so no receipt passes between the two. Its dispatchers' URLs end in `PATH`.
 A device signs the URL that it dials, so one that a live assignment sent there is not let in.
+Its URLs for publishing end in `PATH` too, since it shares the admin key.
 """
 
 import asyncio
@@ -13,6 +14,7 @@ from shoal.store.base import Store, StoreAway
 
 PATH = "/trial"
 RETRY_S = 0.1
+MISDIRECTED = "a trial and the live cluster share this address: give the trial its own `public_host`"
 
 
 async def is_trial(folder: Path, store: Store) -> bool:

@@ -9,6 +9,7 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
+from shoal.cluster import trials
 from shoal.cluster.publication import Publication
 from shoal.errors import BadInput
 from shoal.market.forecast import Cohort
@@ -83,7 +84,15 @@ class Status(msgspec.Struct):
     @property
     def receivers(self) -> list[_Coordinator]:
         """Newcomers too: after a loss of every copy, all are newcomers."""
-        return [each for each in (*self.live, *self.joining) if each.takes_files]
+        path = trials.PATH if self.is_trial else ""
+        every = (*self.live, *self.joining)
+        return [each for each in every if each.takes_files and each.publish_url.endswith(path)]
+
+    @property
+    def is_trial(self) -> bool | None:
+        """None if it names no coordinator."""
+        urls = [each.publish_url for each in (*self.coordinators, *self.joining)]
+        return any(url.endswith(trials.PATH) for url in urls) if urls else None
 
     def wait_for_serving(self, version: str) -> str | None:
         """What stands between a version in the map and its serving on every front."""
@@ -182,6 +191,7 @@ class _Publisher:
             name: size for name, size in model.manifest.files().items() if model.path(name).exists()
         }
         self._urls = [url]
+        self._is_trial: bool | None = None
         self._contacted = self._committed = self._acknowledged = False
         self._progressed_at = self._committed_at = self._asked_at = time.monotonic()
         self._contradicted_at: dict[str, float] = {}  # By front: since when it wants another version.
@@ -265,7 +275,14 @@ class _Publisher:
         except msgspec.DecodeError as error:
             raise _Setback(f"its status is not a coordinator's: {error}") from None
         self._contacted = True
-        self._urls += [each.url for each in status.coordinators if each.url and each.url not in self._urls]
+        if self._is_trial is None:
+            self._is_trial = status.is_trial
+        if status.is_trial not in (None, self._is_trial):
+            raise _Setback(trials.MISDIRECTED)
+        if not self._is_trial:  # A trial's settings may name the live fronts.
+            self._urls += [
+                each.url for each in status.coordinators if each.url and each.url not in self._urls
+            ]
         return status
 
     async def _send_while_live(self, before: Status) -> None:
@@ -336,7 +353,8 @@ class _Publisher:
             return await _read(response)
 
     async def _key(self, url: str) -> str | None:
-        return self._admin_key or await local_key.ask_for(url.partition(f"/{self._model.version}")[0])
+        publish_url = url.partition(f"/{self._model.version}")[0].removesuffix(trials.PATH)
+        return self._admin_key or await local_key.ask_for(publish_url)
 
 
 async def _read(response: aiohttp.ClientResponse) -> bytes:

@@ -10,6 +10,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
+from shoal.cluster import trials
 from shoal.cluster.admin_keys import REPLACED, is_replaced
 from shoal.cluster.publication import Commit, Publication
 from shoal.cluster.state import STATE_KEY, State
@@ -39,9 +40,10 @@ class Uploads:
         self.local_key = os.urandom(32).hex()
         guard = require_key(self._keys, "the admin key: give it with --admin-key")
         self.app = web.Application(middlewares=[_refuse_pages, guard, _explain])
-        self.app.router.add_put(f"/{VERSION}", self._offer)
-        self.app.router.add_put(f"/{VERSION}/{FILE}", self._receive)
-        self.app.router.add_put(f"/{VERSION}/wanted", self._commit)
+        for path in f"/{VERSION}", f"{trials.PATH}/{VERSION}":
+            self.app.router.add_put(path, self._offer)
+            self.app.router.add_put(f"{path}/{FILE}", self._receive)
+            self.app.router.add_put(f"{path}/wanted", self._commit)
 
     def is_operators(self, request: web.Request) -> bool:
         return request.method == "PUT" and _has_key(request, self._keys())
@@ -55,6 +57,8 @@ class Uploads:
             raise web.HTTPUnauthorized(text=REPLACED)
         if await is_replaced(self._store, request.headers["Authorization"].removeprefix("Bearer ")):
             raise web.HTTPUnauthorized(text=REPLACED)
+        if (trials.PATH in request.path) != await trials.is_trial(self._settings.dir, self._store):
+            raise BadInput(trials.MISDIRECTED)
 
     async def _chunks(self, request: web.Request) -> AsyncIterator[bytes]:
         """A file has one transfer at a time, which an ended key must not keep."""

@@ -75,7 +75,7 @@ class CoordinatorHeartbeat:
                 (settings.origin_url or settings.slice_store or own_origin_url).rstrip("/"),
             ),
             address=Address(settings.peer_host, settings.first_port),
-            publish_url=settings.publish_url,
+            publish_url=settings.publish_url + (trials.PATH if self._is_trial else ""),
             engines=self._processes("engine")[: plan_engines(settings, is_wide).engines],
             dispatchers=self._processes("dispatcher"),
             origin_gbit=min(self._origin_gbit, limit_gbit or math.inf),
