@@ -1,3 +1,8 @@
+import time
+from types import SimpleNamespace
+
+import pytest
+
 from shoal.ledger.balances import Balances, Owner
 from shoal.ledger.folding import Folder
 from shoal.ledger.writer import CreditWriter
@@ -97,3 +102,54 @@ async def test_many_idle_labels_let_a_commit_end_while_credit_keeps_coming(monke
         writer.describe(f"idle-{number}", "機" * 60, "人" * 60)
     await writer.commit()
     assert not writer.unstored().labels
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    clock = SimpleNamespace(now_s=1000, time=time.time, time_ns=lambda: clock.now_s * 10**9)
+    monkeypatch.setattr("shoal.ledger.writer.time", clock)
+    return clock
+
+
+async def shown_and_folded(store):
+    shown = await Balances(store).of("d")
+    await Folder(store).fold(0.0, "2027-01-01")
+    return {(each.name, each.owner) for each in (shown, await Balances(store).of("d"))}
+
+
+@pytest.mark.parametrize("waited", ["on a disk", "for the store", "for a check"])
+async def test_a_label_that_waited_undoes_no_later_one(clock, waited):
+    store = MemoryStore()
+    late = CreditWriter(store, lambda: clock.now_s)
+    await late.commit()
+    late.describe("d", "attic", "ada")
+    if waited == "for a check":
+        await late.commit()
+    clock.now_s += 200
+    writer = CreditWriter(store, lambda: clock.now_s)
+    writer.describe("d", "", "bob")
+    writer.credit("d", *writer.issue("d", 1), 1)
+    await writer.commit()
+    assert await shown_and_folded(store) == {("", "bob")}
+    if waited == "on a disk":
+        left, late = late.unstored(), CreditWriter(store, lambda: clock.now_s)
+        late.adopt(left)
+    elif waited == "for a check":
+        await late.commit()
+        late.credit("d", *late.issue("d", 1), 1)
+    await late.commit()
+    assert await shown_and_folded(store) == {("", "bob")}
+
+
+async def test_a_clock_that_was_ahead_holds_up_no_later_label(clock):
+    store = MemoryStore()
+    for owner, idle_s in ("ada", 0), ("bob", 0), ("eve", 10):
+        clock.now_s -= 100
+        writer = CreditWriter(store, lambda: clock.now_s)
+        writer.describe("d", "", owner)
+        for _ in range(idle_s):
+            clock.now_s += 1
+            await writer.commit()
+        writer.credit("d", *writer.issue("d", 1), 1)
+        await writer.commit()
+        assert await shown_and_folded(store) == {("", owner)}

@@ -27,7 +27,6 @@ from shoal.ledger.records import (
     CreditBatch,
     Fold,
     Head,
-    Label,
     LedgerClock,
     Pieces,
     TotalsShard,
@@ -238,7 +237,7 @@ async def _add_to_shard(store: Store, index: int, serial: int, fold: Fold, devic
                 shard.totals[device] = shard.totals.get(device, 0) + count.credited
                 shard.counts.setdefault(device, Count()).add(count)
             if (label := fold.labels.get(device)) and device in shard.totals:
-                records.relabel(shard.labels, device, Label(label.name, label.owner))
+                records.relabel(shard.labels, device, label)
         return _encode_within_limit(shard)
 
     await update(store, records.shard_key(index), add)

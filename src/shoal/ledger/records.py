@@ -59,12 +59,14 @@ class Label(Stored):
 
     name: str | None = None
     owner: str | None = None
-    said_ns: int = 0  # Orders the labels of one fold only, so that a wrong clock does no lasting harm.
+    said_ns: int = 0  # Orders only late labels and those of one fold, so a wrong clock does no lasting harm.
+    is_late: bool = False  # It waited to be stored, so a later one may have been folded already.
 
-    def over(self, earlier: "Label") -> "Label":
-        name = earlier.name if self.name is None else self.name
-        owner = earlier.owner if self.owner is None else self.owner
-        return Label(name, owner, self.said_ns)
+    def over(self, stored: "Label") -> "Label":
+        top, below = (stored, self) if self.is_late and self.said_ns < stored.said_ns else (self, stored)
+        name = below.name if top.name is None else top.name
+        owner = below.owner if top.owner is None else top.owner
+        return Label(name, owner, top.said_ns, top.is_late)
 
 
 class Count(Stored):
@@ -93,6 +95,8 @@ class CreditBatch(Stored):
         for device, label in other.labels.items():
             earlier, later = sorted((self.labels.get(device, Label()), label), key=lambda each: each.said_ns)
             self.labels[device] = later.over(earlier)
+            if earlier.said_ns and not earlier.is_late:
+                self.labels[device].is_late = False
 
     def forget(self, durable: "CreditBatch") -> None:
         for run, pieces in durable.runs.items():

@@ -17,6 +17,11 @@ MAX_WAITING_LABELS = 100_000
 MAX_IDLE_LABELS = 10_000  # In one batch, which must fit a record of the store.
 CLOCK_FRESH_S = 300.0
 MAX_OVERTAKES = 5
+LATE_NS = 3 * 10**9
+
+
+def _has_waited(label: Label) -> bool:
+    return time.time_ns() - label.said_ns > LATE_NS
 
 
 class CreditWriter:
@@ -101,6 +106,8 @@ class CreditWriter:
 
     def adopt(self, batch: CreditBatch) -> None:
         """Record what an earlier writer left unstored."""
+        for label in batch.labels.values():
+            label.is_late = True
         self._batch.absorb(batch)
         self._changed = True
         for run in batch.runs:
@@ -142,6 +149,8 @@ class CreditWriter:
         while True:
             self._batch.forget(decode(self._durable, CreditBatch))
             self._durable = None
+            for label in self._batch.labels.values():
+                label.is_late |= _has_waited(label)
             if len(value := encode(self._batch)) <= MAX_BATCH_BYTES or not self._batch.runs:
                 self._key, self._durable = await self._open_batch(value)
                 return
@@ -176,4 +185,6 @@ class CreditWriter:
 
     def _attach_label(self, device: str) -> None:
         if (label := self._waiting_labels.pop(device, None)) and (label.name, label.owner) != (None, None):
+            batched = self._batch.labels.get(device)
+            label.is_late = _has_waited(label) and (batched is None or batched.is_late)
             records.relabel(self._batch.labels, device, label)
