@@ -13,8 +13,11 @@ reasoning was that a member votes only once two disks have its addition. But one
 An independent test of the fix (model-run) started one old disk beside a retired machine. The two served the old store: an id got
 a second answer, and a revoked key worked. That is worse than the outage, so the rule is gone.
 
-**Left to try.** Excuse a silent member only if this disk has noted that its own configuration once had it.
+**Fix.** A member notes on its disk which hosts of its settings it has seen leave the configuration. It does not await such a host, if also all members of the newest configuration report that one, and its settings have two of them.
+An old disk has never seen its successor dropped. If that address was dropped and later added again, one of the two disks is good, and knows it.
 
-**What stays.** Each gate reports its own obstacle, so the status always names a cause.
+Each gate also reports its own obstacle, so the status always names a cause.
 
-**Tests.** `tests/store/test_repairs.py`. The outage is in `tests/open/test_store.py`.
+**Tests.** `tests/store/test_repairs.py`, and with real members `test_members_with_outdated_settings_start_without_the_one_that_they_saw_dropped` in `tests/store/test_growth.py`.
+
+**Cost.** One small file. A member with outdated settings still waits if a disk is also empty, or if the drop was under an earlier release.

@@ -149,6 +149,41 @@ async def test_a_store_that_stops_before_or_after_a_replace_starts_with_the_new_
         await assert_kept(members, written)
 
 
+@pytest.mark.parametrize("moves", [False, True])
+async def test_members_with_outdated_settings_start_without_the_one_that_they_saw_dropped(tmp_path, moves):
+    async with founded(tmp_path) as members:
+        before = members.addresses
+        members.kill("c")
+        members.addresses = {name: before[name] for name in "ab"}
+        if moves:
+            members.spoil_disk("c", "empty")
+            add(members, "c")
+
+        async def is_replaced():
+            with contextlib.suppress(BadInput):  # During an election.
+                return await repairs.replace_members(members.settings())
+
+        async def both_have_heard():
+            reports = (await members.reports("ab")).values()
+            return (
+                sum(bool(each.config) and before["c"].mongod not in each.config.hosts for each in reports)
+                == 2
+            )
+
+        await until(is_replaced)
+        members.start("c" * moves)
+        await members.whole()
+        await until(both_have_heard)
+        async with members.store() as store:
+            written = await write(store, "id", 5)
+        for outdated in "b", "ab":
+            members.kill(everyone := "".join(members.addresses))
+            members.start(outdated, members=before)
+            members.start(everyone.replace(outdated, ""))
+            await members.whole()
+            await assert_kept(members, written)
+
+
 async def test_a_member_that_ran_on_while_it_was_replaced_does_not_stand_in_for_its_successor(tmp_path):
     async with founded(tmp_path) as members:
         before, old = members.addresses, members.settings("c")

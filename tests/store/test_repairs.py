@@ -2,6 +2,8 @@
 
 from unittest.mock import AsyncMock, Mock
 
+import pytest
+
 from shoal.store.replicas import gate, repairs
 from shoal.store.replicas.gate_http import Gates
 from tests.store.members import Members
@@ -13,6 +15,19 @@ def test_an_old_disk_and_a_retired_machine_await_the_member_that_neither_knows()
     for name, report in reports.items():
         report.config, report.seat = gate.Config("1", 1, list(reports)), name
     assert {gate.next_step(name, reports, ["a", "retired", "b"]).name for name in reports} == {"WAIT"}
+
+
+@pytest.mark.parametrize(
+    ("listed", "dropped", "others_hosts", "excused"),
+    [("abc", "c", "ab", "c"), ("abc", "", "ab", ""), ("ac", "c", "ab", ""), ("abc", "c", "abc", "")],
+    ids=["seen dropped", "never seen", "beside a retired machine", "added again"],
+)
+def test_only_a_member_that_was_seen_dropped_is_not_awaited(listed, dropped, others_hosts, excused):
+    reports = stopped(a=log(1, 1), b=log(1, 1))
+    for name, hosts in ("a", "ab"), ("b", others_hosts):
+        reports[name].config, reports[name].seat = gate.Config("1", 3, list(hosts)), name
+    reports["a"].dropped = list(dropped)
+    assert gate.left_behind("a", reports, {name: name for name in listed}) == list(excused)
 
 
 async def test_the_status_names_a_cause_when_another_gate_holds_the_start_up(tmp_path, monkeypatch):

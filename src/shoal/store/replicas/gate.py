@@ -8,7 +8,8 @@ Each reads the end of its log on a port where it cannot vote. The third starts a
 equals the highest. The rules hold because every acknowledged write is on two disks.
 
 "All" are the members of the settings and of the newest stored configuration, but for silent ones that have
-successors. Logs of different stores are never compared, and no member joins another store than its own.
+successors or were dropped. Logs of different stores are never compared, and no member joins
+another store than its own.
 """
 
 from collections.abc import Collection
@@ -67,6 +68,7 @@ class GateReport(msgspec.Struct):
     store: str = ""  # As `config` has it, but known before its mongod has run.
     obstacle: str = ""  # To a start, by its own settings.
     unreached: tuple[str, ...] = ()  # The hosts that its running mongod does not hear.
+    dropped: list[str] = []  # The hosts of its settings that its configuration once had, and has no longer.
 
 
 class Step(Enum):
@@ -211,6 +213,18 @@ def successors(reports: Reports, hosts: dict[str, str]) -> list[str]:
     stored = stored_hosts(reports)
     former = {name: [*each.config.hosts, each.seat] for name, each in reports.items() if each.config}
     return [name for name, host in hosts.items() if host not in (*stored, *former.get(name, []))]
+
+
+def left_behind(me: str, reports: Reports, hosts: dict[str, str]) -> list[str]:
+    """Silent members of outdated settings. To vote again, one must be added on the disks that report.
+
+    An old disk and a retired machine can agree too. So two of the settings' members must be among them.
+    """
+    stored, dropped = set(stored_hosts(reports)), reports[me].dropped if me in reports else []
+    agreeing = {each.seat for each in reports.values() if each.config and set(each.config.hosts) == stored}
+    if agreeing != stored or len(stored.intersection(hosts.values())) < 2:
+        return []
+    return [name for name, host in hosts.items() if name not in reports and host in set(dropped) - stored]
 
 
 def may_commit(reports: Reports) -> bool:

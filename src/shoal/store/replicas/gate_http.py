@@ -13,7 +13,14 @@ from aiohttp import web
 from shoal.addresses import bind_host
 from shoal.errors import BadInput
 from shoal.renewal import load_certificate
-from shoal.store.replicas.gate import GateReport, Reports, stored_hosts, successors, were_taken_out
+from shoal.store.replicas.gate import (
+    GateReport,
+    Reports,
+    left_behind,
+    stored_hosts,
+    successors,
+    were_taken_out,
+)
 from shoal.store.replicas.settings import MemberAddress, MemberSettings
 
 ANSWER_S = 1.0
@@ -93,6 +100,14 @@ class Gates:
         if is_meant and len(vacated) <= len(successors(reports, hosts)):
             for host in silent:
                 del members[host], self.failures[host]
+        for name in left_behind(self._settings.name, reports, hosts):
+            del members[name]
+            self.failures.pop(name, None)
+            # A plan needs the same names at every gate, so one that has moved gets its own.
+            for host in [
+                host for host, report in reports.items() if report.name == name and host not in hosts
+            ]:
+                members[name], reports[name] = members.pop(host), reports.pop(host)
         return reports, members
 
     async def force_start(self, name: str) -> None:

@@ -97,7 +97,8 @@ class Member:
         if settings.bootstrap:
             founding.allow(settings)
         self._report = GateReport(secrets.token_hex(8), founding=founding.is_allowed(settings))
-        self._seat, self._known = seat.read(settings.dir), seat.read_known(settings.dir)
+        self._seat, self._known = seat.read(settings.dir), seat.read_hosts(settings.dir / seat.KNOWN)
+        self._dropped = seat.read_hosts(settings.dir / seat.DROPPED) or []
         self._open = False
         self._outdated = False  # The others' log no longer reaches back to this member's.
         self._members = settings.members  # With those that only the stored configuration has.
@@ -237,7 +238,8 @@ class Member:
             founding.allow(self._settings)
             self._report.founding = True
         await self._start_mongod()
-        members = {name: self._members[name] for name in (*self._settings.members, *reports)}
+        names = (*self._settings.members, *reports)
+        members = {name: self._members[name] for name in names if name in self._members}
         forced = forcing.owed(self._settings.dir)
         await self._once_started(lambda: self._own.impose(plan, members, forced))
         self._report.phase, self._report.voters, self._outdated = Phase.RUNNING, plan.voters, False
@@ -340,9 +342,15 @@ class Member:
         if (host := settings.address.mongod) in stored and host != self._seat:
             seat.note(settings.dir, host)
             self._seat = host
-        ever = {*(self._known or ()), *(address.mongod for address in settings.members.values())}
+        listed = {address.mongod for address in settings.members.values()}
+        if (
+            dropped := sorted(listed & {*self._dropped, *(self._known or ())} - set(stored))
+        ) != self._dropped:
+            seat.note_hosts(settings.dir / seat.DROPPED, dropped)
+            self._dropped = dropped
+        ever = listed.union(self._known or ())
         if (known := sorted(ever.intersection(stored))) != self._known:
-            seat.note_known(settings.dir, known)
+            seat.note_hosts(settings.dir / seat.KNOWN, known)
             self._known = known
 
     async def _open_to_clients(self, reports: Reports) -> None:
@@ -391,6 +399,7 @@ class Member:
         self._report.name, self._report.short_of_disk = self._name, not self._mongod.has_room
         self._report.moving_in, self._report.seat = self._embedded is not None, self._seat
         self._report.known, self._report.store = self._known, self._mongod.store
+        self._report.dropped = self._dropped
         return self._report
 
     async def _renew_certificate(self) -> None:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from shoal.durable import write_private
 
-NOTE, KNOWN = "seat", "known-hosts"
+NOTE, KNOWN, DROPPED = "seat", "known-hosts", "dropped-hosts"
 LEFT = "left"  # The folder was set aside for a restore, and its member has not run since.
 
 
@@ -35,12 +35,12 @@ def end_put_back(folder: Path) -> None:
     (folder / LEFT).unlink(missing_ok=True)
 
 
-def note_known(folder: Path, hosts: list[str]) -> None:
-    write_private(folder / KNOWN, "\n".join(hosts))
+def note_hosts(path: Path, hosts: list[str]) -> None:
+    write_private(path, "\n".join(hosts))
 
 
-def read_known(folder: Path) -> list[str] | None:
+def read_hosts(path: Path) -> list[str] | None:
     try:
-        return (folder / KNOWN).read_text(errors="replace").split()
+        return path.read_text(errors="replace").split()
     except FileNotFoundError:
         return None
