@@ -12,3 +12,6 @@ Letting 0.2.1 replay the answer was rejected, since it would give that to a requ
 **Test.** `tests/front/ids/test_going_back.py`.
 
 **Cost.** Such a request is parsed twice in that time. 0.3.0 sees only the mask too, so it says 410. Ids that 0.3.0 itself has bound have no mask.
+
+**Only the old code could mend those.** A mask needs 0.2.1's hash of the request. The record that 0.3.0 wrote has only its own hash, and the store keeps no body to compute the other from.
+Any record without that hash gets 409 from 0.2.1. With no record, the id could get a second answer. A cluster that goes from 0.3.0 straight back runs none of this release's code.

@@ -10,4 +10,7 @@
 
 **Still open.** MongoDB has no triggers, and `readWrite` can't add a validator to a collection. A record that 0.2.0 can't read would do, but 0.3.0 must share the store in a rolling upgrade. A comparison of the two releases' types showed that 0.3.0 reads every field of the map and the bans as 0.2.0 does, and the leader's record is the same. So this can be mended only by a release that also shuts 0.3.0 out.
 
+**A failed try.** Before each scan, 0.2.0 increments one fixed document, while 0.3.0 picks one of 1,024 and retries with another. That document was spoiled by hand in a real MongoDB.
+0.2.0 still gave the second answer: it serves from the stored map, and binds an id, without a scan.
+
 **Tests.** `tests/upgrade/test_old_releases.py`, and `tests/open/test_store.py` for the rest.

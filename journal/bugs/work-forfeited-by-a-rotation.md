@@ -23,6 +23,15 @@ the other dispatchers can't store their last credit. Devices would claim it afte
 **Fix.** A dispatcher that stops writes what it could not store to its disk, and its next start stores it (`dispatch/unstored.py`). That needs no ticket.
 **Test.** `test_credit_that_a_stop_could_not_store_outlasts_a_rotation`. **Cost.** One more file, only after such a stop.
 
-**What is left** is work that no dispatcher had checked at its stop, and that of one which crashed. A dispatcher issues tickets without the store, so the last ones before a crash are
+## A crash lost all that waited for the store
+
+A fresh look at this page's limits (model-run) found that only an orderly stop wrote that file. A crash during an outage of the store lost the whole outage's checked work, if a rotation followed.
+
+**Fix.** A dispatcher also writes the file after each commit that fails, on a thread.
+**Test.** `test_credit_that_waits_for_the_store_outlasts_a_crash` in `tests/dispatch/test_unstored.py`. **Cost.** One synced write for each failed commit.
+
+## What is left
+
+That is work which no dispatcher had checked at its stop, and what one that crashed had checked since its last attempt to commit. A dispatcher issues tickets without the store, so the last ones before a crash are
 recorded nowhere. A thief with that coordinator's folder can issue the same, so to pay the one is to pay the other, and the old secret must not earn. Recording each ticket before its call leaves
 would put the store on the token path. It is a [documented limit](../../docs/volunteering.md#limits-of-credit).

@@ -1,11 +1,15 @@
 """Credit that waits on a coordinator's disk reaches the ledger as it was, whatever the settings become."""
 
+from unittest.mock import AsyncMock, Mock
+
 import pytest
 
+from shoal.dispatch.service import DispatcherService
 from shoal.dispatch.unstored import Unstored
 from shoal.ledger.balances import Balances
-from shoal.ledger.records import encode
+from shoal.ledger.records import encode, new_run
 from shoal.ledger.writer import CreditWriter
+from shoal.store.base import StoreAway
 from tests.store.fakes import MemoryStore
 
 
@@ -48,3 +52,21 @@ async def test_a_file_of_an_earlier_release_outlasts_more_stops_without_the_stor
         Unstored(tmp_path, writer).keep()
         assert len(list(tmp_path.iterdir())) == 1
     assert await paid_after_start(tmp_path) == 11
+
+
+async def test_credit_that_waits_for_the_store_outlasts_a_crash(tmp_path, monkeypatch):
+    async def commit():
+        if len(writer.unstored().runs) == 3:
+            raise MemoryError
+        writer.credit("d", new_run(0), 0, 5)
+        raise StoreAway
+
+    monkeypatch.setattr("shoal.dispatch.service.cadence.rest", AsyncMock())
+    writer, heir = CreditWriter(MemoryStore()), CreditWriter(MemoryStore())
+    service = Mock(_dispatcher=Mock(commit=commit), _blocks=Mock(dispatchers=1))
+    with pytest.raises(MemoryError):
+        await DispatcherService.commit_forever(service, unstored := Unstored(tmp_path, writer))
+    Unstored(tmp_path, heir)
+    assert heir.unstored().runs == writer.unstored().runs and len(list(tmp_path.iterdir())) == 1
+    unstored.on_committed()
+    assert not list(tmp_path.iterdir())

@@ -164,11 +164,8 @@ async def test_members_with_outdated_settings_start_without_the_one_that_they_sa
                 return await repairs.replace_members(members.settings())
 
         async def both_have_heard():
-            reports = (await members.reports("ab")).values()
-            return (
-                sum(bool(each.config) and before["c"].mongod not in each.config.hosts for each in reports)
-                == 2
-            )
+            configs = [each.config for each in (await members.reports("ab")).values() if each.config]
+            return sum(before["c"].mongod not in config.hosts for config in configs) == 2
 
         await until(is_replaced)
         members.start("c" * moves)
@@ -176,7 +173,7 @@ async def test_members_with_outdated_settings_start_without_the_one_that_they_sa
         await until(both_have_heard)
         async with members.store() as store:
             written = await write(store, "id", 5)
-        for outdated in "b", "ab":
+        for outdated in "ab", "b":
             members.kill(everyone := "".join(members.addresses))
             members.start(outdated, members=before)
             members.start(everyone.replace(outdated, ""))

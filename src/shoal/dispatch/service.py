@@ -167,6 +167,7 @@ class DispatcherService:
                 unstored.on_committed()
             except StoreAway as error:
                 log.warning("credit waits for the store: %s", error)
+                await unstored.keep_meanwhile()
             self._blocks.forget_idle(clock.now())
             for _ in range(math.ceil(self._blocks.dispatchers / MOST_COMMITS_A_ROUND)):
                 await cadence.rest(self._rules.round_s)

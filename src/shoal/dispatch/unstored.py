@@ -1,13 +1,15 @@
-"""Credit that a stopping dispatcher could not store waits on its disk for the next start.
+"""Credit that a dispatcher could not store waits on its disk for the next start.
 
 Devices could claim that work, but not once the secret is replaced, for which all coordinators stop.
 A file's name has its dispatcher's number and its checksum, so no stop overwrites one that is still unread.
 """
 
+import asyncio
 import contextlib
 import hashlib
 import logging
 import re
+import threading
 from pathlib import Path
 
 import msgspec
@@ -26,6 +28,7 @@ class Unstored:
         """Those that run now share the files of all that ran before."""
         self._folder, self._writer, self._index = folder, writer, index
         self._adopted: set[Path] = set()
+        self._writing = threading.Lock()
         for path in folder.iterdir():
             if (name := _NAME.fullmatch(path.name)) and int(name["index"]) % dispatchers == index:
                 self._adopt(path, name["checksum"])
@@ -36,16 +39,31 @@ class Unstored:
                 self._adopted.pop().unlink()
 
     def keep(self) -> None:
-        if (batch := self._writer.unstored()).runs:
-            data = encode(batch)
-            path = self._folder / f"unstored-credit-{self._index}-{_checksum(data)}"
-            try:
-                write_private(path, data)
-            except OSError as error:
-                log.error("cannot keep credit in %s: %s", path, error)
-                return
-            self._adopted.discard(path)
+        if not (batch := self._writer.unstored()).runs:
+            self.on_committed()
+        elif path := self._write(encode(batch)):
+            self._keep_only(path)
+
+    async def keep_meanwhile(self) -> None:
+        """While the store is away, in case of a crash. Tokens don't wait for the disk."""
+        batch = self._writer.unstored()
+        if batch.runs and (path := await asyncio.to_thread(self._write, encode(batch))):
+            self._keep_only(path)
+
+    def _keep_only(self, path: Path) -> None:
+        self._adopted.discard(path)
         self.on_committed()
+        self._adopted.add(path)
+
+    def _write(self, data: bytes) -> Path | None:
+        path = self._folder / f"unstored-credit-{self._index}-{_checksum(data)}"
+        try:
+            with self._writing:
+                write_private(path, data)
+        except OSError as error:
+            log.error("cannot keep credit in %s: %s", path, error)
+            return None
+        return path
 
     def _adopt(self, path: Path, checksum: str | None) -> None:
         try:
