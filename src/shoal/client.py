@@ -10,7 +10,7 @@ import copy
 import random
 import time
 import uuid
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -168,7 +168,10 @@ class Client:
         patience_s: float = PATIENCE_S,
         rng: random.Random | None = None,
         proxy_for: Callable[[str], str | None] = _ignore,
+        vet: Callable[[str], Awaitable[None]] | None = None,
     ) -> None:
+        """`vet` gets each URL before anything is sent there. Its OSError fails that attempt."""
+        self._vet = vet
         self.urls = [url.rstrip("/") for url in urls]
         self._session = session
         self._headers = {"Content-Type": "application/json", **bearer(api_key)}
@@ -269,6 +272,8 @@ class Client:
         timeout = aiohttp.ClientTimeout(sock_read=status_s)
         try:
             async with asyncio.timeout(status_s):
+                if self._vet:
+                    await self._vet(attempt.url)
                 response = await self._session.post(
                     url,
                     data=data,

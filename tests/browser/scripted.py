@@ -88,7 +88,7 @@ class Script:
         self.bytes_per_s = math.inf
         self.is_away = lambda path: False
         self.total = 0  # Every device's credit.
-        self.labels, self.fronts = {}, []
+        self.labels, self.fronts, self.cluster = {}, [], ""
         self.mishaps = []  # Each alters the body of one response.
         self._peers, self._orders = asyncio.Queue(), itertools.count()
 
@@ -135,7 +135,7 @@ class Script:
         return peer
 
     async def _directory(self, request):
-        return json_response(messages.Directory([self.device_url], self.fronts))
+        return json_response(messages.Directory([self.device_url], self.fronts, cluster=self.cluster))
 
     async def _credit(self, request):
         return json_response({"device": request.match_info["device"], "total": self.total} | self.labels)

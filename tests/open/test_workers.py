@@ -4,7 +4,6 @@ import asyncio
 import math
 from functools import partial
 from pathlib import Path
-from unittest.mock import AsyncMock, Mock
 
 import aiohttp
 import pytest
@@ -14,11 +13,10 @@ from shoal.model.experts.expert import compute
 from shoal.model.format import Model
 from shoal.model.toy import vary_toy
 from shoal.origin.publishing import publish
-from shoal.wire.messages import Directory
-from shoal.worker import control, machine
+from shoal.worker import control
 from shoal.worker.identity import load_identity
 from shoal.worker.lending import Lending, Terms
-from shoal.worker.machine import Machine, Uplink
+from shoal.worker.machine import Machine
 from shoal.worker.receipts import Receipts
 from tests.clusters import PATIENCE_S, eventually
 from tests.worker import test_shelf
@@ -92,15 +90,3 @@ async def test_no_slice_is_deleted_for_one_whose_download_breaks_off(origin):
     assign(new, old)
     await eventually(lambda: "Service Unavailable" in downloads.trouble)
     assert list(shelf.slices) == [old.hash]
-
-
-@is_open(reason="a worker takes every URL that its cluster lists, even one on that cluster's loopback")
-async def test_through_a_tunnel_a_worker_leaves_its_own_machines_ports_alone(monkeypatch):
-    tunnel, remote = "http://127.0.0.1:9000", "http://127.0.0.1:8000"
-    get_json = AsyncMock(return_value=Directory([], [remote]))
-    monkeypatch.setattr(machine, "get_json", get_json)
-    host = Machine([tunnel], Mock(), Mock(), compute, Uplink(None))
-    for choice in max, min, max:
-        monkeypatch.setattr(machine, "random", Mock(choice=choice))
-        await host.find_dispatchers()
-    assert {call.args[1] for call in get_json.await_args_list} == {f"{tunnel}/v1/directory"}

@@ -72,6 +72,13 @@ def test_a_service_that_cannot_lend_or_be_stopped_is_no_success(home):
     assert (removed.exit_code, "may still run" in removed.output) == (2, True)
 
 
+@pytest.mark.parametrize("setting", ["TZ=Asia/Tokyo", "CUDA_VISIBLE_DEVICES=1", "CUDA_VISIBLE_DEVICES="])
+def test_a_service_has_its_installers_hours_and_card(home, monkeypatch, setting):
+    monkeypatch.setenv(*setting.split("="))
+    login_service.install([sys.executable], home)
+    assert f'"{setting}"' in next(home.rglob("*.service")).read_text()
+
+
 def test_a_service_trusts_the_authorities_that_its_installer_did(home, monkeypatch):
     monkeypatch.setenv("SSL_CERT_FILE", "ours.pem")
     login_service.install([sys.executable], home)

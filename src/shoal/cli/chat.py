@@ -17,7 +17,9 @@ from shoal.cli.numbers import Number
 from shoal.cli.remote import ca_option, call, check_one_login, open_session, pasted_key, url_option
 from shoal.client import DEFAULT_DEADLINE_S, MAX_DEADLINE_S, Attempt, Client, RequestFailed, SecondAnswer
 from shoal.terminal import printable, without_secrets
-from shoal.worker.network import is_on_loopback, proxy_for
+from shoal.wire.messages import Directory
+from shoal.worker.machine import get_json
+from shoal.worker.network import is_on_loopback, is_stranger, proxy_for, within_reach
 
 NOTE_POLL_S = 0.2
 NOTE_KEPT_S = 15.0
@@ -59,8 +61,8 @@ def command(
 ) -> None:
     """Answer PROMPT, or chat line by line until Ctrl-D. A reply survives the loss of its coordinator."""
     check_one_login(url, key)
-    others = call("GET", f"{url}/v1/directory", ca, "coordinators")["coordinators"]
-    urls = [url, *_safe_fallbacks(url, others)]
+    directory = call("GET", f"{url}/v1/directory", ca, "coordinators")
+    urls = [url, *_safe_fallbacks(url, directory["coordinators"])]
     messages = [{"role": "system", "content": _checked(system)}] if system else []
 
     async def answer(body: dict[str, Any]) -> Attempt:
@@ -84,10 +86,16 @@ def command(
                 if attempts and (error := attempts[-1].error) and error.status in (429, 503):
                     tell_failure()
 
+        async def vet(other: str) -> None:
+            if other != url and is_on_loopback(other) and (ours := directory.get("cluster")):
+                its = await get_json(session, f"{other}/v1/directory", Directory)
+                if is_stranger(other, its.cluster, ours):
+                    raise ConnectionError("another cluster answers there")
+
         explaining = [asyncio.create_task(each) for each in (_explain_silence(attempts), tell_long_waits())]
         try:
             async with open_session(ca) as session:
-                client = Client(session, urls, key, proxy_for=proxy_for)
+                client = Client(session, urls, key, proxy_for=proxy_for, vet=vet)
                 return await client.complete(body, _show, deadline_s=deadline, on_attempt=note)
         finally:
             for task in explaining:
@@ -122,17 +130,8 @@ async def _explain_silence(attempts: list[Attempt]) -> None:
 
 def _safe_fallbacks(url: str, listed: list[str]) -> list[str]:
     """None without TLS after one with it. And a cluster's loopback is ours only if `url` is on its list."""
-    given = urlsplit(url)
-    is_here = is_on_loopback(url) and given.port in {
-        urlsplit(each).port for each in listed if is_on_loopback(each)
-    }
-    return [
-        each
-        for each in listed
-        if each != url
-        and urlsplit(each).scheme in (given.scheme, "https")
-        and (is_here or not is_on_loopback(each))
-    ]
+    schemes = urlsplit(url).scheme, "https"
+    return [each for each in within_reach(url, listed) if each != url and urlsplit(each).scheme in schemes]
 
 
 def _checked(text: str) -> str:

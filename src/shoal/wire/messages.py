@@ -154,6 +154,7 @@ class Directory(msgspec.Struct, omit_defaults=True):
     dispatchers: list[str]
     coordinators: list[str]
     trial_dispatchers: list[str] | None = None  # In place of both, in the trial of a restore.
+    cluster: str = ""  # As in a welcome. 0.3.0 names none.
 
 
 class KeyRequest(msgspec.Struct):

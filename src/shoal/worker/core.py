@@ -15,7 +15,7 @@ from shoal.wire.credentials import Credentials
 from shoal.worker.downloads import NO_ASSIGNMENT, Downloader
 from shoal.worker.host import Host
 from shoal.worker.line import Line
-from shoal.worker.network import relay_url
+from shoal.worker.network import is_stranger, relay_url
 from shoal.worker.receipts import Receipts
 
 log = logging.getLogger(__name__)
@@ -44,6 +44,7 @@ class Worker:
         fronts: Callable[[], Sequence[str]] = tuple,
         save_up: Callable[[int], Awaitable[None]] | None = None,
         claims_in_parts: bool = True,
+        cluster: Callable[[], str] = str,
     ) -> None:
         """`fronts` relay for a device that can dial no other port. `save_up` waits until a limit on the
         uplink lets so many bytes of claims through at once."""
@@ -59,7 +60,7 @@ class Worker:
             host, budget_bytes, self._rng, self.receipts, self._report_holdings, fronts
         )
         self.receipts.on_refusal = self.downloads.suspect_damage
-        self._credentials, self._fronts = credentials, fronts
+        self._credentials, self._fronts, self._cluster = credentials, fronts, cluster
         self._hello = partial(credentials.hello, budget_bytes, name=name, owner=owner)
         self._keepers: dict[str, asyncio.Task[None]] = {}
         self._claimer: asyncio.Task[None] | None = None
@@ -159,9 +160,21 @@ class Worker:
 
     async def _keep(self, url: str) -> None:
         """Dials once, and again for as long as the assignment names this dispatcher."""
+
+        def shuns(cluster: str) -> bool:
+            if is_other := is_stranger(url, cluster, self._cluster()):
+                self.trouble = f"another cluster answers at {url}"
+            return is_other
+
         failures = 0
         while True:
-            line = Line(self._host, self.receipts, self._on_assignment, in_parts=self._claims_in_parts)
+            line = Line(
+                self._host,
+                self.receipts,
+                self._on_assignment,
+                in_parts=self._claims_in_parts,
+                is_stranger=shuns,
+            )
             await self._converse(url, line)
             self._stirred.set()
             failures = 0 if line.welcomed and not line.refusal else failures + 1

@@ -94,6 +94,7 @@ class Lending:
         if not set(memory.urls) & set(terms.urls):  # It may be another cluster.
             memory.fronts = []
         memory.urls, self._machine.earlier_fronts = terms.urls, memory.fronts
+        self._machine.cluster = memory.cluster if memory.fronts else ""
         self.receipts, self.receipts_are_kept = Receipts(), False
         self._receipt_store = ReceiptStore(terms.folder, identity.id, self.receipts)
         self._writer = ThreadPoolExecutor(1)
@@ -265,6 +266,7 @@ class Lending:
             receipts=self.receipts,
             fronts=lambda: self._machine.fronts,
             save_up=self._uplink.save_up,
+            cluster=lambda: self._machine.cluster,
         )
 
     async def _drain_when_due(self, worker: Worker) -> None:
@@ -275,6 +277,7 @@ class Lending:
 
     async def _on_answer(self, url: str) -> None:
         self._memory.fronts = self._machine.fronts or self._memory.fronts
+        self._memory.cluster = self._machine.cluster
         await self._enrol(url)
 
     async def _enrol(self, url: str) -> None:

@@ -33,6 +33,7 @@ class Line:
         on_assignment: Callable[[messages.Assignment], None],
         *,
         in_parts: bool = False,
+        is_stranger: Callable[[str], bool] = lambda cluster: False,
     ) -> None:
         """With `in_parts`, results and heartbeats pass a large claim, however slow the uplink is."""
         self.awaiting = Awaiting()
@@ -48,6 +49,7 @@ class Line:
         self._unsent: list[bytes] = []  # What waits for the welcome.
         self._unsent_claims: deque[bytes] = deque()  # Their frames, while a part awaits its answer.
         self._in_parts, self._awaits_more = in_parts, False
+        self._is_stranger = is_stranger
         self._in_hand = self._claims_in_hand = self._unread_claim_bytes = 0
         self._leased: dict[bytes, tuple[tuple[Slice, ...], bytes]] = {}
 
@@ -214,6 +216,8 @@ class Line:
                 self._on_assignment(message)
             case messages.Challenge() if not self.welcomed and self._connection:
                 self._connection.send(messages.encode(self._sign(message)))
+            case messages.Welcome(cluster=cluster) if self._is_stranger(cluster):
+                self.close()
             case messages.Welcome(heartbeat_s, _, cluster):
                 self.welcomed, self.heartbeat_s, self.awaiting.cluster = True, heartbeat_s, cluster
                 self._receipts.follow(cluster)

@@ -19,6 +19,8 @@ from shoal.worker.upgrading import command_line
 NAME = "shoal-worker"
 RESTART_S = 60
 PROXIES = "http_proxy", "https_proxy", "no_proxy", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY"
+# They say what `--hours` and `--device cuda` mean.
+MEANINGS = "TZ", "TZDIR", "CUDA_VISIBLE_DEVICES", "CUDA_DEVICE_ORDER"
 TRUST = "SSL_CERT_FILE", "SSL_CERT_DIR"
 
 
@@ -79,15 +81,13 @@ def _run(step: list[str]) -> subprocess.CompletedProcess[str]:
 
 
 def _service(command: list[str], folder: Path) -> Service:
-    proxies = {name: os.environ[name] for name in PROXIES if name in os.environ}
+    kept = {name: os.environ[name] for name in (*PROXIES, *MEANINGS) if name in os.environ}
     trust = {
         name: os.pathsep.join(map(os.path.abspath, os.environ[name].split(os.pathsep)))
         for name in TRUST
         if os.environ.get(name)
     }
-    return {"darwin": launchd, "win32": scheduler}.get(sys.platform, systemd)(
-        command, folder, proxies | trust
-    )
+    return {"darwin": launchd, "win32": scheduler}.get(sys.platform, systemd)(command, folder, kept | trust)
 
 
 def systemd(command: list[str], folder: Path, environment: dict[str, str]) -> Service:

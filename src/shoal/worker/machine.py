@@ -23,7 +23,7 @@ from shoal.worker.backend import Compute
 from shoal.worker.cpu import Paced
 from shoal.worker.downlink import Downlink
 from shoal.worker.host import NO_RESULT, Shelf
-from shoal.worker.network import proxy_for
+from shoal.worker.network import is_on_loopback, is_stranger, proxy_for, within_reach
 from shoal.worker.tunnel import Tunnel
 
 log = logging.getLogger(__name__)
@@ -135,6 +135,8 @@ class Uplink:
 
 
 class Machine:
+    cluster = ""  # Its name, as the last directory had it.
+
     def __init__(
         self,
         urls: list[str],
@@ -166,7 +168,7 @@ class Machine:
     async def find_dispatchers(self) -> list[str]:
         url = self._any_coordinator()
         try:
-            directory = await get_json(self._session, f"{url}/v1/directory", Directory)
+            directory = await self._read_directory(url)
             if directory.trial_dispatchers is not None and await self._knows_live_cluster():
                 raise OSError(f"{url} runs the trial of a restore, where work earns nothing")
         except OSError:
@@ -174,10 +176,19 @@ class Machine:
             raise
         if directory.trial_dispatchers is not None:
             return directory.trial_dispatchers
-        self.fronts = directory.coordinators or self.fronts  # A restored map begins with none.
+        self.cluster = directory.cluster
+        listed = directory.coordinators if self.cluster else within_reach(url, directory.coordinators)
+        self.fronts = listed or self.fronts  # A restored map begins with none.
         if self._enrol:
             await self._enrol(url)
         return directory.dispatchers
+
+    async def _read_directory(self, url: str) -> Directory:
+        directory = await get_json(self._session, f"{url}/v1/directory", Directory)
+        is_given = url in (each.rstrip("/") for each in self._urls)
+        if not is_given and is_stranger(url, directory.cluster, self.cluster):
+            raise ConnectionError(f"another cluster answers at {url}")
+        return directory
 
     async def _knows_live_cluster(self) -> bool:
         """Only a live cluster's fronts are remembered. A new volunteer may have been given some, too."""
@@ -191,9 +202,9 @@ class Machine:
 
     async def read_credit(self, device: str) -> int:
         """Raises OSError."""
-        return (
-            await get_json(self._session, f"{self._any_coordinator()}/v1/credits/{device}", CreditTotal)
-        ).total
+        if is_on_loopback(url := self._any_coordinator()) and url not in self._urls:
+            await self._read_directory(url)
+        return (await get_json(self._session, f"{url}/v1/credits/{device}", CreditTotal)).total
 
     async def find_slice(self, slice_hash: str) -> Offer:
         """Asks a coordinator for its size. Raises OSError."""

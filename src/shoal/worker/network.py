@@ -42,6 +42,18 @@ def _as_url(proxy: str) -> str:
     return f"{scheme}://{quote(login, safe=':')}{at}{address}"
 
 
+def is_stranger(url: str, its_cluster: str, our_cluster: str) -> bool:
+    """Seen through a tunnel, a cluster's loopback is another machine's, and ours may have another cluster."""
+    return is_on_loopback(url) and bool(its_cluster) and not its_cluster.startswith(our_cluster)
+
+
+def within_reach(url: str, listed: list[str]) -> list[str]:
+    """Going by ports alone, a cluster's loopback is ours only if `url` is on its list."""
+    ports = {urlsplit(each).port for each in listed if is_on_loopback(each)}
+    is_here = is_on_loopback(url) and urlsplit(url).port in ports
+    return [each for each in listed if is_here or not is_on_loopback(each)]
+
+
 def is_on_loopback(url: str) -> bool:
     host = urlsplit(url).hostname or ""
     try:

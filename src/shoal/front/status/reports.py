@@ -134,7 +134,8 @@ class ReadRoutes:
             is_trial = few[0].endswith(trials.PATH)
         else:
             is_trial = bool((seen := Witness(self._role.settings.dir).read()) and seen.is_trial)
-        return json_response(Directory([], [], few) if is_trial else Directory(few, fronts))
+        name = self._role.secrets.cluster_name
+        return json_response(Directory([], [], few) if is_trial else Directory(few, fronts, cluster=name))
 
     async def _metrics(self, request: web.Request) -> web.Response:
         self._totals.refresh(*(name for each in self._gossip.others_windows for name in each.outcomes))

@@ -1,7 +1,7 @@
 // Requests that any coordinator can answer.
 
 import { recall, remember } from "../join/settings.js";
-import { OWN_URL } from "../page.js";
+import { getJson, isOnLoopback, isStranger, OWN_URL } from "../page.js";
 
 const PATIENCE_MS = 8000; // A stream has a comment every 2 s.
 const UPLOAD_MS = 30000; // What a front gives a body. A slow upload looks like silence.
@@ -60,6 +60,14 @@ export async function* readLines(front, path, { method, headers, body, signal } 
   }
 }
 
+/** Before it gets the key or a message. */
+async function vet(front) {
+  const ours = recall("cluster");
+  if (!ours || front === OWN_URL || !isOnLoopback(front)) return;
+  const { cluster } = await getJson(`${front}/v1/directory`);
+  if (isStranger(front, cluster, ours)) throw new Error(`Another cluster answers at ${front}.`);
+}
+
 /** Gives each coordinator one try. If all fail, it throws the failure that says most. */
 export async function atAnyFront(attempt) {
   const others = recall("fronts") ?? [];
@@ -67,6 +75,7 @@ export async function atAnyFront(attempt) {
   const failures = [];
   for (const front of new Set([preferred, ...others.slice(first), ...others, OWN_URL])) {
     try {
+      await vet(front);
       return await attempt(front);
     } catch (failure) {
       if ([401, 429].includes(failure.status)) throw failure;
@@ -84,8 +93,6 @@ export function ask(path, options) {
   });
 }
 
-const isOnLoopback = (url) => /^(127(\.\d+){3}|\[::1\]|(.*\.)?localhost)$/.test(new URL(url).hostname);
-
 /** A cluster's loopback is this browser's only if the page's own address is on its list. */
 function withinReach(listed) {
   const isHere = isOnLoopback(OWN_URL) && listed.some((url) => isOnLoopback(url) && new URL(url).port === location.port);
@@ -93,7 +100,8 @@ function withinReach(listed) {
 }
 
 export function learnFronts() {
-  ask("/v1/directory").then(({ coordinators }) => {
+  ask("/v1/directory").then(({ coordinators, cluster }) => {
+    if (cluster) remember("cluster", cluster);
     if (coordinators.length) remember("fronts", withinReach(coordinators)); // The trial of a restore names none.
   }, console.warn);
 }

@@ -1,5 +1,6 @@
 // The conversation with one dispatcher: leases, calls and their fates.
 
+import { isStranger } from "../page.js";
 import { fromJson } from "./bytes.js";
 import { CALL, PART, PART_BYTES, inParts, packClaim, packResult, unpackCall } from "./frames.js";
 import { traffic } from "./traffic.js";
@@ -43,6 +44,7 @@ export class Line {
   #catchingUp = [];
   #onEnd;
   #sign;
+  #url;
   #inHand = 0;
   #unreadClaimBytes = 0;
   #onMore = null; // While a part awaits its answer.
@@ -52,7 +54,7 @@ export class Line {
   #unsent = []; // What waits for the welcome.
 
   /**
-   * `relay` is the front to dial in place of the dispatcher, or "". `volunteer` has `receipts`, `greet(line)`,
+   * `relay` is the front to dial in place of the dispatcher, or "". `volunteer` has `receipts`, `cluster`, `greet(line)`,
    * `sign(url, relay, nonce)`, `compute(hashes, work, binding)` and `onAssignment(message)`.
    * `relayAt` may be this page's own URL, which has the key anyway, and which the cluster may not know.
    */
@@ -60,6 +62,7 @@ export class Line {
     const dialled = relay ? `${relayAt.replace("http", "ws")}/relay/${url.split("/")[2]}` : url;
     this.isUnderAlias = relayAt !== relay;
     this.#sign = (nonce) => volunteer.sign(url, relay, nonce);
+    this.#url = url;
     this.#volunteer = volunteer;
     this.ended = new Promise((resolve) => (this.#onEnd = resolve));
     this.#socket = Object.assign(dial(dialled), {
@@ -212,6 +215,7 @@ export class Line {
       case "challenge":
         return this.say("signature", await this.#sign(message.nonce));
       case "welcome":
+        if (isStranger(this.#url, message.cluster, this.#volunteer.cluster)) return this.close();
         this.welcomed = true;
         this.awaiting.cluster = message.cluster ?? "";
         this.#volunteer.receipts.follow(this.awaiting.cluster);

@@ -1,6 +1,6 @@
 // Dials the dispatchers that it is assigned to, and claims what they left unsettled: shoal/worker/core.py.
 
-import { getJson, OWN_URL, sleep } from "../page.js";
+import { getJson, isStranger, OWN_URL, sleep } from "../page.js";
 import { IdTaken } from "./credentials.js";
 import { Line } from "./line.js";
 import { choice, uniform } from "./random.js";
@@ -32,6 +32,7 @@ export class Volunteer {
   trouble = "";
   refusal; // The trouble, if that is a dispatcher's word.
   leaving = false;
+  cluster; // Its name, as the last directory had it.
   isSparing = false; // Then it sends one claim, and the others only once that is settled.
   #firstClaimed;
   #lines = new Map(); // By URL. A closed one stays until it is redialled or given up.
@@ -134,7 +135,9 @@ export class Volunteer {
   async #lookAround() {
     try {
       const coordinator = choice([OWN_URL, ...this.#fronts]);
-      const { dispatchers, coordinators } = await getJson(`${coordinator}/v1/directory`);
+      const { dispatchers, coordinators, cluster } = await getJson(`${coordinator}/v1/directory`);
+      if (isStranger(coordinator, cluster, this.cluster)) throw new Error(`another cluster answers at ${coordinator}`);
+      this.cluster = cluster;
       if (coordinators.length) this.#fronts = coordinators; // The trial of a restore names none.
       this.#attestation = await this.#credentials.fetchAttestation().catch((error) => {
         if (error instanceof IdTaken || !this.#attestation) throw error;

@@ -1,0 +1,49 @@
+"""Through a tunnel, another cluster may answer at the ports on loopback that a page's cluster lists."""
+
+from shoal.wire import messages
+from tests.browser import test_chat
+from tests.browser.phone import join, shows
+from tests.browser.scripted import Script
+from tests.browser.test_chat import ends_with, reply, text
+from tests.clusters import eventually
+
+fronts = test_chat.fronts
+
+
+async def name_cluster(phone, url, cluster, coordinators, dispatchers=()):
+    directory = {"dispatchers": dispatchers, "coordinators": coordinators, "cluster": cluster}
+    headers = {"Access-Control-Allow-Origin": "*"}
+    await phone.route(f"{url}/v1/directory", lambda route: route.fulfill(json=directory, headers=headers))
+
+
+async def test_the_chat_page_fails_over_only_within_its_cluster(fronts, phone):
+    tunnel, listed = fronts.urls
+    await name_cluster(phone, tunnel, "ours", fronts.urls)
+    await name_cluster(phone, listed, "other", [listed])
+    page = await fronts.open(phone)
+    await phone.route(f"{tunnel}/v1/**", lambda route: route.abort())
+    await fronts.say(page, "private", reply(text("yes")))
+    await ends_with(page, "Trying again")
+    assert not fronts.inputs
+    await name_cluster(phone, listed, "ours", fronts.urls)
+    await ends_with(page, "digest")
+
+
+async def test_a_tab_leaves_another_clusters_dispatcher(phone, script):
+    script.cluster = "ours"
+    await join(phone, script.url)
+    other = await script.welcome("other")
+    await eventually(lambda: other.closed or other.heartbeats)
+    assert not other.heartbeats
+    ours = await script.welcome("ours")
+    await eventually(lambda: ours.heartbeats)
+
+
+async def test_a_tab_does_not_follow_another_clusters_directory(phone, script):
+    async with Script().serve() as other:
+        script.cluster, script.fronts = "ours", [other.url] * 1000  # It picks one at random.
+        await name_cluster(phone, other.url, "other", [other.url], [other.device_url])
+        page, peer = await join(phone, script.url), await script.next_peer()
+        await peer.hear(messages.Hello)
+        peer.connection.close()
+        await shows(page, "#detail", "Another cluster answers")

@@ -1,0 +1,99 @@
+"""Through a tunnel, a cluster's loopback is another machine's. Ours may have another cluster at its ports."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import aiohttp
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer as Server
+from click.testing import CliRunner
+
+from shoal.cli import chat
+from shoal.model.experts.expert import compute
+from shoal.wire import messages
+from shoal.wire.messages import Directory
+from shoal.worker import machine
+from shoal.worker.identity import load_identity
+from shoal.worker.lending import Lending, Terms
+from shoal.worker.machine import Machine, Uplink
+from shoal.worker.memory import load_memory
+from tests.clusters import PATIENCE_S
+
+TUNNEL, LISTED = "http://127.0.0.1:9000", "http://127.0.0.1:8000"
+
+
+async def test_a_worker_leaves_its_own_machines_ports_alone_for_a_cluster_without_a_name(monkeypatch):
+    get_json = AsyncMock(return_value=Directory([], [LISTED]))
+    monkeypatch.setattr(machine, "get_json", get_json)
+    host = Machine([TUNNEL], Mock(), Mock(), compute, Uplink(None))
+    for choice in max, min, max:
+        monkeypatch.setattr(machine, "random", Mock(choice=choice))
+        await host.find_dispatchers()
+    assert {call.args[1] for call in get_json.await_args_list} == {f"{TUNNEL}/v1/directory"}
+
+
+async def test_a_worker_follows_a_listed_coordinator_only_while_that_is_its_clusters(monkeypatch):
+    ours, enrol = Directory(["ws://ours"], [TUNNEL, LISTED], cluster="ours"), AsyncMock()
+    other = Directory(["ws://other"], [LISTED], cluster="other")
+    monkeypatch.setattr(machine, "get_json", AsyncMock(side_effect=[ours, other, other, ours, other]))
+    monkeypatch.setattr(machine, "random", Mock(choice=Mock(side_effect=[TUNNEL, *[LISTED] * 3, TUNNEL])))
+    host = Machine([TUNNEL], Mock(), Mock(), compute, Uplink(None), enrol=enrol)
+    await host.find_dispatchers()
+    for ask in host.find_dispatchers, lambda: host.read_credit("device"):
+        with pytest.raises(OSError, match="another cluster"):
+            await ask()
+    enrol.assert_awaited_once_with(TUNNEL)
+    assert await host.find_dispatchers() == ["ws://ours"]
+    assert await host.find_dispatchers() == ["ws://other"]  # Whatever answers at the given URL is meant.
+
+
+async def test_a_worker_leaves_another_clusters_dispatcher_and_remembers_its_own_cluster(tmp_path):
+    names, stayed = ["other", "ours"], asyncio.Queue()
+
+    async def directory(request):
+        urls = {"dispatchers": [f"ws://{request.host}/"], "coordinators": [f"http://{request.host}"]}
+        return web.json_response(urls | {"cluster": "ours"})
+
+    async def dispatcher(request):
+        await (socket := web.WebSocketResponse()).prepare(request)
+        await socket.receive()
+        await socket.send_bytes(messages.encode(messages.Welcome(0.1, 30.0, names.pop(0) if names else "")))
+        stayed.put_nowait((await socket.receive()).type == aiohttp.WSMsgType.BINARY)
+        return socket
+
+    app, identity = web.Application(), load_identity(tmp_path)
+    app.add_routes([web.get("/v1/directory", directory), web.get("/", dispatcher)])
+    async with Server(app) as server, aiohttp.ClientSession() as session, asyncio.timeout(PATIENCE_S):
+        terms = Terms([f"http://127.0.0.1:{server.port}"], tmp_path, 10**6)
+        lending = Lending(terms, identity, compute, session)
+        run = asyncio.create_task(lending.run())
+        stays = [await stayed.get(), await stayed.get()]
+        lending.stop()
+        await run
+    assert stays == [False, True]
+    assert load_memory(tmp_path, identity.id).cluster == "ours"
+
+
+@pytest.mark.parametrize(("name", "is_asked"), [("other", False), ("ours", True)])
+async def test_a_chat_fails_over_only_within_its_cluster(name, is_asked):
+    asked = []
+
+    async def directory(request):
+        cluster = "ours" if request.url.port == tunnel.port else name
+        return web.json_response({"dispatchers": [], "coordinators": urls, "cluster": cluster})
+
+    async def refuse(request):
+        asked.append(request.url.port)
+        status = 503 if len(asked) == 1 else 400
+        return web.json_response({"error": {"status": status, "code": "no", "message": "No."}}, status=status)
+
+    def server():
+        app = web.Application()
+        app.add_routes([web.get("/v1/directory", directory), web.post("/v1/chat/completions", refuse)])
+        return Server(app)
+
+    async with server() as tunnel, server() as listed:
+        urls = [f"http://127.0.0.1:{each.port}" for each in (tunnel, listed)]
+        await asyncio.to_thread(CliRunner().invoke, chat.command, ["--url", urls[0], "hello"])
+        assert asked == [tunnel.port, listed.port if is_asked else tunnel.port]
