@@ -41,7 +41,12 @@ class Fronts:
     async def create(self, request):
         if request.headers["Authorization"].removeprefix("Bearer").strip() != self.key:
             return web.json_response(error(401), status=401)
-        if (id := request.headers["Idempotency-Key"]) not in self.jobs:
+        id = request.headers["Idempotency-Key"]
+        if (await request.json())["input"] == ".":  # After Stop, it asks so whether its message had arrived.
+            if id in self.jobs:
+                return web.json_response(error(409), status=409)
+            return web.json_response({"id": "stand-in"})
+        if id not in self.jobs:
             self.jobs[id] = self.script.pop(0)
             self.inputs.append([each["content"] for each in (await request.json())["input"]])
         await self.accepting.wait()

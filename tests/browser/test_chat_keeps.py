@@ -125,3 +125,12 @@ async def test_a_copy_of_a_draft_that_is_erased_stays_erased(fronts, page, phone
     await other.fill("#prompt", "")
     await other.wait_for_function("() => window['shoal.drafts']")
     assert [await tab.input_value("#prompt") for tab in (page, other)] == ["private", ""]
+
+
+async def test_copy_code_leaves_out_a_fence_of_tildes(fronts, page):
+    await page.context.grant_permissions(["clipboard-read", "clipboard-write"])
+    await fronts.say(page, "hello", reply(text('~~~python\nprint("<&>")\n~~~')))
+    await ends_with(page, "digest")
+    await page.click("[name=copyCode]")
+    await shows(page, "#spoken", "Copied")
+    assert await page.evaluate("() => navigator.clipboard.readText()") == 'print("<&>")\n'

@@ -116,6 +116,8 @@ class Turns:
                     error = as_api_error(failure)
                 progress.trace.wait_for(TURN)
                 progress.refusal = str(error)
+                if error.code == "rate_limit_exceeded":
+                    progress.note = lambda: "held back by its account's limits"
                 other_errors += error.status not in PASSING_STATUSES
                 if error.code in FINAL_CODES or other_errors >= MAX_OTHER_ERRORS:
                     return error

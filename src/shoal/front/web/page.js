@@ -23,7 +23,7 @@ export async function getJson(url, options) {
   const full = url.startsWith("/") ? OWN_URL + url : url;
   const response = await fetch(full, { ...options, signal: AbortSignal.timeout(5000) }).catch(() => null);
   const body = await response?.json().catch(() => null); // A proxy's error is no JSON.
-  if (!body || !response.ok) throw new Error(body?.error?.message ?? NO_ANSWER);
+  if (!body || !response.ok) throw Object.assign(new Error(body?.error?.message ?? NO_ANSWER), { code: body?.error?.code });
   return body;
 }
 

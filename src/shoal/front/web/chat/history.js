@@ -5,9 +5,10 @@
 //   requestId   Stored before anything is sent, so that all tabs and visits ask for one job. A retry gets a new one.
 //   responseId  Null until the cluster has accepted it.
 //   after       The number of the last event that `thinking` and `text` include. It only grows.
-//   keyEnd      The last characters of the key that it was accepted with. Another account's key can't reach it.
+//   keyEnd      The last characters of the key that it was sent with, once it was. Another account's key can't reach it.
 //   replaced    While a retry is open, the reply before it.
 // `discards` has the ids of responses that the cluster need no longer run or keep, each with its `keyEnd`.
+// One whose acceptance never arrived is under its `requestId`, and also has its `input` and the time `at` which it was dropped.
 
 const STORES = ["chats", "turns", "discards"];
 const TITLE_CHARACTERS = 80;
@@ -70,6 +71,22 @@ function discard(discards, { responseId, keyEnd }) {
   if (responseId) discards.put({ keyEnd }, responseId);
 }
 
+async function readInput(turns, { chat, index, question }) {
+  const earlier = (await resultOf(turns.getAll(within(chat)))).filter((each) => each.index < index && !isLeftOut(each));
+  const input = earlier.flatMap(({ question, text }) => [
+    { role: "user", content: question },
+    ...(text ? [{ role: "assistant", content: text }] : []),
+  ]);
+  return [...input, { role: "user", content: question }];
+}
+
+/** A request that got no answer may still have made its job. */
+async function abandon({ turns, discards }, turn) {
+  if (turn.responseId || turn.keyEnd === undefined) return discard(discards, turn);
+  discards.put({ keyEnd: turn.keyEnd, input: await readInput(turns, turn), at: Date.now() }, turn.requestId);
+}
+
+export const inputOf = async (turn) => readInput(await reading("turns"), turn);
 export const allChats = async () => (await resultOf((await reading("chats")).getAll())).sort((a, b) => b.at - a.at);
 export const turnsOf = async (chat) => resultOf((await reading("turns")).getAll(within(chat)));
 export const openTurns = async () => resultOf((await reading("turns")).index("state").getAll("open"));
@@ -86,6 +103,15 @@ export function addTurn(chat, question) {
     chats.put({ id: chat, title, at: Date.now() });
     turns.add(unanswered({ chat, index: last ? last.index + 1 : 0, question }));
     return true;
+  });
+}
+
+/** False if the turn was stopped or deleted. */
+export function noteSending(turn) {
+  return write(async ({ turns }) => {
+    const stored = await current(turns, turn);
+    if (stored?.state === "open" && !stored.responseId) turns.put({ ...stored, keyEnd: turn.keyEnd });
+    return stored?.state === "open";
   });
 }
 
@@ -120,7 +146,8 @@ export function endTurn(turn, ending) {
     const stored = await current(turns, turn);
     if (stored?.state !== "open") return;
     turns.put(betterOf({ ...(stored.after < turn.after ? turn : stored), ...ending }));
-    discard(discards, stored);
+    if (ending.state === "cancelled") await abandon({ turns, discards }, stored);
+    else discard(discards, stored);
   });
 }
 
@@ -144,7 +171,7 @@ export function withdrawTurn(turn) {
 export function deleteChat(chat) {
   return publish(async ({ chats, turns, discards }) => {
     const last = (await resultOf(turns.openCursor(within(chat), "prev")))?.value;
-    if (last?.state === "open") discard(discards, last);
+    if (last?.state === "open") await abandon({ turns, discards }, last);
     turns.delete(within(chat));
     chats.delete(chat);
   });

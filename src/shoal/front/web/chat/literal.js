@@ -33,7 +33,8 @@ function plainBlocks({ src, tokens, Token }) {
       const last = title.content && (lines[map[0]].match(/\s#+\s*$/)?.[0] ?? "");
       title.content = `${markup === "#" || !title.content ? `${markup} ` : ""}${title.content}${last}`;
     } else if ((type === "code_block" && !tokens[at].level) || markup.startsWith("~")) {
-      Object.assign(tokens[at], { info: "", content: lines.slice(...map).join("\n") });
+      const meta = markup ? { code: tokens[at].content } : null;
+      Object.assign(tokens[at], { meta, info: "", content: lines.slice(...map).join("\n") });
     } else if (type === "paragraph_open" && !tokens[at].level) {
       tokens[at + 1].content = lines.slice(...map).join("\n");
     } else if (type === "table_open" && !isWholeTable(lines.slice(...map))) {

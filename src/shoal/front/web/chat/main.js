@@ -171,7 +171,7 @@ async function copy(button, text) {
 
 const turnActions = {
   copy: (turn, button) => copy(button, turn.text.trim()),
-  copyCode: (_, button) => copy(button, button.nextElementSibling.textContent),
+  copyCode: (_, button) => copy(button, button.value || button.nextElementSibling.textContent),
   key: () => askForKey(""),
   retry(turn) {
     byId("turns").focus();

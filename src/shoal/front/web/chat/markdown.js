@@ -17,8 +17,9 @@ function withAttributes(attributesOf) {
 }
 
 function withCopyButton(render) {
-  const button = '<button class="small" name="copyCode">Copy code</button>';
   return (tokens, index, ...rest) => {
+    const code = markdown.utils.escapeHtml(tokens[index].meta?.code ?? ""); // Where its fence is shown too.
+    const button = `<button class="small" name="copyCode" value="${code}">Copy code</button>`;
     const label = `<span class="muted">${markdown.utils.escapeHtml(tokens[index].info)}</span>`;
     return `<div class="code" dir="ltr">${label}${button}${render(tokens, index, ...rest)}</div>`;
   };

@@ -12,6 +12,8 @@ const SAVE_EVERY_MS = 2000;
 const DELTAS = { "response.output_text.delta": "text", "response.reasoning_text.delta": "thinking" };
 const LAST_EVENTS = ["response.completed", "response.incomplete", "response.failed"];
 const KEY_END_CHARACTERS = 4;
+const KEPT_MS = 2 * 86_400_000; // By the cluster.
+const STAND_IN = { input: ".", max_output_tokens: 1 };
 
 const keyEnd = () => (recall("key") ?? "").slice(-KEY_END_CHARACTERS);
 const hiddenFrom = new Map(); // For a discard, the end of the key that could not reach it.
@@ -43,18 +45,17 @@ function endingOf({ status, output, error, system_fingerprint: version, shoal })
 
 const fail = (turn, refusal) => history.endTurn(turn, { state: "failed", problem: explain(refusal) });
 
-/** Whether the reply is still wanted. Stop does not abort this: only its answer names the job that must be stopped. */
+async function create(requestId, request) {
+  const body = new Blob([JSON.stringify({ ...request, background: true })], { type: "application/json" });
+  return (await ask("/v1/responses", { method: "POST", headers: { "Idempotency-Key": requestId }, body })).id;
+}
+
+/** Whether the reply is still wanted. Stop does not abort this, since its answer names the job that must be stopped. */
 async function submit(turn) {
-  const earlier = (await history.turnsOf(turn.chat)).filter((each) => each.index < turn.index && !history.isLeftOut(each));
-  const input = earlier.flatMap(({ question, text }) => [
-    { role: "user", content: question },
-    ...(text ? [{ role: "assistant", content: text }] : []),
-  ]);
-  input.push({ role: "user", content: turn.question });
-  const body = new Blob([JSON.stringify({ input, background: true })], { type: "application/json" });
-  const headers = { "Idempotency-Key": turn.requestId };
+  const input = await history.inputOf(turn);
   turn.keyEnd = keyEnd();
-  turn.responseId = (await ask("/v1/responses", { method: "POST", headers, body })).id;
+  if (!(await history.noteSending(turn))) return false;
+  turn.responseId = await create(turn.requestId, { input });
   learnFronts();
   return history.noteAccepted(turn);
 }
@@ -115,16 +116,31 @@ export async function collect(turn) {
   }
 }
 
+/** Only a request's repetition names its job. A stopped message is sent again only if the cluster has it already. */
+async function findJob(requestId, input) {
+  try {
+    return await create(requestId, STAND_IN);
+  } catch (error) {
+    if (error.status !== 409) throw error;
+    return create(requestId, { input });
+  }
+}
+
 /** Stops and removes what is no longer wanted. What fails stays for the next call. */
 export async function sendDiscards() {
   for (const id of await history.discarded()) {
     const usedEnd = keyEnd();
-    if (hiddenFrom.get(id) === usedEnd) continue;
+    const discard = await history.discardOf(id);
+    if (!discard || hiddenFrom.get(id) === usedEnd) continue;
+    const { input, at } = discard;
+    const isGone = input && Date.now() > at + KEPT_MS;
+    if (input && !isGone && discard.keyEnd !== usedEnd) continue;
     try {
-      await ask(`/v1/responses/${id}`, { method: "DELETE" });
+      if (!isGone) await ask(`/v1/responses/${input ? await findJob(id, input) : id}`, { method: "DELETE" });
     } catch (error) {
+      if (input && error instanceof Refusal && !error.isFinal) continue; // The others' removal may make room.
       if (!error.isFinal) return;
-      if (needsItsKey(await history.discardOf(id), error, usedEnd)) {
+      if (needsItsKey(discard, error, usedEnd)) {
         hiddenFrom.set(id, usedEnd);
         continue;
       }

@@ -18,6 +18,7 @@ let total = new Total();
 let asks = 0; // Answers may pass each other, so only the last one's counts.
 let askedAt = 0;
 let connected = false;
+let isResting = false;
 let credited = null; // Since the tap on Start, or null while this tab is not lending.
 
 /** The one that this tab shows. If the browser has erased the site's data, this tab may have its last copy. */
@@ -104,9 +105,15 @@ export function noteCredit(pieces, { connected: isConnected = false, unsettledPi
   if (pieces !== null) total.noteSpell(pieces, unsettledPieces, countedAt);
   const returns = isConnected && !connected; // The identity may have served elsewhere meanwhile.
   const isFirst = pieces && !credited; // New labels are stored with it.
-  [credited, connected] = [pieces, isConnected];
+  [credited, connected, isResting] = [pieces, isConnected, false];
   if (returns || isFirst) askTotal();
   showTotal();
+}
+
+/** What a spell claimed may or may not have been in the ledger's last answer. */
+export function noteRest() {
+  if (!isResting) askTotal();
+  isResting = true;
 }
 
 /** Safari erases a site's data after a week without a visit, and any browser may when the disk is full. */

@@ -9,12 +9,20 @@ const DOUBLE_TAP_MS = 1000;
 
 let offered; // The credentials that the card is about.
 
+/** The words stay until the next tap, while credit grows and a ban may end. */
+function describe({ code, message }) {
+  const at = new Date().toLocaleTimeString("en", { timeStyle: "short" });
+  if (code !== "too_little_credit") return `At ${at}: ${message}`;
+  return `A key needs ${byId("key-price").textContent} credit, and this device had less at ${at}.`;
+}
+
 /** A new key ends the last, so a second tap is not taken at once. */
 async function getKey(credentials, path) {
   byId("get-key").disabled = true;
   try {
     await credentials.fetchAttestation();
-    const { nonce } = await getJson(path);
+    const { nonce, terms } = await getJson(path);
+    setText("key-price", count(terms.credit));
     const body = JSON.stringify(await credentials.askForKey(location.origin, nonce));
     const given = await getJson(path, { method: "POST", body });
     if (credentials !== offered) return;
@@ -23,7 +31,7 @@ async function getKey(credentials, path) {
     showNotice("key-notice", `Copy it now: it is shown once. Chats: ${limits}.`);
   } catch (error) {
     const earlier = byId("api-key").hidden ? "" : "No new key came, and this is the earlier one. ";
-    if (credentials === offered) showNotice("key-notice", earlier + error.message);
+    if (credentials === offered) showNotice("key-notice", earlier + describe(error));
   } finally {
     setTimeout(() => (byId("get-key").disabled = false), DOUBLE_TAP_MS);
   }

@@ -6,6 +6,7 @@ import { CALL, PART, PART_BYTES, inParts, packClaim, packResult, unpackCall } fr
 import { traffic } from "./traffic.js";
 
 const DIAL_TIMEOUT_MS = 10_000;
+const SILENT_MS = 5000;
 // Between a relayed line's tries of the direct way.
 const FIRST_RELAYED_MS = 8000;
 const LONGEST_RELAYED_MS = 600_000;
@@ -105,6 +106,11 @@ export class Line {
     const unread = this.#unreadClaimBytes;
     const excusedMs = unread && Math.max(unread / SLOW_BYTES_PER_MS, PART_BYTES / SLOWEST_BYTES_PER_MS);
     return this.unansweredHeartbeats - this.#extraHeartbeats - Math.floor(excusedMs / this.heartbeatMs);
+  }
+
+  /** For the page's words. The line itself is given longer. */
+  get isSilent() {
+    return this.missedHeartbeats > 0 && performance.now() > this.#quietSince + SILENT_MS;
   }
 
   say(type, fields = {}) {

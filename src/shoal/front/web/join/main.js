@@ -1,7 +1,7 @@
 // The join page's controls.
 
 import { byId, count, sleep } from "../page.js";
-import { askToPersist, askTotal, heldIdentity, noteCredit, noteSpell, startIdentityCard } from "./identity-card.js";
+import { askToPersist, askTotal, heldIdentity, noteCredit, noteRest, noteSpell, startIdentityCard } from "./identity-card.js";
 import { piecesIn } from "./receipts.js";
 import { monthBytes, seesMobileData } from "./rest.js";
 import { ANOTHER_TAB, lend, someTabLends } from "./session.js";
@@ -134,6 +134,7 @@ async function start() {
       onRest(why) {
         setLending(RESUMING); // If the browser ends it now, its slices were not the cause.
         showState("Resting", "", why);
+        noteRest();
         showTraffic();
         showNotice("wake-notice", "");
         byId("shelf").hidden = true;

@@ -131,6 +131,7 @@ function tick() {
     trouble,
     turnedAway: trouble === refusal,
     connected: welcomedLines.length > 0,
+    isUnheard: (leasing.length ? leasing : welcomedLines).every((line) => line.isSilent),
     leased: new Set(welcomedLines.flatMap((line) => [...line.leases.values()])),
     isNeeded: leasing.length === 0 || !leasing.every((line) => line.unneeded),
     trafficBytes: traffic.bytes + stock.trafficBytes,

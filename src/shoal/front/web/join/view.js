@@ -38,10 +38,11 @@ export function showLending(lending) {
   byId("loading").hidden = true;
 }
 
-function describe({ ready, leaving, connected, leased, isNeeded, stock, idleReason, trouble, turnedAway, unsettled }) {
+function describe({ ready, leaving, connected, isUnheard, leased, isNeeded, stock, idleReason, trouble, turnedAway, unsettled }) {
   if (leaving) return [byId("stop").disabled ? "Stopping" : "Going to rest", "warn", `Settling the credit for ${plural(unsettled, "call")}.`];
   if (!ready) return ["Starting", "warn", stock.loading ? "Checking stored slices." : "Testing itself."];
   if (!connected) return [turnedAway ? "Turned away" : "Connecting", "warn", sentence(trouble)];
+  if (isUnheard) return ["Waiting", "warn", "The cluster has stopped answering."];
   if (!isNeeded) return ["Not needed now", "", NOT_NEEDED];
   if (leased.size) return [`Serving ${plural(leased.size, "slice")}`, "good", "Keep this tab in front."];
   if (stock.loading) return ["Downloading", "warn", "It serves as soon as a slice is here."];

@@ -1,16 +1,12 @@
-"""Open bugs: words on the join page that are no longer true."""
-
-import pytest
+"""Words on the join page stay true."""
 
 from shoal.model.experts.work import encode_work
 from shoal.wire import messages
-from tests.browser import conftest
 from tests.browser.phone import join, shows
 from tests.browser.scripted import load, make_files, serving
+from tests.browser.test_resting import BATTERY
 from tests.clusters import eventually
 from tests.model.expert_cases import random_work
-
-phone, script, rng = conftest.phone, conftest.script, conftest.rng
 
 FIND_THE_LINE = """async () => {
   const { prototype } = (await import("./volunteer.js")).Volunteer;
@@ -44,7 +40,6 @@ window.Worker = class extends Worker {
 };"""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refusal stays until the next tap")
 async def test_the_key_card_does_not_deny_credit_that_the_page_shows(phone, script, rng):
     async def refuse(route):
         if route.request.method == "GET":
@@ -63,7 +58,6 @@ async def test_the_key_card_does_not_deny_credit_that_the_page_shows(phone, scri
     assert "this device has 0" not in await page.inner_text("#key-card")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lease counts until its line is closed")
 async def test_a_tab_does_not_say_that_it_serves_while_its_dispatcher_hangs(phone, script, rng):
     await phone.add_init_script(COUNT_LATER_STATUSES)
     page, peer = await join(phone, script.url), await script.welcome(heartbeat_s=1000.0)
@@ -77,3 +71,15 @@ async def test_a_tab_does_not_say_that_it_serves_while_its_dispatcher_hangs(phon
     await network.evaluate(PASS_THREE_HEARTBEATS)
     await page.wait_for_function("() => laterStatuses > 1")
     assert "Serving" not in await page.inner_text("#state")
+
+
+async def test_a_tab_that_comes_to_rest_shows_the_ledgers_total(phone, script, rng):
+    await phone.add_init_script(BATTERY)
+    page, _ = await serving(phone, script, make_files(rng, 1))
+    await shows(page, "#state", "Serving")
+    await shows(page, "#total", "0")
+    await page.evaluate("() => { const now = Date.now(); Date.now = () => now; }")  # No look falls due.
+    script.total = 77
+    await page.evaluate("battery.level = 0.2")
+    await shows(page, "#state", "Resting")
+    await shows(page, "#total", "77")

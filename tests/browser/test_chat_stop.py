@@ -1,0 +1,66 @@
+"""Stop, when the page can't tell whether its message has arrived."""
+
+import asyncio
+
+import pytest
+
+from tests.browser import test_chat
+from tests.browser.test_chat import ends_with, reply, text
+from tests.clusters import PATIENCE_S, eventually
+
+fronts, page = test_chat.fronts, test_chat.page
+
+
+async def test_stop_ends_a_job_whose_acceptance_was_lost(fronts, page):
+    await page.evaluate("""() => {
+      const real = (window.realFetch = fetch);
+      window.fetch = (...given) => real(...given).then(() => Promise.reject(new TypeError("lost")));
+    }""")
+    await fronts.say(page, "stopped", reply("keep-alive"))
+    await ends_with(page, "Trying again")
+    await page.click("#send")
+    await ends_with(page, "Stopped")
+    await page.evaluate("() => { window.fetch = realFetch; }")
+    await fronts.say(page, "next", reply(text("yes")))
+    await ends_with(page, "digest")
+    stopped, later = fronts.jobs
+    await eventually(lambda: fronts.deleted == {stopped, later})
+
+
+async def test_a_stopped_message_that_never_arrived_is_not_sent_later(fronts, page):
+    await page.evaluate("""() => { window.fetch = () => Promise.reject(new TypeError("offline")); }""")
+    await fronts.say(page, "stopped", reply("keep-alive"))
+    await ends_with(page, "Trying again")
+    await page.click("#send")
+    await ends_with(page, "Stopped")
+    await page.reload()
+    await eventually(lambda: fronts.deleted == {"stand-in"})
+    assert not fronts.inputs
+
+
+@pytest.mark.cluster
+async def test_a_real_front_names_the_job_that_stop_must_end(up, phone):
+    cluster, accepted = up("--workers", 0), []
+
+    async def lose_answer(route):
+        if (answer := await route.fetch()).ok:
+            accepted.append((await answer.json())["id"])
+        await route.abort()
+
+    async with await phone.browser.new_context(service_workers="block") as context:
+        context.set_default_timeout(PATIENCE_S * 1000)
+        page = await context.new_page()
+        await page.goto(f"{cluster.url}/chat")
+        await page.route("**/v1/responses", lose_answer)
+        await page.fill("#prompt", "hello")
+        await page.press("#prompt", "Control+Enter")
+        await eventually(lambda: accepted)
+        await page.click("#send")
+        await ends_with(page, "Stopped")
+        await page.unroute_all(behavior="ignoreErrors")
+        await page.close()
+        page = await context.new_page()
+        await page.goto(f"{cluster.url}/chat")
+        async with asyncio.timeout(PATIENCE_S):
+            while (await page.request.get(f"{cluster.url}/v1/responses/{accepted[0]}")).status != 404:
+                await asyncio.sleep(0.1)
