@@ -30,6 +30,7 @@ A third (model-run) held each against 0.3.1, mostly by reading its tests. An ite
 | An import ignored settings. Older imports must be made again, as the changelog says | `test_import_settings.py` |
 | The bench called unreadable credit lost | `test_credit_is_unchecked_and_not_lost_if_the_ledger_breaks_off` |
 | The bench showed a wrongly measured time as 0 | `test_slow_calls_change_no_way_to_the_devices_whenever_they_come` |
+| The chat page's Stop missed a job whose acceptance was lost | `test_stop_ends_a_job_whose_acceptance_was_lost` |
 | No fault run of the suite had compact proofs | The case `compact` of `test_local.py`, and `test_ring.py` |
 
 ## Open
@@ -42,7 +43,6 @@ A third (model-run) held each against 0.3.1, mostly by reading its tests. An ite
 | A lone coordinator's wrong clock can still end jobs after a reboot | `test_a_lone_coordinators_clock_ends_no_job_after_a_reboot` |
 | A reply's tokens count only at its end, so a killed front forgets them | `test_tokens_are_in_an_accounts_use_before_their_reply_ends` |
 | A batch's unsaved lines are computed and charged again after a lost front | `tests/open/test_coordinators.py` |
-| The chat page's Stop misses a job whose acceptance was lost | `test_stop_ends_a_job_whose_acceptance_was_lost` |
 | A [starved front](starved-fronts.md) misses deadlines in a herd | † It shows only in real time |
 | Strangers can chat through a plain tunnel to a keyless `shoal up` | † They look like local callers, and programs rely on needing no key |
 | A version of another shape is placed evenly on 20 seeds of 30, where 0.2.1 had 25 | `test_a_version_of_another_shape_is_placed_evenly_as_often_as_in_0_2_1` |

@@ -12,5 +12,5 @@
 | With `raise_for_status`, a 400 was retried until the deadline | The session's error looked like a broken link | The request turns that off |
 
 - **Cost:** through a tunnel to a cluster on loopback, a chat has only that tunnel, and waits for it.
-- **Not mended:** a tunnel with the same port at both ends looks like the cluster itself. The chat page and the worker take the whole list too. Telling these apart needs a cluster's name in the directory.
+- **Mended later:** [a tunnel with the same port at both ends, and the worker](failover-to-another-cluster.md).
 - **Tests:** `tests/cli/test_chat_input.py`.

@@ -1,9 +1,11 @@
 """Open bugs of workers. Each test asks for the right behaviour."""
 
 import asyncio
+import contextlib
 import math
 from functools import partial
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import aiohttp
 import pytest
@@ -13,6 +15,7 @@ from shoal.model.experts.expert import compute
 from shoal.model.format import Model
 from shoal.model.toy import vary_toy
 from shoal.origin.publishing import publish
+from shoal.wire.messages import Directory
 from shoal.worker import control
 from shoal.worker.identity import load_identity
 from shoal.worker.lending import Lending, Terms
@@ -90,3 +93,16 @@ async def test_no_slice_is_deleted_for_one_whose_download_breaks_off(origin):
     assign(new, old)
     await eventually(lambda: "Service Unavailable" in downloads.trouble)
     assert list(shelf.slices) == [old.hash]
+
+
+@is_open(reason="journal/bugs/failover-to-another-cluster.md")
+async def test_an_earlier_release_on_loopback_is_not_taken_for_our_cluster(monkeypatch):
+    tunnel, listed = "http://127.0.0.1:9000", "http://127.0.0.1:8000"
+    answers = [Directory(["ws://ours"], [listed], cluster="ours"), Directory(["ws://other"], [listed])]
+    monkeypatch.setattr("shoal.worker.machine.get_json", AsyncMock(side_effect=answers))
+    monkeypatch.setattr("shoal.worker.machine.random", Mock(choice=Mock(side_effect=[tunnel, listed])))
+    host, found = Machine([tunnel], Mock(), Mock(), compute, Mock()), []
+    for _ in answers:
+        with contextlib.suppress(OSError):
+            found += await host.find_dispatchers()
+    assert found == ["ws://ours"]
