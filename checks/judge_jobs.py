@@ -3,7 +3,7 @@
 from checks.findings import Findings
 from checks.jobs import BAD_LINE
 from checks.judge_replies import DEADLINE_SLACK_MS, Answer, Reference, question
-from checks.records import Job, Record
+from checks.records import Fault, Job, Record
 
 UNWATCHED_MS = 20_000  # Without a fault, in which a job must end by itself.
 
@@ -38,13 +38,18 @@ def _is_answered(job: Job) -> bool:
     return bool(job.replies)
 
 
+def _hit_only_dispatchers(fault: Fault) -> bool:
+    return {part for parts in fault.hit.values() for part in parts} == {"dispatcher"}
+
+
 def _has_cause(job: Job, record: Record) -> bool:
     """Of an end without a reply. A version may retire only while a fault keeps the fronts from its job."""
     if job.status == "cancelled":
         return job.plan == "cancelled"
     if job.status == "expired" or job.error.get("code") == "deadline":
         return job.plan == "hurried"
-    spans = [(each.began, each.ended) for each in record.faults]
+    spans = [(each.began, each.ended) for each in record.faults if not _hit_only_dispatchers(each)]
     spans += [(each.began, each.ended) for each in record.front_losses]
-    was_hit = not spans or any(began < job.seen_ended and job.accepted < ended for began, ended in spans)
+    is_unknown = not (record.faults or record.front_losses)
+    was_hit = is_unknown or any(began < job.seen_ended and job.accepted < ended for began, ended in spans)
     return job.error.get("code") == "version_gone" and was_hit
