@@ -18,3 +18,6 @@ If a lost file comes back during a rollout, a small fleet may fetch it up to 30 
 **A first try was undone.** It gave a lost slice up, for all devices, once two had stalled on it. An independent test (model-run) showed that two devices
 which could not download then kept a healthy serving slice from newcomers, and every chat failed. It also failed where only one device could stall.
 So the market now judges the device, and refuses the slice to nobody else.
+
+**The second try had two bugs,** which a seeded test of random failures found (`tests/market/test_random_fleets.py`). A fleet with room for just one version changed its aim every second, on the strength of old stalls.
+And a device that had turned to a new version with a lost file never came back. So the rule now holds both ways, and each change of aim takes a new stall.

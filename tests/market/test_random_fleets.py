@@ -73,3 +73,39 @@ def test_the_books_stay_true_and_the_fleet_settles(seed):
     bazaar.downloads = 0
     bazaar.run(20)
     assert bazaar.downloads == 0
+
+
+def outlasts_failed_downloads(seed, broken):
+    """Whether a version can serve once only the `broken` one, if any, still lacks files in the store."""
+    rng = random.Random(seed)
+    old, new = layers(2, 3), layers(2, 3, "b", changed=rng.choice([1, 3]))
+    bazaar, room = Bazaar(old, rng.choice([1, 1, 2])), 0
+    while room < rng.choice([6, 9, 14, 24]):
+        bazaar.join(f"d{room}-", 1, slices := rng.choice([1, 1, 2, 4]), f"n{rng.randrange(3)}")
+        room += slices
+    bazaar.links = dict.fromkeys(bazaar.devices, SIZE / rng.choice([1, 5]))
+    bazaar.run(40)
+    bazaar.offer("a", a=old, b=new)
+    olds, news = ([info.hash for layer in model for info in layer] for model in (old, new))
+    for _ in range(8):
+        bazaar.lost = set(rng.sample(olds + news, rng.choice([0, 1, 2, 12])))
+        bazaar.stalled = set(rng.sample(list(bazaar.devices), rng.choice([0, 1, 2])))
+        wiped = rng.choice(list(bazaar.devices.values()))
+        wiped.cached, wiped.proven = [], []
+        if rng.random() < 0.15:
+            bazaar.elect()
+        bazaar.run(rng.choice([5, 20, 50]))
+        check_books(bazaar)
+    own = sorted(each for each in set(olds) ^ set(news) if each[0] == broken)
+    bazaar.lost, bazaar.stalled = set(rng.sample(own, min(len(own), rng.randint(1, 2)))), set()
+    for _ in range(300):
+        bazaar.run(1)
+        if not bazaar.market.uncovered("a") or bazaar.market.carries("b"):
+            return True
+    return False
+
+
+@pytest.mark.parametrize("broken", [None, "a", "b"])
+@pytest.mark.parametrize("seed", range(90, 100))
+def test_after_failed_downloads_a_version_whose_files_are_there_serves(seed, broken):
+    assert outlasts_failed_downloads(seed, broken)

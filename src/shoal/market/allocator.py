@@ -12,7 +12,7 @@ from shoal.market.book import FIRST_COPY, is_first_copy
 from shoal.market.catalogue import Slot
 from shoal.market.cover import Cover
 from shoal.market.devices import Device, Holding
-from shoal.market.downloads import DEFERRED
+from shoal.market.downloads import DEFERRED, RETEST_S, LetOff
 from shoal.market.holdings import FleetHoldings
 from shoal.market.roster import Roster
 from shoal.market.volunteers import OriginTurn, Volunteers
@@ -86,22 +86,40 @@ class Allocator:
         self._survey = self._look_over_fleet(now)
 
     def _end_hopeless_downloads(self, now: float) -> None:
-        """Each device gets back what it gave up, if it still has that."""
+        holdings, downloads = self._holdings, self._holdings.downloads
+        for device, holding in sparing.unable(holdings, now):
+            downloads.unable.add(device.id)
+            self._take_back(device, [holding], now)
+        for device, holding in sparing.tied_up(holdings, now):
+            self._let_off(device, holding.slot, now)
+
+    def _let_off(self, device: Device, slot: Slot, now: float) -> None:
+        """The fleet turns to the other version only while no download of this one advances."""
         holdings = self._holdings
-        for device, holding in [*sparing.unable(holdings, now), *sparing.tied_up(holdings, now)]:
-            holdings.downloads.give_up(device, holding.slot, now)
-            for each in list(device.holdings.values()):
-                if each is holding or (holding.slot.outgoing and each.slot.outgoing and not each.cached):
-                    holdings.remove(device, each)
-            for slot in sparing.still_served(holdings, device):
-                if slot.info.size_bytes <= device.free_bytes:
-                    holdings.add(device, slot, now)
-            cells = [each.slot.cell for each in device.holdings.values()]
-            if device.cell not in cells:
-                holdings.settle(device, next(iter(cells), None))
-            holdings.excuse(device)
-            holdings.recount(device, now)
-            self.volunteers.offer(device)
+        holdings.downloads.let_off[device.id] = LetOff(now + RETEST_S, slot.filling)
+        if slot.filling:
+            for other in holdings.catalogue.slots:
+                other.seems_lost = False
+        elif not any(other.outgoing for other in holdings.downloads.advancing()):
+            slot.seems_lost = True
+        lacked = (each for each in device.holdings.values() if not each.cached)
+        alike = [each for each in lacked if (each.slot.filling if slot.filling else each.slot.outgoing)]
+        self._take_back(device, alike, now)
+
+    def _take_back(self, device: Device, granted: list[Holding], now: float) -> None:
+        """The device gets back what it gave up, if it still has that."""
+        holdings = self._holdings
+        for holding in granted:
+            holdings.remove(device, holding)
+        for slot in sparing.still_served(holdings, device):
+            if slot.info.size_bytes <= device.free_bytes:
+                holdings.add(device, slot, now)
+        cells = [each.slot.cell for each in device.holdings.values()]
+        if device.cell not in cells:
+            holdings.settle(device, next(iter(cells), None))
+        holdings.excuse(device)
+        holdings.recount(device, now)
+        self.volunteers.offer(device)
 
     def _look_over_fleet(self, now: float) -> Iterator[None]:
         holdings, volunteers = self._holdings, self.volunteers

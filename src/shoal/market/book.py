@@ -161,8 +161,7 @@ class Book:
         slot = holding.slot
         if holding.standing is not LIVE:
             price = self.risk.item(slot.index) + self.load.item(slot.index)
-            can_wait = slot.live or slot.only_drafts or (slot.filling and device.stalled)
-            return price if can_wait else math.inf
+            return price if slot.live or slot.only_drafts else math.inf
         others = self._other_holders(device, slot)
         if not others and not slot.only_drafts:
             return math.inf

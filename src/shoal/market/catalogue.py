@@ -79,7 +79,7 @@ class Slot:
     away_capacity: float = 0.0
     delivered_at: float = 0.0  # When a download of it last ended well,
     stalls: int = 0  # and how many of proven devices have stalled since.
-    seems_lost: bool = False  # Since then, a device has been let off fetching it.
+    seems_lost: bool = False  # Since then, a device was let off fetching it, and none its successor.
 
     heat: float = 1.0  # Its demand over the mean: as expected at first, and then as measured.
     coming_heat: float = 0.0  # Under the wanted version, if that shares it and would overload it. Else 0.

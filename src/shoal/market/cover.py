@@ -75,8 +75,13 @@ class Cover:
         for aim in aims:
             needed = max((slot.arithmetic for slot in aim.slots), default=1)
             usable = [device for device in fit if device.arithmetic >= needed]
-            if any(slot.outgoing and not slot.present for slot in aim.slots):
-                usable = [device for device in usable if device.id not in self._holdings.downloads.let_off]
+            gaps = {
+                slot.filling for slot in aim.slots if not slot.present and (slot.filling or slot.outgoing)
+            }
+            let_off = {
+                name for name, each in self._holdings.downloads.let_off.items() if each.filling in gaps
+            }
+            usable = [device for device in usable if device.id not in let_off]
             slots = _left_to(usable, aim.slots)
             plan = packing.around_holders(slots, usable)
             if plan is None and aim.may_repack and (plan := packing.afresh(slots, usable)):
@@ -99,7 +104,7 @@ class Cover:
     def _aims(self) -> list[Aim]:
         """Only an outage is worth planning for while the origin is full."""
         holdings = self._holdings
-        aims = _aims(holdings.catalogue, sparing.is_successor_sound(holdings))
+        aims = _aims(holdings.catalogue)
         may_move = self.engaged or holdings.downloads.admits(holdings.rules.urgent_price)
         return aims if may_move or any(aim.in_outage for aim in aims) else []
 
@@ -138,7 +143,7 @@ class Cover:
         return device.room_from(spares, slot.info.size_bytes)
 
 
-def _aims(catalogue: Catalogue, is_successor_sound: bool) -> list[Aim]:
+def _aims(catalogue: Catalogue) -> list[Aim]:
     """The best first. None while each version has holders, or will."""
     offering = catalogue.offering
     versions = [each for each in offering.versions if each not in offering.unused]
@@ -163,8 +168,8 @@ def _aims(catalogue: Catalogue, is_successor_sound: bool) -> list[Aim]:
         ]
     sparing = [Aim(_in_best_cells(catalogue, [serving, *draining]), True, may_repack=False)] * bool(draining)
     mending, replacing = [*sparing, Aim(needed, True)], [Aim(next_needed, True)] * (wanted != serving)
-    seems_lost = any(slot.seems_lost and slot.outgoing and not slot.present for slot in needed)
-    return replacing + mending if seems_lost and is_successor_sound else mending + replacing
+    seems_lost = any(slot.seems_lost and slot.outgoing and not slot.live for slot in needed)
+    return replacing + mending if seems_lost else mending + replacing
 
 
 def _in_best_cells(catalogue: Catalogue, versions: list[str]) -> list[Slot]:

@@ -12,7 +12,8 @@ devices that fit a layer.
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Iterator
+from typing import NamedTuple
 
 from shoal.market.book import is_first_copy
 from shoal.market.catalogue import Slot
@@ -32,6 +33,11 @@ RETEST_S = 30.0  # So may several. One more device tries after this time, and th
 DEFERRED = -math.inf  # In place of a price.
 
 
+class LetOff(NamedTuple):
+    until: float
+    filling: bool  # Whether it is the new version that the device is not to fetch, or the old.
+
+
 class Downloads:
     def __init__(self, rules: Rules) -> None:
         self.origin_bytes_per_s = 0.0
@@ -44,7 +50,7 @@ class Downloads:
         self.stuck: set[Slot] = set()  # Their downloads keep stalling. Those that run show when that ends.
         self.wants_retest = False  # One more device may try what stands still.
         self.unable: set[str] = set()  # Devices that could not fetch a new slice that others could.
-        self.let_off: dict[str, float] = {}  # Until when each is to fetch nothing that a rollout replaces.
+        self.let_off: dict[str, LetOff] = {}  # By device.
         self._retest_s, self._tested_at = RETEST_S, 0.0
         self._rules, self._links = rules, Links()
         self._claimed = 0.0
@@ -106,11 +112,9 @@ class Downloads:
             self._advanced_at = now
             device.stalled = False
 
-    def give_up(self, device: Device, slot: Slot, now: float) -> None:
-        if slot.filling:
-            self.unable.add(device.id)
-        else:
-            self.let_off[device.id], slot.seems_lost = now + RETEST_S, True
+    def advancing(self) -> Iterator[Slot]:
+        running = self.running.items()
+        return (each.holding.slot for device, each in running if each.loaded_bytes and not device.stalled)
 
     def make_way(self, now: float) -> list[Device]:
         """Pauses what would slow a first copy, the least advanced first. Returns the devices affected."""
@@ -228,7 +232,7 @@ class Downloads:
             download, slot = stalled[device], stalled[device].holding.slot
             slot.stalls += not download.newcomer and download.advanced_at >= slot.delivered_at
         self._find_stuck(stalled.values(), now)
-        self.let_off = {name: until for name, until in self.let_off.items() if now < until}
+        self.let_off = {name: each for name, each in self.let_off.items() if now < each.until}
         return marked
 
     def _find_stuck(self, stalled: Iterable[Download], now: float) -> None:

@@ -5,7 +5,7 @@
   downloads stand still, unless no chat can run without that slot, or a retest is due.
 - A staged version may wait for days, and so may one whose downloads stand still. Each gets only room that the
   serving version would not miss, and a staged one gives that back once it is missed.
-- A device that stalls on a slice which a rollout replaces is let off such downloads for a while.
+- In a rollout, a device that stalls on one version may be let off that version's downloads for a while.
 """
 
 from collections.abc import Sequence
@@ -31,9 +31,9 @@ def closed(holdings: FleetHoldings, device: Device, dropped: Sequence[Holding] =
     refused = catalogue.unwanted
     if any(each.slot.takes_requests for each in dropped):
         refused = refused | stuck | (catalogue.filling & (device.id in holdings.downloads.unable))
-    if device.id in holdings.downloads.let_off:
+    if let_off := holdings.downloads.let_off.get(device.id):
         lacked = np.array([slot.info.hash not in device.cached for slot in catalogue.slots], dtype=bool)
-        refused = refused | (catalogue.outgoing & lacked)
+        refused = refused | (lacked & (catalogue.filling if let_off.filling else catalogue.outgoing))
     if waiting.any() and _would_be_missed(holdings, device, dropped):
         refused = refused | waiting
     return refused
@@ -70,23 +70,19 @@ def unable(holdings: FleetHoldings, now: float) -> list[tuple[Device, Holding]]:
 
 
 def tied_up(holdings: FleetHoldings, now: float) -> list[tuple[Device, Holding]]:
-    """The stalled downloads of slices that a rollout replaces, unless its own downloads do no better."""
-    downloads = holdings.downloads
-    if not is_successor_sound(holdings):
+    """The stalled downloads of one version in a rollout, whose devices the other version could use."""
+    catalogue, downloads = holdings.catalogue, holdings.downloads
+    if not holdings.book.filling or catalogue.offering.is_staged:
         return []
+    is_in_outage = bool(catalogue.uncovered(catalogue.offering.serving or ""))
+    may_go_back = is_in_outage and not any(slot.filling for slot in downloads.advancing())
     return [
         (device, each.holding)
         for device, each in downloads.running.items()
         if device.stalled
-        and each.holding.slot.outgoing
+        and (each.holding.slot.outgoing or (each.holding.slot.filling and may_go_back))
         and (each.holding.slot in downloads.stuck or each.advanced_at < now - RETEST_S)
     ]
-
-
-def is_successor_sound(holdings: FleetHoldings) -> bool:
-    """Whether a version is rolling out, and nothing shows that it cannot be fetched."""
-    is_rolling_out = holdings.book.filling and not holdings.catalogue.offering.is_staged
-    return is_rolling_out and not any(slot.filling for slot in holdings.downloads.stuck)
 
 
 def still_served(holdings: FleetHoldings, device: Device) -> list[Slot]:
