@@ -15,3 +15,9 @@ def test_churn_leaves_no_slice_uncovered(tmp_path):
     case.write_text(f'extends = "{SCENARIOS / "market" / "churn.toml"}"\nduration_s = 1560\n')
     simulate(case, "--report", tmp_path / "report.json")
     assert json.loads((tmp_path / "report.json").read_text())["uncovered_slice_s"] == 0
+
+
+def test_a_cold_start_among_crawlers_keeps_its_limit():
+    assert (
+        "missed: first_copies_over_bound" not in simulate(SCENARIOS / "market" / "cold-crawlers.toml").output
+    )

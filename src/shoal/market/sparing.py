@@ -75,6 +75,8 @@ def tied_up(holdings: FleetHoldings, now: float) -> list[tuple[Device, Holding]]
     if not holdings.book.filling or catalogue.offering.is_staged:
         return []
     is_in_outage = bool(catalogue.uncovered(catalogue.offering.serving or ""))
+    if not is_in_outage and any(slot.filling for slot in downloads.stuck):
+        return []  # They could fetch nothing else, and their stalls warn others off.
     may_go_back = is_in_outage and not any(slot.filling for slot in downloads.advancing())
     return [
         (device, each.holding)
