@@ -108,12 +108,17 @@ def holds_bytes(path, content):
         return path.read_bytes() == content
 
 
+def _is_live(process):
+    """One is a zombie once its first thread has ended, but it has its locks and ports until the last has."""
+    return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+
+
 def members_of(pgid):
     """The live processes of a process group."""
     members = []
     for pid in psutil.pids():  # `process_iter` would give the former owner of a pid that is used again.
         with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
-            if os.getpgid(pid) == pgid and (process := psutil.Process(pid)).status() != psutil.STATUS_ZOMBIE:
+            if os.getpgid(pid) == pgid and _is_live(process := psutil.Process(pid)):
                 members.append(process)
     return members
 
