@@ -1,4 +1,4 @@
-"""An open bug: the usage that attempts show after a fault."""
+"""Open bugs: what a retry is charged and shown after a fault."""
 
 import asyncio
 from functools import partial
@@ -29,3 +29,17 @@ async def test_attempts_that_end_while_the_store_is_away_show_one_usage(rig, mon
         stream.send()
     first, second = await asyncio.gather(*asking)
     assert first == second
+
+
+@is_open(reason="other fronts learn that a prompt is paid for only from a checkpoint")
+async def test_a_quick_retry_at_another_front_and_engine_pays_nothing_again(rig, charges, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(rig.fronts[0]._checkpoints, "write", lambda: asyncio.sleep(0, 0))  # None is due yet.
+    body = {"prompt": [5] * 100, "max_tokens": 6}
+    rig.script(automatic=False)
+    async with await rig.post(body | {"stream": True}, "id"):
+        stream = await rig.next_stream()
+    await rig.until_metric("open_requests", 0)
+    stream.engine.die()
+    rig.script(automatic=True)
+    await rig.ask(body, "id", front=1)
+    assert sum(charges) == 50 + 6
