@@ -43,3 +43,18 @@ async def test_a_quick_retry_at_another_front_and_engine_pays_nothing_again(rig,
     rig.script(automatic=True)
     await rig.ask(body, "id", front=1)
     assert sum(charges) == 50 + 6
+
+
+@is_open(reason="no checkpoint says how many of a scored reply's tokens are paid for")
+async def test_a_scored_retry_pays_for_no_token_again(rig, charges):  # noqa: F811
+    body = {"prompt": [5] * 100, "max_tokens": 6, "logprobs": 0}
+    rig.script(automatic=False)
+    async with await rig.post(body | {"stream": True}, "id"):
+        stream = await rig.next_stream()
+        stream.send(3)
+        await until(lambda: rig.fronts[0]._traffic.tokens == 3)
+    await rig.until_metric("open_requests", 0)
+    stream.engine.die()
+    rig.script(automatic=True)
+    await rig.ask(body, "id")
+    assert sum(charges) == 50 + 6

@@ -75,3 +75,22 @@ async def test_expired_files_give_way_once_the_sweeps_agree(rig, monkeypatch, ha
         assert (file.id in str(refusal.value)) == has_key
         await sweep_after(rig, 0)
         await client.files.create(**FILE)
+
+
+async def test_a_job_keeps_its_deadline_through_a_short_reboot(rig, here, there, monkeypatch):
+    rig.script(automatic=False)
+    id = (await here.responses.create(**job(), extra_headers={"X-Deadline-Seconds": "100"})).id
+    (await lone_clock(rig, monkeypatch))._boot = "another"
+    monkeypatch.setattr(clocks, "time", SimpleNamespace(time=lambda: time.time() + 100, monotonic=lambda: 10))
+    assert (await there.responses.retrieve(id)).status == "failed"
+
+
+async def test_another_coordinators_uptime_ends_no_job_though_they_share_a_boot(
+    rig, here, there, monkeypatch
+):
+    rig.script(automatic=False)
+    id = (await here.responses.create(**job())).id
+    await lone_clock(rig, monkeypatch)
+    longer_up = SimpleNamespace(time=time.time, monotonic=lambda: time.monotonic() + NINE_DAYS_S)
+    monkeypatch.setattr(clocks, "time", longer_up)
+    assert not (await there.responses.retrieve(id)).error

@@ -263,6 +263,7 @@ async def test_a_lone_coordinators_clock_ends_and_hides_no_job(rig, here, there,
     for front in rig.fronts:  # They are now as two processes of one coordinator.
         monkeypatch.setattr(front._jobs.clock, "hear", lambda *_: None)
         front._jobs.clock._others.clear()
+        front._jobs.clock._own = rig.fronts[0]._jobs.clock._own
     set_clocks(rig, monkeypatch, NINE_DAYS_S)
     assert not (await there.responses.retrieve(id)).error
     assert (await there.batches.retrieve(batch.id)).status == "in_progress"

@@ -64,7 +64,7 @@ class Clock:
         return statistics.median_low(self._readings())
 
     def uptime_in(self, wait_s: float) -> Uptime:
-        return Uptime(self._boot or f"any of {self._own}", time.monotonic() + wait_s)
+        return Uptime(f"{self._boot} {self._own}", time.monotonic() + wait_s)
 
     @property
     def is_alone(self) -> bool:
@@ -72,7 +72,7 @@ class Clock:
 
     def left_alone_s(self, due: Uptime | None) -> float | None:
         """A lone coordinator has no other's clock to check its own by, but it has its machine's uptime."""
-        is_known = due and due.boot == self._boot and self.is_alone
+        is_known = due and self._boot and due.boot == self.uptime_in(0).boot and self.is_alone
         return due.at_s - time.monotonic() if due and is_known else None
 
     def most_left_s(self, job: Job | Ticket) -> float:

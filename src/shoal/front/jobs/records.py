@@ -53,7 +53,7 @@ class Ticket(msgspec.Struct, frozen=True, gc=False):
     name: Name
     kind: Kind
     account: str
-    front: str  # The process that accepted it.
+    front: str  # The process that accepted it, or that it was handed to.
     created_s: float
     ends_s: float
     weight: int  # As how many jobs it counts.

@@ -21,7 +21,7 @@ from shoal.front import errors
 from shoal.front.accounts.keys import Account
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response
-from shoal.front.ids.records import patiently
+from shoal.front.ids.records import JOBS_REVISION, patiently
 from shoal.front.jobs import objects
 from shoal.front.jobs.attempts import FINAL_CODES, STOPPED, TURN, Progress, outcome_name
 from shoal.front.jobs.records import CANCELLED, Name, ResponseJob, Ticket, key_of
@@ -40,14 +40,13 @@ from shoal.store.base import StoreAway
 KEPT_S = 2 * 86_400  # From its acceptance, so for at least a day after its end.
 # A response repeats parts of its request. Those take no work, so they could quickly fill the store.
 ORDINARY_BYTES, REPEATS_A_DAY_BYTES = 2048, 128 << 20
-FIRST_REVISION = 5  # That had jobs.
 
 T = TypeVar("T")
 
 
 def _first_hash(body: bytes) -> bytes:
     """All that 0.3.0 compares, and all that is known of a waiting job that it accepted."""
-    content = parse_as_before(body, "response", FIRST_REVISION).content()
+    content = parse_as_before(body, "response", JOBS_REVISION).content()
     return hashlib.sha256(msgspec.json.encode(content)).digest()
 
 
@@ -275,11 +274,23 @@ class Responses:
                 return job
             progress.trace.facts["job"] = job.id
             has_started = ticket.has_started or progress.started.is_set()
-            return await self._requester.run_response(job, progress, has_started)
+            try:
+                return await self._requester.run_response(job, progress, has_started)
+            except errors.NeedsOlder:
+                await self._hand_to_older(ticket.name)
+                raise
 
         turns = self._rejoining if ticket.has_started else self._turns
         as_chat = partial(self._requester.as_chat, ticket, partial(self._runner.roster.is_mine, ticket))
         return await turns.insist(ticket.account, progress, attempt, as_chat)
+
+    async def _hand_to_older(self, name: Name) -> None:
+        roster = self._runner.roster
+        ticket = roster.tickets.get(name)
+        if ticket and roster.is_mine(ticket) and (heir := roster.older_heir(ticket)):
+            await self._storage.advance(ticket := replace(ticket, front=heir))
+            if name in roster.tickets:
+                self._runner.change(name, ticket)
 
     async def _note_progress(self, ticket: Ticket, progress: Progress) -> None:
         for step in progress.bound, progress.started:

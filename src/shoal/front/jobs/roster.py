@@ -37,6 +37,12 @@ class _Peer(NamedTuple):
     is_fit: bool
     is_hindered: bool
     finished: set[Name]
+    is_old: bool  # Of 0.3.0, which tells no time.
+
+
+def _heir(ticket: Ticket, fronts: list[str]) -> str | None:
+    nonce = ticket.name.nonce
+    return max(fronts, key=lambda front: hashlib.sha256((nonce + front).encode()).digest(), default=None)
 
 
 class Roster:
@@ -71,7 +77,9 @@ class Roster:
         last = self._peers.get(news.front)
         if last is None or news.serial != last.serial + 1:
             self.doubt()
-        self._peers[news.front] = _Peer(now_s, news.serial, news.is_fit, news.is_hindered, set(news.finished))
+        self._peers[news.front] = _Peer(
+            now_s, news.serial, news.is_fit, news.is_hindered, set(news.finished), not news.clock_s
+        )
         for name, ticket in news.changes:
             self._note(name, ticket)
 
@@ -132,8 +140,10 @@ class Roster:
         fronts = fit or [*self._peers, self.front]
         if ticket.front in fronts:
             return ticket.front == self.front
-        heir = max(fronts, key=lambda front: hashlib.sha256((ticket.name.nonce + front).encode()).digest())
-        return heir == self.front and self._has_listened
+        return _heir(ticket, fronts) == self.front and self._has_listened
+
+    def older_heir(self, ticket: Ticket) -> str | None:
+        return _heir(ticket, [front for front, peer in self._peers.items() if peer.is_fit and peer.is_old])
 
     def place(self, name: Name) -> int | None:
         """1 for the next response to start, if accounts take turns. None for one that does not wait."""

@@ -25,6 +25,7 @@ log = logging.getLogger(__name__)
 TICK_S = 1.0
 GATHER_S = 0.02  # Changes are told together.
 RETRY_S = 5.0
+SWEEPS_GAIN, DOUBT_S = 4, 60.0  # Seconds of lag that sweeps make up in one, and the least wait for that.
 WRITES_AT_ONCE = 16  # Thousands of jobs may start or end together, and requests need the store too.
 HEADLESS_S = 60.0  # A ticket is stored first. For so long, its head may yet come.
 # That have not ended. An account may have as many as it leaves free.
@@ -78,7 +79,15 @@ class Runner:
         if (left_s := job.ends_s - self.clock.earliest()) > 0:
             return left_s
         await self.clock.is_sure.wait()
-        return self.clock.most_left_s(job)
+        if (left_s := self.clock.most_left_s(job)) <= 0:
+            return left_s
+        try:  # A clock that the sweeps' time has kept up with has made no jump.
+            lag_s = self._storage.now() - await self._storage.next_sweep_s()
+        except ApiError:
+            return min(left_s, RETRY_S)
+        if lag_s <= 0:
+            return job.ends_s - self.clock.earliest()
+        return min(left_s, max(lag_s / SWEEPS_GAIN, DOUBT_S))
 
     def _may_run(self, ticket: Ticket) -> bool:
         if (left_s := self._steadily_left_s(ticket)) is not None:

@@ -26,6 +26,7 @@ from shoal.front.errors import ApiError
 from shoal.front.ids.answers import Answers
 from shoal.front.ids.checkpoints import Checkpoints, ReplyProgress
 from shoal.front.ids.records import (
+    JOBS_REVISION,
     OLDEST_REVISION,
     Binding,
     Records,
@@ -196,7 +197,8 @@ class Admission:
         vocabulary = await self._prompts.load(await self.versions.runnable(binding.version))
         if not is_as_before(request, vocabulary.text, binding.defaults.revision):
             if may_come:
-                raise errors.other_release("this request's id was used at a coordinator of another release")
+                cause = "this request's id was used at a coordinator of another release"
+                raise errors.other_release(cause, needs_older=binding.read_as == JOBS_REVISION)
             raise errors.answer_changed()
         self._quotas.check_bill(bill, time.monotonic())
         prompt = await self._prepare(attempt, request, binding.version)

@@ -71,7 +71,7 @@ class Versions:
             others = self._engines.revisions(self._role.map.revisions, OLDEST_REVISION)
             if min(others, default=revision) < revision:
                 cause = "until that ends, a request like this one needs an older coordinator"
-                raise errors.other_release(cause)
+                raise errors.other_release(cause, needs_older=True)
 
     def check_engines(self, revision: int) -> None:
         if (reached := self._engines.reached) and not any(engine.knows(revision) for engine in reached):
