@@ -21,3 +21,4 @@ So the market now judges the device, and refuses the slice to nobody else.
 
 **The second try had two bugs,** which a seeded test of random failures found (`tests/market/test_random_fleets.py`). A fleet with room for just one version changed its aim every second, on the strength of old stalls.
 And a device that had turned to a new version with a lost file never came back. So the rule now holds both ways, and each change of aim takes a new stall.
+An independent test (model-run) found a third: last holders deleted their slices for a plan that needed the very device which could not download. Now that device must get a byte first.

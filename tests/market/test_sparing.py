@@ -181,3 +181,18 @@ def test_a_device_that_once_could_not_download_is_tried_again_if_the_rollout_nee
     bazaar.stalled, bazaar.lost = set(), {info.hash for info in OLD[0]}
     bazaar.run(200)
     assert bazaar.market.carries("b")
+
+
+def test_no_last_holder_moves_for_a_plan_that_needs_a_device_which_cannot_download():
+    bazaar = phones(5, pieces=1)
+    slices = [device.cached for device in bazaar.devices.values()]
+    sole = [device for device in bazaar.devices.values() if slices.count(device.cached) == 1]
+    bazaar.stalled = bazaar.devices.keys() - {device.device for device in sole}
+    bazaar.leave(sole[0])
+    bazaar.run(5)
+    bazaar.stalled = {name for name, device in bazaar.devices.items() if device.loading}
+    bazaar.offer("a", a=OLD, b=NEW)
+    for _ in range(200):
+        bazaar.run(1)
+        assert bazaar.holders("a").count(0) <= 1
+    assert min(bazaar.holders("a")), "the healthy holder of the spare copy closes the gap"

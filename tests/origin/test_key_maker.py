@@ -14,6 +14,7 @@ from aiohttp.test_utils import TestServer as Server
 
 from shoal.cluster.library import Library
 from shoal.config.secrets import derive
+from shoal.errors import BadInput
 from shoal.model.experts.proof import Checker
 from shoal.model.experts.slices import Slice
 from shoal.model.format import Model
@@ -145,3 +146,16 @@ async def test_a_dispatcher_restarts_once_its_coordinators_keys_are_outvoted(up)
     await eventually(lambda: not any(each.is_running() for each in dispatchers))
     await readiness_when(cluster.url, 200)
     assert await chat(cluster.url, chat_body(2)) == cluster.expected(chat_body(2))
+
+
+@pytest.mark.parametrize("failure", [SliceStoreAway, BadInput])
+async def test_lost_keys_are_borrowed_however_the_store_fails(model, tmp_path, monkeypatch, failure):
+    async with origins(tmp_path, model, monkeypatch) as ((_, loser, peer), urls):
+        del urls["c0"]
+        await asyncio.gather(loser.install(model.version), peer.install(model.version))
+        monkeypatch.setattr(loser.key_maker, "_read", read := Mock(side_effect=failure("no slice")))
+        for name, info in model.manifest.slices_by_hash().items():
+            loser._library.keys_file(name).unlink()
+            await loser.key_maker.obtain(model.version, info)
+        assert has_right_keys(loser, model)
+        assert failure is BadInput or read.call_count == 1, "each key waited for a store that is away"

@@ -97,6 +97,7 @@ class Allocator:
         """The fleet turns to the other version only while no download of this one advances."""
         holdings = self._holdings
         holdings.downloads.let_off[device.id] = LetOff(now + RETEST_S, slot.filling)
+        device.may_be_unable = True
         if slot.filling:
             for other in holdings.catalogue.slots:
                 other.seems_lost = False

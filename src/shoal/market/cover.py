@@ -88,7 +88,7 @@ class Cover:
                 self.engaged = {device for device, planned in plan.items() if planned}
             if plan is not None:
                 guarded = set(aim.slots) - {slot for slot in slots if aim.in_outage or slot.filling}
-                for device, planned in plan.items():
+                for device, planned in (_first_to_go(plan) if aim.in_outage else plan).items():
                     loading = device.missing()
                     if (
                         loading
@@ -141,6 +141,16 @@ class Cover:
         spares = [holding for holding in worth if holding.slot not in guarded or worth[holding] < math.inf]
         spares.sort(key=lambda holding: (holding.cached, worth[holding]))
         return device.room_from(spares, slot.info.size_bytes)
+
+
+def _first_to_go(plan: packing.Plan) -> packing.Plan:
+    """No other device gives up anything for a new version that needs one which may be unable to fetch it."""
+    return {
+        device: planned
+        for device, planned in plan.items()
+        if device.may_be_unable
+        and any(slot.filling and slot.info.hash not in device.cached for slot in planned)
+    } or plan
 
 
 def _aims(catalogue: Catalogue) -> list[Aim]:

@@ -100,6 +100,7 @@ class Device:
     trusted: bool = False
     struck: bool = False
     stalled: bool = False
+    may_be_unable: bool = False  # It was let off a download, and has had no byte since.
     # How far it has come with any slice since it last proved one, and by when it must come further.
     furthest_bytes: int = -1
     advance_by: float = math.inf

@@ -110,7 +110,7 @@ class Downloads:
         elif loaded_bytes > download.loaded_bytes and not holding.paused:
             download.advance(loaded_bytes, now)
             self._advanced_at = now
-            device.stalled = False
+            device.stalled = device.may_be_unable = False
 
     def advancing(self) -> Iterator[Slot]:
         running = self.running.items()
@@ -173,7 +173,7 @@ class Downloads:
         self._advanced_at = slot.delivered_at = now
         if slot.stalls >= STUCK_WITNESSES:
             self._retest_s, self._tested_at = RETEST_S, -math.inf
-        slot.stalls, slot.seems_lost = 0, False
+        slot.stalls, slot.seems_lost, device.may_be_unable = 0, False, False
         too_quick_to_measure = download.bytes_per_s is None and not roomy
         if too_quick_to_measure and download.began_at is not None:
             rate = download.size_bytes / max(QUICK_S, now - download.began_at)

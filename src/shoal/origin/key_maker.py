@@ -53,6 +53,7 @@ class KeyMaker:
         self._unconfirmed: set[str] = set()  # Made here, and not yet held against the peers'.
         self._seconded: set[str] = set()  # A review has found the same keys at a peer.
         self._has_corrected = False
+        self._store_away_at = -math.inf
         self._turns = asyncio.Semaphore(PARALLEL_SLICES)
         self._silent_at: dict[str, float] = {}
 
@@ -78,7 +79,7 @@ class KeyMaker:
             if name in copies:
                 continue
             if name == own_name:
-                failure = await asyncio.shield(self._start(version, info))
+                failure = await self._make_own(version, info, may_borrow=len(copies) == 1)
                 keys = None if failure else await asyncio.to_thread(self._library.keys, info.hash)
             else:
                 keys = await self._ask(peers[name], info.hash, version if is_to_make else None)
@@ -90,7 +91,8 @@ class KeyMaker:
             if keys:
                 copies[name] = keys
         else:
-            if isinstance(failure, SliceStoreAway) and len(copies) == 1:
+            is_repair = self._role.settings.slice_store and version in self._library.ready_versions()
+            if isinstance(failure, BadInput if is_repair else SliceStoreAway) and len(copies) == 1:
                 await asyncio.to_thread(self._save, info, *copies.values(), is_borrowed=True)
             elif failure:
                 raise failure
@@ -98,6 +100,14 @@ class KeyMaker:
                 log.error("%s differ in the check keys of %s: a machine is faulty", sorted(copies), info.name)
         self._unconfirmed.discard(info.hash)
         self.failed.discard(info.hash)
+
+    async def _make_own(self, version: str, info: SliceInfo, may_borrow: bool) -> Exception | None:
+        is_store_away = time.monotonic() - self._store_away_at < SILENT_S
+        if may_borrow and is_store_away and not await self._writer.verify_keys(info.hash):
+            return SliceStoreAway("the slice store has just failed")
+        if isinstance(failure := await asyncio.shield(self._start(version, info)), SliceStoreAway):
+            self._store_away_at = time.monotonic()
+        return failure
 
     async def review(self, version: str) -> None:
         """Once all keys are seconded, this asks nobody."""
