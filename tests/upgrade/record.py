@@ -38,7 +38,7 @@ def run_jobs(url, key):
     data = "".join(f"{json.dumps(line)}\n" for line in lines).encode()
     file = client.files.create(file=("lines.jsonl", data), purpose="batch")
     batch = client.batches.create(input_file_id=file.id, endpoint=CHATS, completion_window="24h")
-    while {response.status, batch.status} != {"completed"}:
+    while {response.status, batch.status} - {"completed", "incomplete"}:
         time.sleep(0.2)
         response, batch = client.responses.retrieve(response.id), client.batches.retrieve(batch.id)
     paths = [f"/responses/{response.id}", f"/batches/{batch.id}"]
