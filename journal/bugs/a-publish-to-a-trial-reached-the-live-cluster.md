@@ -7,7 +7,10 @@
 **Cause.** These commands follow the addresses in a status or in the settings, and a trial has the live admin key. Only devices could tell the two clusters apart.
 
 **Fix.** A trial's URLs for publishing end in `/trial`, as its dispatchers' do. An origin refuses a publish that is meant for the other kind of cluster. The publisher reads a trial's status only at the URL that it was given, and ignores a status of the other kind.
-With the settings of a folder that has served a trial, `shoal keys` and `shoal ban` first ask whether a trial answers at its address.
+With the settings of a trial's folder, `shoal keys` and `shoal ban` first ask whether a trial answers at its address.
+
+**A gap.** An independent test of the fix (model-run) rotated a key before the trial's first start, when its folder had no mark yet. The restore now leaves a note there: see `test_a_trial_that_has_not_started_rotates_no_live_key`. The trial's other folders still learn of it only when they first serve.
+The same test found that a trial at a stopped coordinator's address swallowed a revocation made with the live settings. The check now goes both ways, but `--url` has none.
 
 **Tests.** `tests/origin/test_trials.py`, and `test_a_trials_settings_revoke_no_live_key` in `tests/store/test_trials.py`.
 

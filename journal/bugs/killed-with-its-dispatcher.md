@@ -28,5 +28,5 @@ at a time, three times each way in turn, on a busy VM with ext4:
 The time could be borne, but not the wear. Synced, the worker wrote 21 kB a token, which is 70 to 180 GB a day at those rates, and a real row adds 7 kB to each receipt.
 That would wear out volunteers' flash, to save a second of unconfirmed credit in a double fault.
 
-**No other fix exists.** If both machines lose power, only what was synced before the result was used can prove it. A sync at the dispatcher would need the result checked and written before each layer goes on.
-But the loss is now only of work that the dispatcher had neither stored nor [written to its disk](work-forfeited-by-a-rotation.md#a-crash-lost-all-that-waited-for-the-store).
+**Not tried.** If both machines lose power, only what was synced before the result was used can prove it. The dispatcher could sync, or hand its record to a peer, before each token is released. That would put a disk or a peer on the token path.
+The loss is now only of work that the dispatcher had neither stored nor [written to its disk](work-forfeited-by-a-rotation.md#a-crash-lost-all-that-waited-for-the-store).

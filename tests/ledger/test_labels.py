@@ -153,3 +153,14 @@ async def test_a_clock_that_was_ahead_holds_up_no_later_label(clock):
         writer.credit("d", *writer.issue("d", 1), 1)
         await writer.commit()
         assert await shown_and_folded(store) == {("", owner)}
+
+
+async def test_a_new_name_brings_back_no_former_owner(clock):
+    store = MemoryStore()
+    first, second = CreditWriter(store), CreditWriter(store)
+    for writer, labels in (first, (None, "ada")), (second, (None, "bob")), (first, ("attic", None)):
+        clock.now_s += 1
+        writer.describe("d", *labels)
+        writer.credit("d", *writer.issue("d", 1), 1)
+        await writer.commit()
+    assert await shown_and_folded(store) == {("attic", "bob")}

@@ -122,13 +122,14 @@ async def test_a_trial_that_has_no_map_yet_makes_no_worker_forget_its_live_clust
 
 
 @pytest.mark.parametrize("reaches_trial", [False, True])
-async def test_a_trials_settings_revoke_no_live_key(tmp_path, monkeypatch, reaches_trial):
+@pytest.mark.parametrize("trial", [False, True])
+async def test_a_trials_settings_revoke_no_live_key(tmp_path, monkeypatch, trial, reaches_trial):
     live, _ = await used_store(tmp_path)
-    rehearsing = await Coordinator(tmp_path, "b", await restored_copy(live, tmp_path, True)).serve()
+    rehearsing = await Coordinator(tmp_path, "b", await restored_copy(live, tmp_path, trial)).serve()
     settings = SimpleNamespace(dir=rehearsing.witness.path.parent, url="http://c", ca_file=None)
     directory = Directory([], [], []) if reaches_trial else Directory([], ["http://c"])
     monkeypatch.setattr("shoal.config.settings.load_settings", lambda path: settings)
     monkeypatch.setattr("shoal.config.secrets.admin_key", lambda settings: "key")
     monkeypatch.setattr(keys, "call", call := Mock(return_value=msgspec.to_builtins(directory)))
     result = CliRunner().invoke(keys.command, ["revoke", "ada", "--config", __file__])
-    assert (result.exit_code == 0) == (call.call_args.args[0] != "GET") == reaches_trial
+    assert (result.exit_code == 0) == (call.call_args.args[0] != "GET") == (reaches_trial == trial)

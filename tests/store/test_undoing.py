@@ -13,7 +13,9 @@ from unittest.mock import Mock
 
 import msgspec
 import pytest
+from click.testing import CliRunner
 
+from shoal.cli.keys import command as keys_command
 from shoal.cluster import stores, trials
 from shoal.cluster.state import SAVED_NAME, STATE_KEY
 from shoal.config.settings import Address, load_settings, parse_settings
@@ -186,6 +188,15 @@ async def test_a_member_on_a_new_disk_names_no_store_that_awaits_its_backup(tmp_
     monkeypatch.setattr(stores, "open_store", lambda _: MemoryStore())
     with pytest.raises(StoreAway, match="is empty"):
         await stores.open_guarded(load_settings(config), may_name=True).get("account/ada")
+
+
+def test_a_trial_that_has_not_started_rotates_no_live_key(tmp_path, file, monkeypatch):
+    config = "--config", str(lone_coordinator(tmp_path, "trial"))
+    assert shoal_store("restore", file, "--trial", "--yes", *config).exit_code == 0
+    monkeypatch.setattr("shoal.config.secrets.admin_key", lambda settings: "key")
+    monkeypatch.setattr("shoal.cli.keys.call", call := Mock(return_value={"dispatchers": []}))
+    assert "its own `public_host`" in CliRunner().invoke(keys_command, ["rotate", "ada", *config]).output
+    assert [each.args[0] for each in call.call_args_list] == ["GET"]
 
 
 def test_a_real_restore_refuses_the_folder_of_a_trial(tmp_path, file):

@@ -52,12 +52,17 @@ def as_admin(action: Callable[..., None]) -> Callable[..., None]:
 def _check_trials_url(folder: Path, url: str, ca: Path | None) -> None:
     """A trial's settings may be a copy of a live coordinator's."""
     from shoal.cluster import trials
-    from shoal.store.mark import Witness
 
-    if (seen := Witness(folder).read()) and seen.is_trial:
+    if (is_trial := trials.is_trials_folder(folder)) is None:
+        return
+    try:
         directory = call("GET", f"{url}/v1/directory", ca, "dispatchers")
-        if "trial_dispatchers" not in directory:
-            raise click.ClickException(f"{url}: {trials.MISDIRECTED}")
+    except click.ClickException:
+        if is_trial:
+            raise
+        return  # A coordinator that has not joined its cluster can still end a key.
+    if ("trial_dispatchers" in directory) != is_trial:
+        raise click.ClickException(f"{url}: {trials.MISDIRECTED}")
 
 
 def _given(limits: dict[str, int | None]) -> dict[str, int]:

@@ -15,7 +15,7 @@ import click
 import msgspec
 
 from shoal.cli.paths import GivenPath
-from shoal.cluster import admin_keys, ledgers, rebinding
+from shoal.cluster import admin_keys, ledgers, rebinding, trials
 from shoal.cluster.library import Library
 from shoal.cluster.state import STATE_KEY, published_since, read_saved, shares_a_host, without_hosts
 from shoal.cluster.stores import (
@@ -313,6 +313,7 @@ def restore(file: Path, config: Settings, trial: bool, yes: bool) -> None:
     click.echo(TRIAL if trial else REAL)
     if not yes:
         click.confirm("Restore?", abort=True)
+    trials.note_restore(config.dir, trial)
     ousted = _run(replacing.present_mark(config))
 
     def later() -> dict[str, bytes]:

@@ -7,14 +7,30 @@ Its URLs for publishing end in `PATH` too, since it shares the admin key.
 
 import asyncio
 import contextlib
+import os
 from pathlib import Path
 
+from shoal.durable import write_private
 from shoal.store import mark
 from shoal.store.base import Store, StoreAway
 
 PATH = "/trial"
 RETRY_S = 0.1
+_NOTE = "restored-as-trial"
 MISDIRECTED = "a trial and the live cluster share this address: give the trial its own `public_host`"
+
+
+def note_restore(folder: Path, is_trial: bool) -> None:
+    if is_trial:
+        write_private(folder / _NOTE, "")
+    else:
+        (folder / _NOTE).unlink(missing_ok=True)
+
+
+def is_trials_folder(folder: Path) -> bool | None:
+    """None if it can't tell. It has a mark only once it has served."""
+    seen = mark.Witness(folder).read()
+    return seen.is_trial if seen else os.access(folder / _NOTE, os.F_OK) or None
 
 
 async def is_trial(folder: Path, store: Store) -> bool:

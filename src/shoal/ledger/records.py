@@ -61,12 +61,17 @@ class Label(Stored):
     owner: str | None = None
     said_ns: int = 0  # Orders only late labels and those of one fold, so a wrong clock does no lasting harm.
     is_late: bool = False  # It waited to be stored, so a later one may have been folded already.
+    name_ns: int = 0  # When this part was said, if it comes from another label.
+    owner_ns: int = 0
 
     def over(self, stored: "Label") -> "Label":
-        top, below = (stored, self) if self.is_late and self.said_ns < stored.said_ns else (self, stored)
-        name = below.name if top.name is None else top.name
-        owner = below.owner if top.owner is None else top.owner
-        return Label(name, owner, top.said_ns, top.is_late)
+        def choose(own: str | None, own_ns: int, other: str | None, other_ns: int) -> tuple[str | None, int]:
+            is_outdated = (self.is_late or own_ns) and (own_ns or self.said_ns) < other_ns
+            return (other, other_ns) if other is not None and (own is None or is_outdated) else (own, own_ns)
+
+        name, name_ns = choose(self.name, self.name_ns, stored.name, stored.name_ns or stored.said_ns)
+        owner, owner_ns = choose(self.owner, self.owner_ns, stored.owner, stored.owner_ns or stored.said_ns)
+        return Label(name, owner, self.said_ns, self.is_late, name_ns, owner_ns)
 
 
 class Count(Stored):
