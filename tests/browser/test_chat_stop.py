@@ -64,3 +64,51 @@ async def test_a_real_front_names_the_job_that_stop_must_end(up, phone):
         async with asyncio.timeout(PATIENCE_S):
             while (await page.request.get(f"{cluster.url}/v1/responses/{accepted[0]}")).status != 404:
                 await asyncio.sleep(0.1)
+
+
+DISCARDS = """async () => (await import(document.querySelector("script[type=module]").src
+  .replace("main.js", "history.js"))).discarded()"""
+
+
+@pytest.mark.parametrize("status", [401, 429])
+async def test_a_refused_message_is_deleted_with_its_chat(fronts, page, status):
+    await page.evaluate("(status) => { window.fetch = async () => new Response('{}', { status }); }", status)
+    await fronts.say(page, "private", reply(text("yes")))
+    await ends_with(page, "needs an API key" if status == 401 else "Trying again")
+    await page.locator("#chats button").dispatch_event("click")
+    await page.wait_for_selector("#chats button", state="detached")
+    await forgets_discards(page)
+
+
+async def test_a_stopped_message_is_forgotten_once_its_key_is_refused(fronts, page):
+    fronts.key = "needed"
+    await page.evaluate("""() => { window.fetch = () => Promise.reject(new TypeError("offline")); }""")
+    await fronts.say(page, "stopped", reply("keep-alive"))
+    await ends_with(page, "Trying again")
+    await page.click("#send")
+    await ends_with(page, "Stopped")
+    assert await page.evaluate(DISCARDS)
+    await page.reload()
+    await forgets_discards(page)
+
+
+async def test_a_refused_repetition_does_not_hide_the_job_from_stop(fronts, page):
+    await page.evaluate("""() => {
+      const real = fetch;
+      window.fetch = (...given) => real(...given).then(() => Promise.reject(new TypeError("lost")));
+    }""")
+    await fronts.say(page, "stopped", reply("keep-alive"))
+    await ends_with(page, "Trying again")
+    await page.evaluate("() => { window.fetch = async () => new Response('{}', { status: 429 }); }")
+    await ends_with(page, "429")
+    await page.click("#send")
+    await ends_with(page, "Stopped")
+    await page.reload()
+    (stopped,) = fronts.jobs
+    await eventually(lambda: fronts.deleted == {stopped})
+
+
+async def forgets_discards(page):
+    async with asyncio.timeout(PATIENCE_S):
+        while await page.evaluate(DISCARDS):
+            await asyncio.sleep(0.1)

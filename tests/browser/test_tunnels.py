@@ -47,3 +47,22 @@ async def test_a_tab_does_not_follow_another_clusters_directory(phone, script):
         await peer.hear(messages.Hello)
         peer.connection.close()
         await shows(page, "#detail", "Another cluster answers")
+
+
+async def test_a_tab_knows_its_cluster_by_the_name_that_a_rotation_gave(phone, script):
+    directory = {"dispatchers": [script.device_url], "coordinators": [], "cluster": "ours", "renamed": "new"}
+    await phone.route(f"{script.url}/v1/directory", lambda route: route.fulfill(json=directory))
+    await join(phone, script.url)
+    ours = await script.welcome("new")
+    await eventually(lambda: ours.closed or ours.heartbeats)
+    assert ours.heartbeats
+
+
+async def test_a_tab_that_meets_another_cluster_tries_its_own_pages_relay(phone, script):
+    asked = []
+    async with Script().serve() as other:
+        script.cluster, script.fronts, script.is_away = "ours", [other.url], asked.append
+        other.cluster = "other"
+        await join(phone, script.url)
+        await script.welcome("other")
+        await eventually(lambda: any(path.startswith("/relay/") for path in asked))

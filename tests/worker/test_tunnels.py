@@ -1,6 +1,8 @@
 """Through a tunnel, a cluster's loopback is another machine's. Ours may have another cluster at its ports."""
 
 import asyncio
+import subprocess
+import sys
 from unittest.mock import AsyncMock, Mock
 
 import aiohttp
@@ -18,7 +20,7 @@ from shoal.worker.identity import load_identity
 from shoal.worker.lending import Lending, Terms
 from shoal.worker.machine import Machine, Uplink
 from shoal.worker.memory import load_memory
-from tests.clusters import PATIENCE_S
+from tests.clusters import PATIENCE_S, working_dispatcher
 
 TUNNEL, LISTED = "http://127.0.0.1:9000", "http://127.0.0.1:8000"
 
@@ -97,3 +99,30 @@ async def test_a_chat_fails_over_only_within_its_cluster(name, is_asked):
         urls = [f"http://127.0.0.1:{each.port}" for each in (tunnel, listed)]
         await asyncio.to_thread(CliRunner().invoke, chat.command, ["--url", urls[0], "hello"])
         assert asked == [tunnel.port, listed.port if is_asked else tunnel.port]
+
+
+async def test_a_worker_learns_a_rotations_name_from_a_listed_coordinator(monkeypatch):
+    directories = [Directory([], [LISTED], cluster="ours", renamed=name) for name in ("", "new")]
+    monkeypatch.setattr(machine, "get_json", AsyncMock(side_effect=directories))
+    monkeypatch.setattr(machine, "random", Mock(choice=Mock(side_effect=[TUNNEL, LISTED])))
+    host = Machine([TUNNEL], Mock(), Mock(), compute, Uplink(None))
+    for name in "ours", "new":
+        await host.find_dispatchers()
+        assert (host.cluster, host.name_in_welcomes) == ("ours", name)
+
+
+@pytest.mark.cluster
+async def test_a_rotation_leaves_the_directorys_name_alone(up):
+    async def directory():
+        cluster = up("--workers", 1)  # It waits until its worker has been welcomed.
+        await working_dispatcher(cluster.url)
+        async with aiohttp.ClientSession() as session:
+            return cluster, await machine.get_json(session, f"{cluster.url}/v1/directory", Directory)
+
+    cluster, before = await directory()
+    cluster.stop()
+    rotate = [sys.executable, "-m", "shoal", "rotate", "secret", cluster.folder]
+    await asyncio.to_thread(subprocess.run, rotate, check=True)
+    _, after = await directory()
+    assert after.cluster == before.cluster
+    assert after.renamed not in ("", before.cluster)

@@ -154,7 +154,8 @@ class Directory(msgspec.Struct, omit_defaults=True):
     dispatchers: list[str]
     coordinators: list[str]
     trial_dispatchers: list[str] | None = None  # In place of both, in the trial of a restore.
-    cluster: str = ""  # As in a welcome. 0.3.0 names none.
+    cluster: str = ""  # Its first name, which no rotation changes. 0.3.0 names none.
+    renamed: str = ""  # Its name in welcomes, if a rotation has changed that.
 
 
 class KeyRequest(msgspec.Struct):

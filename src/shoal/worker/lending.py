@@ -266,7 +266,7 @@ class Lending:
             receipts=self.receipts,
             fronts=lambda: self._machine.fronts,
             save_up=self._uplink.save_up,
-            cluster=lambda: self._machine.cluster,
+            cluster=lambda: self._machine.name_in_welcomes,
         )
 
     async def _drain_when_due(self, worker: Worker) -> None:

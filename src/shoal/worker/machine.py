@@ -135,7 +135,7 @@ class Uplink:
 
 
 class Machine:
-    cluster = ""  # Its name, as the last directory had it.
+    cluster = name_in_welcomes = ""  # As the last directory had them.
 
     def __init__(
         self,
@@ -176,7 +176,7 @@ class Machine:
             raise
         if directory.trial_dispatchers is not None:
             return directory.trial_dispatchers
-        self.cluster = directory.cluster
+        self.cluster, self.name_in_welcomes = directory.cluster, directory.renamed or directory.cluster
         listed = directory.coordinators if self.cluster else within_reach(url, directory.coordinators)
         self.fronts = listed or self.fronts  # A restored map begins with none.
         if self._enrol:

@@ -134,8 +134,9 @@ class ReadRoutes:
             is_trial = few[0].endswith(trials.PATH)
         else:
             is_trial = bool((seen := Witness(self._role.settings.dir).read()) and seen.is_trial)
-        name = self._role.secrets.cluster_name
-        return json_response(Directory([], [], few) if is_trial else Directory(few, fronts, cluster=name))
+        secrets = self._role.secrets
+        live = Directory(few, fronts, cluster=secrets.unrotated().cluster_name, renamed=secrets.name)
+        return json_response(Directory([], [], few) if is_trial else live)
 
     async def _metrics(self, request: web.Request) -> web.Response:
         self._totals.refresh(*(name for each in self._gossip.others_windows for name in each.outcomes))

@@ -78,7 +78,7 @@ export async function atAnyFront(attempt) {
       await vet(front);
       return await attempt(front);
     } catch (failure) {
-      if ([401, 429].includes(failure.status)) throw failure;
+      if ([401, 429].includes(failure.status)) throw Object.assign(failure, { isOnlyFailure: !failures.length });
       failures.push(failure);
     }
   }

@@ -5,10 +5,11 @@
 //   requestId   Stored before anything is sent, so that all tabs and visits ask for one job. A retry gets a new one.
 //   responseId  Null until the cluster has accepted it.
 //   after       The number of the last event that `thinking` and `text` include. It only grows.
-//   keyEnd      The last characters of the key that it was sent with, once it was. Another account's key can't reach it.
+//   keyEnd      The last characters of the key that it was accepted with. Another account's key can't reach it.
+//   sentWith    Until then, those of each send that may have made a job.
 //   replaced    While a retry is open, the reply before it.
 // `discards` has the ids of responses that the cluster need no longer run or keep, each with its `keyEnd`.
-// One whose acceptance never arrived is under its `requestId`, and also has its `input` and the time `at` which it was dropped.
+// One whose acceptance never arrived is under its `requestId`, and has its `sentWith`, its `input` and the time `at` which it was dropped.
 
 const STORES = ["chats", "turns", "discards"];
 const TITLE_CHARACTERS = 80;
@@ -82,8 +83,8 @@ async function readInput(turns, { chat, index, question }) {
 
 /** A request that got no answer may still have made its job. */
 async function abandon({ turns, discards }, turn) {
-  if (turn.responseId || turn.keyEnd === undefined) return discard(discards, turn);
-  discards.put({ keyEnd: turn.keyEnd, input: await readInput(turns, turn), at: Date.now() }, turn.requestId);
+  if (turn.responseId || !turn.sentWith?.length) return discard(discards, turn);
+  discards.put({ sentWith: turn.sentWith, input: await readInput(turns, turn), at: Date.now() }, turn.requestId);
 }
 
 export const inputOf = async (turn) => readInput(await reading("turns"), turn);
@@ -110,8 +111,23 @@ export function addTurn(chat, question) {
 export function noteSending(turn) {
   return write(async ({ turns }) => {
     const stored = await current(turns, turn);
-    if (stored?.state === "open" && !stored.responseId) turns.put({ ...stored, keyEnd: turn.keyEnd });
+    if (stored?.state === "open" && !stored.responseId) turns.put({ ...stored, sentWith: [...(stored.sentWith ?? []), turn.keyEnd] });
     return stored?.state === "open";
+  });
+}
+
+/** This send made no job. An earlier one, or another tab's, still may have. */
+export function noteRefused(turn, keyEnd) {
+  const less = ({ sentWith = [], ...rest }) => {
+    const refused = sentWith.lastIndexOf(keyEnd);
+    return { ...rest, sentWith: sentWith.filter((_, at) => at !== refused) };
+  };
+  return write(async ({ turns, discards }) => {
+    const stored = await current(turns, turn);
+    if (stored) turns.put(less(stored));
+    const dropped = await resultOf(discards.get(turn.requestId));
+    if (dropped && less(dropped).sentWith.length) discards.put(less(dropped), turn.requestId);
+    else if (dropped?.input) discards.delete(turn.requestId);
   });
 }
 

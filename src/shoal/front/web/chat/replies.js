@@ -53,9 +53,15 @@ async function create(requestId, request) {
 /** Whether the reply is still wanted. Stop does not abort this, since its answer names the job that must be stopped. */
 async function submit(turn) {
   const input = await history.inputOf(turn);
-  turn.keyEnd = keyEnd();
+  const usedEnd = (turn.keyEnd = keyEnd());
   if (!(await history.noteSending(turn))) return false;
-  turn.responseId = await create(turn.requestId, { input });
+  try {
+    turn.responseId = await create(turn.requestId, { input });
+  } catch (error) {
+    // A limit may have been reached by this very job, at a coordinator whose answer was lost.
+    if (error.status === 401 || (error.status === 429 && error.isOnlyFailure)) await history.noteRefused(turn, usedEnd);
+    throw error;
+  }
   learnFronts();
   return history.noteAccepted(turn);
 }
@@ -132,14 +138,15 @@ export async function sendDiscards() {
     const usedEnd = keyEnd();
     const discard = await history.discardOf(id);
     if (!discard || hiddenFrom.get(id) === usedEnd) continue;
-    const { input, at } = discard;
+    const { input, at, sentWith } = discard;
     const isGone = input && Date.now() > at + KEPT_MS;
-    if (input && !isGone && discard.keyEnd !== usedEnd) continue;
+    if (input && !isGone && sentWith?.at(-1) !== usedEnd) continue;
     try {
       if (!isGone) await ask(`/v1/responses/${input ? await findJob(id, input) : id}`, { method: "DELETE" });
     } catch (error) {
-      if (input && error instanceof Refusal && !error.isFinal) continue; // The others' removal may make room.
-      if (!error.isFinal) return;
+      const isFinal = error.isFinal || (input && error.status === 401); // Only this key would ever be tried.
+      if (input && error instanceof Refusal && !isFinal) continue; // The others' removal may make room.
+      if (!isFinal) return;
       if (needsItsKey(discard, error, usedEnd)) {
         hiddenFrom.set(id, usedEnd);
         continue;

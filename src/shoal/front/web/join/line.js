@@ -37,6 +37,7 @@ export class Line {
   unansweredHeartbeats = 0;
   calls = 0;
   reached = false;
+  metStranger = false;
   welcomed = false;
   unneeded = false;
   refusal = null;
@@ -55,11 +56,12 @@ export class Line {
   #unsent = []; // What waits for the welcome.
 
   /**
-   * `relay` is the front to dial in place of the dispatcher, or "". `volunteer` has `receipts`, `cluster`, `greet(line)`,
+   * `relay` is the front to dial in place of the dispatcher, or "". `volunteer` has `receipts`, `nameInWelcomes`, `greet(line)`,
    * `sign(url, relay, nonce)`, `compute(hashes, work, binding)` and `onAssignment(message)`.
    * `relayAt` may be this page's own URL, which has the key anyway, and which the cluster may not know.
+   * A line `stays` at the relay if the direct way leads to another cluster.
    */
-  constructor(url, relay, volunteer, relayAt = relay) {
+  constructor(url, relay, volunteer, { relayAt = relay, stays = false } = {}) {
     const dialled = relay ? `${relayAt.replace("http", "ws")}/relay/${url.split("/")[2]}` : url;
     this.isUnderAlias = relayAt !== relay;
     this.#sign = (nonce) => volunteer.sign(url, relay, nonce);
@@ -76,7 +78,7 @@ export class Line {
       onclose: () => this.close(),
     });
     setTimeout(() => this.welcomed || this.close(), DIAL_TIMEOUT_MS);
-    if (relay) this.#leaveRelay(url, FIRST_RELAYED_MS);
+    if (relay && !stays) this.#leaveRelay(url, FIRST_RELAYED_MS);
   }
 
   /** Ends the line once its dispatcher can be dialled, since relayed calls share a core with chats. */
@@ -221,7 +223,10 @@ export class Line {
       case "challenge":
         return this.say("signature", await this.#sign(message.nonce));
       case "welcome":
-        if (isStranger(this.#url, message.cluster, this.#volunteer.cluster)) return this.close();
+        if (isStranger(this.#url, message.cluster, this.#volunteer.nameInWelcomes)) {
+          [this.reached, this.metStranger] = [false, true];
+          return this.close();
+        }
         this.welcomed = true;
         this.awaiting.cluster = message.cluster ?? "";
         this.#volunteer.receipts.follow(this.awaiting.cluster);

@@ -32,9 +32,10 @@ export class Volunteer {
   trouble = "";
   refusal; // The trouble, if that is a dispatcher's word.
   leaving = false;
-  cluster; // Its name, as the last directory had it.
+  nameInWelcomes; // Its cluster's, as the last directory had it.
   isSparing = false; // Then it sends one claim, and the others only once that is settled.
   #firstClaimed;
+  #cluster; // The name that no rotation changes.
   #lines = new Map(); // By URL. A closed one stays until it is redialled or given up.
   #fronts = []; // As the cluster names them.
   #claiming = false;
@@ -135,9 +136,9 @@ export class Volunteer {
   async #lookAround() {
     try {
       const coordinator = choice([OWN_URL, ...this.#fronts]);
-      const { dispatchers, coordinators, cluster } = await getJson(`${coordinator}/v1/directory`);
-      if (isStranger(coordinator, cluster, this.cluster)) throw new Error(`another cluster answers at ${coordinator}`);
-      this.cluster = cluster;
+      const { dispatchers, coordinators, cluster, renamed } = await getJson(`${coordinator}/v1/directory`);
+      if (isStranger(coordinator, cluster, this.#cluster)) throw new Error(`another cluster answers at ${coordinator}`);
+      [this.#cluster, this.nameInWelcomes] = [cluster, renamed ?? cluster];
       if (coordinators.length) this.#fronts = coordinators; // The trial of a restore names none.
       this.#attestation = await this.#credentials.fetchAttestation().catch((error) => {
         if (error instanceof IdTaken || !this.#attestation) throw error;
@@ -159,14 +160,15 @@ export class Volunteer {
     let failures = 0;
     do {
       let line = await this.#converse(url, "");
+      const { metStranger } = line;
       // This network may let only a front's port out.
-      if (!line.reached && this.#fronts.length) line = await this.#converse(url, choice(this.#fronts));
+      if (!line.reached && this.#fronts.length) line = await this.#converse(url, choice(this.#fronts), { stays: metStranger });
       // A keyless cluster serves this page only under the name that it was opened by.
-      if (!line.reached && this.#isUnderAlias) line = await this.#converse(url, this.#fronts[0], OWN_URL);
+      if (!line.reached && this.#isUnderAlias) line = await this.#converse(url, this.#fronts[0], { relayAt: OWN_URL, stays: metStranger });
       const { welcomed, refusal } = line;
       if (refusal?.upgrade_to) this.#host.onOutdated();
       failures = welcomed && !refusal ? 0 : failures + 1;
-      if (failures) this.trouble = refusal?.reason ?? `cannot reach ${url}`;
+      if (failures) this.trouble = refusal?.reason ?? `${metStranger ? "another cluster answers at" : "cannot reach"} ${url}`;
       if (failures) this.refusal = refusal?.reason;
       await sleep(1000 * (refusal ? (refusal.retry_after_s ?? REFUSED_S) : 0) + backoffMs(failures));
     } while (this.assignment.dispatchers.includes(url));
@@ -177,9 +179,9 @@ export class Volunteer {
     return this.#fronts.length > 0 && !this.#fronts.includes(OWN_URL);
   }
 
-  async #converse(url, relay, relayAt) {
+  async #converse(url, relay, options) {
     if (this.#closed) await new Promise(() => {});
-    const line = new Line(url, relay, this, relayAt);
+    const line = new Line(url, relay, this, options);
     this.#lines.set(url, line);
     await line.ended;
     return line;

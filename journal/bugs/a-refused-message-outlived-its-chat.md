@@ -1,0 +1,9 @@
+# A refused message outlived its chat
+
+- **Found by:** an independent test of the pages (model-run). It came with [the fix of Stop](stop-missed-an-unnamed-job.md), and was never released.
+- **How it showed.** A visitor without a key sent a message and deleted the chat. The idle page then posted every 30 s, and the browser kept the text.
+- **Cause.** Every send counted as one that may have made a job, even after its refusal.
+- **Fix.** The page notes each send, and strikes it out after a 401, or a 429 that followed no other coordinator's failure. An earlier send whose answer was lost still counts. A stopped message is also forgotten once its own key gets a 401.
+- **Tests:** the three about refusals in `tests/browser/test_chat_stop.py`.
+- **Cost:** one more write after a refusal.
+- **Still open:** if the key is replaced after an acceptance was lost, Stop may miss that job, and the browser may keep its text for two days (`tests/open/test_chat_stop_keys.py`).
