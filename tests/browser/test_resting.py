@@ -113,7 +113,7 @@ async def test_the_total_neither_falls_nor_lags_when_the_ledger_is_asked_amid_wo
           const steps = [["noteLedger", 10], ["noteStart", 0], ["noteSpell", 0, 0], ["noteSpell", 0, 500],
             ["noteLedger", 10], ["noteSpell", 500, 7], ["noteLedger", 517], ["noteStart", 0],
             ["noteSpell", 0, 7], ["noteSpell", 9, 0]];
-          return steps.map(([step, ...given]) => total[step](...given) ?? total.pieces);
+          return steps.map(([step, ...given], at) => total[step](...given, at) ?? total.pieces);
         }"""
     )
     assert shown == [10, 10, 10, 10, 10, 510, 517, 517, 517, 519]

@@ -39,3 +39,10 @@ def test_constants_that_round_alike_stay_apart(monkeypatch):
     values = ["0.100000000000000001", "0.100000000000000002", "0.1", '"x"']
     for value in values:
         assert written(monkeypatch, f'{{"enum": [{", ".join(values)}]}}', value) == value
+
+
+@pytest.mark.parametrize("schema", ['{"const": V}', '{"enum": [1, V]}', '{"const": V, "nullable": true}'])
+@pytest.mark.parametrize("value", ['{"enum":["ETH N"]}', '[{"b":{"enum":["ETH N"]}}]'])
+def test_a_constant_that_looks_like_a_schema_gains_no_key(monkeypatch, schema, value):
+    value = value.replace("N", LONG)
+    assert written(monkeypatch, schema.replace("V", value), value) == value

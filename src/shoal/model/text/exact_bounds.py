@@ -58,6 +58,14 @@ def exact_bounds(schema: Json) -> Json:
     return exact
 
 
+def without_notes(constant: object) -> object:
+    """A constant may look like a schema, and so have got notes that are no part of it."""
+    if isinstance(constant, dict):
+        notes = {_PREFIX + name for name in exact_bounds(constant)}
+        return {key: without_notes(each) for key, each in constant.items() if key not in notes}
+    return list(map(without_notes, constant)) if isinstance(constant, list) else constant
+
+
 def _number(text: str) -> float:
     return Exact(text) if re.fullmatch(_DECIMAL, text) and _is_long(text) else float(text)
 

@@ -10,7 +10,7 @@ from urllib.parse import unquote
 import msgspec
 from msgspec import UNSET, Meta
 
-from shoal.model.text.exact_bounds import Exact, exact_bounds
+from shoal.model.text.exact_bounds import Exact, exact_bounds, without_notes
 from shoal.model.text.fields import Json
 from shoal.model.text.parsing.rules import Rules, Unsupported
 
@@ -204,7 +204,7 @@ class Document:
             if name in Keywords.__struct_encode_fields__:
                 try:
                     msgspec.convert({name: value}, Keywords)
-                    valid[name] = value
+                    valid[name] = without_notes(value) if name in ("const", "enum") else value
                 except msgspec.ValidationError as error:
                     self.forgo(error)
             elif not (
