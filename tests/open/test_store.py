@@ -6,6 +6,8 @@ import msgspec
 import pytest
 
 from shoal.store import election
+from shoal.store.replicas import gate
+from tests.store.test_gate import ALL, log, stopped
 from tests.store.test_mark import used_store
 
 
@@ -17,3 +19,13 @@ async def test_release_0_2_0_cannot_lead_an_upgraded_store(tmp_path):
     with contextlib.suppress(msgspec.ValidationError):
         seat = msgspec.json.decode(store.records[election.KEY].value, type=old_seat)
     assert seat is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The gate cannot tell which store is live")
+def test_two_live_disks_start_beside_one_from_before_a_restore():
+    reports = stopped(a=log(2, 9), b=log(2, 9), c=log(3, 1))
+    for name, store in zip(ALL, "221", strict=True):
+        reports[name].config = gate.Config(store, 1, [])
+    plan = gate.make_plan(reports, ALL)
+    assert plan is not None
+    assert sorted(plan.voters) == ["a", "b"]
