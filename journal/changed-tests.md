@@ -385,3 +385,22 @@ Independent tests of the later fixes (model-run) read these.
 | `test_old_releases`: a second upgrade | Neither key of 0.2.1 works, where it wanted the unseen one to | Safer, but it asks for less |
 | `test_faults`: jobs outlive their coordinator | Workers pause before the fault | Yes, though the fault no longer comes amid flowing tokens |
 | `test_sparing`: downloads stand still | It allows three retests | No. Its devices never delete a slice at a stall, which hides what retests cost |
+
+## Changes with the fixes of clocks, charges and downloads
+
+Each reader was model-run, and had not made the change.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| `test_faults`: jobs outlive their coordinator | A job that ended before any fault is passed over | Yes, by two readers |
+| `test_audit_notices`: every guard in place | It runs on cores of its own | Its assertions are the same, but its conditions are easier |
+| `test_usage`, `test_logprobs` | They count an unfinished reply's tokens, and expect revision 7 | Yes |
+| A clock after a reboot, an absent engine, a lost slice, the judge's excuses | They left `tests/open`, with more cases | Stricter |
+| A job whose binding is damaged | It stops the job's retries, which it would race | No. Each retry briefly takes the chat |
+| Tokens are in an account's use early | It writes a checkpoint first, and counts exactly | In part. Later tokens are still lost, which is a known issue |
+| Check keys are outvoted | It calls the review, and a second test shows that this runs | Yes, as a pair |
+| A dropped member is not awaited | Real members, which noted the drop | Narrower. The rest is a known issue |
+| The scripted tab and front | A heartbeat of 2 s, and stand-in requests are not counted | No assertion is weaker, but tabs get four times as long |
+| The join page's total amid work | Unedited, it missed the new branch | No, so it now passes times |
+| `dying_serve` | It follows a renamed function | Not read |
+| `clusters.members_of` | It waits for a killed process's last thread | Not read |

@@ -43,6 +43,11 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Forced openings hid what the model would have written](forced-openings-hid-the-models-words.md)
 - [The last check of a value held up an engine](the-last-check-held-up-an-engine.md)
 - [The words around a call were glued together](words-around-a-call-were-glued.md)
+- [A constant gained a key](a-constant-gained-a-key.md)
+- [A long decimal in an `enum` was rounded](a-long-constant-was-rounded.md)
+- [A thought differed, whole and streamed](a-thought-differed-whole-and-streamed.md)
+- [A call that a thought abandoned got the answer refused](an-abandoned-draft-refused-the-answer.md)
+- [`logprobs` lost the commas of JSON](logprobs-lost-the-commas-of-json.md)
 
 ## Request ids and stored answers
 
@@ -91,6 +96,20 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Streaming a job took a chat](streaming-a-job-took-a-chat.md)
 - [Uploads at several fronts took everybody's room](uploads-took-all-room.md)
 - [A woken front dated jobs back](woken-front-dated-jobs-back.md)
+- [A job with a damaged binding kept its account's chat](a-damaged-binding-held-a-chat.md)
+- [A damaged part of its input ended a batch](a-damaged-part-ended-a-batch.md)
+- [A heavy background request held up everybody's heavy requests](a-heavy-job-held-up-heavy-chats.md)
+- [A batch's line lost the digits of a bound](a-line-lost-a-bounds-digits.md)
+- [After a lost front, a batch's lines were charged again](a-lost-front-charged-lines-again.md)
+- [A restore reopened a batch, and deleted its input](a-restore-took-a-reopened-batchs-input.md)
+- [A revocation stopped a batch's running lines](a-revocation-stopped-running-lines.md)
+- [Coordinators on one kernel failed each other's jobs](a-shared-boot-failed-running-jobs.md)
+- [After a reboot, a lone wrong clock ended jobs](a-wrong-clock-after-a-reboot.md)
+- [A lone wrong clock deleted a full account's files](a-wrong-clock-deleted-files.md)
+- [0.3.0 streamed a new job without its text](an-old-front-streamed-a-job-without-its-text.md)
+- [Large jobs failed every backup over a slow link](large-jobs-failed-every-backup.md)
+- [Lines that waited for an absent engine held up short ones](long-lines-blocked-short-ones.md)
+- [Two tools of one name broke a job's stream](twin-tools-broke-a-jobs-stream.md)
 
 ## Deadlines, overload and limits at a front
 
@@ -127,6 +146,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Retries counted as more chats](retries-counted-as-more-chats.md)
 - [Retries under one id filled a front with parsed bodies](retries-held-large-bodies.md)
 - [Starved parsers were taken for frozen](starved-parsers-were-taken-for-frozen.md)
+- [A killed front forgot the tokens of its unfinished replies](a-killed-front-forgot-tokens.md)
+- [After a lost engine, a retry paid for its prompt again](a-lost-engine-charged-a-prompt-again.md)
+- [Echoes of a cached prompt filled the store](cached-echoes-filled-the-store.md)
 
 ## Streams, errors and clients
 
@@ -160,6 +182,10 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`shoal chat` cut a line that was pasted during a reply](a-pasted-line-was-cut.md)
 - [A retried stream dropped a reader that paused](a-retry-dropped-its-paused-reader.md)
 - [An erased draft returned, and three faults of the chat page's address](an-erased-draft-returned.md)
+- [A refused message outlived its chat](a-refused-message-outlived-its-chat.md)
+- [A rotation ended failover on loopback](a-rotation-ended-failover-on-loopback.md)
+- [Through a tunnel, clients failed over to another cluster](failover-to-another-cluster.md)
+- [Stop missed a job whose acceptance never arrived](stop-missed-an-unnamed-job.md)
 
 ## Engines
 
@@ -231,6 +257,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [One machine's faulty check keys would have reached all](one-machines-check-keys-reached-all.md)
 - [Stalled downloads held up a rollout](stalled-downloads-held-up-a-rollout.md)
 - [Wide experts failed an import while it converted](wide-experts-failed-an-import-late.md)
+- [In a cut, parts of slices counted as room](a-cut-counted-parts-of-slices.md)
+- [An error page passed for the first byte of a slice](an-error-page-passed-for-a-slice.md)
+- [Check keys without a second maker were kept, or could not be had](check-keys-without-a-second-maker.md)
 
 ## Workers and the join page
 
@@ -254,6 +283,10 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A second tab erased the owner and raised the data cap](a-second-tab-undid-choices.md)
 - [A worker passed its volunteer's limits](a-worker-passed-its-volunteers-limits.md)
 - [Small faults of the join page, and an alert that could not fire](small-faults-of-the-join-page-and-an-alert.md)
+- [A worker's service lost its time zone and its card](a-service-lost-its-time-zone-and-card.md)
+- [A tunnelled tab never tried its relay](a-tunnelled-tab-never-tried-its-relay.md)
+- [The pages showed stale or unhelpful words](stale-words-on-the-pages.md)
+- [The join page's total counted fresh work twice](the-total-counted-fresh-work-twice.md)
 
 ## Credit and receipts
 
@@ -274,6 +307,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A resting worker overlooked its receipts](a-resting-worker-overlooked-receipts.md)
 - [Credit on a coordinator's disk was changed, or left behind](credit-on-a-coordinators-disk.md)
 - [A new name or owner waited for work](a-new-owner-waited-for-work.md)
+- [A coordinator that started late brought back a former owner](a-late-label-undid-a-later-one.md)
+- [A receipt without a result goes unpaid once its version has retired (open)](a-receipt-outlived-its-slices.md)
 
 ## The store
 
@@ -303,7 +338,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A primary took no new connection, and calls waited for one](a-primary-took-no-new-connection.md)
 - [A primary whose disk hung stopped the store's writes](a-hung-disk-kept-its-primary.md)
 - [The driver shunned a primary with a lower term](the-driver-shunned-a-lower-term.md)
-- [A gate awaited a member that had been dropped (open)](a-gate-awaited-a-dropped-member.md)
+- [A gate awaited a member that had been dropped](a-gate-awaited-a-dropped-member.md)
 - [A hung front failed its sibling's requests](a-hung-front-held-up-its-siblings.md)
 - [The status allowed a stop that ended the store](the-status-missed-a-cut-between-secondaries.md)
 
@@ -342,6 +377,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A coordinator with a corrected `store_uri` stopped the live cluster](a-stray-folder-stopped-the-live-store.md)
 - [A trial stranded devices that restarted beside it](a-trial-stranded-restarted-devices.md)
 - [A ban was confirmed though no folder had saved it](an-order-was-confirmed-unsaved.md)
+- [A publish to a trial switched the live cluster's model](a-publish-to-a-trial-reached-the-live-cluster.md)
 
 ## Leaders, coordinators and bans
 
@@ -405,6 +441,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Release 0.2.0 served an upgraded store, and gave a second answer](release-0.2.0-served-an-upgraded-store.md)
 - [A plain `shoal up` could not go back to 0.2.1](up-could-not-go-back.md)
 - [An upgrade failed a running job with tools (open)](upgrade-failed-running-job.md)
+- [A job with a schema waited out a whole upgrade](a-job-waited-out-an-upgrade.md)
+- [An upgraded front kept jobs that it could not run](an-upgraded-front-kept-jobs-it-could-not-run.md)
 
 ## Tests and benchmarks
 
@@ -413,3 +451,5 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The bench's way to the devices read below zero (partly open)](a-way-that-took-less-than-no-time.md)
 - [A process blamed its own pauses on others](pauses-blamed-on-others.md)
 - [The black-box check called a true refusal false](the-check-forgot-that-its-devices-left.md)
+- [Any fault excused a job's `version_gone`](any-fault-excused-a-job.md)
+- [More tests that failed by chance](more-tests-that-failed-by-chance.md)

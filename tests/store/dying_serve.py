@@ -47,7 +47,7 @@ def die_after(owner, name, step_of=None):
 
 
 if __name__ == "__main__":
-    for owner, name in (founding, "allow"), (founding, "end"), (seat, "note"), (seat, "note_known"):
+    for owner, name in (founding, "allow"), (founding, "end"), (seat, "note"), (seat, "note_hosts"):
         die_after(owner, name)
     die_after(founding, "note_opened", lambda settings, opened: f"opened {opened}")
     die_after(Mongod, "start")
