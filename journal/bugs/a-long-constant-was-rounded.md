@@ -8,4 +8,4 @@
 
 **Test.** `tests/model/test_long_constants.py`.
 
-**What is left.** A `const` that is a list or an object, or an `enum` that has one, is still rounded. The key is added to the body's text, where such a `const` looks like a property of that name. `tests/open/test_schemas.py` shows it.
+**Within a list or an object.** The key is added to the body's text, where such a `const` looks like a property of that name. So a body that may have one is also decoded with all its digits, and walked as a schema. Only those requests belong to revision 8. Letting the walk replace the patterns would have respelled the keys that stored ids have hashed.

@@ -6,4 +6,4 @@
 - **Fix.** The page notes each send, and strikes it out after a 401, or a 429 that followed no other coordinator's failure. An earlier send whose answer was lost still counts. A stopped message is also forgotten once its own key gets a 401.
 - **Tests:** the three about refusals in `tests/browser/test_chat_stop.py`.
 - **Cost:** one more write after a refusal.
-- **Still open:** if the key is replaced after an acceptance was lost, Stop may miss that job, and the browser may keep its text for two days (`tests/open/test_chat_stop_keys.py`).
+- **After a new key.** Only the key that had sent a message looked for its job, so Stop missed it once that key was replaced. Now any key looks. If it finds nothing, the message waits for its own key, at most two days. That look can cost another account a tiny prompt and one token.

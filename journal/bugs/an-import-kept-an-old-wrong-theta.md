@@ -8,4 +8,6 @@
 
 **Test.** `tests/model/test_import_runs.py`.
 
-**With a Hugging Face name,** `shoal up` compares its import with the configs in the hub's cache, and imports again if all of them show it wrong. The check asks no network, so an import whose cache was emptied stays.
+**With a Hugging Face name,** `shoal up` compares its import with the configs in the hub's cache, and imports again if all of them show it wrong. If that cache has none, it fetches the config.
+
+**What is left.** With an empty cache and no network, nothing shows the true theta, and the import stays. Refusing to start would stop every right import that is used offline. `tests/open/test_imports.py` shows it.

@@ -108,6 +108,26 @@ async def test_a_refused_repetition_does_not_hide_the_job_from_stop(fronts, page
     await eventually(lambda: fronts.deleted == {stopped})
 
 
+async def test_stop_ends_a_job_whose_acceptance_was_lost_before_its_key_was_replaced(fronts, page):
+    await page.evaluate("""() => {
+      const real = (window.realFetch = fetch);
+      window.fetch = (...given) => real(...given).then(() => Promise.reject(new TypeError("lost")));
+    }""")
+    await fronts.say(page, "stopped", reply("keep-alive"))
+    await ends_with(page, "Trying again")
+    await page.click("#send")
+    await ends_with(page, "Stopped")
+    fronts.key = "new"
+    await page.evaluate("""async () => {
+      const load = (path) => import(new URL(path, document.querySelector("script[type=module]").src));
+      (await load("../join/settings.js")).remember("key", "new");
+      window.fetch = realFetch;
+      await (await load("replies.js")).sendDiscards();
+    }""")
+    await eventually(lambda: fronts.deleted == set(fronts.jobs))
+    await forgets_discards(page)
+
+
 async def forgets_discards(page):
     async with asyncio.timeout(PATIENCE_S):
         while await page.evaluate(DISCARDS):

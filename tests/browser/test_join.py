@@ -61,6 +61,18 @@ async def test_a_tab_serves_earns_and_comes_back_without_downloading(up, phone, 
     assert not any(day["refused"] for day in credit["days"])
 
 
+async def test_a_tab_serves_on_after_the_coordinator_that_it_joined_is_killed(up, phone):
+    cluster = up("--coordinators", 3, "--workers", 0, cores=2, away_s=600)
+    page = await join(phone, cluster.url)
+    await shows(page, "#state", "Serving 16 slices")
+    await assert_serves(cluster, 1)
+    await cluster.kill(cluster.coordinators[0])
+    body, url = chat_body(2), cluster.urls[1]
+    await status_when(url, lambda status: status["uncovered_slices"] == 0, ready=True)
+    assert await chat(url, body) == cluster.expected(body)
+    await shows(page, "#state", "Serving 16 slices")
+
+
 async def test_a_tab_joins_a_keyless_cluster_under_a_name_that_the_cluster_does_not_know(up, tmp_path):
     cluster = up("--workers", 0)
     url = cluster.url.replace("127.0.0.1", "laptop")

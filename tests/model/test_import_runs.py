@@ -169,6 +169,13 @@ def test_a_names_wrong_theta_is_not_kept_either(deepseek, tmp_path, monkeypatch)
         assert (again.manifest.files(), said) == (fresh.manifest.files(), ["Importing sea/tiny"])
 
 
+def test_a_names_wrong_theta_is_not_kept_once_the_hubs_cache_is_empty(deepseek, tmp_path, monkeypatch):
+    import_name_with_wrong_theta(deepseek, tmp_path, monkeypatch)
+    monkeypatch.setattr(huggingface_hub.constants, "HF_HUB_CACHE", str(tmp_path / "empty"))
+    again, fresh = (Model.open(find_or_import("sea/tiny", tmp_path / name, print)) for name in ("old", "new"))
+    assert again.manifest.files() == fresh.manifest.files()
+
+
 def test_the_disk_is_checked_first(deepseek, tmp_path, opened, monkeypatch):
     size_bytes = sum(import_model(deepseek, tmp_path / "whole").manifest.files().values())
     usage = shutil.disk_usage(tmp_path)

@@ -46,3 +46,19 @@ def test_constants_that_round_alike_stay_apart(monkeypatch):
 def test_a_constant_that_looks_like_a_schema_gains_no_key(monkeypatch, schema, value):
     value = value.replace("N", LONG)
     assert written(monkeypatch, schema.replace("V", value), value) == value
+
+
+@pytest.mark.parametrize("schema", ['{"const": V}', '{"enum": [1, V]}', '{"const": V, "nullable": true}'])
+@pytest.mark.parametrize("value", ['{"b":N}', "[N]", '[{"minimum":N,"b":[2.5,N]}]', '{"const":{"b":N}}'])
+def test_a_long_decimal_within_a_constant_keeps_its_digits(monkeypatch, schema, value):
+    schema = schema.replace("V", value.replace("N", LONG))
+    assert written(monkeypatch, schema, value.replace("N", LONG)) == value.replace("N", LONG)
+    with pytest.raises(ValueRefused, match=LONG):
+        written(monkeypatch, schema, value.replace("N", repr(float(LONG))))
+
+
+def test_a_property_named_const_is_no_constant(monkeypatch):
+    schema = f'{{"properties": {{"const": {{"const": [{LONG}]}}}}, "additionalProperties": false}}'
+    assert written(monkeypatch, schema, value := f'{{"const":[{LONG}]}}') == value
+    with pytest.raises(ValueRefused):
+        written(monkeypatch, schema, '{"x-exact-const":1}')

@@ -17,7 +17,7 @@ from shoal.model.text.chat_types import (
     check_places,
     is_read_anew,
 )
-from shoal.model.text.exact_bounds import with_exact_bounds
+from shoal.model.text.exact_bounds import with_exact_bounds, with_exact_nested
 from shoal.model.text.fields import Json, RequestError, check_fields, decode_body
 from shoal.model.text.options import Options
 from shoal.model.text.thinking import BudgetTokens, with_plain_names
@@ -97,10 +97,14 @@ def parse_request(body: bytes, kind: Kind) -> Request:
     request = _parse_as_sent(given := decode_body(body), kind)
     if kind == "chat" and given.get("max_tokens") not in (None, request.max_tokens):
         raise RequestError("'max_tokens' and 'max_completion_tokens' differ: give only one", "max_tokens")
-    if (request.extras.schema or request.extras.may_call) and (noted := with_exact_bounds(body)) != body:
-        exact = _parse_as_sent(decode_body(noted), kind).extras
-        return replace(request, extras=replace(request.extras, schema=exact.schema, tools=exact.tools))
-    return request
+    if not (request.extras.schema or request.extras.may_call):
+        return request
+    nested = with_exact_nested(noted := with_exact_bounds(body))
+    if noted == body and not nested:
+        return request
+    exact = _parse_as_sent(nested or decode_body(noted), kind).extras
+    extras = replace(request.extras, schema=exact.schema, tools=exact.tools)
+    return replace(request, extras=extras, has_nested_decimals=bool(nested))
 
 
 def _parse_as_sent(given: Json, kind: Kind) -> Request:

@@ -67,10 +67,9 @@ def _has_wrong_theta(place: Path, source: Path) -> bool:
 
 def _contradicts_cache(place: Path, name: str) -> bool:
     """An import doesn't say which revision it is of, so each one in the hub's cache must show it wrong."""
-    revisions = cached_revisions(name)
     try:
-        return bool(revisions) and all(_has_wrong_theta(place, each) for each in revisions)
-    except (BadInput, ValueError):  # A revision that is unreadable, or of another shape.
+        return all(_has_wrong_theta(place, each) for each in cached_revisions(name))
+    except (BadInput, ValueError):  # Unreadable, of another shape, or out of reach.
         return False
 
 

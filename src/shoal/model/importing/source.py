@@ -69,9 +69,11 @@ class FolderSource:
 
 
 def cached_revisions(name: str) -> list[Path]:
-    """The folders in which the hub's cache has this checkpoint's config. It asks no network."""
+    """The folders in which the hub's cache has this checkpoint's config. With none, it asks the hub."""
     cache = Path(huggingface_hub.constants.HF_HUB_CACHE) / f"models--{name.replace('/', '--')}"
-    return [config.parent for config in cache.glob("snapshots/*/config.json")]
+    cached = [config.parent for config in cache.glob("snapshots/*/config.json")]
+    with _asking(name):
+        return cached or [Path(huggingface_hub.hf_hub_download(name, "config.json")).parent]
 
 
 class HubSource(FolderSource):
@@ -79,7 +81,7 @@ class HubSource(FolderSource):
 
     def __init__(self, name: str, scratch: Path) -> None:
         self.name = name
-        with self._asking():
+        with _asking(self.name):
             # Not `snapshot_download`: after an error, that returns whatever part the cache has.
             self._commit = huggingface_hub.model_info(name).sha
             self._listed = set(huggingface_hub.list_repo_files(name, revision=self._commit))
@@ -95,7 +97,7 @@ class HubSource(FolderSource):
     def has(self, name: str) -> bool:
         """A checkpoint in one file comes whole, so it may as well stay in the cache."""
         if name in self._listed:
-            with self._asking():
+            with _asking(self.name):
                 self._cache(name)
         return name in self._listed
 
@@ -115,22 +117,21 @@ class HubSource(FolderSource):
                 self.name, shard, revision=self.folder.name, local_dir=self._scratch
             )
 
-        with self._asking(), ThreadPoolExecutor(_DOWNLOADS_AT_ONCE) as pool:
+        with _asking(self.name), ThreadPoolExecutor(_DOWNLOADS_AT_ONCE) as pool:
             list(pool.map(download, [shard for shard in shards if not self.is_here(shard)]))
 
     def discard(self, shards: Iterable[str]) -> None:
         for shard in shards:
             (self._scratch / shard).unlink(missing_ok=True)
 
-    @contextlib.contextmanager
-    def _asking(self) -> Iterator[None]:
-        try:
-            yield
-        except Exception as error:  # Its HTTP library's errors come through too, and share no base.
-            cause = str(error).strip().partition("\n")[0]
-            raise BadInput(
-                f"{self.name} is not a folder, and Hugging Face did not supply it: {cause}"
-            ) from None
+
+@contextlib.contextmanager
+def _asking(name: str) -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:  # Its HTTP library's errors come through too, and share no base.
+        cause = str(error).strip().partition("\n")[0]
+        raise BadInput(f"{name} is not a folder, and Hugging Face did not supply it: {cause}") from None
 
 
 def folder_stamp(folder: Path) -> str:

@@ -17,7 +17,7 @@ from shoal.model.text.options import PLAIN, Options
 from shoal.model.text.template import variables_taken
 
 # Rises with any change to what a request comes to. `request.lowest_revision` says which requests it touches.
-REVISION = 7
+REVISION = 8
 
 Kind = Literal["chat", "completion", "response"]
 Verbosity = Literal["low", "medium", "high"]
@@ -88,6 +88,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     has_prefix: bool  # DeepSeek's way to ask for what `extras.continues` does.
     has_chat_names: bool = False  # A response that names a parameter as a chat does.
     has_messages_read_anew: bool = False  # Releases before revision 4 passed over a part of them.
+    has_nested_decimals: bool = False  # Long ones, in a constant. Revisions before 8 rounded them.
     default_max_tokens: int = 0  # As in `Defaults`.
     echoed: Json = {}  # What a response repeats of its request. The answer does not depend on it.
     revision: int = 0

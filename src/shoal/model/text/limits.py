@@ -11,6 +11,7 @@ from typing import get_args
 from msgspec import UNSET
 
 from shoal.model.text.cursor import Path
+from shoal.model.text.exact_bounds import exact_json
 from shoal.model.text.fields import Json
 from shoal.model.text.parsing.rules import Rules, TooIntricate
 from shoal.model.text.parsing.schemas import Case, Document, Keywords, Kind, Schema, constants, kind_of, kinds
@@ -337,5 +338,4 @@ def _to_json(value: object) -> str:
 
 
 def _constants_to_json(values: Iterable[object]) -> str:
-    """Only its `repr` has all the digits of a long decimal."""
-    return f"[{', '.join(repr(each) if isinstance(each, float) else _to_json(each) for each in values)}]"
+    return exact_json(list(values))

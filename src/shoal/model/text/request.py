@@ -142,6 +142,8 @@ def choices(batch: list[Resolved], n: int, seed: int) -> list[Resolved]:
 
 def lowest_revision(request: Request, text: Text) -> int:
     """The first that gives this request the answer that it gets now. Its id is bound under that one."""
+    if request.has_nested_decimals:
+        return 8
     extras = request.extras
     has_tools = request.offers_tools or request.has_used_tools or "tool_choice" in request.given
     if has_tools or extras.schema is not None:

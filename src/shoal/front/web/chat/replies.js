@@ -125,10 +125,10 @@ export async function collect(turn) {
 /** Only a request's repetition names its job. A stopped message is sent again only if the cluster has it already. */
 async function findJob(requestId, input) {
   try {
-    return await create(requestId, STAND_IN);
+    return { job: await create(requestId, STAND_IN), isStandIn: true };
   } catch (error) {
     if (error.status !== 409) throw error;
-    return create(requestId, { input });
+    return { job: await create(requestId, { input }) };
   }
 }
 
@@ -140,18 +140,21 @@ export async function sendDiscards() {
     if (!discard || hiddenFrom.get(id) === usedEnd) continue;
     const { input, at, sentWith } = discard;
     const isGone = input && Date.now() > at + KEPT_MS;
-    if (input && !isGone && sentWith?.at(-1) !== usedEnd) continue;
+    // Another key may be of the same account. If it finds no such job, the one that sent it still might.
+    let isHidden = input && !isGone && sentWith?.at(-1) !== usedEnd;
     try {
-      if (!isGone) await ask(`/v1/responses/${input ? await findJob(id, input) : id}`, { method: "DELETE" });
+      if (!isGone) {
+        const { job, isStandIn } = input ? await findJob(id, input) : { job: id };
+        await ask(`/v1/responses/${job}`, { method: "DELETE" });
+        isHidden &&= isStandIn;
+      }
     } catch (error) {
-      const isFinal = error.isFinal || (input && error.status === 401); // Only this key would ever be tried.
+      const isFinal = error.isFinal || (input && error.status === 401);
       if (input && error instanceof Refusal && !isFinal) continue; // The others' removal may make room.
       if (!isFinal) return;
-      if (needsItsKey(discard, error, usedEnd)) {
-        hiddenFrom.set(id, usedEnd);
-        continue;
-      }
+      isHidden ||= needsItsKey(discard, error, usedEnd);
     }
-    await history.forgetDiscard(id);
+    if (isHidden) hiddenFrom.set(id, usedEnd);
+    else await history.forgetDiscard(id);
   }
 }

@@ -204,7 +204,7 @@ class Document:
             if name in Keywords.__struct_encode_fields__:
                 try:
                     msgspec.convert({name: value}, Keywords)
-                    valid[name] = without_notes(value) if name in ("const", "enum") else value
+                    valid[name] = value
                 except msgspec.ValidationError as error:
                     self.forgo(error)
             elif not (
@@ -217,6 +217,7 @@ class Document:
                 notes = {name: value for name, value in schema.items() if name.startswith("x-exact-")}
                 return Keywords(anyOf=[valid | notes, {"type": "null"}])
             self.forgo("'nullable' can't be enforced at the root")
+        valid |= {name: without_notes(valid[name]) for name in ("const", "enum") if name in valid}
         keywords = msgspec.convert(valid, Keywords)
         if exact := exact_bounds(schema):
             given: Json = msgspec.structs.asdict(keywords) | {"enum": valid.get("enum")}
