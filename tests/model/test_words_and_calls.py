@@ -327,3 +327,20 @@ def test_no_blank_line_comes_before_the_words_after_a_required_call():
 def test_a_draft_that_trails_off_before_its_arguments_leaves_the_answer_alone(monkeypatch):
     script(monkeypatch, {'<think><tool_call>{"name": "pay", "arguments": ... no</think>{"b": 1}': 60})
     assert reply(offering(TAGGED, schema=closed(b=DOSE), thinking="may")) == ('{"b": 1}', [])
+
+
+@pytest.mark.parametrize("thought", ["", " ", "<think>So.</think>"])
+@pytest.mark.parametrize(
+    ("words", "rest", "expected"),
+    [
+        ("`pay` will do it. ", CALL, ("", [ONE])),
+        ("`pay` failed.\n", '{"a": 1}', ('{"a": 1}', [])),
+        ("`pay` says ", '{"a": 1}', ('{"a": 1}', [])),
+    ],
+)
+def test_words_that_begin_with_a_backtick_open_no_fence(monkeypatch, thought, words, rest, expected):
+    script(monkeypatch, {thought + words + rest: 60})
+    options = offering(TAGGED, schema=closed(a=DOSE), thinking="may" if thought else "no")
+    answer = generate(options, 600).answer
+    assert split(answer) == expected
+    assert words in "".join(answer.pieces)

@@ -40,7 +40,7 @@ async def test_an_id_is_bound_under_the_lowest_revision_that_gives_its_answer(ri
         ((key, record),) = await rig.store.real.scan("request/")
         revisions.append(msgspec.msgpack.decode(record.value, type=Binding).defaults.revision)
         await rig.store.real.delete(key)
-    assert revisions == [2, 7]
+    assert revisions == [2, 8]
 
 
 async def test_a_changed_request_runs_and_is_mirrored_only_on_engines_of_its_release(rig: Rig):

@@ -83,12 +83,12 @@ async def test_an_older_id_is_computed_again_only_if_nothing_has_changed_for_it(
     ("more", "revision"),
     [
         ({"logprobs": True}, 2),
-        ({"messages": calling("{}"), "ignore_eos": True}, 7),
+        ({"messages": calling("{}"), "ignore_eos": True}, 8),
         ({"messages": [HELLO, BEGUN | {"reasoning_content": None}], "continue_final_message": True}, 2),
-        ({"tools": TOOLS}, 7),
-        ({"response_format": {"type": "json_object"}}, 7),
-        ({"tools": TOOLS, "tool_choice": "none"}, 7),
-        ({"messages": calling("{}")}, 7),
+        ({"tools": TOOLS}, 8),
+        ({"response_format": {"type": "json_object"}}, 8),
+        ({"tools": TOOLS, "tool_choice": "none"}, 8),
+        ({"messages": calling("{}")}, 8),
     ],
 )
 @pytest.mark.parametrize("bound", [2, 3, 4, 5, 6])

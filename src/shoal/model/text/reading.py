@@ -22,7 +22,7 @@ class Reading:
         self.arguments: list[str] = []  # One for each name.
         self._cursor = Cursor()  # In the last named call's arguments, or else in the content.
         self._unnamed = "", Cursor()
-        self._has_json_content = has_json_content
+        self._has_json_content, self._has_preface = has_json_content, markup.has_preface
         self._comma = ""  # With the white space after it, until it is known what follows.
         self._is_in_fence = False
 
@@ -72,6 +72,8 @@ class Reading:
             self._comma = piece
             return ""
         if piece == "`" and self._has_json_content and self.splitter.is_at_content:
+            if self._has_preface and not self.content:  # The splitter finds a fence at the end of the words.
+                return piece
             self._is_in_fence = not self.content.strip()
             return ""
         return piece

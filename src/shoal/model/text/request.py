@@ -30,7 +30,7 @@ __all__ = ["MAX_BODY_BYTES", "Request", "RequestError", "Resolved", "resolve"]
 THINKING_TOKENS = (
     32_768  # The least default length of a reply that may think. DeepSeek-R1 is measured with it.
 )
-_REVISION_OF_GRAMMARS = 7  # The last that changed how schemas and tools are shown or enforced.
+_REVISION_OF_GRAMMARS = 8  # The last that changed how schemas and tools are shown or enforced.
 _TAIL_TOKENS = 16  # Enough to hold a mark, spelled byte by byte, and the white space after it.
 
 
