@@ -1,5 +1,7 @@
 """Words on the join page stay true."""
 
+import re
+
 from shoal.model.experts.work import encode_work
 from shoal.wire import messages
 from tests.browser.phone import join, shows
@@ -83,3 +85,13 @@ async def test_a_tab_that_comes_to_rest_shows_the_ledgers_total(phone, script, r
     await page.evaluate("battery.level = 0.2")
     await shows(page, "#state", "Resting")
     await shows(page, "#total", "77")
+
+
+async def test_a_resting_tab_shows_the_data_of_a_new_month(phone, script, rng):
+    await phone.add_init_script(BATTERY)
+    page, _ = await serving(phone, script, make_files(rng, 1))
+    await shows(page, "#traffic", re.compile(r"^[0.]*[1-9]"))
+    await page.evaluate("battery.level = 0.2")
+    await shows(page, "#state", "Resting")
+    await page.evaluate("() => { Date.prototype.getFullYear = () => 3000; }")
+    await shows(page, "#traffic", re.compile(r"^[0.]+\s"))

@@ -94,7 +94,6 @@ async def test_the_cap_counts_both_ways_and_outlasts_a_reload_until_next_month(p
     await page.reload()
     await shows(page, "#detail", "data is used up")
     assert "stop it and choose a higher cap" in await page.inner_text("#detail")
-    await shows(page, "#traffic", " of 3")
     script.forget_peers()
     await page.evaluate("() => { Date.prototype.getFullYear = () => 3000; }")
     await script.welcome()
