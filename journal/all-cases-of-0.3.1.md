@@ -16,7 +16,7 @@ In `old_disk_from_before_restore`, one of three members comes back with its disk
 The case holds at `5d41ffb5` (0.3.0), where the old disk catches up. It fails at `65f49ecb`, `94415127` and `8166528e`, in one run each.
 
 The cause is [the fix that stopped the gate from choosing between two stores](bugs/the-store-picked-a-winner.md), whose wrong choices destroyed live data. We kept that fix, and tried no other.
-Letting two of three disks start would end this outage, but would also start two old disks against the live one. `tests/open/test_store.py` shows the bug.
+Letting two of three disks start would end this outage, but would also start two old disks against the live one. It was [fixed later](bugs/a-disk-from-before-a-restore-stayed-out.md), in another way.
 
 ## Known issues
 

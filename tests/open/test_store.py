@@ -21,7 +21,7 @@ async def test_release_0_2_0_cannot_lead_an_upgraded_store(tmp_path):
     assert seat is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The gate cannot tell which store is live")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No mark says which store is live")
 def test_two_live_disks_start_beside_one_from_before_a_restore():
     reports = stopped(a=log(2, 9), b=log(2, 9), c=log(3, 1))
     for name, store in zip(ALL, "221", strict=True):

@@ -78,6 +78,10 @@ class Mark(msgspec.Struct, frozen=True):
         is_asked_for = shared and may_found and self.founded and self.begun > seen.begun
         return not (self.is_behind(seen) or self.is_trial_to(seen)) and (is_known or is_asked_for)
 
+    def has_replaced(self, old: "Mark") -> bool:
+        """Whether an operator made this store in that one's place. Until it serves, that may be undone."""
+        return old.id in self.past and bool(self.beats) and not (self.is_trial or self.doubted)
+
     def is_trial_to(self, seen: "Mark") -> bool:
         return self.is_trial and not seen.is_trial
 

@@ -9,13 +9,15 @@ equals the highest. The rules hold because every acknowledged write is on two di
 
 "All" are the members of the settings and of the newest stored configuration, but for silent ones that have
 successors or were dropped. Logs of different stores are never compared, and no member joins
-another store than its own.
+another store than its own. One gives its data up only if the others' store names that as replaced.
 """
 
 from collections.abc import Collection
 from enum import Enum, auto
 
 import msgspec
+
+from shoal.store.mark import Mark
 
 
 class Phase(Enum):
@@ -69,6 +71,8 @@ class GateReport(msgspec.Struct):
     obstacle: str = ""  # To a start, by its own settings.
     unreached: tuple[str, ...] = ()  # The hosts that its running mongod does not hear.
     dropped: list[str] = []  # The hosts of its settings that its configuration once had, and has no longer.
+    mark: Mark | None = None  # The last in its log, read only once stores differ. With no id, it has none.
+    put_back: bool = False  # An operator has moved its folder back, to undo a restore.
 
 
 class Step(Enum):
@@ -79,6 +83,7 @@ class Step(Enum):
     LEAD = auto()
     FOLLOW = auto()
     STOP = auto()
+    GIVE_WAY = auto()  # Set its data aside, and go on as an empty member.
 
 
 Reports = dict[str, GateReport]  # Of the members that answered just now, this one included.
@@ -86,11 +91,14 @@ Reports = dict[str, GateReport]  # Of the members that answered just now, this o
 
 def next_step(me: str, reports: Reports, members: Collection[str]) -> Step:
     mine = reports[me]
+    others = {name: report for name, report in reports.items() if name != me}
+    if _is_replaced(me, reports) and (may_commit(others) or not _awaited(reports, members)):
+        return Step.GIVE_WAY
     if mine.phase is Phase.RUNNING:
         return Step.STOP if _must_stop(mine, reports, members) else Step.WAIT
     if mine.phase is Phase.PROPOSING:
         # Announcing first and looking again keeps two members from leading at once.
-        alone = all(report.phase is Phase.STOPPED for name, report in reports.items() if name != me)
+        alone = all(report.phase is Phase.STOPPED for report in others.values())
         return Step.LEAD if alone and _stands(mine.plan, reports) else Step.STOP
     for report in _running(reports).values():
         if report.plan and me in report.plan.voters and _stands(report.plan, reports):
@@ -172,8 +180,26 @@ def _rivalry(reports: Reports) -> str | None:
 
 def rivals(me: str, reports: Reports) -> list[str]:
     """The members that run another store than this one holds. Only an operator knows which is live."""
+    return sorted(of_other_stores(me, reports) & _running(reports).keys())
+
+
+def of_other_stores(me: str, reports: Reports) -> set[str]:
+    """The members that hold another store than this one does."""
+    stores = _stores(reports)
+    return {name for name, store in stores.items() if store != stores.get(me, store)}
+
+
+def _stores(reports: Reports) -> dict[str, str]:
     stores = {name: each.config.store if each.config else each.store for name, each in reports.items()}
-    return sorted(name for name in _running(reports) if stores[me] and stores[name] not in ("", stores[me]))
+    return {name: store for name, store in stores.items() if store}
+
+
+def _is_replaced(me: str, reports: Reports) -> bool:
+    """Whether all others that hold a store have one that has replaced this member's."""
+    own, others = reports[me].mark, of_other_stores(me, reports)
+    if not own or reports[me].put_back or not others or others != _stores(reports).keys() - {me}:
+        return False
+    return all((theirs := reports[name].mark) and theirs.has_replaced(own) for name in others)
 
 
 def start_name(reports: Reports) -> str | None:

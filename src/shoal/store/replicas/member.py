@@ -179,6 +179,10 @@ class Member:
                 await self._start_behind_others()
             case Step.STOP:
                 await self._stop()
+            case Step.GIVE_WAY:
+                log.warning("the others' store has replaced the one that this member holds")
+                await self._stop()
+                self._mongod.set_data_aside(has_served=True)
             case Step.WAIT if self._report.phase is Phase.RUNNING:
                 await self._tend(reports)
             case Step.WAIT:
@@ -210,7 +214,6 @@ class Member:
             )
 
     async def _inspect(self, forced: bool) -> Disk:
-        """On a port that the replica set does not know, mongod recovers its log but cannot vote."""
         if not self._mongod.has_data:
             return Disk()
         if not (self._mongod.has_room or forced):
@@ -218,16 +221,27 @@ class Member:
             self._hold_back(f"the disk of {self._settings.dir} needs {MIN_FREE_BYTES >> 20} MiB free")
         if self._unreadable or not self._mongod.has_room:
             return Disk(unreadable=True)
-        with self._mongod.spare_port() as port:
-            async with contextlib.aclosing(OwnMember(self._settings, port)) as own:
-                await self._mongod.start(port)
-                disk = await self._once_started(own.read_disk)
-                config, _ = await self._once_started(lambda: own.membership(self._members))
-        await self._mongod.stop()
+        async with self._on_spare_port() as own:
+            disk = await self._once_started(own.read_disk)
+            config, _ = await self._once_started(lambda: own.membership(self._members))
         if config:
             self._mongod.note_store(config.store)
         self._report.config, self._report.opened = config, founding.was_opened(self._settings)
         return disk
+
+    @contextlib.asynccontextmanager
+    async def _on_spare_port(self) -> AsyncIterator[OwnMember]:
+        """On a port that the replica set does not know, mongod recovers its log but cannot vote."""
+        with self._mongod.spare_port() as port:
+            async with contextlib.aclosing(OwnMember(self._settings, port)) as own:
+                await self._mongod.start(port)
+                yield own
+        await self._mongod.stop()
+
+    async def _read_mark(self, own: OwnMember) -> None:
+        with contextlib.suppress(PyMongoError):  # The next tick tries again.
+            value = await own.last_written(mark.KEY)
+            self._report.mark = mark.decode(value) if value else mark.Mark("")
 
     async def _lead(self, reports: Reports) -> None:
         plan, disk = self._report.plan, self._report.disk
@@ -273,6 +287,10 @@ class Member:
         self._connect()
 
     async def _wait(self, reports: Reports) -> None:
+        if gate.of_other_stores(self._name, reports) and not self._report.mark and self._report.config:
+            async with self._on_spare_port() as own:
+                await self._once_started(own.read_disk)
+                await self._read_mark(own)
         if rivals := gate.rivals(self._name, reports):
             self._hold_back(
                 f"{self._name} holds another store than {' and '.join(rivals)}; "
@@ -293,6 +311,10 @@ class Member:
         self._mongod.trim_log()
         self._report.forced &= not gate.may_commit(reports)
         state, durable, stranded, lead, self._report.unreached = await self._examine()
+        if gate.of_other_stores(self._name, reports):
+            await self._read_mark(self._own)
+        else:
+            self._report.mark = None
         if self._stall.is_stalled(lead, time.monotonic()):
             self._note(
                 "the primary's disk takes no writes, so this member calls an election", logging.WARNING
@@ -399,7 +421,7 @@ class Member:
         self._report.name, self._report.short_of_disk = self._name, not self._mongod.has_room
         self._report.moving_in, self._report.seat = self._embedded is not None, self._seat
         self._report.known, self._report.store = self._known, self._mongod.store
-        self._report.dropped = self._dropped
+        self._report.dropped, self._report.put_back = self._dropped, seat.is_put_back(self._settings.dir)
         return self._report
 
     async def _renew_certificate(self) -> None:

@@ -1,0 +1,25 @@
+# A disk from before a restore never caught up
+
+**Found by** a rerun of all earlier testers' cases, with `old_disk_from_before_restore`. Release 0.3.0 does not have it.
+
+**How it showed.** One of three members came back with its disk from before a restore, and waited for the operator. When a second member restarted, the store stayed down with two good disks.
+
+**Cause.** 0.3.0 let the replica set that was founded later win, which [destroyed live data](the-store-picked-a-winner.md). Our fix made every member wait that met another store, even where a restore had recorded which store it replaced.
+
+**Fix.** When their replica sets differ, members report their stores' marks. A stopped member reads its own from the end of its log, since MongoDB shows nothing else on a spare port. So a disk from 0.2.1 or 0.3.0 needs no note.
+A member moves its data to `store/set-aside*`, and goes on as an empty one, only if all of these hold:
+
+- Every other member that holds a store has one whose mark names this member's as replaced. Those members commit writes, or none is missing.
+- That store is no trial, and no coordinator doubts it.
+- A coordinator has served it. Until then the manual lets the operator undo the restore.
+- This member's folder was not moved back from `replaced*`.
+
+The same goes for a member that still runs, such as a VM that resumes from a snapshot.
+
+**Not taken.** Letting two of three disks start would also start two disks of a trial against the live one.
+
+**Tests.** `tests/store/test_replaced_disks.py` has the gate's decisions, and real members that meet the old disk both while they run and at a standstill.
+
+**Cost.** A stopped member starts `mongod` once more when stores differ. A usual start is unchanged.
+
+**Still open.** A store from before 0.2.1 has no mark, and a restore can't name a store that neither its backup nor its folder knew. Such a disk waits for the operator (`tests/open/test_store.py`).

@@ -1,0 +1,108 @@
+"""A member gives up the data of another store only if the others' store names that one as replaced."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from shoal.store import backup
+from shoal.store.mark import Mark
+from shoal.store.replicas import gate
+from shoal.store.replicas.gate import Phase, Step
+from tests.store.members import founded, until
+from tests.store.test_gate import ALL, EMPTY, log, steps, stopped
+from tests.store.test_mark import Coordinator
+from tests.store.test_members import assert_kept, write
+
+OLD = Mark("old", beats={"a": 90})
+NEW = Mark("new", past=frozenset({"old"}), beats={"a": 1})
+
+
+def holding(running="", **marks):
+    reports = stopped(**{name: log(1, 1) if each else EMPTY for name, each in marks.items()})
+    for name, report in reports.items():
+        if marks[name]:
+            report.mark, report.config = marks[name], gate.Config(f"set of {marks[name].id}", 1, [])
+        if name in running:
+            report.phase, report.voters = Phase.RUNNING, list(ALL)
+    return reports
+
+
+@pytest.mark.parametrize("running", ["", "b", "ab", "bc", "abc"])
+def test_only_the_replaced_disk_gives_way(running):
+    taken = steps(holding(running, a=NEW, b=NEW, c=OLD))
+    assert [step is Step.GIVE_WAY for step in taken] == [False, False, True]
+
+
+@pytest.mark.parametrize("running", ["", "ab"])
+@pytest.mark.parametrize(
+    "other",
+    [
+        NEW.as_trial(),
+        NEW.without_beats(),
+        replace(NEW, doubted=True),
+        replace(NEW, past=frozenset(), begun=9),
+    ],
+    ids=["a trial", "never served", "doubted", "only later"],
+)
+def test_no_disk_gives_way_to_a_store_that_has_not_replaced_it(running, other):
+    assert steps(holding(running, a=other, b=other, c=OLD)) == [Step.WAIT] * 3
+
+
+@pytest.mark.parametrize("running", ["", "ab"])
+def test_a_folder_that_an_operator_put_back_stays(running):
+    reports = holding(running, a=NEW, b=NEW, c=OLD)
+    reports["c"].put_back = True
+    assert steps(reports) == [Step.WAIT] * 3
+
+
+@pytest.mark.parametrize("marks", [{"a": NEW, "b": OLD, "c": OLD}, {"a": NEW, "c": OLD}])
+def test_one_disk_of_three_ousts_none(marks):
+    assert set(steps(holding(**marks))) == {Step.WAIT}
+
+
+@pytest.mark.cluster
+async def test_a_disk_from_before_a_restore_is_kept_aside_and_its_member_catches_up(tmp_path):
+    def put_old_disk_back():
+        shutil.rmtree(tmp_path / "c")
+        shutil.copytree(tmp_path / "c-old", tmp_path / "c")
+
+    async def all_have_read_their_marks():
+        return sum(bool(each.mark) for each in (await members.reports(ALL)).values()) == len(ALL)
+
+    async with founded(tmp_path) as members:
+        async with members.store() as store:
+            await until(Coordinator(tmp_path, "coordinator", store, bootstrap=True).serve)
+            await until(lambda: backup.back_up(store, tmp_path / "backup", "ledger/", "ledger/head"))
+        await members.stop("c")
+        members.start("c")
+        await members.whole()  # So it has the mark.
+        await members.stop("c")
+        members.kill("ab")
+        (tmp_path / "c").rename(tmp_path / "c-old")
+        for name in "ab":
+            members.spoil_disk(name, "empty")
+        members.start(ALL, bootstrap=True)
+        await members.whole()
+        async with members.store() as store:
+            await store.delete("serving")
+            await until(lambda: backup.restore(store, tmp_path / "backup"))
+
+        members.kill("c")
+        put_old_disk_back()
+        members.start("c")
+        await until(all_have_read_their_marks)
+        assert not (tmp_path / "c" / "set-aside").exists()
+        async with members.store() as store:
+            await until(Coordinator(tmp_path, "coordinator", store).serve)
+            written = await write(store, "id")
+        await members.whole()
+        assert (tmp_path / "c" / "set-aside" / "WiredTiger").exists()
+
+        members.kill(ALL)
+        put_old_disk_back()
+        (tmp_path / "c" / "data" / "replica-set").unlink()  # As release 0.3.0 left it.
+        members.start(ALL)
+        await members.whole()
+        assert (tmp_path / "c" / "set-aside" / "WiredTiger").exists()
+        await assert_kept(members, written)
