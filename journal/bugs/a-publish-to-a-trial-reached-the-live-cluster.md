@@ -10,7 +10,7 @@
 With the settings of a trial's folder, `shoal keys` and `shoal ban` first ask whether a trial answers at its address.
 
 **A gap.** An independent test of the fix (model-run) rotated a key before the trial's first start, when its folder had no mark yet. The restore now leaves a note there: see `test_a_trial_that_has_not_started_rotates_no_live_key`. The trial's other folders still learn of it only when they first serve.
-The same test found that a trial at a stopped coordinator's address swallowed a revocation made with the live settings. The check now goes both ways, but `--url` has none.
+The same test found that a trial at a stopped coordinator's address swallowed a revocation made with the live settings. The check now goes both ways, and [`--url` has one too](a-trial-took-orders-by-url.md).
 
 **Tests.** `tests/origin/test_trials.py`, and `test_a_trials_settings_revoke_no_live_key` in `tests/store/test_trials.py`.
 

@@ -17,6 +17,7 @@ from click.testing import CliRunner
 
 from shoal.cli.keys import command as keys_command
 from shoal.cluster import stores, trials
+from shoal.cluster.publication import PUBLICATIONS_PREFIX, Publication
 from shoal.cluster.state import SAVED_NAME, STATE_KEY
 from shoal.config.settings import Address, load_settings, parse_settings
 from shoal.deploy import replacing
@@ -244,3 +245,18 @@ def test_no_start_founds_a_store_after_a_backup_has_failed_its_check(tmp_path, c
     (settings := load_settings(config)).dir.mkdir(exist_ok=True)
     with pytest.raises(BadInput, match="gone or empty"):
         stores.take_bootstrap(settings, flag=False)
+
+
+def test_a_restore_does_not_stage_a_rollout_whose_version_was_staged_once_before(tmp_path):
+    config, key, picks = lone_coordinator(tmp_path, "c"), PUBLICATIONS_PREFIX + "new", [[1, 2]]
+    state = msgspec.structs.replace(FIRST_STATE, wanted="old")
+    values = {STATE_KEY: state, key: Publication(True, picks)}
+    store = MemoryStore({key: Record(msgspec.msgpack.encode(value), 1) for key, value in values.items()})
+    asyncio.run(Coordinator(tmp_path, "c", store).serve())
+    write_private(tmp_path / "secret", "a" * 32)
+    asyncio.run(backup.back_up(store, tmp_path / "backup", records.PREFIX, records.HEAD))
+    later = msgspec.structs.replace(state, wanted="new", map=msgspec.structs.replace(state.map, serial=9))
+    (tmp_path / "c" / SAVED_NAME).write_bytes(msgspec.msgpack.encode(later))
+    assert shoal_store("restore", tmp_path / "backup", "--yes", "--config", config).exit_code == 0
+    restored = backup.read(tmp_path / "c" / "store.sqlite", key)
+    assert msgspec.msgpack.decode(restored, type=Publication) == Publication(False, picks)

@@ -28,41 +28,61 @@ def as_admin(action: Callable[..., None]) -> Callable[..., None]:
         type=GivenPath(exists=True, dir_okay=False),
         help="A coordinator's settings, in place of --url, --ca and --admin-key.",
     )
+    @click.option("--trial", is_flag=True, help="This is for the trial of a restore, not the live cluster.")
     @functools.wraps(action)
-    def wrapper(url: str, ca: Path | None, admin_key: str | None, config: Path | None, **rest: Any) -> None:
+    def wrapper(
+        url: str, ca: Path | None, admin_key: str | None, config: Path | None, trial: bool, **rest: Any
+    ) -> None:
+        is_trial: bool | None = trial or None
         if config:
             # These need the coordinator's libraries, which an operator's laptop may not have.
+            from shoal.cluster import stores
             from shoal.config import secrets
             from shoal.config.settings import load_settings
 
             settings = load_settings(config)
             url, ca, admin_key = settings.url, settings.ca_file, secrets.admin_key(settings)
-            _check_trials_url(settings.dir, url, ca)
+            is_trial = trial or stores.are_trials_settings(settings)
+            # Then another folder serves at its address, unless its own first start came between the looks.
+            if is_trial is None and stores.is_unserved_member(settings) and _is_live(url, ca):
+                is_trial = stores.is_unserved_member(settings)
         if not admin_key:
             raise click.UsageError("set SHOAL_ADMIN_KEY, or give a coordinator's settings with --config")
+        if is_trial is not None:
+            _check_kind(is_trial, url, ca)
 
         def send(method: str, path: str, field: str, body: object = None) -> Any:
-            return call(method, f"{url}/v1/{path}", ca, field, admin_key, body)
+            return call(method, f"{url}/v1/{path}{'?trial' if is_trial else ''}", ca, field, admin_key, body)
 
         action(send, **rest)
 
     return wrapper
 
 
-def _check_trials_url(folder: Path, url: str, ca: Path | None) -> None:
-    """A trial's settings may be a copy of a live coordinator's."""
-    from shoal.cluster import trials
-
-    if (is_trial := trials.is_trials_folder(folder)) is None:
-        return
+def _check_kind(is_trial: bool, url: str, ca: Path | None) -> None:
+    """A trial's settings may be a copy of a live coordinator's, and 0.3.0 ignores `?trial`."""
     try:
-        directory = call("GET", f"{url}/v1/directory", ca, "dispatchers")
+        reaches_trial = _is_trial(url, ca)
     except click.ClickException:
         if is_trial:
             raise
         return  # A coordinator that has not joined its cluster can still end a key.
-    if ("trial_dispatchers" in directory) != is_trial:
-        raise click.ClickException(f"{url}: {trials.MISDIRECTED}")
+    if reaches_trial != is_trial:
+        raise click.ClickException(
+            f"{'a trial' if reaches_trial else 'the live cluster'} answers at {url}: give the trial its own "
+            "`public_host`. For the live cluster, give the URL of one of its running coordinators with --url"
+        )
+
+
+def _is_trial(url: str, ca: Path | None) -> bool:
+    return "trial_dispatchers" in call("GET", f"{url}/v1/directory", ca, "dispatchers")
+
+
+def _is_live(url: str, ca: Path | None) -> bool:
+    try:
+        return not _is_trial(url, ca)
+    except click.ClickException:
+        return False
 
 
 def _given(limits: dict[str, int | None]) -> dict[str, int]:

@@ -73,6 +73,8 @@ def command(
         )
     if latest and not dry_run:
         click.echo(f"Version {version} is {_outcome(latest, no_wait)}.")
+    if latest and latest.is_trial:
+        click.echo("That URL is the trial of a restore. The live cluster is unchanged.")
 
 
 def describe_cost(manifest: Manifest, status: Status) -> str:

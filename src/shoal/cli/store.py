@@ -8,6 +8,7 @@ import signal
 import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -317,12 +318,13 @@ def restore(file: Path, config: Settings, trial: bool, yes: bool) -> None:
     ousted = _run(replacing.present_mark(config))
 
     def later() -> dict[str, bytes]:
-        stored, saved = backup.read(file, STATE_KEY), read_saved(config.dir)
+        read = partial(backup.read, file)
+        since = partial(published_since, read(STATE_KEY), saved := read_saved(config.dir), backed_up=read)
         if seen and backup.is_of(file, seen):
-            return published_since(stored, saved)
+            return since()
         if saved and backup.may_precede(file, seen):
             library = Library(config.library_dir)
-            return published_since(stored, saved, lambda version: library.manifest(version) is not None)
+            return since(lambda version: library.manifest(version) is not None)
         return {}
 
     async def fill(store: Store) -> int:

@@ -88,7 +88,10 @@ def shares_a_host(stored: bytes, saved: State) -> bool:
 
 
 def published_since(
-    stored: bytes | None, saved: State | None, is_on_disk: Callable[[str], bool] | None = None
+    stored: bytes | None,
+    saved: State | None,
+    is_on_disk: Callable[[str], bool] | None = None,
+    backed_up: Callable[[str], bytes | None] = lambda key: None,
 ) -> dict[str, bytes]:
     """The records that bring the versions of a backup, whose state is `stored`, up to a later state's.
 
@@ -102,9 +105,9 @@ def published_since(
         return {}
     records = {STATE_KEY: msgspec.msgpack.encode(saved)}
     records |= choice_records(saved.wanted, saved.map.serving if saved.is_staged else None)
-    if saved.is_staged or (own and own.is_staged):
-        records[PUBLICATIONS_PREFIX + saved.wanted] = msgspec.msgpack.encode(Publication(saved.is_staged))
-    return records
+    earlier = backed_up(key := PUBLICATIONS_PREFIX + saved.wanted)
+    picks = msgspec.msgpack.decode(earlier, type=Publication).picks if earlier else []
+    return records | {key: msgspec.msgpack.encode(Publication(saved.is_staged, picks))}
 
 
 class Follow(Message):

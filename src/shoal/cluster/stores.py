@@ -1,17 +1,20 @@
 """The store that a coordinator's settings describe."""
 
+import asyncio
+import contextlib
 import logging
 import os
 import sqlite3
 from pathlib import Path
 
+from shoal.cluster import trials
 from shoal.cluster.state import MEMBERS_PREFIX, SAVED_NAME
 from shoal.config.secrets import derive, in_use
 from shoal.config.settings import GATE, MONGOD, Settings
 from shoal.durable import sync, write_private
 from shoal.errors import BadInput
 from shoal.store import election, forcing, mark, sqlite_file
-from shoal.store.base import Store
+from shoal.store.base import Store, StoreAway
 from shoal.store.guard import Expectation, Guarded
 from shoal.store.mark import Witness
 from shoal.store.replicas import founding, seat
@@ -26,6 +29,7 @@ log = logging.getLogger(__name__)
 EMBEDDED_NAME, MEMBER_FOLDER = "store.sqlite", "store"
 RESTORE_NOTE = "restore-begun"
 EMBEDDED_SPARE_BYTES, MEMBER_SPARE_BYTES = 64 << 20, 2 * MIN_FREE_BYTES
+GLANCE_S = 2.0
 BEATS = mark.KEY, election.KEY, MEMBERS_PREFIX
 
 
@@ -133,6 +137,29 @@ def _is_new(settings: Settings) -> bool:
     """Before release 0.2.1, only the steward's saved state and the model showed that there was a store."""
     traces = Witness(settings.dir).path, settings.dir / SAVED_NAME, *settings.library_dir.glob("files/*")
     return not any(map(os.path.exists, (*traces, settings.dir / RESTORE_NOTE)))
+
+
+def are_trials_settings(settings: Settings) -> bool | None:
+    """None if nothing tells. Only one of a trial's folders has made the restore."""
+
+    async def ask_store() -> bool:
+        store = open_store(settings)
+        try:
+            async with asyncio.timeout(GLANCE_S):
+                return await trials.is_trial(settings.dir, store)
+        finally:
+            await store.close()
+
+    if (known := trials.is_trials_folder(settings.dir)) is None and settings.store_uri:
+        with contextlib.suppress(BadInput, StoreAway, TimeoutError):  # A laptop need not reach the store.
+            return asyncio.run(ask_store())
+    return known
+
+
+def is_unserved_member(settings: Settings) -> bool:
+    """Whether only `shoal store serve` has run in its folder."""
+    has_served = any(map(os.path.exists, (Witness(settings.dir).path, settings.dir / SAVED_NAME)))
+    return os.access(settings.dir / MEMBER_FOLDER, os.F_OK) and not has_served
 
 
 def member_settings(settings: Settings) -> MemberSettings:

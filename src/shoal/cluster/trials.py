@@ -18,6 +18,7 @@ PATH = "/trial"
 RETRY_S = 0.1
 _NOTE = "restored-as-trial"
 MISDIRECTED = "a trial and the live cluster share this address: give the trial its own `public_host`"
+NOT_LIVE = "the trial of a restore answers here: ask a live coordinator, or give --trial if you mean this one"
 
 
 def note_restore(folder: Path, is_trial: bool) -> None:

@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
-from shoal.cluster import bans, orders
+from shoal.cluster import bans, orders, trials
 from shoal.cluster.admin_keys import REPLACED, is_replaced
 from shoal.cluster.bans import Bans, read_bans
 from shoal.cluster.state import KEYS_ENDED_KEY
@@ -59,6 +59,13 @@ class AdminRoutes:
     async def check(self, request: web.Request) -> None:
         await authorize(request, self._check_key)
 
+    async def _admit(self, request: web.Request) -> None:
+        """A trial has the live admin key, and may have a live address."""
+        await self.check(request)
+        is_for_trial = "trial" in request.query
+        if is_for_trial != await trials.is_trial(self._folder, self._store):
+            raise ApiError(409, "wrong_cluster", trials.MISDIRECTED if is_for_trial else trials.NOT_LIVE)
+
     async def _check_key(self, key: str) -> None:
         if not self.may_know(key):
             raise ApiError(401, "invalid_admin_key", "This needs the cluster's admin key.")
@@ -66,27 +73,27 @@ class AdminRoutes:
             raise ApiError(401, "invalid_admin_key", REPLACED)
 
     async def _list(self, request: web.Request) -> web.Response:
-        await self.check(request)
+        await self._admit(request)
         used, accounts = await self._usage.read_all(), await self._accounts.describe_all()
         listed = [{**each, **used.get(str(each["name"]), UNUSED)} for each in accounts]
         return json_response({"accounts": listed})
 
     async def _create(self, request: web.Request) -> web.Response:
-        await self.check(request)
+        await self._admit(request)
         return json_response({"key": await self._accounts.create(await read_json(request, Account))})
 
     async def _rotate(self, request: web.Request) -> web.Response:
-        await self.check(request)
+        await self._admit(request)
         limits = await read_json(request, Limits)
         return json_response({"key": await self._accounts.rotate(request.match_info["name"], limits)})
 
     async def _revoke(self, request: web.Request) -> web.Response:
-        await self.check(request)
+        await self._admit(request)
         await self._accounts.revoke(request.match_info["name"])
         return json_response({"revoked": True})
 
     async def _terms(self, request: web.Request) -> web.Response:
-        await self.check(request)
+        await self._admit(request)
         if is_order := request.method in ("POST", "DELETE"):
             terms = await read_json(request, ShareTerms) if request.method == "POST" else None
             await self._accounts.set_terms(terms)
@@ -98,14 +105,14 @@ class AdminRoutes:
         return response
 
     async def _list_bans(self, request: web.Request) -> web.Response:
-        await self.check(request)
+        await self._admit(request)
         record = await self._store.get(bans.KEY)
         return json_response(read_bans(record.value if record else b""))
 
     async def _change_bans(
         self, change: Callable[[Bans, str, bool], Bans], request: web.Request
     ) -> web.Response:
-        await self.check(request)
+        await self._admit(request)
         subject, holds = (await read_json(request, _Named)).subject, request.method == "POST"
         await upsert(
             self._store, bans.KEY, lambda value: msgspec.json.encode(change(read_bans(value), subject, holds))
