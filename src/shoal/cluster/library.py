@@ -3,6 +3,7 @@
 files/<hash>      slices, trunk weights and manifests, shared by all versions
 keys/<hash>       a slice's check keys, after a seal that ties them to that slice and to the secret
 keys/<hash>.2     the same for a retired slice of arithmetic 2, for as long as release 0.2.1 may return
+retired/<hash>    a retired slice, for late claims; empty if it is not kept here, as with a slice store
 ready/<version>   empty; says that the version was whole when it was checked
 """
 
@@ -29,6 +30,7 @@ class Library:
         self.root, self._check_secret = root, check_secret
         self.files, self.keys_dir, self.ready = root / "files", root / "keys", root / "ready"
         self.borrowed = root / "borrowed"  # Names the keys that rest on one peer's word.
+        self.retired = root / "retired"
         self._missed_keys: set[str] | None = None
         self._saving = threading.Lock()  # The same keys may come from two sides at once.
         self.make_folders()
@@ -47,6 +49,12 @@ class Library:
             return self.model(version).manifest
         except BadInput:
             return None
+
+    def retired_file(self, slice_hash: str) -> Path | None:
+        with contextlib.suppress(OSError):
+            if (path := self.retired / slice_hash).stat().st_size:
+                return path
+        return None
 
     def keys_file(self, slice_hash: str) -> Path:
         plain, hidden = self.keys_dir / slice_hash, self.keys_dir / (slice_hash + HIDDEN)

@@ -64,7 +64,10 @@ class Relay:
     async def _send_slice(self, request: web.Request) -> web.StreamResponse:
         name, versions = request.match_info["file"], self._role.map.versions if self._role.map else []
         is_slice = any(name in self._slices_of(version) for version in versions)
-        path, store_url = self._role.library.files / name, self._role.settings.slice_store
+        library, store_url = self._role.library, self._role.settings.slice_store
+        path = library.files / name
+        if not is_slice and (library.retired / name).exists():
+            is_slice, path = True, library.retired_file(name) or path
         if not (is_slice and store_url) or path.exists():
             return send_to_stranger(request, path, is_slice, self._role.bans)
         with self._place(Visit.of(request)):

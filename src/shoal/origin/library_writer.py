@@ -6,7 +6,6 @@ import errno
 import logging
 import math
 import os
-import shutil
 import time
 from collections.abc import AsyncIterable, AsyncIterator, Collection, Mapping
 from pathlib import Path
@@ -15,6 +14,7 @@ from shoal.cluster.library import HIDDEN, Library
 from shoal.errors import BadInput
 from shoal.model.experts.slices import ExpertRange, view_tensors
 from shoal.model.format import hash_file
+from shoal.origin.retired_slices import RetiredSlices
 
 log = logging.getLogger(__name__)
 
@@ -70,6 +70,7 @@ class LibraryWriter:
     def __init__(self, library: Library, store_bytes: int = 0) -> None:
         self.library, self._spare_bytes = library, max(SPARE_BYTES, store_bytes)
         self.files, self.keys = Vouched(library.files), Vouched(library.keys_dir)
+        self.retired = RetiredSlices(library)
         self._partial = library.root / "partial"
         self._receiving: set[str] = set()
         self._unrounded: set[str] = set()  # Retired slices whose keys need no second look.
@@ -121,10 +122,9 @@ class LibraryWriter:
         """`keys_bytes` are for slices that are kept elsewhere."""
         lacking = [name for name in sizes if self.files.looks(name) is None]
         needed = sum(sizes[name] * (1 + KEYS_SHARE) - self.received_bytes(name) for name in lacking)
-        needed += keys_bytes
-        free = shutil.disk_usage(self.library.root).free
-        if (lacking or keys_bytes) and needed + self._spare_bytes > free:
-            raise ShortOfDisk(self.library.root, needed + self._spare_bytes, free)
+        needed += keys_bytes + self._spare_bytes
+        if (lacking or keys_bytes) and needed > (free := self.retired.give_way(needed)):
+            raise ShortOfDisk(self.library.root, needed, free)
 
     async def receive(
         self, file_hash: str, offset: int, limit_bytes: int, chunks: AsyncIterable[bytes]
@@ -146,7 +146,7 @@ class LibraryWriter:
             self._receiving.discard(file_hash)
 
     def sweep(self, kept: Collection[str], may_go_back: bool = False) -> None:
-        """Remove all other files. Their keys stay for a day, for late claims.
+        """Remove all other files. Retired slices and their keys stay for a day, for late claims.
 
         0.2.1 blames a device for keys that it can't read, so those are hidden while it may return.
         """
@@ -155,7 +155,8 @@ class LibraryWriter:
                 if path.name not in kept and path.name not in self._receiving:
                     with contextlib.suppress(FileNotFoundError):
                         os.utime(self.library.keys_dir / path.name)
-                    path.unlink()
+                    if folder == self._partial or not self.retired.take(path):
+                        path.unlink()
                     self.files.discard(path.name)
                     self.keys.discard(path.name)
         for path in self.library.keys_dir.iterdir():
@@ -170,6 +171,7 @@ class LibraryWriter:
                         path.replace(path.with_suffix(HIDDEN))
                 elif path.suffix == HIDDEN:
                     path.replace(path.with_name(name))
+        self.retired.sweep(kept, self._spare_bytes)
 
     def _is_rounded(self, slice_hash: str) -> bool:
         if slice_hash not in self._unrounded:

@@ -271,7 +271,7 @@ class Replicator:
             del self._missing_bytes[version]
         versions = {*_needed(state), *(path.name for path in self._offers.iterdir())}
         for version in {*self._library.ready_versions(), *self._slices} - versions:
-            self._date_keys(version)
+            self._keep_for_claims(version)
             self._library.unmark(version)
             self._slices.pop(version, None)
             log.info("version %s has retired", version)
@@ -284,10 +284,11 @@ class Replicator:
                 may_go_back=bool(seen and not seen.is_upgraded),
             )
 
-    def _date_keys(self, version: str) -> None:
-        """They stay for a day after it retires, for late claims, also where no slice's file marks that."""
+    def _keep_for_claims(self, version: str) -> None:
+        """Its slices and keys stay for a day after it retires, also where no slice's file marks that."""
         manifest = self._library.manifest(version)
         for name in manifest.slices_by_hash() if manifest else ():
+            self._writer.retired.note(name)
             with contextlib.suppress(FileNotFoundError):
                 os.utime(self._library.keys_dir / name)
 

@@ -46,7 +46,8 @@ def _file_server(role: Role, may_send: Callable[[str], bool] | None, guard: Midd
         if may_send is None:
             return send_file(path, allowed=True)
         refuse_other_sites(request)
-        response = send_to_stranger(request, path, may_send(name), role.bans)
+        retired = None if (is_slice := may_send(name)) else role.library.retired_file(name)
+        response = send_to_stranger(request, retired or path, is_slice or bool(retired), role.bans)
         if not sites.allows_all:
             response.headers["Vary"] = "Origin"  # Or a browser's cache would answer a page that is refused.
         return response
