@@ -350,6 +350,12 @@ async def test_code_outside_a_fence_keeps_its_indentation(fronts, page):
     assert set(written.split("\n")) <= {"", *(await page.inner_text(".answer")).split("\n")}
 
 
+async def test_inline_code_keeps_its_spaces(fronts, page):
+    await fronts.say(page, "hello", reply(text('Use `replace("  ", " ")`.')))
+    await ends_with(page, "digest")
+    assert await page.inner_text(".answer code") == 'replace("  ", " ")'
+
+
 async def test_markup_hides_no_words(fronts, page):
     written = '![](https://example.org/a) [b](https://example.org "a title")\n\n```total 12\ncode\n```'
     await fronts.say(page, "hello", reply(text(written)))

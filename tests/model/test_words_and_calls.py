@@ -142,6 +142,16 @@ def test_a_stop_string_may_follow_the_value(monkeypatch, answer, stops):
     assert json.loads(reply(Options(grammar=constraint.pack()), constraint.stops)[0]) == {"a": 65}
 
 
+@pytest.mark.parametrize("stop", ["```json", "\n```py", "Run `"])
+def test_a_stop_string_with_a_backtick_and_words_may_follow_the_value(monkeypatch, stop):
+    constraint = replace(Constraint.unpack(held_to(closed(a=DOSE)).grammar), blank_stops=[stop])
+    script(monkeypatch, {f'{{"a": 65}}\n{stop} more': 60})
+    assert json.loads(reply(Options(grammar=constraint.pack()), [stop])[0]) == {"a": 65}
+    script(monkeypatch, {'{"a": 65}\n```Or 6': 60})
+    with pytest.raises(ValueRefused):
+        reply(Options(grammar=constraint.pack()), [stop])
+
+
 def test_a_thought_that_is_closed_amid_a_character_frees_no_reply_of_its_schema(monkeypatch):
     closing = (spelled("é")[1], *spelled("</think>"))
     script(monkeypatch, {"So" * 30: 60})

@@ -84,8 +84,14 @@ class Facts:
         if splitter.calls:
             return not constraint.is_parallel and self._begins_call(allowed, reply, refused)
         before, after = self._shown(reply[-_GAP_TOKENS:]), self._shown([refused])
-        gap = before[len(before.rstrip(_GAP)) :] + after.removesuffix(after.lstrip(_GAP))
-        return any(stop in gap for stop in constraint.blank_stops)
+        gap = before[len(before.rstrip(_GAP)) :] + after.removesuffix(words := after.lstrip(_GAP))
+        # The grammar takes no words here, so a stop string that has some can only be seen to begin.
+        rests = [gap[at:] + words for at in range(len(gap) + 1)]
+        return any(
+            rest.startswith(stop) or (words and stop.startswith(rest))
+            for stop in constraint.blank_stops
+            for rest in rests
+        )
 
     def check(self, reply: list[int], token: int, is_end: bool) -> None:
         """Of a token that the grammar allows. Each value is held to its schema once more when it is whole."""
