@@ -4,8 +4,8 @@
 
 **How it showed.** The leader's side had three devices of 1.5 slices each, for a model of four. It could not serve, and the far side's new devices got no slices, so both sides failed.
 
-**Cause.** `Roster.has_room_at` added up budgets.
+**Cause.** To judge whether its own side could serve alone, the market added up budgets.
 
-**Fix.** It asks the packing that the market itself places slices by.
+**Fix.** At first it counted whole slices. Now each side has books of its own, and the question is gone.
 
-**Test.** `test_room_on_the_leaders_side_counts_in_whole_slices`.
+**Test.** `test_each_side_is_covered_as_far_as_its_own_devices_go`.

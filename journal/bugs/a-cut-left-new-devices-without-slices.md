@@ -13,10 +13,12 @@ Until the market answers, the stand-in confirms as before, so a leader of an ear
 **Rejected.** A market on each side would fight over devices that reach both. Moving the lead can't help if each side has layers of its own.
 
 **The first fix caused a bug,** which an independent test of it found (model-run). When two sites were cut apart with their devices, the market counted the far holders, and left its own side uncovered.
-So it now takes the way through the store only if its own side can't serve alone: it lacks a layer's dispatchers, or room for the model.
+The second fix took the way through the store only if the leader's side could not serve alone. That left the far side's new devices idle whenever it could.
 
-**Still open.** If the leader's side can serve alone, a new device that reaches only the other side gets no slices. To mend that, the market needs books for each side.
+**The third fix** gives the far side books of its own (`market/far_market.py`). Both markets run in the leader, so they don't fight: a device that the near one hears is a guest of the far one, which counts it and never moves it.
+They share the bars, and the serial numbers by which a device ranks its grants.
 
-**Test.** `tests/market/test_detours.py`.
+**Tests.** `tests/market/test_detours.py` and `tests/market/test_far_market.py`.
 
-**Cost.** During such a cut, each dispatcher beyond it costs the store up to ten writes a second. Every steward reads one more record each 3 s.
+**Cost.** During such a cut, each dispatcher beyond it costs the store up to ten writes a second. Every steward reads one more record each 3 s. While a dispatcher is missing, the leader scans the store once a second.
+Each side paces its downloads as if it had the origins to itself. A rollout waits for the slower side.

@@ -12,9 +12,9 @@ from shoal.market import detour, service
 from shoal.market.catalogue import Offering
 from shoal.market.stand_in import StandIn
 from shoal.wire.cluster_map import Cell, ClusterMap
-from shoal.wire.market_messages import Grants, Report
+from shoal.wire.market_messages import STAND_IN_SERIAL, Grant, Grants, Report
 from tests.clusters import eventually
-from tests.market.bazaar import SIZE, Bazaar, layers, volunteer
+from tests.market.bazaar import layers, volunteer
 from tests.market.test_service import SECURITY, Dispatcher
 from tests.store.fakes import MemoryStore, away, direct
 
@@ -69,19 +69,29 @@ async def test_a_new_device_gets_a_slice_beyond_a_cut(part_bytes, monkeypatch):
         assert await first_slices(far, volunteer("later", 1)) == [(0, "a/0/0")]
 
 
-async def test_far_devices_count_only_while_the_leaders_side_lacks_room():
+async def test_the_market_serves_the_far_side_of_a_cut_though_its_own_has_room():
+    async with cut(near := Dispatcher()) as (market, _, _, far):
+        assert await first_slices(near, volunteer("near", 1)) == [(0, "a/0/0")]
+        assert await first_slices(far, volunteer("far", 1)) == [(0, "a/0/0")]
+        assert market.status()["devices"] == 1
+
+
+async def test_a_holder_beyond_a_cut_hides_no_gap_on_the_leaders_side():
     async with cut(near := Dispatcher()) as (market, _, _, far):
         await near.inbox.get()
         near.link.send(Report([], [], []))
+        held = await first_slices(far, device := volunteer("far", 1))
+        far.link.send(Report([replace(device, cached=["a/0/0"], granted=held, proven=["a/0/0"])], [], []))
+        await eventually(lambda: market.carries("a"))
+        assert market.uncovered("a")
+
+
+async def test_a_device_on_both_sides_is_only_confirmed_beyond_the_cut():
+    async with cut(near := Dispatcher()) as (_, _, _, far):
+        assert await first_slices(near, both := volunteer("both", 1))
         assert await first_slices(far, volunteer("far", 1))
-        near.link.send(Report([volunteer("near", 1)], [], []))
-        await eventually(lambda: list(market._links) == ["1"])
-
-
-@pytest.mark.parametrize(("last_bytes", "fits"), [(SIZE, False), (SIZE // 2 + 1, False), (SIZE // 2, True)])
-def test_room_on_the_leaders_side_counts_in_whole_slices(last_bytes, fits):
-    bazaar = Bazaar(layers(1, 4, last=last_bytes))
-    for device in bazaar.join("near", 3, slices=1):
-        device.budget_bytes += SIZE // 2
-    bazaar.run(1)
-    assert bazaar.market.roster.has_room_at({"one", "two"}) == fits
+        far.link.send(Report([replace(both, cached=["a/0/0"])], [], []))
+        said = Grants(1, [])
+        while all(each.device != "both" for each in said.grants):
+            said = await asyncio.wait_for(far.inbox.get(), 30)
+        assert said == Grants(STAND_IN_SERIAL, [Grant("both", [(0, "a/0/0")])])

@@ -84,6 +84,7 @@ class Device:
     slow_since: float = -math.inf  # When it last turned so.
 
     # What the market has decided.
+    is_guest: bool = False  # In a cut, the other side's market places it.
     holdings: dict[str, Holding] = field(default_factory=dict)  # By hash, in the order of the grant.
     held_bytes: int = 0
     grant: list[tuple[int, str]] = field(default_factory=list)  # The holdings, as of the last round.
@@ -127,8 +128,8 @@ class Device:
 
     @property
     def fit(self) -> bool:
-        """Whether it is of use now."""
-        return self.present and not (self.leaving or self.slow or self.barred_until)
+        """Whether it may be given slices now."""
+        return self.present and not (self.leaving or self.slow or self.barred_until or self.is_guest)
 
     @property
     def heard_by(self) -> frozenset[str]:

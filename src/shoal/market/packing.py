@@ -52,12 +52,8 @@ def _leave_with_holders(
 
 
 def _share(slots: list[Slot], rooms: dict[Device, int]) -> dict[Device, Counter[int]] | None:
-    return share_sizes([slot.info.size_bytes for slot in slots], rooms)
-
-
-def share_sizes(sizes: list[int], rooms: dict[Device, int]) -> dict[Device, Counter[int]] | None:
     """How many slices of each size each device takes. None if they don't fit."""
-    devices, sizes = list(rooms), sorted(sizes, reverse=True)
+    devices, sizes = list(rooms), sorted((slot.info.size_bytes for slot in slots), reverse=True)
     for tightest in True, False:
         shares: dict[Device, Counter[int]] = defaultdict(Counter)
         left = sorted((room, at) for at, room in enumerate(rooms.values()))

@@ -28,10 +28,18 @@ def recall(holdings: FleetHoldings, device: Device, now: float) -> None:
         # Their word leaves a slot scarce, so each of them would be granted the whole model.
         if device.trusted or not device.network.distrusted(holdings.rules.free_strikes):
             slots += [slot for slot in found if scarce[slot.index]]
-    for slot in filter(device.computes, slots):
-        if slot.info.hash not in device.holdings and slot.info.size_bytes <= device.free_bytes:
-            holdings.add(device, slot, now)
-    holdings.recount(device, now)
+    _add_what_fits(holdings, device, slots, now)
+
+
+def count_guest(holdings: FleetHoldings, device: Device, now: float) -> None:
+    """Books the slices that its dispatchers have confirmed, and that it has."""
+    if not device.present or device.barred_until:
+        return
+    keys = (key for report in device.reports.values() for key in report.granted or ())
+    slots = [slot for key in keys if key[1] in device.cached and (slot := holdings.catalogue.by_key.get(key))]
+    if slots and device.cell is None:
+        _settle_among(holdings, device, slots)
+    _add_what_fits(holdings, device, slots, now)
 
 
 def take_back_unknown(holdings: FleetHoldings, device: Device, now: float) -> None:
@@ -66,6 +74,13 @@ def carry_over(holdings: FleetHoldings, device: Device, now: float) -> None:
     holdings.settle(device, None)
     if device.holdings:
         _settle_among(holdings, device, [holding.slot for holding in device.holdings.values()])
+    holdings.recount(device, now)
+
+
+def _add_what_fits(holdings: FleetHoldings, device: Device, slots: list[Slot], now: float) -> None:
+    for slot in filter(device.computes, slots):
+        if slot.info.hash not in device.holdings and slot.info.size_bytes <= device.free_bytes:
+            holdings.add(device, slot, now)
     holdings.recount(device, now)
 
 

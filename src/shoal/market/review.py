@@ -75,7 +75,7 @@ def bring_home(holdings: FleetHoldings, volunteers: Volunteers, now: float) -> N
             break
         del holdings.spanning[device]
         abroad = [holding for holding in device.holdings.values() if holding.slot.cell != device.cell]
-        if not abroad:
+        if not abroad or device.is_guest:
             continue
         holdings.spanning[device] = None
         if _steady(device) and not placement.stands_in(holdings, device):

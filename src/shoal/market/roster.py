@@ -18,7 +18,6 @@ from collections import OrderedDict
 
 import numpy as np
 
-from shoal.market import packing
 from shoal.market.devices import SHORT_LIST, Device, Network
 from shoal.market.holdings import FleetHoldings
 from shoal.wire.market_messages import DeviceReport, Report
@@ -46,15 +45,15 @@ class Roster:
         self._falling: dict[Network, None] = {}
         self._returns = 0.0
         # Each offender's end of bar and longest bar. They outlast its place among the devices.
-        self._bars: OrderedDict[str, tuple[float, float]] = OrderedDict()
+        self.bars: OrderedDict[str, tuple[float, float]] = OrderedDict()
 
     def hear(self, dispatcher: str, report: Report, now: float) -> None:
         connected, known = self._by_dispatcher.setdefault(dispatcher, {}), self._holdings.catalogue.by_hash
         for name, (left_s, length_s) in report.bars.items():
-            until, longest_s = self._bars.pop(name, (0.0, 0.0))
-            self._bars[name] = max(until, now + left_s), max(longest_s, length_s)
-            if len(self._bars) > REMEMBERED_BARS:
-                self._bars.popitem(last=False)
+            until, longest_s = self.bars.pop(name, (0.0, 0.0))
+            self.bars[name] = max(until, now + left_s), max(longest_s, length_s)
+            if len(self.bars) > REMEMBERED_BARS:
+                self.bars.popitem(last=False)
             if device := self.devices.get(name):
                 self._bar(device, left_s, now)
         for name in report.gone:
@@ -70,27 +69,10 @@ class Roster:
                 news.cached = [slots[0].info.hash if (slots := known.get(h)) else h for h in news.cached]
             device.reports[dispatcher] = news
             self.unread[device] = None
-            self._bar(device, max(news.barred_s, self._bars.get(device.id, (now,))[0] - now), now)
-
-    def has_room_at(self, dispatchers: set[str]) -> bool:
-        """Whether the devices that answer these dispatchers could hold the serving version between them."""
-        offering = self._holdings.catalogue.offering
-        sizes = [
-            info.size_bytes for layer in offering.needed_layers(offering.serving or "") for info in layer
-        ]
-        rooms: dict[Device, int] = {}
-        places, largest_bytes = 0, max(sizes, default=1)
-        for name in dispatchers:
-            for device in self._by_dispatcher.get(name, ()):
-                report = device.reports[name]
-                if report.answering and device not in rooms:
-                    rooms[device] = report.budget_bytes
-                    if (places := places + report.budget_bytes // largest_bytes) >= len(sizes):
-                        return True
-        return bool(packing.share_sizes(sizes, rooms))
+            self._bar(device, max(news.barred_s, self.bars.get(device.id, (now,))[0] - now), now)
 
     def longest_bar_s(self, device: Device) -> float:
-        return self._bars.get(device.id, (0.0, 0.0))[1]
+        return self.bars.get(device.id, (0.0, 0.0))[1]
 
     def _bar(self, device: Device, for_s: float, now: float) -> None:
         if for_s > 0 and now + for_s > device.barred_until + BAR_ECHO_S:

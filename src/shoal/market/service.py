@@ -10,12 +10,13 @@ from typing import Any
 
 from shoal.market.catalogue import Offering
 from shoal.market.detour import PREFIX, Detour
+from shoal.market.far_market import FarMarket
 from shoal.market.market import Market
 from shoal.model.format import Manifest, SliceInfo
 from shoal.model.picks import Picks
 from shoal.store.base import Store, StoreAway
-from shoal.wire.cluster_map import Cell, ClusterMap
-from shoal.wire.market_messages import Grants, Lead, Report
+from shoal.wire.cluster_map import Cell, ClusterMap, cells_by_id
+from shoal.wire.market_messages import STAND_IN_SERIAL, Grants, Lead, Report
 from shoal.wire.peers import Dialer, Link, Security
 
 ROUND_S = 0.05
@@ -53,6 +54,8 @@ class MarketService:
     ) -> None:
         self._epoch, self._security, self._may_decide = epoch, security, may_decide
         self._market = market_factory()
+        self._far = FarMarket(self._market)
+        self._beyond: set[str] = set()  # The dispatchers that report to the far market.
         self._dialers: dict[tuple[str, str, int], Dialer] = {}
         self._links: dict[str, Link | Detour] = {}
         self._awaited: dict[str, float] = {}  # Dispatchers that have not reported yet, and until when.
@@ -60,7 +63,7 @@ class MarketService:
         # Those waits are in time spent listening, since the market's own pause is nobody's silence.
         self._quiet_until = self._listened_s = self._round_at = 0.0
         self._following = self._rebuilt = False
-        self._cells: list[Cell] = []
+        self._cells: dict[int, Cell] = {}
         self._serial = 0
         self._heard_s = 0.0  # The CPU time of reports since the last round.
 
@@ -87,9 +90,10 @@ class MarketService:
         # A leader that lacks a manifest would revoke the grants of that version.
         if not self._following and list(offering.versions) != cluster_map.versions:
             return
-        self._following, self._cells = True, cluster_map.cells
+        self._following, self._cells = True, cells_by_id(cluster_map.cells)
         self._market.follow(offering, time.monotonic())
         self._dial({(process.name, process.host, process.port) for process in cluster_map.dispatchers})
+        self._stock_far_market()
 
     async def run(self) -> None:
         usual_thresholds = gc.get_threshold()
@@ -110,42 +114,61 @@ class MarketService:
             while True:
                 await asyncio.sleep(DETOURS_SOUGHT_EVERY_S)
                 with contextlib.suppress(StoreAway):
-                    for key, record in await store.scan(PREFIX) if self._needs_detours() else ():
+                    for key, record in await store.scan(PREFIX) if self._unlinked() else ():
                         name = key.removeprefix(PREFIX)
                         if name in self._unlinked() and Detour.awaits(record, self._epoch):
                             detour = Detour(store, key, record.revision)
                             self._link(name, detour, is_told_sure=False)
+                            if self._dials_every_layer():
+                                self._beyond.add(name)
+                                self._stock_far_market()
                             tasks.create_task(self._keep_detour(store, name, detour))
 
     async def _keep_detour(self, store: Store, name: str, detour: Detour) -> None:
         with contextlib.suppress(StoreAway, ConnectionError):
             with contextlib.suppress(TimeoutError):
-                while self._links.get(name) is detour and self._needs_detours():
+                while self._links.get(name) is detour and self._dials_every_layer() == (name in self._beyond):
                     await detour.speak()
                     await detour.listen(Report, partial(self._hear, name, detour))
             await store.delete(PREFIX + name)
         self._closed(name, detour)
 
-    def _needs_detours(self) -> bool:
-        """Not if its own side could serve alone. Holders beyond the cut would hide its gaps."""
-        direct = {name for name, link in self._links.items() if not isinstance(link, Detour)}
-        if len(direct) >= len(self._dialers):
-            return False
-        reached = {cell.layer for cell in self._cells if direct.intersection(cell.dispatchers)}
-        lacks_a_layer = any(cell.layer not in reached and not cell.only_drafts for cell in self._cells)
-        return lacks_a_layer or not self._market.roster.has_room_at(direct)
+    def _dials_every_layer(self) -> bool:
+        """If not, its own side can't serve alone, and one market shares the devices out over all layers."""
+        direct, cells = self._dialled(), self._cells.values()
+        reached = {cell.layer for cell in cells if direct.intersection(cell.dispatchers)}
+        return all(cell.layer in reached or cell.only_drafts for cell in cells)
+
+    def _dialled(self) -> set[str]:
+        return {name for name, link in self._links.items() if not isinstance(link, Detour)}
+
+    def _stock_far_market(self) -> None:
+        if self._beyond:
+            direct, offering = self._dialled(), self._market.holdings.catalogue.offering
+            cells = [at for at, cell in self._cells.items() if not direct.issuperset(cell.dispatchers)]
+            self._far.follow(offering._replace(cells=cells or offering.cells), time.monotonic())
 
     def _unlinked(self) -> set[str]:
         return {name for name, _, _ in self._dialers} - self._links.keys()
 
     def carries(self, version: str) -> bool:
-        return self._market.carries(version)
+        """In a cut, it must on each side that serves."""
+        if not self._beyond:
+            return self._market.carries(version)
+        sides, serving = [self._market, self._far], self._market.holdings.catalogue.offering.serving or ""
+        if at_work := [side for side in sides if not side.uncovered(serving)]:
+            return all(side.carries(version) for side in at_work)
+        return any(side.carries(version) for side in sides)
 
     def uncovered(self, version: str) -> list[SliceInfo]:
         return self._market.uncovered(version)
 
     def status(self) -> dict[str, Any]:
-        return self._market.status() | {"rebuilt": self._rebuilt}
+        status = self._market.status() | {"rebuilt": self._rebuilt}
+        if self._beyond and not status["rollout_wait"] and (far := self._far.status())["rollout_wait"]:
+            status["rollout_wait"] = f"beyond a network cut, {far['rollout_wait']}"
+            status["rollout_idle"] = far["rollout_idle"]
+        return status
 
     def _round(self, now: float) -> None:
         self._listened_s += min(now - self._round_at, 2 * ROUND_S)
@@ -153,11 +176,16 @@ class MarketService:
         if not self._rebuilt and self._dialers:
             waiting = any(name in self._links or listened_s < until for name, until in self._awaited.items())
             self._rebuilt = not waiting and listened_s >= self._quiet_until
-        if len(self._links) < len(self._dialers):
+        if self._beyond or len(self._links) < len(self._dialers):
             self._market.doubt_loads(now)
         self._serial += 1
         is_sure = self._may_decide()
         grants = self._market.clear(now, self._rebuilt and is_sure)
+        if self._beyond:
+            grants |= self._far.clear(now, self._rebuilt and is_sure)
+            for name in self._beyond:
+                if confirmed := self._far.confirm_guests(name, self._cells):
+                    self._links[name].send(Grants(STAND_IN_SERIAL, confirmed, confirms_only=not is_sure))
         for name, link in self._links.items():
             if name in grants or self._told_sure[name] != is_sure:
                 self._told_sure[name] = is_sure
@@ -184,19 +212,27 @@ class MarketService:
         link.send(Lead(self._epoch))
 
     def _link(self, name: str, link: Link | Detour, is_told_sure: bool) -> None:
-        self._market.lose(name, time.monotonic())  # The first reports on a link have every device.
+        self._lose(name)  # The first reports on a link have every device.
         self._links[name], self._told_sure[name] = link, is_told_sure
 
     def _closed(self, name: str, link: Link | Detour) -> None:
         if self._links.get(name) is link:
             del self._links[name]
-            self._market.lose(name, time.monotonic())
+            self._lose(name)
+
+    def _lose(self, name: str) -> None:
+        self._market.lose(name, time.monotonic())
+        if name in self._beyond:
+            self._beyond.remove(name)
+            self._far.lose(name, time.monotonic())
+            if not self._beyond:
+                self._far = FarMarket(self._market)
 
     def _hear(self, name: str, link: Link | Detour, report: Report) -> None:
         now = time.monotonic()
         known, began_s = len(self._market.roster.devices), time.thread_time()
         if self._links.get(name) is link:
-            self._market.report(name, report, now)
+            (self._far if name in self._beyond else self._market).report(name, report, now)
             collect_garbage(self._market)
         self._heard_s += time.thread_time() - began_s
         # Devices at work come first. Newcomers are not waited for, since strangers can make any number.

@@ -9,11 +9,12 @@ import contextlib
 from functools import partial
 
 from shoal.market.catalogue import Catalogue, Offering
+from shoal.market.confirming import confirmations, has_ungranted
 from shoal.market.detour import Detour
 from shoal.market.service import PATIENCE_S
 from shoal.store.base import Store, StoreAway
 from shoal.wire.cluster_map import ClusterMap, Process, cells_by_id
-from shoal.wire.market_messages import STAND_IN_SERIAL, DeviceReport, Grant, Grants, Lead, Report, Slot
+from shoal.wire.market_messages import STAND_IN_SERIAL, DeviceReport, Grants, Lead, Report
 from shoal.wire.peers import Dialer, Link, Message, Security
 
 
@@ -64,12 +65,8 @@ class StandIn:
             self._detours[link][0].append(report)
         if link in self._led:
             return
-        grants = [
-            Grant(device.device, slots)
-            for device in report.devices
-            if self._needs_grant(device) and (slots := self._at_hand(device, dispatcher))
-        ]
-        if grants:
+        needy = filter(self._needs_grant, report.devices)
+        if grants := confirmations(needy, dispatcher, self._catalogue, self._cells):
             link.send(Grants(STAND_IN_SERIAL, grants, confirms_only=True))
 
     async def _pass_on(self, store: Store, dispatcher: str, link: Link) -> None:
@@ -92,16 +89,4 @@ class StandIn:
             self._detours.pop(link)[1].cancel()
 
     def _needs_grant(self, device: DeviceReport) -> bool:
-        if not self._market_runs:
-            return device.granted is None
-        granted = {digest for _, digest in device.granted or ()}
-        return any(digest not in granted and digest in self._catalogue.by_hash for digest in device.cached)
-
-    def _at_hand(self, device: DeviceReport, dispatcher: str) -> list[Slot]:
-        """Where a layer has several cells, the device has dialled the dispatcher of its own."""
-        digests = dict.fromkeys([*device.cached, device.loading or ""])
-        return [
-            max(slots, key=lambda slot: dispatcher in self._cells[slot.cell].dispatchers).key
-            for digest in digests
-            if (slots := self._catalogue.by_hash.get(digest))
-        ]
+        return has_ungranted(device, self._catalogue) if self._market_runs else device.granted is None
