@@ -13,3 +13,6 @@ Once a stalled device has lost its old slice, a retest takes only a holder that 
 and `test_retests_that_cost_their_slices_take_none_from_a_busy_fleet`.
 
 **Cost.** If two devices break off midway by their own fault, a busy and full fleet's rollout waits until they leave or the load falls.
+
+**Two gaps** were found later, by reading the fix (model-run). A page that came with status 206 and no `Content-Range` passed, in the worker too. Such an answer must now be the one byte that was asked for, or as long as no page is.
+And a tab refused a right answer of no stated length if its first chunk was short. The same tests show both.

@@ -13,5 +13,4 @@ They are beyond its budget, so it deletes them as soon as the download goes on.
 
 **Cost.** One more small request for each move.
 
-**What no fix can do.** If the store fails in the middle of a download, or sends wrong bytes, the old slice is gone. A device with room for one slice can't keep it beside a part of another.
-Each serving slice keeps its reserve of holders, so chats go on.
+A download that [breaks off midway](a-broken-download-cost-a-slice.md) was mended later.

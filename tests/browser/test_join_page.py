@@ -387,6 +387,7 @@ async def test_a_tab_takes_no_error_page_for_the_beginning_of_a_slice(phone, scr
     for size_bytes in 11, 5000:
         for answer in (
             [size_bytes, 200, {}],
+            [size_bytes, 206, {}],
             [size_bytes, 200, {"Content-Length": str(size_bytes)}],
             [1, 206, {"Content-Range": f"bytes 0-0/{size_bytes}"}],
         ):

@@ -4,6 +4,7 @@ import subprocess
 from urllib.parse import urlsplit
 
 import aiohttp
+import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 
@@ -124,20 +125,57 @@ async def test_a_download_resumes_after_a_reload_and_a_damaged_one_is_fetched_ag
     assert script.fetches == [(hash_of(file), start) for start in (0, 20_000, 0)]
 
 
-async def test_it_stays_within_its_budget_in_memory_and_on_disk(phone, script, rng):
-    first, second, third, fourth = make_files(rng, 4)
-    page, peer = await serving(phone, script, [first, second], budget_bytes=2 * len(first))
-    script.grant(peer, second, third, fourth)
-    await peer.holds(second, third)
-    await assert_computes(peer, [second, third], random_work(rng, load([second, third]), 4, 8, BOTH))
+async def stored_hashes(page):
     stored = await page.evaluate(
         """async () => {
           const folder = await (await navigator.storage.getDirectory()).getDirectoryHandle("slices");
           return Array.fromAsync(folder.keys());
         }"""
     )
-    assert {name.partition(".")[0] for name in stored} == {hash_of(second), hash_of(third)}
+    return {name.partition(".")[0] for name in stored}
+
+
+async def test_it_stays_within_its_budget_in_memory_and_on_disk(phone, script, rng):
+    first, second, third, fourth = make_files(rng, 4)
+    page, peer = await serving(phone, script, [first, second], budget_bytes=2 * len(first))
+    script.grant(peer, second, third, fourth)
+    await peer.holds(second, third)
+    await assert_computes(peer, [second, third], random_work(rng, load([second, third]), 4, 8, BOTH))
+    assert await stored_hashes(page) == {hash_of(second), hash_of(third)}
     assert hash_of(fourth) not in dict(script.fetches)
+
+
+@pytest.mark.parametrize("goes_on", [False, True])
+async def test_a_tab_keeps_its_slice_if_the_next_ones_download_breaks_off(phone, script, rng, goes_on):
+    old, new = make_files(rng, 2)
+    page, peer = await serving(phone, script, [old], budget_bytes=max(len(old), len(new)))
+    script.mishaps = [lambda first_byte: first_byte, lambda body: body[:1000]]
+    script.grant(peer, new)
+    assert (await peer.hear(messages.Holdings, lambda each: each.loaded_bytes == 1000)).cached == [
+        hash_of(old)
+    ]
+    assert await stored_hashes(page) == {hash_of(new)}
+
+    script.grant(peer, old)
+    await peer.hear(messages.Holdings, lambda each: not each.loading)
+    await assert_computes(peer, [old], random_work(rng, load([old]), 2, 2))
+    kept = new if goes_on else old
+    if goes_on:
+        script.grant(peer, new)
+        await peer.holds(new)
+    assert await stored_hashes(page) == {hash_of(kept)}
+    await page.reload()
+    assert (await script.welcome()).hello.holdings.cached == [hash_of(kept)]
+
+
+async def test_a_tab_whose_storage_fills_up_still_changes_its_slice(phone, script, rng):
+    old, new = make_files(rng, 2)
+    _, peer = await serving(phone, script, [old], budget_bytes=max(len(old), len(new)))
+    devtools = await phone.new_cdp_session(phone.pages[0])
+    await devtools.send("Storage.overrideQuotaForOrigin", {"origin": script.url, "quotaSize": 1000})
+    script.grant(peer, new)
+    await peer.holds(new)
+    await assert_computes(peer, [new], random_work(rng, load([new]), 2, 2))
 
 
 async def test_with_its_storage_full_it_says_so_and_serves_from_memory(phone, script, rng):

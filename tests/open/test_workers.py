@@ -9,23 +9,8 @@ import pytest
 from shoal.model.experts.expert import compute
 from shoal.wire.messages import Directory
 from shoal.worker.machine import Machine
-from tests.clusters import eventually
-from tests.worker import test_shelf
 
-origin = test_shelf.origin
 is_open = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
-
-
-@is_open(reason="journal/bugs/devices-deleted-a-slice-for-nothing.md")
-async def test_no_slice_is_deleted_for_one_whose_download_breaks_off(origin):
-    old, new = origin.offers[:2]
-    assign, downloads = test_shelf.follow(origin, shelf := origin.shelf(old.size_bytes), old.size_bytes)
-    assign(old)
-    await eventually(lambda: old.hash in shelf.slices)
-    origin.faults, origin.lasting_faults = [None, "cut"], dict.fromkeys(origin.files, "busy")
-    assign(new, old)
-    await eventually(lambda: "Service Unavailable" in downloads.trouble)
-    assert list(shelf.slices) == [old.hash]
 
 
 @is_open(reason="journal/bugs/failover-to-another-cluster.md")

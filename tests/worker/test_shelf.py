@@ -33,7 +33,7 @@ from tests.clusters import eventually
 from tests.model.expert_cases import random_tensors
 from tests.promises.toys import toy, weights
 
-ERROR_PAGES = "page", "chunked page", "part of a page"
+ERROR_PAGES = "page", "chunked page", "part of a page", "page as a part"
 
 
 class Origin:
@@ -60,7 +60,7 @@ class Origin:
         if fault == "busy":
             raise web.HTTPServiceUnavailable
         if fault in ERROR_PAGES:
-            page = web.Response(text="maintenance")
+            page = web.Response(text="maintenance", status=206 if fault == "page as a part" else 200)
             if fault == "chunked page":
                 page.enable_chunked_encoding()
             if fault == "part of a page":
@@ -218,6 +218,27 @@ async def test_no_slice_is_deleted_for_one_that_is_not_sent(origin, fault):
     assert list(shelf.slices) == [old.hash]
     origin.lasting_faults.clear()
     await eventually(lambda: list(shelf.slices) == [new.hash])
+
+
+@pytest.mark.parametrize("goes_on", [False, True])
+@pytest.mark.parametrize("fault", ["cut", "corrupt"])
+async def test_no_slice_is_deleted_for_one_whose_download_breaks_off(origin, fault, goes_on):
+    old, new = origin.offers[:2]
+    assign, downloads = follow(origin, shelf := origin.shelf(old.size_bytes), old.size_bytes)
+    assign(old)
+    await eventually(lambda: old.hash in shelf.slices)
+    origin.faults, origin.lasting_faults = [None, fault], dict.fromkeys(origin.files, "busy")
+    assign(new, old)
+    await eventually(lambda: "Service Unavailable" in downloads.trouble)
+    await shelf.recheck()
+    assert list(shelf.slices) == [old.hash] and origin.on_disk_bytes() <= old.size_bytes
+
+    if goes_on:
+        del origin.lasting_faults[new.hash]
+    assign(kept := new if goes_on else old)
+    await eventually(lambda: kept.hash in shelf.slices and (origin.folder / f"{kept.hash}.slice").exists())
+    assert origin.on_disk_bytes() == kept.size_bytes
+    assert list(shelf.slices) == list(origin.shelf().slices) == [kept.hash]
 
 
 async def test_one_origin_that_fails_costs_no_pause(origin):

@@ -12,7 +12,7 @@ import mmap
 import os
 import re
 import shutil
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -76,6 +76,7 @@ class DiskShelf:
         self._contents: dict[str, mmap.mmap] = {}  # What each slice is a view of, unless its file is mapped.
         self._loader = ThreadPoolExecutor(1)  # A load that was cancelled ends before the next begins.
         self._undeleted: set[Path] = set()
+        self._fileless: set[str] = set()  # They have made way for a download, and are still in memory.
         folder.mkdir(parents=True, exist_ok=True)
         # The newest files stay if the budget has shrunk.
         for path, stat in sorted(stored_files(folder).items(), key=lambda file: -file[1].st_mtime):
@@ -96,12 +97,14 @@ class DiskShelf:
     def remove(self, slice_hash: str) -> None:
         del self.slices[slice_hash], self._sizes[slice_hash]
         self._contents.pop(slice_hash, None)
+        self._fileless.discard(slice_hash)
         self._delete(self._path(slice_hash))
 
     def release(self) -> None:
         """Gives the memory back, whoever still refers to this shelf. The files stay."""
         self.slices.clear()
         self._contents.clear()
+        self._fileless.clear()
 
     async def recheck(self) -> None:
         """Slices are hashed where they lie, so calls go on and none is in memory twice."""
@@ -109,8 +112,11 @@ class DiskShelf:
         for slice_hash in list(self.slices):
             path = self._path(slice_hash)
             try:
-                await asyncio.to_thread(_verify, path, self._contents.get(slice_hash))
-                if slice_hash not in self._contents:
+                if slice_hash not in self._fileless:
+                    _expect_hash(path, await asyncio.to_thread(hash_file, path))
+                if slice_hash in self._contents:
+                    _expect_hash(path, await asyncio.to_thread(_hash, self._contents[slice_hash]))
+                else:
                     remapped[slice_hash] = Slice.load(path)
             except (OSError, BadInput) as error:
                 log.warning("Dropped a stored slice: %s", error)
@@ -121,14 +127,53 @@ class DiskShelf:
         await first_byte(self._session, f"{origin}/{offer.hash}", offer.size_bytes)
 
     async def fetch(self, offer: Offer, origin: str, on_progress: Callable[[int], None]) -> None:
+        with self._naming_a_full_disk():
+            part = await self._fetch_part(offer, origin, on_progress)
+            part.replace(path := self._path(offer.hash))
+            self._undeleted.discard(part)
+            self._sizes[offer.hash] = offer.size_bytes
+            await self._shelve(path)
+
+    async def fetch_beside(
+        self, leaving: Iterable[str], offer: Offer, origin: str, on_progress: Callable[[int], None]
+    ) -> None:
+        if not (leaving := set(leaving)) <= self._contents.keys():
+            return  # A mapped slice is its file.
+        self._fileless |= leaving
+        for slice_hash in leaving:
+            self._delete(self._path(slice_hash))
+        with self._naming_a_full_disk():
+            part = await self._fetch_part(offer, origin, on_progress)
+        if (digest := await asyncio.to_thread(hash_file, part)) != offer.hash:
+            self._delete(part)
+        _expect_hash(part, digest)
+
+    async def keep(self, wanted: Iterable[str]) -> None:
+        for slice_hash in self._fileless.intersection(wanted):
+            path, size_bytes = self._path(slice_hash), self._sizes[slice_hash]
+            part = path.with_suffix(".part")
+            try:
+                self._make_room(part, size_bytes)
+                self._expect_room(size_bytes)
+                await asyncio.to_thread(part.write_bytes, self._contents[slice_hash])
+                part.replace(path)
+            except (OSError, DiskFull) as error:
+                log.info("A slice stays in memory alone: %s", error)
+                self._delete(part)
+            else:
+                self._fileless.remove(slice_hash)
+                self._undeleted.discard(path)
+
+    @contextlib.contextmanager
+    def _naming_a_full_disk(self) -> Iterator[None]:
         try:
-            await self._fetch(offer, origin, on_progress)
+            yield
         except OSError as error:
             if error.errno in (errno.ENOSPC, errno.EDQUOT):  # The free space may not show a quota.
                 raise DiskFull(f"the disk of {self._folder} is full: {error.strerror}") from error
             raise
 
-    async def _fetch(self, offer: Offer, origin: str, on_progress: Callable[[int], None]) -> None:
+    async def _fetch_part(self, offer: Offer, origin: str, on_progress: Callable[[int], None]) -> Path:
         path = self._path(offer.hash)
         part = path.with_suffix(".part")
         self._folder.mkdir(parents=True, exist_ok=True)
@@ -142,17 +187,14 @@ class DiskShelf:
         on_progress(min(loaded_bytes, offer.size_bytes))
         if loaded_bytes < offer.size_bytes:
             await self._receive(f"{origin}/{offer.hash}", part, offer.size_bytes, on_progress)
-        part.replace(path)
-        self._undeleted.discard(part)
-        self._sizes[offer.hash] = offer.size_bytes
-        await self._shelve(path)
+        return part
 
     def _make_room(self, part: Path, size_bytes: int) -> None:
         """Other unfinished downloads stay while there is room for them, the newest longest."""
         parts = stored_files(self._folder, "*.part")
         loaded_bytes = parts.pop(part).st_size if part in parts else 0
         room_bytes = min(
-            self._budget_bytes - sum(map(self._sizes.__getitem__, self.slices)),
+            self._budget_bytes - sum(map(self._sizes.__getitem__, self.slices.keys() - self._fileless)),
             disk_room_bytes(self._folder) + loaded_bytes + sum(stat.st_size for stat in parts.values()),
         )
         for path, stat in sorted(parts.items(), key=lambda file: -file[1].st_mtime):
@@ -185,7 +227,7 @@ class DiskShelf:
                 _expect_hash(path, hash_file(path))
                 return Slice.load(path), None
             data = _read(path)
-            _expect_hash(path, hashlib.sha256(data).hexdigest())
+            _expect_hash(path, _hash(data))
             return Slice.from_bytes(data), data
         except (OSError, BadInput):
             self._delete(path)  # It would count against no budget.
@@ -231,10 +273,8 @@ def _read(path: Path) -> mmap.mmap:
     return data
 
 
-def _verify(path: Path, contents: mmap.mmap | None) -> None:
-    _expect_hash(path, hash_file(path))
-    if contents:
-        _expect_hash(path, hashlib.sha256(contents).hexdigest())
+def _hash(contents: mmap.mmap) -> str:
+    return hashlib.sha256(contents).hexdigest()
 
 
 def _expect_hash(path: Path, digest: str) -> None:

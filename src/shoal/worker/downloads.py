@@ -4,12 +4,12 @@ import asyncio
 import logging
 import random
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
 from shoal.errors import BadInput
 from shoal.wire.messages import MAX_SLICES, Assignment, Holdings, Offer
-from shoal.worker.host import NO_RESULT, Broken, DiskFull, Host, Silent, compute
+from shoal.worker.host import NO_RESULT, Broken, DiskFull, HasFiles, Host, Silent, compute
 from shoal.worker.receipts import MAX_RESULT_BYTES, Receipt, Receipts, split_hashes
 
 log = logging.getLogger(__name__)
@@ -110,6 +110,8 @@ class Downloader:
                 self._suspicious = False
                 await self._host.shelf.recheck()
                 self._on_change()
+            if isinstance(self._host.shelf, HasFiles):
+                await self._host.shelf.keep(self._wanted)
             shelved = self._host.shelf.slices
             missing = (offer for offer in self._wanted.values() if offer.hash not in shelved)
             offer = min(missing, key=lambda offer: self._failures[offer.hash], default=None)
@@ -146,18 +148,29 @@ class Downloader:
         return found
 
     async def _make_room(self, source: str, offer: Offer) -> None:
-        """No slice goes for one that the source does not send."""
-        if self._in_the_way(offer.size_bytes):
-            await self._host.shelf.ask_for(offer, source)
-            while not all(map(self._evict, self._in_the_way(offer.size_bytes))):
+        """No slice goes for one that the source does not send. If it can, it stays until that is whole."""
+        shelf = self._host.shelf
+        if not self._in_the_way(offer.size_bytes):
+            return
+        await shelf.ask_for(offer, source)
+        if isinstance(shelf, HasFiles):
+            while not all(map(self._secure_receipts, leaving := self._in_the_way(offer.size_bytes))):
                 await self._host.sleep(PROGRESS_EVERY_S)
-            self._on_change()
+            await self._persist(partial(shelf.fetch_beside, leaving, offer, source, self._on_progress))
+        while not all(map(self._evict, self._in_the_way(offer.size_bytes))):
+            await self._host.sleep(PROGRESS_EVERY_S)
+        self._on_change()
 
     def _evict(self, slice_hash: str) -> bool:
-        """Receipts that need the slice get their results. It leaves the memory when those are computed.
+        """It leaves the memory when its receipts' results are computed."""
+        if is_free := self._secure_receipts(slice_hash):
+            self._host.shelf.remove(slice_hash)
+        return is_free
+
+    def _secure_receipts(self, slice_hash: str) -> bool:
+        """Those that need the slice get their results. False while those would be too large.
 
         Waiting for their fates could deadlock: a sum's fate awaits proofs, and those may await this download.
-        It stays, and this returns False, only while the results would be too large, as after a long outage.
         """
         shelf = self._host.shelf
         lacking = (each for each in self._receipts.all if not each.result)
@@ -173,7 +186,6 @@ class Downloader:
             compute(
                 self._host, receipt.slices_in(shelf.slices), receipt.work, partial(self._on_computed, receipt)
             )
-        shelf.remove(slice_hash)
         return True
 
     def _on_computed(self, receipt: Receipt, sums: bytes, proofs: bytes) -> None:
@@ -237,18 +249,20 @@ class Downloader:
             self._pausing = False
 
     async def _fetch_from(self, source: str, offer: Offer) -> None:
-        """It keeps to a source for as long as that gets it further."""
-
-        def on_progress(loaded_bytes: int) -> None:
-            self.loaded_bytes = loaded_bytes
-
         await self._make_room(source, offer)
+        await self._persist(partial(self._host.shelf.fetch, offer, source, self._on_progress))
+
+    def _on_progress(self, loaded_bytes: int) -> None:
+        self.loaded_bytes = loaded_bytes
+
+    async def _persist(self, fetch: Callable[[], Awaitable[None]]) -> None:
+        """It keeps to a source for as long as that gets it further."""
         while True:
             while self._computing:
                 self._computed.clear()
                 await self._computed.wait()
             try:
-                return await self._host.shelf.fetch(offer, source, on_progress)
+                return await fetch()
             except DiskFull:
                 if not any(map(self._evict, self._spares())):
                     raise

@@ -1,8 +1,8 @@
 """What a worker needs from the device that it runs on. The worker itself does no I/O."""
 
 import logging
-from collections.abc import Callable, Mapping
-from typing import Protocol
+from collections.abc import Callable, Iterable, Mapping
+from typing import Protocol, runtime_checkable
 
 from shoal.errors import BadInput
 from shoal.model.experts.expert import Slice
@@ -45,6 +45,19 @@ class Shelf(Protocol):
 
     async def recheck(self) -> None:
         """Hash every slice anew, and drop those that are damaged."""
+
+
+@runtime_checkable
+class HasFiles(Protocol):
+    """A shelf with each slice both in memory and on disk. So one can give up its file and go on serving."""
+
+    async def fetch_beside(
+        self, leaving: Iterable[str], offer: Offer, origin: str, on_progress: Callable[[int], None]
+    ) -> None:
+        """Downloads and checks a slice's file in place of theirs. `fetch` then only loads it."""
+
+    async def keep(self, wanted: Iterable[str]) -> None:
+        """Writes the files back that these have given up."""
 
 
 class Host(Protocol):

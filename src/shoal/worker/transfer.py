@@ -1,5 +1,6 @@
 """One HTTP download of a slice, for either shelf."""
 
+import asyncio
 from collections.abc import Callable
 from http import HTTPStatus
 
@@ -26,10 +27,10 @@ async def first_byte(session: aiohttp.ClientSession, url: str, size_bytes: int) 
             _, stated_bytes = stated_extent(response)
             if stated_bytes not in (None, size_bytes):
                 raise ConnectionError(f"{url} has {stated_bytes:,} bytes, not {size_bytes:,}")
-            is_vague = stated_bytes is None and response.status != HTTPStatus.PARTIAL_CONTENT
-            await response.content.readexactly(min(size_bytes, PAGE_BYTES) if is_vague else 1)
-    except EOFError:
-        raise ConnectionError(f"{url} is shorter than granted") from None
+            await response.content.readexactly(1 if stated_bytes else min(size_bytes, PAGE_BYTES))
+    except asyncio.IncompleteReadError as error:
+        if response.status != HTTPStatus.PARTIAL_CONTENT or len(error.partial) != 1:
+            raise ConnectionError(f"{url} is shorter than granted") from None
     except aiohttp.ClientError as error:
         raise _failure(error)(str(error)) from error
 

@@ -13,6 +13,10 @@ export class Cache {
   trouble = "";
   #folder = null;
 
+  get works() {
+    return Boolean(this.#folder) && !this.trouble;
+  }
+
   /** The files that are there, the newest first. */
   async list() {
     const files = await this.#attempt(async () => {
@@ -43,6 +47,7 @@ export class Cache {
           writable = false;
           this.#complain(error);
         }
+        return writable;
       },
       empty: () => handle?.truncate(0),
       close: () => handle?.close(),

@@ -63,6 +63,11 @@ export class Downloads {
         this.#suspicious = false;
         await this.#shelf.recheck();
       }
+      const fileless = [...this.#shelf.fileless].find((hash) => this.#wanted.has(hash));
+      if (fileless) {
+        await this.#shelf.writeBack(fileless);
+        continue;
+      }
       const failures = ({ hash }) => this.#failures.get(hash) ?? 0;
       const lacking = [...this.#wanted.values()].filter(({ hash }) => !this.#shelf.slices.has(hash));
       const [missing] = lacking.sort((one, other) => failures(one) - failures(other));
@@ -133,20 +138,27 @@ export class Downloads {
     }
   }
 
-  /** No slice goes for one that the source does not send. */
+  /** No slice goes for one that the source does not send. If it can, it stays until that is whole. */
   async #makeRoom(source, offer, signal) {
-    let isSent = false;
-    const { slices } = this.#shelf;
-    let usedBytes = [...slices.values()].reduce((sum, { size }) => sum + size, 0);
-    for (const [hash, { size }] of [...slices]) {
-      if (usedBytes + offer.size_bytes <= this.#budgetBytes && slices.size < MAX_SLICES) break;
-      if (this.#wanted.has(hash)) continue;
-      if (!isSent) await askFor(`${source}/${offer.hash}`, offer.size_bytes, signal);
-      isSent = true;
-      if (this.#wanted.has(hash)) continue;
-      usedBytes -= size;
+    if (!this.#inTheWay(offer).length) return;
+    await askFor(`${source}/${offer.hash}`, offer.size_bytes, signal);
+    await this.#shelf.fetchBeside(this.#inTheWay(offer), offer, source, signal);
+    signal.throwIfAborted();
+    for (let hash; (hash = this.#inTheWay(offer)[0]); ) {
       await this.#shelf.remove(hash);
       this.#onChange();
     }
+  }
+
+  #inTheWay(offer) {
+    const [{ slices }, found] = [this.#shelf, []];
+    let usedBytes = [...slices.values()].reduce((sum, { size }) => sum + size, 0);
+    for (const [hash, { size }] of slices) {
+      if (usedBytes + offer.size_bytes <= this.#budgetBytes && slices.size - found.length < MAX_SLICES) break;
+      if (this.#wanted.has(hash)) continue;
+      usedBytes -= size;
+      found.push(hash);
+    }
+    return found;
   }
 }

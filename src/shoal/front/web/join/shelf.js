@@ -14,6 +14,7 @@ export class Damaged extends Error {}
 export class Shelf {
   slices = new Map(); // Those that are whole and checked, by hash, in the order of their addresses.
   loading = null; // An offer, with how many of its bytes are here.
+  fileless = new Set(); // They have made way for a download, and are still in memory.
   #kernels;
   #cache;
   #throttle;
@@ -42,18 +43,9 @@ export class Shelf {
     }
   }
 
-  /** Downloads a slice, or resumes. Other unfinished downloads stay while there is room for them. */
+  /** Downloads a slice, or resumes. */
   async fetch(offer, origin, signal) {
-    const unfinished = { ...offer, storedBytes: this.fetchedBytes(offer) };
-    const others = this.#unfinished.filter(({ hash }) => hash !== offer.hash);
-    let roomBytes = [...this.slices.values()].reduce((room, { size }) => room - size, this.#budgetBytes - offer.size_bytes);
-    this.#unfinished = [unfinished];
-    for (const file of others) {
-      if (file.storedBytes && file.storedBytes <= roomBytes) {
-        roomBytes -= file.storedBytes;
-        this.#unfinished.push(file);
-      } else await this.#cache.remove(file);
-    }
+    const unfinished = await this.#begin(offer);
     await this.#load(offer, (sink) =>
       receive(`${origin}/${offer.hash}`, sink, this.#throttle, signal).finally(() => {
         unfinished.storedBytes = sink.loadedBytes;
@@ -63,6 +55,48 @@ export class Shelf {
       throw error;
     });
     this.#unfinished.shift();
+  }
+
+  /** Downloads a slice's file in place of those of the `leaving` ones, which can serve meanwhile. */
+  async fetchBeside(leaving, offer, origin, signal) {
+    if (!this.#cache.works) return;
+    for (const hash of leaving) {
+      this.fileless.add(hash);
+      await this.#cache.remove({ hash, size_bytes: this.slices.get(hash).size });
+    }
+    const unfinished = await this.#begin(offer);
+    const file = await this.#cache.open(offer);
+    const sink = {
+      size_bytes: offer.size_bytes,
+      loadedBytes: file.size,
+      rewind: () => (sink.loadedBytes = 0),
+      append: (chunk) => {
+        expectRoom(sink, chunk);
+        if (!file.write(chunk, sink.loadedBytes)) throw new Error(this.#cache.trouble);
+        unfinished.storedBytes = sink.loadedBytes += chunk.length;
+      },
+    };
+    try {
+      await receive(`${origin}/${offer.hash}`, sink, this.#throttle, signal);
+    } catch (error) {
+      if (error instanceof Damaged) {
+        file.empty();
+        unfinished.storedBytes = 0;
+      }
+      if (this.#cache.works) throw error;
+    } finally {
+      file.close();
+    }
+  }
+
+  /** For a fileless slice that is to stay after all. Not for use during a fetch. */
+  async writeBack(hash) {
+    const { address, size } = this.slices.get(hash);
+    const file = await this.#cache.open(await this.#begin({ hash, size_bytes: size }));
+    file.write(this.#kernels.bytes(address, size), 0);
+    file.close();
+    this.#unfinished.shift();
+    this.fileless.delete(hash);
   }
 
   /** With those that are stored, and not yet read back. */
@@ -89,6 +123,7 @@ export class Shelf {
     const { address, size } = this.slices.get(hash);
     const gap = aligned(size);
     this.slices.delete(hash);
+    this.fileless.delete(hash);
     this.#kernels.bytes(address, this.#end - address).copyWithin(0, gap);
     for (const slice of this.slices.values()) if (slice.address > address) slice.address -= gap;
     this.#end -= gap;
@@ -102,6 +137,22 @@ export class Shelf {
     return slices.every(Boolean) ? this.#kernels.compute(slices, work, free, binding) : null;
   }
 
+  /** Other unfinished downloads stay while there is room for them. */
+  async #begin(offer) {
+    const unfinished = { ...offer, storedBytes: this.fetchedBytes(offer) };
+    const others = this.#unfinished.filter(({ hash }) => hash !== offer.hash);
+    let roomBytes = this.#budgetBytes - offer.size_bytes;
+    for (const [hash, { size }] of this.slices) if (!this.fileless.has(hash)) roomBytes -= size;
+    this.#unfinished = [unfinished];
+    for (const file of others) {
+      if (file.storedBytes && file.storedBytes <= roomBytes) {
+        roomBytes -= file.storedBytes;
+        this.#unfinished.push(file);
+      } else await this.#cache.remove(file);
+    }
+    return unfinished;
+  }
+
   async #load(offer, fetchRest) {
     const sink = new Sink(this.#kernels, this.#end, offer);
     this.loading = sink;
@@ -113,6 +164,10 @@ export class Shelf {
       this.loading = null;
     }
   }
+}
+
+function expectRoom(sink, chunk) {
+  if (sink.loadedBytes + chunk.length > sink.size_bytes) throw new Damaged("the slice is longer than granted");
 }
 
 /** One slice on its way in. */
@@ -156,7 +211,7 @@ class Sink {
   }
 
   append(chunk) {
-    if (this.loadedBytes + chunk.length > this.size_bytes) throw new Damaged("the slice is longer than granted");
+    expectRoom(this, chunk);
     this.#room(chunk.length).set(chunk);
     this.#file.write(chunk, this.loadedBytes);
     this.#advance(chunk.length);

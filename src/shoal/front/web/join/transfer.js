@@ -24,19 +24,20 @@ export async function receive(url, sink, throttle, signal) {
 /** Throws unless the file begins to come. An error page may have any status. */
 export async function askFor(url, sizeBytes, signal) {
   const answered = new Error();
-  let awaitedBytes = 1;
+  let [awaitedBytes, gotBytes] = [1, 0];
   const inspect = ({ status, headers }) => {
     // Another site may hide its Content-Range, and the Content-Encoding that would explain another length.
     const stated = Number(headers.get("Content-Range")?.split("/")[1]);
     if (stated && stated !== sizeBytes) throw new Error("the origin sends a file of another size");
-    const isVague = status !== PARTIAL_CONTENT && Number(headers.get("Content-Length")) !== sizeBytes;
+    const isVague = !stated && Number(headers.get("Content-Length")) !== sizeBytes;
     if (isVague) awaitedBytes = Math.min(sizeBytes, PAGE_BYTES);
+    sink.append = (chunk) => {
+      if ((gotBytes += chunk.length) >= awaitedBytes) throw answered; // A server that ignores ranges would send all.
+      sink.loadedBytes = status === PARTIAL_CONTENT && gotBytes === 1 ? 1 : 0;
+    };
   };
-  const append = (chunk) => {
-    if ((awaitedBytes -= chunk.length) <= 0) throw answered; // A server that ignores ranges would send all.
-  };
-  const sink = { size_bytes: 1, loadedBytes: 0, inspect, append, rewind() {} };
-  await receive(url, sink, { bytesPerS: Infinity }, signal).catch((error) => {
+  const sink = { size_bytes: 1, loadedBytes: 0, inspect, rewind() {} };
+  await receive(url, sink, { bytesPerS: Infinity, admit() {} }, signal).catch((error) => {
     if (error !== answered) throw error;
   });
 }
