@@ -88,7 +88,8 @@ async def test_a_holder_beyond_a_cut_hides_no_gap_on_the_leaders_side():
 
 async def test_a_device_on_both_sides_is_only_confirmed_beyond_the_cut():
     async with cut(near := Dispatcher()) as (_, _, _, far):
-        assert await first_slices(near, both := volunteer("both", 1))
+        both = volunteer("both", 1)
+        assert await first_slices(near, both)
         assert await first_slices(far, volunteer("far", 1))
         far.link.send(Report([replace(both, cached=["a/0/0"])], [], []))
         said = Grants(1, [])
