@@ -109,3 +109,29 @@ def outlasts_failed_downloads(seed, broken):
 @pytest.mark.parametrize("seed", range(90, 100))
 def test_after_failed_downloads_a_version_whose_files_are_there_serves(seed, broken):
     assert outlasts_failed_downloads(seed, broken)
+
+
+@pytest.mark.parametrize("has_a_part", [False, True])
+@pytest.mark.parametrize("seed", [17, 48, 145, 580, 630])
+def test_devices_that_never_download_keep_no_others_from_replacing_a_lost_slice(seed, has_a_part):
+    """Most seeds pass by luck. These did not."""
+    rng = random.Random(seed)
+    old, new = layers(1, 4), layers(1, 4, "b", changed=rng.choice([2, 4]))
+    bazaar, room, healthy_room = Bazaar(old), 0, rng.choice([4, 4, 5, 7])
+    while room < healthy_room:
+        bazaar.join(f"d{room}-", 1, slices := rng.choice([1, 1, 2]))
+        room += slices
+    unable = bazaar.join("bad", rng.choice([1, 2]), rng.choice([1, 1, 2]))
+    rng.shuffle(devices := list(bazaar.devices.items()))
+    bazaar.devices = dict(devices)
+    bazaar.links = dict.fromkeys(bazaar.devices, SIZE / rng.choice([1, 5]))
+    bazaar.run(40)
+    bazaar.lost, bazaar.stalled = {old[0][0].hash}, {each.device for each in unable}
+    for device in bazaar.devices.values():
+        device.cached = device.proven = [each for each in device.cached if each not in bazaar.lost]
+    for device in unable:
+        device.loaded_bytes = has_a_part * SIZE // 2
+    bazaar.run(rng.choice([1, 20, 40]))
+    bazaar.offer("a", a=old, b=new)
+    bazaar.run(200)
+    assert bazaar.market.carries("b")

@@ -196,3 +196,25 @@ def test_no_last_holder_moves_for_a_plan_that_needs_a_device_which_cannot_downlo
         bazaar.run(1)
         assert bazaar.holders("a").count(0) <= 1
     assert min(bazaar.holders("a")), "the healthy holder of the spare copy closes the gap"
+
+
+def test_devices_that_break_off_by_their_own_fault_only_delay_a_busy_fleets_rollout():
+    bazaar = phones(48, pieces=16)
+    bazaar.stalled, bazaar.links = set(bazaar.devices), dict.fromkeys(bazaar.devices, SIZE / 5)
+    bazaar.market.origin_bytes_per_s = SIZE
+    bazaar.offer("a", a=OLD, b=NEW)
+    bazaar.run(20)
+    bazaar.stalled = {name for name, device in bazaar.devices.items() if device.loading}
+    for name in bazaar.stalled:
+        bazaar.devices[name].cached = []
+    bazaar.run(900)
+    assert bazaar.market.carries("b")
+
+
+@pytest.mark.parametrize("unable", [1, 2])
+def test_a_device_that_never_downloads_keeps_no_fleet_from_getting_past_a_lost_slice(unable):
+    bazaar = fleet_that_lost_a_slice(4 + unable)
+    bazaar.stalled = set(sorted(bazaar.devices, key=lambda name: not bazaar.devices[name].loading)[:unable])
+    bazaar.offer("a", a=OLD, b=NEW)
+    bazaar.run(400)
+    assert bazaar.market.carries("b")

@@ -94,18 +94,22 @@ class Allocator:
             self._let_off(device, holding.slot, now)
 
     def _let_off(self, device: Device, slot: Slot, now: float) -> None:
-        """The fleet turns to the other version only while no download of this one advances."""
         holdings = self._holdings
         holdings.downloads.let_off[device.id] = LetOff(now + RETEST_S, slot.filling)
-        device.may_be_unable = True
-        if slot.filling:
-            for other in holdings.catalogue.slots:
-                other.seems_lost = False
-        elif not any(other.outgoing for other in holdings.downloads.advancing()):
-            slot.seems_lost = True
+        if not device.seems_unable:
+            self._judge_versions(slot)
+        device.let_offs += 1
         lacked = (each for each in device.holdings.values() if not each.cached)
         alike = [each for each in lacked if (each.slot.filling if slot.filling else each.slot.outgoing)]
         self._take_back(device, alike, now)
+
+    def _judge_versions(self, stalled: Slot) -> None:
+        """The fleet turns to the other version only while no download of this one advances."""
+        if stalled.filling:
+            for slot in self._holdings.catalogue.slots:
+                slot.seems_lost = False
+        elif not any(slot.outgoing for slot in self._holdings.downloads.advancing()):
+            stalled.seems_lost = True
 
     def _take_back(self, device: Device, granted: list[Holding], now: float) -> None:
         """The device gets back what it gave up, if it still has that."""

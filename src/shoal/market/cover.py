@@ -148,8 +148,7 @@ def _first_to_go(plan: packing.Plan) -> packing.Plan:
     return {
         device: planned
         for device, planned in plan.items()
-        if device.may_be_unable
-        and any(slot.filling and slot.info.hash not in device.cached for slot in planned)
+        if device.let_offs and any(slot.filling and slot.info.hash not in device.cached for slot in planned)
     } or plan
 
 

@@ -101,7 +101,7 @@ class Device:
     trusted: bool = False
     struck: bool = False
     stalled: bool = False
-    may_be_unable: bool = False  # It was let off a download, and has had no byte since.
+    let_offs: int = 0  # How often it was let off a download since it last had a byte.
     # How far it has come with any slice since it last proved one, and by when it must come further.
     furthest_bytes: int = -1
     advance_by: float = math.inf
@@ -130,6 +130,11 @@ class Device:
     def fit(self) -> bool:
         """Whether it may be given slices now."""
         return self.present and not (self.leaving or self.slow or self.barred_until or self.is_guest)
+
+    @property
+    def seems_unable(self) -> bool:
+        """It has stalled on the versions in turn, which says nothing more about either."""
+        return self.let_offs > 1
 
     @property
     def heard_by(self) -> frozenset[str]:

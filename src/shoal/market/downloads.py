@@ -30,6 +30,7 @@ OUTAGE_WITNESSES = 8  # When this many trusted devices stall and nobody advances
 OUTAGE_MEMORY_S = 120.0
 STUCK_WITNESSES = 2  # One stall may be the device's own fault, so another device may try.
 RETEST_S = 30.0  # So may several. One more device tries after this time, and then after twice as long.
+COSTLY_RETEST_FACTOR = 16  # One that may cost a holder which the load needs waits so many times longer.
 DEFERRED = -math.inf  # In place of a price.
 
 
@@ -49,6 +50,7 @@ class Downloads:
         self.stand_still = False  # Nothing advances, though too few may have stalled to blame the origin.
         self.stuck: set[Slot] = set()  # Their downloads keep stalling. Those that run show when that ends.
         self.wants_retest = False  # One more device may try what stands still.
+        self.retest_is_overdue = False
         self.unable: set[str] = set()  # Devices that could not fetch a new slice that others could.
         self.let_off: dict[str, LetOff] = {}  # By device.
         self._retest_s, self._tested_at = RETEST_S, 0.0
@@ -108,9 +110,11 @@ class Downloads:
             download = Download(holding, device.network, not device.trusted, loaded_bytes, now, began_at)
             self._begin(device, download)
         elif loaded_bytes > download.loaded_bytes and not holding.paused:
+            if download.loaded_bytes:  # The first news may be of what an earlier try had fetched.
+                device.let_offs = 0
             download.advance(loaded_bytes, now)
             self._advanced_at = now
-            device.stalled = device.may_be_unable = False
+            device.stalled = False
 
     def advancing(self) -> Iterator[Slot]:
         running = self.running.items()
@@ -173,7 +177,7 @@ class Downloads:
         self._advanced_at = slot.delivered_at = now
         if slot.stalls >= STUCK_WITNESSES:
             self._retest_s, self._tested_at = RETEST_S, -math.inf
-        slot.stalls, slot.seems_lost, device.may_be_unable = 0, False, False
+        slot.stalls, slot.seems_lost, device.let_offs = 0, False, 0
         too_quick_to_measure = download.bytes_per_s is None and not roomy
         if too_quick_to_measure and download.began_at is not None:
             rate = download.size_bytes / max(QUICK_S, now - download.began_at)
@@ -244,6 +248,9 @@ class Downloads:
         if not (self.stuck or self.stand_still):
             self._retest_s, self._tested_at = RETEST_S, now
         self.wants_retest = now >= self._tested_at + self._retest_s
+        self.retest_is_overdue = (
+            now >= max(self._tested_at, self._advanced_at) + COSTLY_RETEST_FACTOR * self._retest_s
+        )
 
     def measure(self, now: float) -> None:
         rates = {device: d.bytes_per_s for device, d in self.running.items() if d.bytes_per_s}

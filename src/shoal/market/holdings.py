@@ -161,7 +161,9 @@ class FleetHoldings:
             return NONE
         if holding.cached:
             self.wake(device, holding.prove_by)
-        elif device.slow_link and holding.slot.live:  # A first copy is overtaken instead.
+        elif device.seems_unable or (
+            device.slow_link and holding.slot.live
+        ):  # A first copy is overtaken instead.
             return NONE
         if not device.trusted and device.network.distrusted(self.rules.free_strikes):
             return NONE

@@ -110,6 +110,8 @@ def _stuck(holdings: FleetHoldings) -> Mask:
 
 def _may_be_risked(holdings: FleetHoldings, dropped: Sequence[Holding]) -> bool:
     """For a retest. That costs nothing if the devices that have stalled still have their old slices."""
+    if holdings.downloads.retest_is_overdue:
+        return True
     serving = (each for each in dropped if each.slot.takes_requests)
     worth = sum(holdings.book.usual_price(each.slot, without=each.capacity) for each in serving)
     stalled = (device for device in holdings.downloads.running if device.stalled)
