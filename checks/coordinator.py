@@ -37,6 +37,19 @@ STATUS_S, STOP_S = 2, 120
 PORT = 8600
 
 
+def client_ports(pid: int, port: int = PORT) -> list[int]:
+    """psutil sees no connections in another network namespace."""
+    files, rows = set(), []
+    with contextlib.suppress(OSError):
+        for link in Path(f"/proc/{pid}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                files.add(str(link.readlink()))
+        for table in Path(f"/proc/{pid}/net").glob("tcp*"):
+            rows += [line.split() for line in table.read_text().splitlines()[1:]]
+    own = [row for row in rows if f"socket:[{row[9]}]" in files and row[1].endswith(f":{port:04X}")]
+    return [peer for row in own if (peer := int(row[2][-4:], 16))]
+
+
 class Coordinator:
     def __init__(self, host: Host, folder: Path) -> None:
         self.host, self.folder, self.url = host, folder, f"https://{host.address}:{PORT}"
@@ -67,6 +80,10 @@ class Coordinator:
             with contextlib.suppress(psutil.NoSuchProcess):
                 found += [child] * bool(re.search(ROLES[role], " ".join(child.cmdline())))
         return found
+
+    def clients_beside(self, lost: psutil.Process) -> list[int]:
+        """The ports of those that are connected to its other fronts."""
+        return [port for each in self.processes("front") if each != lost for port in client_ports(each.pid)]
 
     def crash(self, role: str) -> None:
         for process in self.processes(role):

@@ -7,7 +7,7 @@ import aiohttp
 
 from checks.records import Attempt, now_ms
 from checks.stalls import Stalled, from_now, patience
-from checks.web import CONNECT_S, NETWORK_ERRORS, read_object
+from checks.web import CONNECT_S, NETWORK_ERRORS, own_port, read_object
 
 SILENCE_S = 6.0  # Streams promise a comment every 2 to 3 s, and binding an id may take 5 s.
 OVERDUE_S = 2.0
@@ -46,7 +46,7 @@ async def send(
                 attempt.outcome = "hung_up" if hang_up_s else "overdue"
             elif not isinstance(error, aiohttp.ClientConnectorError | aiohttp.ConnectionTimeoutError):
                 attempt.outcome = "broken"
-    attempt.ended = attempt.ended or now_ms()
+    attempt.ended, attempt.port = attempt.ended or now_ms(), own_port.get()
 
 
 async def _receive(response: aiohttp.ClientResponse, attempt: Attempt, stalled_ms: Stalled) -> None:

@@ -89,7 +89,8 @@ class Saboteur:
                 print(f"{time.strftime('%X')} {number.name} to one front: {victim.name}", flush=True)
                 _signal_all(fronts[:1], number)
                 victim.front_due = now_ms() + BOOT_MS + (HANG_MS if number == signal.SIGSTOP else 0)
-                self._journal.add(FrontLoss(victim.url, now_ms(), victim.front_due))
+                loss = FrontLoss(victim.url, now_ms(), victim.front_due, victim.clients_beside(fronts[0]))
+                self._journal.add(loss)
                 time.sleep(ALONE_S)
 
     def limp_in_turn(self) -> None:

@@ -20,7 +20,7 @@ from checks import exchange
 from checks.prompts import Content, Prompts, held_to
 from checks.records import Attempt, Costly, Journal, Spell, now_ms
 from checks.stalls import Stalls, from_now, patience
-from checks.web import NETWORK_ERRORS, post_whole
+from checks.web import NETWORK_ERRORS, own_port, post_whole
 
 FIRST_SPELL_S, SPELL_S, REST_S = 10.0, 12.0, 6.0
 DEADLINE_S, OVERDUE_S = 12, 5.0  # This process is busy, so only a gross delay is the front's.
@@ -106,7 +106,7 @@ class Greed:
             spell.count(kind)
         except (OSError, httpx2.HTTPError, ValueError, KeyError) as error:
             asked.error = {"message": repr(error)[:120]}
-        asked.ended, asked.stalled_ms = now_ms(), stalled_ms()
+        asked.ended, asked.stalled_ms, asked.port = now_ms(), stalled_ms(), own_port.get()
         self._journal.add(asked)
         return None if asked.error else reply
 

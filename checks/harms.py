@@ -127,7 +127,8 @@ class Harms:
             role, victim = self._roles.pop(), self._rng.choice(self._coordinators)
             process = _suspend(victim, role)
             if role == "front" and len(victim.processes(role)) > 1:
-                self._journal.add(FrontLoss(victim.url, now_ms(), now_ms() + BOOT_MS))
+                loss = FrontLoss(victim.url, now_ms(), now_ms() + BOOT_MS, victim.clients_beside(process))
+                self._journal.add(loss)
             hung.append((victim, role, process, now_ms(), announce(f"hang the {role}: {victim.name}")))
         for victim, role, process, began, what in hung:
 

@@ -123,12 +123,14 @@ def judge_errors(record: Record, out: Findings) -> None:
 
 def _judge_gone_versions(attempts: list[Attempt], out: Findings) -> None:
     """Only an id that was taken before can have a version, and no new id gets that one afterwards."""
-    firsts = {each.id: each for each in reversed(attempts)}
     for attempt in (each for each in attempts if each.error.get("code") == "version_gone"):
         earlier = [each for each in attempts if each.id == attempt.id and each is not attempt]
         was_taken = any(each.sent < attempt.ended and each.status != 429 for each in earlier)
-        later = {
-            version for each in firsts.values() if each.sent > attempt.ended for version in each.versions
-        }
-        is_gone = not any(version in attempt.error["message"] for version in later)
+        is_gone = not serves_on(attempt.error["message"], attempt.ended, attempts)
         out.expect("ends: true errors", was_taken and is_gone, attempt)
+
+
+def serves_on(message: str, since: int, attempts: list[Attempt]) -> bool:
+    """Whether a later id got a version that this error names."""
+    firsts = {each.id: each for each in reversed(attempts)}.values()
+    return any(version in message for each in firsts if each.sent > since for version in each.versions)

@@ -2,10 +2,12 @@
 
 from checks.findings import Findings
 from checks.jobs import BAD_LINE
+from checks.judge_errors import serves_on
 from checks.judge_replies import DEADLINE_SLACK_MS, Answer, Reference, question
 from checks.records import Fault, Job, Record
 
 UNWATCHED_MS = 20_000  # Without a fault, in which a job must end by itself.
+HARMLESS_PARTS = {"dispatcher", "engine", "origin", "herd"}  # Its front holds its version through these.
 
 
 def judge_jobs(record: Record, reference: Reference, skew_ms: int, out: Findings) -> None:
@@ -38,8 +40,17 @@ def _is_answered(job: Job) -> bool:
     return bool(job.replies)
 
 
-def _hit_only_dispatchers(fault: Fault) -> bool:
-    return {part for parts in fault.hit.values() for part in parts} == {"dispatcher"}
+def _may_part_jobs_from_fronts(fault: Fault) -> bool:
+    return any(set(parts) - HARMLESS_PARTS for parts in fault.hit.values())
+
+
+def _lost_its_version(job: Job, record: Record) -> bool:
+    """Another has served, and no later id gets its own."""
+    if job.error.get("code") != "version_gone":
+        return False
+    message = job.error.get("message", "")
+    has_successor = any(version not in message for each in record.attempts for version in each.versions)
+    return has_successor and not serves_on(message, job.seen_ended, record.attempts)
 
 
 def _has_cause(job: Job, record: Record) -> bool:
@@ -48,8 +59,8 @@ def _has_cause(job: Job, record: Record) -> bool:
         return job.plan == "cancelled"
     if job.status == "expired" or job.error.get("code") == "deadline":
         return job.plan == "hurried"
-    spans = [(each.began, each.ended) for each in record.faults if not _hit_only_dispatchers(each)]
+    spans = [(each.began, each.ended) for each in record.faults if _may_part_jobs_from_fronts(each)]
     spans += [(each.began, each.ended) for each in record.front_losses]
     is_unknown = not (record.faults or record.front_losses)
     was_hit = is_unknown or any(began < job.seen_ended and job.accepted < ended for began, ended in spans)
-    return job.error.get("code") == "version_gone" and was_hit
+    return was_hit and _lost_its_version(job, record)

@@ -191,11 +191,13 @@ def front_was_away(attempt: Attempt | Costly, record: Record) -> bool:
 
 
 def _was_open_at_a_loss(attempt: Attempt | Costly, record: Record) -> bool:
-    """A client can't tell which sibling had its connection, and another may pass every health probe."""
+    """Its siblings may pass every health probe meanwhile. What they had open is not excused."""
     is_second = isinstance(attempt, Attempt) and attempt.purpose == "second"
     opened = attempt.sent - (KEPT_ALIVE_MS if is_second else SIGNAL_MS)
     return any(
-        each.url == attempt.url and opened <= each.began <= attempt.ended + SIGNAL_MS
+        each.url == attempt.url
+        and opened <= each.began <= attempt.ended + SIGNAL_MS
+        and attempt.port not in each.spared
         for each in record.front_losses
     )
 

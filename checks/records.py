@@ -53,6 +53,7 @@ class Attempt(msgspec.Struct, tag=True, omit_defaults=True):
     detail: str = ""
     volunteer: bool = False  # Its key is a device's.
     named: list[tuple[str, int]] = []  # The id and the seed, each time that they were given.
+    port: int = 0  # Of the recorder's end of its connection.
 
     def __str__(self) -> str:
         """With what is long at the end, where it may be cut."""
@@ -106,11 +107,12 @@ class Fault(msgspec.Struct, tag=True):
 
 
 class FrontLoss(msgspec.Struct, tag=True):
-    """One of a coordinator's several fronts was killed or hung. That excuses only what was open then."""
+    """One of a coordinator's several fronts was killed or hung. That excuses only what it had open."""
 
     url: str
     began: int
     ended: int  # When another must run in its place.
+    spared: list[int] = []  # The ports of the clients that its siblings had.
 
 
 class Limp(msgspec.Struct, tag=True):
@@ -135,6 +137,7 @@ class Costly(msgspec.Struct, tag=True):
     retry_after: bool = False
     is_fair: bool = False  # It is within every limit, so it may not get 400.
     is_named: bool = False  # Its headers and its reply give its id, and one seed.
+    port: int = 0
 
 
 class Spell(msgspec.Struct, tag=True):

@@ -4,6 +4,7 @@ import json
 import re
 import ssl
 from collections.abc import Mapping
+from contextvars import ContextVar
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, NamedTuple
@@ -13,6 +14,8 @@ import httpx2
 
 NETWORK_ERRORS = (aiohttp.ClientError, OSError)
 CONNECT_S = 3.0
+
+own_port = ContextVar("own_port", default=0)  # Of this task's latest connection.
 
 
 class Whole(NamedTuple):
@@ -24,9 +27,28 @@ class Whole(NamedTuple):
     headers: Mapping[str, str]
 
 
+class _Connector(aiohttp.TCPConnector):
+    async def connect(self, *arguments: Any, **options: Any) -> aiohttp.connector.Connection:
+        own_port.set(0)
+        connection = await super().connect(*arguments, **options)
+        if connection.transport:
+            _note_port(connection.transport.get_extra_info("sockname"))
+        return connection
+
+
+def _note_port(address: tuple[str, int] | None) -> None:
+    own_port.set(address[1] if address else 0)
+
+
+async def _trace_port(event: str, details: dict[str, Any]) -> None:
+    if event.startswith("connection.connect_tcp."):
+        stream = details.get("return_value")
+        _note_port(stream and stream.get_extra_info("client_addr"))
+
+
 def open_session(ca: Path | None, *, reuse: bool) -> aiohttp.ClientSession:
     context = ssl.create_default_context(cafile=ca)
-    connector = aiohttp.TCPConnector(ssl=context, limit=0, force_close=not reuse)
+    connector = _Connector(ssl=context, limit=0, force_close=not reuse)
     trace, timeout = aiohttp.TraceConfig(), aiohttp.ClientTimeout(sock_connect=CONNECT_S)
     trace.on_connection_create_end.append(_tell_connected)
     trace.on_connection_reuseconn.append(_tell_connected)
@@ -43,7 +65,7 @@ async def post_whole(url: str, body: object, headers: dict[str, str], tls: ssl.S
     data = bytearray()
     async with (
         httpx2.AsyncClient(verify=tls, timeout=None, trust_env=False) as client,
-        client.stream("POST", url, json=body, headers=headers) as response,
+        client.stream("POST", url, json=body, headers=headers, extensions={"trace": _trace_port}) as response,
     ):
         try:
             async for part in response.aiter_bytes():
