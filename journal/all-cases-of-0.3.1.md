@@ -32,7 +32,7 @@ The burst of 12,000 streams fills even a core that the front has to itself. With
 
 ## Stale scripts
 
-Each mended copy ran once, and held. The first four rows' copies were among the 347. The others ran at `41530fb3`, and have had no second reader.
+Each mended copy ran once, and held. The first four rows' copies were among the 347. The others ran at `41530fb3`.
 
 | Script | Why it failed | Its copy |
 | --- | --- | --- |
@@ -50,3 +50,17 @@ Each mended copy ran once, and held. The first four rows' copies were among the 
 | `proxy_cut_stream_looks_whole` | nginx found no group `nobody`, under 0.3.0 too | Names a group, and asks for HTTP/1.0, which this nginx no longer speaks by default |
 | `second_import_guts_first` | The cases' network reaches no hub | Imports a local checkpoint |
 | `lowest_click_breaks_worker`, `mongod_7_crash_loops` | They need a registry, and MongoDB 7 | None. They hold unchanged with those |
+
+### A second reading of the copies
+
+An independent review (model-run) read each copy against its original. These ask for less, and the rest are as strict.
+
+| Copy | What it no longer shows |
+| --- | --- |
+| `tool_choice_none_leaks_call` | It holds if all three requests get 422. So no call leaks, but the original also wanted a message, as OpenAI gives |
+| `record_schema_dead_end` | It holds if both replies get 422 where they got 400. The original wanted them to end as valid JSON |
+| `long_string_too_intricate` | It asks for a completion, not a chat. The string, its schema and its 3,600 tokens are the same |
+| `second_import_guts_first` | The two imports share no download. The bug was in the folder that they write |
+
+`one_tool_frees_all_tools` is as strict. The bug would let the call without its key pass, and a refusal of every call fails the other half.
+`pattern_long_escape_ignored` already allowed a refusal, and the emoji still may not pass.

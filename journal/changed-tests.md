@@ -402,5 +402,26 @@ Each reader was model-run, and had not made the change.
 | A dropped member is not awaited | Real members, which noted the drop | Narrower. The rest is a known issue |
 | The scripted tab and front | A heartbeat of 2 s, and stand-in requests are not counted | No assertion is weaker, but tabs get four times as long |
 | The join page's total amid work | Unedited, it missed the new branch | No, so it now passes times |
-| `dying_serve` | It follows a renamed function | Not read |
-| `clusters.members_of` | It waits for a killed process's last thread | Not read |
+
+## The last changes of 0.3.1
+
+An independent review (model-run) read these. It had made none of them.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| `dying_serve` | It follows a renamed function | Yes. That now also notes dropped members, but this test drops none, so it dies after the same write |
+| `clusters.members_of` | It waits for a killed process's last thread | Stricter: more processes count as left behind |
+| `tests/upgrade/record.py` | It takes a response that its 16 tokens cut off as ended | Yes. It only records, and had waited for ever. A failed job still gives no fixture |
+| A lone coordinator's clock ends and hides no job | Its two fronts have one coordinator's name | Yes, since it plays two fronts of one. `test_lone_clock` has the case with two names |
+| `test_unstored`, `test_endings`, `test_backed_up_jobs`, the store's `test_trials` | Since `65f49ecb` they only gained tests | Stricter |
+| `test_upgrades` | Revision 7 in place of 6, and two more tests | Stricter |
+| `test_shares` | Exactly two batches are accepted, where it allowed fewer. Jobs that wait have an account, with 1 or 100 chats | Stricter |
+
+It took up the four laxer changes of the table before. Nobody else has read these mends.
+
+| Test | Mend | Still laxer |
+| --- | --- | --- |
+| A job whose binding is damaged | The chat must be free after one try, and after six. Each must have been refused | No request is sent during a try, which does hold the chat |
+| Every guard in place | The same faults also run among the other cluster tests, where every promise but the deadline must hold | The deadline of 3 s is judged only on free cores. A starved front misses it, which is a known issue |
+| The scripted tab's heartbeat | A new test counts heartbeats: a tab keeps an answered line through six, and hangs up after exactly four without an answer | Other tests see fewer heartbeats go by |
+| A dropped member is not awaited | None. The old test's members had no note of the drop, and that case is a known issue | It is narrower |

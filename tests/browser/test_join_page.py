@@ -436,6 +436,16 @@ async def test_a_call_that_the_ledger_has_is_not_counted_twice_after_a_lost_line
     assert await page.inner_text("#total") == "103"
 
 
+async def test_a_tab_keeps_a_line_that_answers_and_hangs_up_after_four_heartbeats_without(phone, script):
+    await join(phone, script.url)
+    peer = await script.welcome()
+    await eventually(lambda: peer.heartbeats > 5 or peer.closed)
+    assert not peer.closed
+    peer.renewal_delay_s, answered = 1000, peer.heartbeats
+    await eventually(lambda: peer.closed)
+    assert peer.heartbeats - answered == 4
+
+
 async def test_large_claims_go_one_at_a_time_and_a_slow_uplink_is_not_hung_up_on(phone, script, rng):
     files = make_files(rng, 1, 256, 2048)
     _, peer = await serving(phone, script, files)

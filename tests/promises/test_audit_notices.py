@@ -10,6 +10,7 @@ import tomli_w
 
 from shoal.deploy.local import SHOAL
 from shoal.lab.bench.verdict import ALL_MET, PROMISE_BROKEN
+from shoal.lab.fields import PROMISE_FIELDS
 from tests.promises import broken_guards
 
 TINY = Path(__file__).with_name("tiny.toml")
@@ -59,10 +60,20 @@ def test_the_audit_notices_a_broken_guard(tmp_path, guard, changes, field):
     assert (status, report[field] > 0) == (PROMISE_BROKEN, True), report
 
 
-@pytest.mark.alone  # A front that gets no core for 0.3 s does miss a deadline of 3 s.
-def test_with_every_guard_in_place_the_same_faults_break_nothing(tmp_path):
+def bench_all_faults(folder):
     events = [*PAUSE["events"], UNCOVERED["events"][0] | {"at_s": 7, "for_s": 3}]
-    status, report = bench(tmp_path, LIARS | HURRIED | {"events": events, "duration_s": 12})
-    assert status == ALL_MET, report
+    status, report = bench(folder, LIARS | HURRIED | {"events": events, "duration_s": 12})
     assert report["corrupt_results_refused"]
     assert report["uncovered_slice_s"]
+    return status, report
+
+
+@pytest.mark.alone  # A front that gets no core for 0.3 s does miss a deadline of 3 s.
+def test_with_every_guard_in_place_the_same_faults_break_nothing(tmp_path):
+    status, report = bench_all_faults(tmp_path)
+    assert status == ALL_MET, report
+
+
+def test_on_crowded_cores_those_faults_cost_only_time(tmp_path):
+    _, report = bench_all_faults(tmp_path)
+    assert {field for field in PROMISE_FIELDS if report[field] != 0} <= {"missed_deadlines"}, report

@@ -69,17 +69,29 @@ async def test_what_a_lost_secret_sealed_stops_no_list_and_no_delete(rig, monkey
         assert (await ada.files.delete(file.id)).deleted
 
 
-async def test_a_job_whose_binding_is_damaged_leaves_its_chat_free(rig, monkeypatch):
-    monkeypatch.setattr("shoal.front.jobs.runner.RETRY_S", 3600)  # Each try takes the chat for a moment.
+@pytest.mark.parametrize("count", [1, 6])
+async def test_a_job_whose_binding_is_damaged_leaves_its_chat_free(rig, monkeypatch, count):
     rig.script(automatic=False)
     key, heir = await rig.fronts[0]._accounts.create(Account("ada", chats=1)), rig.fronts[1]._jobs.runner
+    work, tries = heir.works["response"], []
+
+    async def work_and_count(ticket, progress):
+        """Each try takes the chat for a moment, so none follows the last."""
+        try:
+            return await work(ticket, progress)
+        finally:
+            tries.append(progress.refusal)
+            monkeypatch.setattr("shoal.front.jobs.runner.RETRY_S", 0 if len(tries) < count else 3600)
+
+    monkeypatch.setitem(heir.works, "response", work_and_count)
     await until(lambda: any(peer.is_fit for peer in heir.roster._peers.values()))
     async with sdk(rig.urls[0], key) as ada:
         await once(ada.responses.retrieve, (await ada.responses.create(**job())).id, "in_progress")
     damage_first(rig, "request/")
     rig.script(automatic=True)
     await rig.fronts[0]._jobs.runner.stop("it is lost")
-    await until(lambda: any(heir.progress(name).refusal for name in heir.tasks))
+    await until(lambda: len(tries) == count)
+    assert all(tries)
     assert (await rig.ask(chat(), front=1, Authorization=f"Bearer {key}"))[0] == 200
 
 
