@@ -97,7 +97,7 @@ One was traced: [starved parsers were taken for frozen](bugs/starved-parsers-wer
 | A cut-off leader | Still tested in parts |
 | A declined call can be paid | It stays. The promise is that right work is paid once |
 | The judge frees the id of a stream that had no event | It stays, since an id is bound only before its first event |
-| The judge excuses all that was open beside a lost sibling front, and a job's `version_gone` by any fault | **Still lax,** but a dispatcher's fault no longer excuses a job. A client can't tell which sibling it had |
+| The judge excuses all that was open beside a lost sibling front, and a job's `version_gone` by any fault | [Tightened](bugs/the-judge-excused-too-much.md) |
 | The jobs' run has one seed; the module's accuracy limit was widened; the separate rig's judge was mended | Unchanged, and still without a second reader |
 | The last reviewers' own changes, and the dying founder | [They have been read](changed-tests.md) |
 
