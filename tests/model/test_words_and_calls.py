@@ -354,3 +354,9 @@ def test_words_that_begin_with_a_backtick_open_no_fence(monkeypatch, thought, wo
     answer = generate(options, 600).answer
     assert split(answer) == expected
     assert words in "".join(answer.pieces)
+
+
+def test_a_bare_opener_after_a_thought_is_no_answer(monkeypatch):
+    script(monkeypatch, {"<think>Hm.</think><tool_call>": 60})
+    with pytest.raises(ValueRefused):
+        reply(offering(TAGGED, schema={"enum": ["yes", "no"]}, thinking="may"))

@@ -120,6 +120,8 @@ class Facts:
             reading.valid_values += 1
         if is_end and self._constraint.requires_call and not values:
             raise ValueRefused(_NO_ANSWER if is_in_thought else _NO_REQUIRED_CALL)
+        if is_end and self._constraint.content and not values:
+            raise ValueRefused(_NO_CALL)
 
     def refusal_at(self, allowed: Allowed, reply: list[int], token: int) -> ValueRefused:
         """For a token that the grammar refuses."""
