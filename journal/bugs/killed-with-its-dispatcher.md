@@ -28,5 +28,4 @@ at a time, three times each way in turn, on a busy VM with ext4:
 The time could be borne, but not the wear. Synced, the worker wrote 21 kB a token, which is 70 to 180 GB a day at those rates, and a real row adds 7 kB to each receipt.
 That would wear out volunteers' flash, to save a second of unconfirmed credit in a double fault.
 
-**Not tried.** If both machines lose power, only what was synced before the result was used can prove it. The dispatcher could sync, or hand its record to a peer, before each token is released. That would put a disk or a peer on the token path.
-The loss is now only of work that the dispatcher had neither stored nor [written to its disk](work-forfeited-by-a-rotation.md#a-crash-lost-all-that-waited-for-the-store).
+**The dispatcher now syncs instead,** [before each token is released](work-that-fed-a-token-went-unpaid.md). The loss is only of work that it had not checked.

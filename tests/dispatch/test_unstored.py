@@ -70,3 +70,11 @@ async def test_credit_that_waits_for_the_store_outlasts_a_crash(tmp_path, monkey
     assert heir.unstored().runs == writer.unstored().runs and len(list(tmp_path.iterdir())) == 1
     unstored.on_committed()
     assert not list(tmp_path.iterdir())
+
+
+async def test_a_draft_that_a_crash_left_is_removed(tmp_path):
+    for name in "unstored-credit-0.partial", "unstored-credit-3-0123456789abcdef.partial":
+        (tmp_path / name).write_bytes(encode(owing(1).unstored())[:-3])
+    Unstored(tmp_path, owing(10), 1, 4).keep()
+    assert await paid_after_start(tmp_path) == 10
+    assert not list(tmp_path.iterdir())

@@ -1,7 +1,6 @@
 import pytest
 
 from tests.promises.rig import Rig
-from tests.promises.test_claims_end import stranded
 from tests.worker.test_receipt_store import Run, lose_power, synced  # noqa: F401
 
 
@@ -16,10 +15,14 @@ def test_a_receipt_outlasts_a_loss_of_power_together_with_its_dispatcher(tmp_pat
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/work-forfeited-by-a-rotation.md")
-def test_work_that_a_crash_left_unsettled_is_paid_after_a_plain_rotation():
+def test_work_that_no_dispatcher_had_checked_is_paid_after_a_plain_rotation():
     rig = Rig()
-    device = stranded(rig)
-    rig.ticket_secrets, rig.past_secrets = [bytes(32)], rig.ticket_secrets
+    device = rig.device()
+    rig.warm_up()
+    device.withholds = lambda wants: True
+    rig.chat()
+    rig.run_until(lambda: device.withheld)
+    rig.ticket_secrets, rig.past_secrets, device.slots = [bytes(32)], rig.ticket_secrets, []
     rig.restart("d0")
     rig.run(6)
     assert rig.balances()[device.name] > 0

@@ -17,7 +17,7 @@ from shoal.dispatch.devices.health import Patience
 from shoal.dispatch.devices.pace import learn
 from shoal.dispatch.duties import Duties
 from shoal.dispatch.jobs import EngineClient, Jobs
-from shoal.dispatch.judging.credit import Credit
+from shoal.dispatch.judging.credit import Checked, Credit
 from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.judging.results import Results
 from shoal.dispatch.judging.sums import give_up_sums, judge_sums
@@ -87,6 +87,7 @@ class Dispatcher:
         self._roles = Roles(tables, planner, lease_manager.devices, keyring.name, rules)
 
         self._chores = 0
+        self._on_checked: Callable[[], None] | None = None
         self._work: Parts | None = None  # What is under way, of all that no reply waits for.
         self._step_at = self._learn_at = self._chore_at = -inf
         self._timer_at = inf  # When the last tick asked for this one.
@@ -193,6 +194,29 @@ class Dispatcher:
         """Makes credit durable. Raises StoreAway, and loses nothing by it."""
         await self._credit.commit()
 
+    @property
+    def sweeps(self) -> int:
+        """A commit covers all that was checked before the last of them."""
+        return self._credit.sweeps
+
+    def hold_verdicts(self, on_checked: Callable[[], None] | None) -> None:
+        """From now on, engines hear that a job is right only through `release_verdicts`. None ends that."""
+        self._jobs.on_write()
+        self._jobs.release_verdicts()
+        self._on_checked, self._jobs.holds_verdicts = on_checked, bool(on_checked)
+        self._credit.checked = [] if on_checked else None
+
+    def take_checked(self) -> list[Checked]:
+        """The calls that have earned credit since the last time."""
+        self._credit.note_checked()
+        self._jobs.on_write()
+        checked, self._credit.checked = self._credit.checked, []
+        return checked or []
+
+    def release_verdicts(self) -> None:
+        """Those that rest on the calls that have been taken."""
+        self._jobs.release_verdicts()
+
     def tell_fates(self) -> None:
         """Before stopping, so that devices need not claim what was checked here."""
         for device in self._lease_manager.devices.values():
@@ -271,6 +295,8 @@ class Dispatcher:
         now = yield
         self._jobs.close_checked(now)
         self._roles.prover.tell_terms()
+        if self._on_checked and (self._credit.checked or self._jobs.has_unwritten()):
+            self._on_checked()
         now = yield
         self._roles.hand_over(now)
         yield from self._planner.serve_waiting(now)

@@ -18,6 +18,9 @@ class EngineClient(Outbox):
         super().__init__(link)
         self.jobs: dict[int, Job] = {}  # Those that it still wants, oldest first.
         self.trips = Trips()
+        # By job, word that it is right, which waits for the next write of credit and for the one under way.
+        self.unwritten: dict[int, Mixed | Verdict] = {}
+        self.writing: dict[int, Mixed | Verdict] = {}
 
 
 class Job(msgspec.Struct, gc=False):
@@ -35,7 +38,7 @@ class Job(msgspec.Struct, gc=False):
 
 class Jobs:
     def __init__(self, tables: Tables, rules: Rules) -> None:
-        self.has_stuck = False
+        self.has_stuck = self.holds_verdicts = False
         self.clients: dict[Link, EngineClient] = {}
         self.replies, self.replies_s = 0, 0.0  # Those answered, and how long that took.
         self.crowding = Crowding(rules)
@@ -56,6 +59,9 @@ class Jobs:
         job = Job(client, request.job, pool, head, count, now, is_reply, request.may_run_ahead)
         _kernels.load(tables.bound, pool.bound, head, request.rows, order, job, is_reply)
         client.jobs[request.job] = job
+        # If it is sent anew, the earlier verdict must not pass for its own.
+        client.unwritten.pop(request.job, None)
+        client.writing.pop(request.job, None)
         if is_reply:
             client.replies_owed += 1
         if request.sent_at:
@@ -122,12 +128,35 @@ class Jobs:
         for job in _kernels.take_checked(self._tables.bound):
             del job.client.jobs[job.id]
             if job.answered:
-                job.client.held.append(Verdict(job.id, True))
+                self._confirm(job, Verdict(job.id, True))
             else:
                 self.answer(job, True, now)
         for client in self.clients.values():
             if client.held and not client.replies_owed:
                 client.flush()
+
+    def has_unwritten(self) -> bool:
+        return any(client.unwritten for client in self.clients.values())
+
+    def on_write(self) -> None:
+        for client in self.clients.values():
+            client.writing |= client.unwritten
+            client.unwritten.clear()
+
+    def release_verdicts(self) -> None:
+        """Those that waited for the last write."""
+        for client in self.clients.values():
+            if client.writing:
+                client.held += client.writing.values()
+                client.writing.clear()
+                if not client.batch:
+                    client.flush()
+
+    def _confirm(self, job: Job, word: Mixed | Verdict) -> None:
+        if self.holds_verdicts:
+            job.client.unwritten[job.id] = word
+        else:
+            job.client.held.append(word)
 
     def tell_stuck(self, now: float) -> None:
         """Also tells when a slice that was named is held again. A slow holder that answers is a holder."""
@@ -156,7 +185,10 @@ class Jobs:
         """Each of its picks has a sum."""
         job.answered, client = True, job.client
         totals = _kernels.take_totals(self._tables.bound, job.head, job.count, job.pool.add_sums)
-        client.held.append(Mixed(job.id, checked, totals))
+        if checked:
+            self._confirm(job, Mixed(job.id, True, totals))
+        else:
+            client.held.append(Mixed(job.id, False, totals))
         if not job.is_reply:
             self.batcher.release(client, now)
             return

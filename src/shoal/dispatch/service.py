@@ -7,9 +7,10 @@ import math
 import resource
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
 
 from msgspec.structs import asdict
 
@@ -17,6 +18,7 @@ from shoal.cluster import trials
 from shoal.cluster.library import Library
 from shoal.dispatch import _kernels, clock, limits
 from shoal.dispatch.ban_enforcer import BanEnforcer
+from shoal.dispatch.credit_log import CreditLog
 from shoal.dispatch.devices.blocks import Block, Blocks
 from shoal.dispatch.devices.domains import Domains
 from shoal.dispatch.devices.handshake import Venue
@@ -160,25 +162,30 @@ class DispatcherService:
         self._ban_enforcer.watch(session, address, now)
         return DeviceListener(session, block, self.ticker)
 
-    async def commit_forever(self, unstored: Unstored) -> None:
+    async def commit_forever(
+        self, unstored: Unstored, on_saved: Callable[[int], None] = lambda _: None
+    ) -> None:
         while True:
+            sweeps, is_saved = self._dispatcher.sweeps, True
             try:
                 await self._dispatcher.commit()
                 unstored.on_committed()
             except StoreAway as error:
                 log.warning("credit waits for the store: %s", error)
-                await unstored.keep_meanwhile()
+                is_saved = await unstored.keep_meanwhile()
+            if is_saved:
+                on_saved(sweeps)
             self._blocks.forget_idle(clock.now())
             for _ in range(math.ceil(self._blocks.dispatchers / MOST_COMMITS_A_ROUND)):
                 await cadence.rest(self._rules.round_s)
 
-    async def settle(self, unstored: Unstored) -> None:
+    async def settle(self, unstored: Unstored, pages: Iterable[Path] = ()) -> None:
         self._dispatcher.sweep(clock.now())
         with contextlib.suppress(StoreAway, TimeoutError):
             async with asyncio.timeout(2 * self._rules.round_s):
                 await self._dispatcher.commit()
         self._dispatcher.tell_fates()
-        unstored.keep()
+        unstored.keep(pages)
 
 
 async def end_once_corrected(library: Library, corrected_at: int | None) -> None:
@@ -224,6 +231,7 @@ async def main(
         role.secrets.derive_all("tickets" + trial),
     )
     service = DispatcherService(role, dispatcher, rules, make_ticker)
+    credit_log = CreditLog(settings.dir, role.index, dispatcher)
     role.follow_map(service.on_map)
     ticker, accepts = service.ticker, ToDispatcher | FromMarket | ListDevices | ToProver
     role.report_metrics(ticker.metrics)
@@ -241,11 +249,12 @@ async def main(
     )
     try:
         await asyncio.gather(
-            service.commit_forever(unstored),
+            service.commit_forever(unstored, credit_log.on_saved),
+            credit_log.run(),
             dispatcher.limp.watch_forever(),
             ticker.failure,
             end_once_corrected(role.library, corrected_at),
         )
     except asyncio.CancelledError:
-        await service.settle(unstored)
+        await service.settle(unstored, credit_log.paths)
         raise

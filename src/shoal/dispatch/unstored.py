@@ -2,6 +2,7 @@
 
 Devices could claim that work, but not once the secret is replaced, for which all coordinators stop.
 A file's name has its dispatcher's number and its checksum, so no stop overwrites one that is still unread.
+The pages of an earlier process's log of credit are read in the same way.
 """
 
 import asyncio
@@ -10,17 +11,22 @@ import hashlib
 import logging
 import re
 import threading
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
 
+from shoal.dispatch.credit_log import PAGE_PREFIX, read_page
 from shoal.durable import write_private
 from shoal.ledger.records import CreditBatch, encode
 from shoal.ledger.writer import CreditWriter
 
 log = logging.getLogger(__name__)
 
-_NAME = re.compile(r"unstored-credit-(?P<index>\d+)(-(?P<checksum>\w+))?")  # Up to 0.3.0 it had no checksum.
+# Up to 0.3.0 it had no checksum.
+_NAME = re.compile(
+    rf"(unstored-credit|{PAGE_PREFIX})-(?P<index>\d+)(-(?P<checksum>\w+))?(?P<draft>\.partial)?"
+)
 
 
 class Unstored:
@@ -31,24 +37,31 @@ class Unstored:
         self._writing = threading.Lock()
         for path in folder.iterdir():
             if (name := _NAME.fullmatch(path.name)) and int(name["index"]) % dispatchers == index:
-                self._adopt(path, name["checksum"])
+                if name["draft"]:
+                    self._adopted.add(path)  # A crash cut its writing short. Other files have its credit.
+                else:
+                    self._adopt(path, name["checksum"])
 
     def on_committed(self) -> None:
         while self._adopted:
             with contextlib.suppress(OSError):  # Storing it twice is harmless.
                 self._adopted.pop().unlink()
 
-    def keep(self) -> None:
+    def keep(self, pages: Iterable[Path] = ()) -> None:
+        """At a stop. The writer has all that these pages of the log hold."""
+        self._adopted.update(pages)
         if not (batch := self._writer.unstored()).runs:
             self.on_committed()
         elif path := self._write(encode(batch)):
             self._keep_only(path)
 
-    async def keep_meanwhile(self) -> None:
-        """While the store is away, in case of a crash. Tokens don't wait for the disk."""
-        batch = self._writer.unstored()
-        if batch.runs and (path := await asyncio.to_thread(self._write, encode(batch))):
+    async def keep_meanwhile(self) -> bool:
+        """While the store is away, in case of a crash. Returns whether the disk has all of it."""
+        if not (batch := self._writer.unstored()).runs:
+            return True
+        if path := await asyncio.to_thread(self._write, encode(batch)):
             self._keep_only(path)
+        return bool(path)
 
     def _keep_only(self, path: Path) -> None:
         self._adopted.discard(path)
@@ -68,9 +81,13 @@ class Unstored:
     def _adopt(self, path: Path, checksum: str | None) -> None:
         try:
             data = path.read_bytes()
-            if checksum not in (None, _checksum(data)):
+            if path.name.startswith(PAGE_PREFIX):
+                for call in read_page(data):
+                    self._writer.credit(*call)
+            elif checksum in (None, _checksum(data)):
+                self._writer.adopt(msgspec.msgpack.decode(data, type=CreditBatch))
+            else:
                 raise msgspec.DecodeError("it is damaged, so devices must claim that work")
-            self._writer.adopt(msgspec.msgpack.decode(data, type=CreditBatch))
             self._adopted.add(path)
         except (OSError, msgspec.DecodeError) as error:
             log.error("cannot read the credit in %s: %s", path, error)

@@ -66,7 +66,7 @@ class Relay:
         is_slice = any(name in self._slices_of(version) for version in versions)
         library, store_url = self._role.library, self._role.settings.slice_store
         path = library.files / name
-        if not is_slice and (library.retired / name).exists():
+        if not (is_slice and path.exists()) and (library.retired / name).exists():
             is_slice, path = True, library.retired_file(name) or path
         if not (is_slice and store_url) or path.exists():
             return send_to_stranger(request, path, is_slice, self._role.bans)

@@ -7,6 +7,7 @@ will. A right claim is paid once whatever became of its call, since the ledger k
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Sequence
 from functools import cache
+from typing import NamedTuple
 
 import numpy as np
 
@@ -29,6 +30,15 @@ FATE_NAMES = np.array([fate.name.lower() for fate in Fate], object)
 Pending = defaultdict[tuple[ConnectedDevice, str, bytes], list[int]]
 
 
+class Checked(NamedTuple):
+    """Some calls that have earned credit, as columns."""
+
+    devices: list[str]
+    runs: list[bytes]
+    firsts: list[int]
+    pieces: list[int]
+
+
 class Credit:
     def __init__(
         self,
@@ -48,12 +58,26 @@ class Credit:
         self._committing: deque[Pending] = deque()  # More than one only while the store is away.
         self._overfull = False
         self.describe = writer.describe
+        self.checked: list[Checked] | None = None  # What the log has yet to take, if there is one.
+        self.sweeps = 0  # How often the ledger's writer has been given all that was judged.
+
+    def note_checked(self) -> None:
+        if self.checked is None:
+            return
+        calls = self._tables.calls
+        has_earned = calls.taken & (calls.fate < Fate.PROBES) & (calls.unjudged_sums == 0)
+        if len(new := np.flatnonzero(has_earned & ~calls.is_noted)):
+            calls.is_noted[new] = True
+            devices = [device.id for device in self._tables.seats.device[calls.seat[new]].tolist()]
+            columns = calls.run, calls.first, calls.pieces
+            self.checked.append(Checked(devices, *(column[new].tolist() for column in columns)))
 
     def record_judged(self) -> None:
         """Gives the ledger the calls that have their fates, neighbours as one, and frees their slots."""
-        calls = self._tables.calls
+        self.note_checked()
+        calls, self.sweeps = self._tables.calls, self.sweeps + 1
         done = np.flatnonzero(calls.taken & (calls.fate != Fate.OWED) & (calls.unjudged_sums == 0))
-        calls.taken[done] = False
+        calls.taken[done] = calls.is_noted[done] = False
         done = done[calls.fate[done] != Fate.SETTLED]
         if not len(done):
             return
