@@ -45,9 +45,8 @@ A third (model-run) held each against 0.3.1, mostly by reading its tests. An ite
 | A batch's unsaved lines are computed and charged again after a lost front | `tests/open/test_coordinators.py` |
 | A [starved front](starved-fronts.md) misses deadlines in a herd | † It shows only in real time |
 | Strangers can chat through a plain tunnel to a keyless `shoal up` | † They look like local callers, and programs rely on needing no key |
-| A version of another shape is placed evenly on 20 seeds of 30, where 0.2.1 had 25 | `test_a_version_of_another_shape_is_placed_evenly_as_often_as_in_0_2_1` |
 | `double-outage` misses its limit, and `churn` has gaps, on some seeds. [0.2.1 does too](expected-demand.md#luck-and-what-is-still-missed) | `tests/open/test_judge_and_simulator.py`, for `churn` |
-| A batch lengthens chats' gaps on a small fleet | † Tests don't assert speed |
+| A batch lengthens chats' gaps on a small fleet | `tests/open/test_fleet.py`, in virtual time |
 
 ## No fix is possible
 

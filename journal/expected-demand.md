@@ -131,3 +131,9 @@ On the quiet VM, beside a running bench, it took 0.57 of a core in its busiest 1
 | --- | --- | --- | --- |
 | 0.2.1 | 0, 0, 6.5, 34 | 3,276, 2,745, 2,808, 2,637 | 245, 223, 233, 244 |
 | Now | 7.5, 31.5, 0, 0 | 3,006, 1,890, 3,024, 2,079 | 124, 103, 131, 111 |
+
+**No placement would end these gaps.** In `churn` a carrier's phone is away 3.2% of the time, and another 1.6%. There are 3.75 phones for a slice, and a download takes twice as long as the mean absence.
+By our calculation, even the best fixed placement must expect 5.8 uncovered slice-seconds in that hour.
+In `cold-crawlers`, 127 of the 128 slices have a holder after 51.5 s. The last is granted anew at 49.5 s and comes 18.5 s later, at a good link's full speed. That misses the limit by 0.4 s, and the origin had no room for copies in reserve.
+
+**A version of another shape** seemed to be placed less evenly than under 0.2.1: on 20 seeds of 30, against 25. That was luck too. Of 600 seeds it is even on 457, and 0.2.1 on 447.

@@ -22,3 +22,5 @@ They share the bars, and the serial numbers by which a device ranks its grants.
 
 **Cost.** During such a cut, each dispatcher beyond it costs the store up to ten writes a second. Every steward reads one more record each 3 s. While a dispatcher is missing, the leader scans the store once a second.
 Each side paces its downloads as if it had the origins to itself. A rollout waits for the slower side.
+
+**Still open.** In a cut into three or more sides, the far ones share their books. Their new devices get slices, but one side's holders can hide a gap on another.

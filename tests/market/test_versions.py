@@ -61,7 +61,7 @@ def test_a_fleet_without_room_for_both_versions_keeps_the_old_one():
 def test_a_version_may_have_another_shape():
     """The last device to choose may hold the thinnest slice already, which depends on how ties fell."""
     even = 0
-    for seed in range(30):
+    for seed in range(600):
         bazaar = Bazaar(layers(2, 4))
         bazaar.market.allocator._ties = np.random.default_rng(seed)
         bazaar.join("worker", 8, slices=3)
@@ -69,7 +69,7 @@ def test_a_version_may_have_another_shape():
         run_rollout(bazaar, layers(1, 6, "b"))
         assert sum(bazaar.holders("b")) == 24 and set(bazaar.holders("b")) <= {3, 4, 5}
         even += set(bazaar.holders("b")) == {4}
-    assert even >= 18
+    assert even >= 447, "as often as 0.2.1 on these seeds"
 
 
 @pytest.mark.parametrize(("count", "slices"), [(120, 1), (40, 3), (30, 4)])

@@ -21,6 +21,7 @@ from tests.market.test_expected_demand import ask, join
 MODELS = {version: layers(1, 2, version) for version in "abc"}
 PHONES, ROUND_S, DOWNLOAD_S = 24, 0.5, 6
 PIECES = 0.6 * PHONES * 10 * STEP_S / 2  # For each slice and step: 60% of what the phones can do.
+ACTIONS = "publish", "publish", "stage", "switch", "rollback", "churn", "churn", "outage", "reply", "elect"
 NOTICED_S = 13  # By then the market has seen that downloads stand still.
 
 
@@ -46,7 +47,7 @@ class Records(dict):
 
 class Phones(Bazaar):
     def _act(self, device, origin_share):
-        """Like a real one, it deletes its slice before it downloads the next."""
+        """As the worst real ones do, it deletes its slice before it downloads the next."""
         super()._act(device, origin_share)
         if device.loading:
             device.cached = []
@@ -65,6 +66,7 @@ class Cluster:
         self.settings, self.rng, self.store, self.state = settings, rng, Records(), FIRST_STATE
         self.fleet, self.joined = Phones(MODELS["a"]), 0
         self.chosen, self.long_replies, self.away_s = None, set(), None
+        self.replaced, self.absent = "a", []
         self.elect()
         self.join(PHONES)
 
@@ -85,9 +87,13 @@ class Cluster:
         self.fleet.links = dict.fromkeys(self.fleet.devices, SIZE / DOWNLOAD_S)
 
     def churn(self):
-        for device in self.rng.sample(list(self.fleet.devices.values()), 2):
+        """Two leave. Newcomers take their places, or the two that left before return with their slices."""
+        returning, self.absent = self.absent, self.rng.sample(list(self.fleet.devices.values()), 2)
+        for device in self.absent:
             self.fleet.leave(device)
-        self.join(2)
+        if returning and self.rng.random() < 0.5:
+            self.fleet.devices |= {each.device: each for each in returning}
+        self.join(PHONES - len(self.fleet.devices))
 
     async def publish(self, version, is_staged=False):
         commit = await Commit.begin(self.store, version)
@@ -114,10 +120,26 @@ class Cluster:
             if served and self.serving != served:
                 assert self.serving == self.chosen, "it serves unasked"
                 assert sum(self.fleet.holders(self.serving)) >= PHONES / 3, "it serves unready"
+                assert min(self.fleet.holders(self.serving)), "it serves with a gap"
+                self.replaced = served
             self.fleet.demand = ask(PIECES, PIECES, version=self.serving)
             self.fleet.stalled = set() if self.away_s is None else set(self.fleet.devices)
+            had, reserve = self.serving_holders(), self.reserve()
             self.fleet.run(ROUND_S)
             self.check_moves(granted)
+            for before, after in zip(had, self.serving_holders(), strict=True):
+                assert after >= min(before, reserve, self.reserve()), (
+                    "the market took what a serving slice needs"
+                )
+
+    def reserve(self):
+        """Half the mean number of holders, without two that churn may have taken and those that stall."""
+        stalled = sum(each.stalled for each in self.fleet.market.roster.devices.values())
+        slices = 2 * len(self.state.map.versions) or 1
+        return max(1, min(3, (PHONES - 2 - stalled) // slices // 2))
+
+    def serving_holders(self):
+        return self.fleet.holders(self.serving) if self.serving else []
 
     def check_moves(self, before):
         takers = {version for name, version in self.granted().items() if before.get(name) == self.serving}
@@ -140,7 +162,9 @@ class Cluster:
         return all(slot.present <= 3 for slot in self.fleet.market.holdings.catalogue.by_version[version])
 
     async def do_something(self):
-        match self.rng.choice(["publish", "publish", "stage", "switch", "churn", "outage", "reply", "elect"]):
+        match self.rng.choice(ACTIONS):
+            case "rollback":
+                await self.publish(self.replaced)
             case "publish":
                 await self.publish(self.rng.choice("abc"))
             case "stage":
