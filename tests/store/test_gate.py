@@ -177,3 +177,12 @@ def test_a_new_store_stays_shut_while_any_member_would_excuse_empty_disks():
     assert gate.may_open(reports, "abc")
     reports["a"].founding = True
     assert not gate.may_open(reports, "abc")
+
+
+@pytest.mark.parametrize(("members", "returned"), [("ab", "b"), ("abc", "bc"), ("abc", "")])
+def test_the_survivor_of_a_forced_start_stops_for_the_next_start(members, returned):
+    reports = stopped(**{name: log(2, 5) for name in returned})
+    reports["a"] = running("a", gate.Plan({"a": "earlier"}, ["a"], 2))
+    assert next_step("a", reports, members) is Step.WAIT
+    reports["a"].voters, reports["a"].forced = list(members), not returned
+    assert next_step("a", reports, members) is Step.STOP

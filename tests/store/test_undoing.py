@@ -260,3 +260,23 @@ def test_a_restore_does_not_stage_a_rollout_whose_version_was_staged_once_before
     assert shoal_store("restore", tmp_path / "backup", "--yes", "--config", config).exit_code == 0
     restored = backup.read(tmp_path / "c" / "store.sqlite", key)
     assert msgspec.msgpack.decode(restored, type=Publication) == Publication(False, picks)
+
+
+def test_a_restore_keeps_a_backup_that_lies_in_a_folder_called_restoring(tmp_path, file):
+    config = lone_coordinator(tmp_path, "c")
+    (folder := tmp_path / "c" / "restoring").mkdir(parents=True)
+    moved = file.rename(folder / "store.sqlite")
+    assert shoal_store("restore", moved, "--yes", "--config", config).exit_code == 0
+    assert moved.exists() and answer_in(tmp_path / "c") == b"backed up"
+
+
+async def test_no_folder_of_a_trial_follows_the_real_restore_that_takes_its_place(tmp_path):
+    live, _ = await used_store(tmp_path)
+    await Coordinator(tmp_path, "b", trial := await restored_copy(live, tmp_path, True)).serve()
+    await backup.back_up(live, tmp_path / "last", records.PREFIX, records.HEAD)
+    await backup.restore(real := MemoryStore(), tmp_path / "last", ousted=await mark.read(trial))
+    before = dict(real.records)
+    with pytest.raises(StoreAway, match="empty the folder"):
+        await Coordinator(tmp_path, "b", real).serve()
+    assert real.records == before
+    await Coordinator(tmp_path, "a", real).serve()

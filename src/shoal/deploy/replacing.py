@@ -15,14 +15,14 @@ from shoal.cluster.stores import EMBEDDED_NAME, MEMBER_FOLDER, is_embedded, open
 from shoal.config.settings import Settings
 from shoal.durable import sync
 from shoal.errors import BadInput
-from shoal.store import backup, election, mark, sqlite_file, tally
+from shoal.store import backup, drafts, election, mark, sqlite_file, tally
 from shoal.store.base import Store, scan_all
 from shoal.store.replicas import seat
 from shoal.store.sqlite import SqliteStore
 
 QUIET_S = 20.0  # A steward writes twice a second, and one that hangs is restarted within this.
 LOOK_S = 0.5
-DRAFT_FOLDER = "restoring"
+DRAFT_FOLDER = "restoring" + drafts.SUFFIX  # It is emptied unasked, so no operator may pick its name.
 
 
 async def replace_embedded(settings: Settings, fill: Callable[[Store], Awaitable[object]]) -> str | None:

@@ -130,7 +130,7 @@ async def restore(
     own, replaced = read(path, mark.KEY), later()
     earlier = mark.decode(own) if own else None, seen, await mark.read(store)
     new = mark.successor(mark.new_id(), *earlier)
-    if ousted:
+    if ousted and not ousted.is_trial:  # Or a trial's folders would follow, and bring its bans and deletes.
         new = msgspec.structs.replace(new, past=new.past | ousted.past | {ousted.id})
     if seen and seen.founded and not own:  # The backup is older than that store, and its secret may be too.
         new = msgspec.structs.replace(new, secret="")

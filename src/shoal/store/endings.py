@@ -83,6 +83,10 @@ async def repeat(folder: Path, store: Store) -> None:
     await asyncio.gather(*(repeat_each() for _ in range(16)))
 
 
+async def marked_keys(folder: Path) -> set[str]:
+    return {each.key for each in await asyncio.to_thread(_read, folder) if isinstance(each, Marked)}
+
+
 def forget_spent(folder: Path) -> None:
     for path in (folder / FOLDER).glob("*"):
         if path.name < f"{int(time.time()) - SPARE_S:012d}":

@@ -268,7 +268,9 @@ def may_open(reports: Reports, members: Collection[str]) -> bool:
 def _must_stop(mine: GateReport, reports: Reports, members: Collection[str]) -> bool:
     """A position is only true of a stopped member. But stopping is useless until all can report."""
     someone_waits = len(_running(reports)) < len(reports) or is_forced(reports)
-    hopeless = not may_commit(reports) and not _stands(mine.plan, reports)
+    # A forced plan may count one member alone. It has been carried out once more than those vote.
+    is_outgrown = mine.plan is not None and len(mine.voters) > len(mine.plan.stop_ids)
+    hopeless = not may_commit(reports) and (is_outgrown or not _stands(mine.plan, reports))
     return someone_waits and hopeless and not _awaited(reports, members)
 
 
