@@ -12,4 +12,4 @@ Left open by [an earlier fix](retries-paid-for-a-prompt-again.md), whose author 
 
 **Cost.** A front's record of checkpoints also lists the prompts that are being read.
 
-**What remains.** Other fronts see a checkpoint after about 3 s. A retry that comes sooner, at another front and another engine, still pays. So does one whose other choices had ended.
+Two later fixes cover [a quicker retry](a-quick-retry-paid-again.md) and [choices that had ended](finished-choices-were-paid-again.md).

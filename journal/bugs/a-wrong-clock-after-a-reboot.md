@@ -8,8 +8,12 @@ Left open by [an earlier fix](lone-clock-ended-jobs.md), whose author (model-run
 
 **Fix.** The uptime must agree. A job that came before this boot is at least as old as the boot, and nothing more is certain. Where boots have no names, an uptime that has not gone back is taken for the same boot, which can only make the job seem younger.
 
-**A fault of that fix.** An independent test (model-run) rebooted with a right clock, and a deadline of 60 s came at 107 s. So the clock is now believed while the sweeps' stored time is within five minutes of it. That time gains four minutes on it each minute.
+**A fault of that fix.** An independent test (model-run) rebooted with a right clock, and a deadline of 60 s came at 107 s. The next rule believed the clock once the sweeps' stored time had caught up with it. That took a quarter of the gap, so a wrong clock still ended jobs early.
 
-**Tests.** `test_a_lone_coordinators_clock_ends_no_job_after_a_reboot` and `test_a_job_keeps_its_deadline_through_a_short_reboot`.
+**The present rule.** A clock that is an hour ahead looks exactly like an hour without power. But ending late loses nothing, and ending early does. So the store lists each stretch of over five minutes without a sweep, and a lone coordinator never counts those against a job. Sweeps come each minute, so that is any gap of over three to four minutes.
 
-**Cost.** A clock that is an hour ahead looks exactly like an hour without power, so no rule is right for both. After either, a job may run on for a quarter of an hour, and then the clock is believed. So it can end late under a right clock, and early under one that is ahead by less than four days. After days without power a job still runs and is charged, though its result may by then count as expired.
+**Tests.** `tests/front/jobs/test_lone_clock.py`, above all `test_no_number_of_sweeps_makes_a_clocks_jump_count_against_a_job`.
+
+**Cost.** After a long time without power, a job that can't run ends late by that time. One that can still runs and is charged, though after days its result may count as expired.
+
+**What remains.** A shorter gap is believed, or an ordinary reboot would break deadlines. So a clock that boots under five minutes ahead can end a job that much early. `tests/open/test_jobs.py` has that case. Its inputs are those of `test_a_job_keeps_its_deadline_through_a_short_reboot`, so no rule can pass both.

@@ -1,4 +1,4 @@
-# An upgrade fails a running job with tools (open)
+# An upgrade fails a running job with tools (partly open)
 
 Found by a review of the upgrade (model-run).
 
@@ -17,6 +17,25 @@ A true 410 is better than a second answer, so the change was undone.
 **Why no fix covers every such job.** 0.3.0 did not record how much of a reply it had shown. Its checkpoint lags, and a plain request under the same id leaves no mark on the job. So the store looks the same whether a client saw nothing or almost all, and only the very reply of 0.3.0 is sure to be no second answer.
 But the revision changed because some of those replies were wrong: they [broke their schemas](replies-broke-their-schemas.md), or [invented or dropped calls](calls-were-invented-or-dropped.md). Such a job can only get a wrong answer, a second answer or an error.
 
-Many jobs would get the same reply from both releases. Telling which means running the prompts, grammars and parsers of 0.3.0 beside the new ones, since the two can part at any token. That is possible, and has not been tried.
+**Fix, for the jobs whose reply is the same.** Every revision from 5 on keeps the model's own token wherever its grammar allows it. So the job runs once more without a grammar, and nothing is shown. If the whole reply is one that all those grammars allow, it is the very reply of the old release, and of the new one. Only then is it stored and streamed. Otherwise the job gets 410 as before.
+A stream goes on in the old release's pieces, since revision 5 held no comma back. No id is rebound, so none of the three ways above is open.
 
-**Test.** `test_a_job_that_an_earlier_release_began_is_answered` in `tests/open/test_jobs.py`.
+## Which jobs go on
+
+`model/text/unchanged.py` decides, and is narrow on purpose.
+
+| | Goes on | Gets 410 |
+| --- | --- | --- |
+| The request | Tools that the model may choose. A schema for an object that needs all its keys | A required call, `json_object`, a format's description, or a schema with Granite's template. Their prompts have changed |
+| Its schemas | Types, keys, lists, and enums of words in an object without inner objects | Bounds, patterns, choices and references |
+| The model's own reply | Words. Calls as the model is shown them, except in XML. JSON in a usual layout, with its keys in the schema's order | Any other, such as JSON in a fence, or a call that `max_output_tokens` cuts off |
+
+**How it was checked.** Random requests and replies, with eleven templates and Granite's tokenizer, went through the code of revisions 5, 6, 7 and 8. For each that passed the two tests, all had to make the same prompt, keep every token, and send the same events.
+That found four mistakes in the first draft: the held comma, keys that the schema does not list, long or dotted keys, and the words "must be" in a schema. @FUZZ@
+On a real cluster with the toy model, six jobs that 0.3.0 had begun got the events and digests that it gave their twins.
+
+**Not done.** The rest would need the prompts, grammars and parsers of each old release beside the new ones, which are thousands of lines.
+
+**Cost.** Such a job computes its reply again from the start. One that then fails has paid for the tokens that were new.
+
+**Tests.** `tests/front/jobs/test_upgrades.py` and `tests/model/test_unchanged.py`. What remains is in `tests/open/test_jobs.py`.

@@ -7,8 +7,9 @@ import pytest
 
 from shoal.front.ids import answers
 from shoal.wire.chat_messages import Started
+from tests.front.accounts.test_keys import bearer
 from tests.front.conftest import *  # noqa: F403
-from tests.front.jobs.test_one_id import charges  # noqa: F401
+from tests.front.ids.test_one_bill import used_tokens
 from tests.front.scripted import chat, until
 
 is_open = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
@@ -31,30 +32,12 @@ async def test_attempts_that_end_while_the_store_is_away_show_one_usage(rig, mon
     assert first == second
 
 
-@is_open(reason="other fronts learn that a prompt is paid for only from a checkpoint")
-async def test_a_quick_retry_at_another_front_and_engine_pays_nothing_again(rig, charges, monkeypatch):  # noqa: F811
+@is_open(reason="a token counts only once a checkpoint has it, or a retry might pay for it too")
+async def test_a_front_that_is_killed_now_has_counted_every_token(rig, monkeypatch):
     monkeypatch.setattr(rig.fronts[0]._checkpoints, "write", lambda: asyncio.sleep(0, 0))  # None is due yet.
-    body = {"prompt": [5] * 100, "max_tokens": 6}
+    ada = await bearer(rig, "create", "ada")
     rig.script(automatic=False)
-    async with await rig.post(body | {"stream": True}, "id"):
-        stream = await rig.next_stream()
-    await rig.until_metric("open_requests", 0)
-    stream.engine.die()
-    rig.script(automatic=True)
-    await rig.ask(body, "id", front=1)
-    assert sum(charges) == 50 + 6
-
-
-@is_open(reason="no checkpoint says how many of a scored reply's tokens are paid for")
-async def test_a_scored_retry_pays_for_no_token_again(rig, charges):  # noqa: F811
-    body = {"prompt": [5] * 100, "max_tokens": 6, "logprobs": 0}
-    rig.script(automatic=False)
-    async with await rig.post(body | {"stream": True}, "id"):
-        stream = await rig.next_stream()
-        stream.send(3)
-        await until(lambda: rig.fronts[0]._traffic.tokens == 3)
-    await rig.until_metric("open_requests", 0)
-    stream.engine.die()
-    rig.script(automatic=True)
-    await rig.ask(body, "id")
-    assert sum(charges) == 50 + 6
+    async with await rig.post({"prompt": [5] * 100, "max_tokens": 6, "stream": True}, **ada):
+        (await rig.next_stream()).send(2)
+        await until(lambda: rig.fronts[0]._traffic.tokens == 2)
+        assert await used_tokens(rig) == 50 + 2

@@ -57,3 +57,21 @@ async def test_large_heads_are_backed_up_over_a_slow_link(tmp_path):
     await back_up(SlowStore(live), tmp_path / "backup", "credit/", "credit/head", reconcile=reconcile)
     await copy_into(copy := MemoryStore(), tmp_path / "backup")
     assert copy.records.keys() == live.keys()
+
+
+async def test_a_response_that_ends_during_a_backup_is_not_there_without_its_binding(tmp_path):
+    queued = stored("response/ada/1", b"open") | {"request/1": Record(b"reserved", 1)}
+    ended = stored("response/ada/1", b"ended") | {"request/1": Record(b"bound", 2)}
+
+    async def network(_call, _key, effect):
+        if next(calls) == ends_at:
+            live.update(ended)
+        return effect()
+
+    for ends_at in range(20):
+        calls, live, path = itertools.count(), dict(queued), tmp_path / str(ends_at)
+        await back_up(MemoryStore(live, network), path, "credit/", "credit/head", reconcile=reconcile)
+        await copy_into(copy := MemoryStore(), path)
+        has_ended = b"ended" in copy.records["jobs/head/response/ada/1"].value
+        assert copy.records["request/1"].value == b"bound" or not has_ended
+    assert live == queued

@@ -80,6 +80,7 @@ class Front:
         self._answers = answers = Answers(store, unsaved_dir, self._gossip.heirs, self._gather)
         self._gossip.on_bequest = answers.inherit
         self._checkpoints = checkpoints = Checkpoints(store, role.name)
+        self._gossip.on_paid = checkpoints.hear_paid
         accounts = Accounts(store, role.settings.api_keys, role.secret("api keys"), lambda: role.bans)
         self._records = Records(store, self._gather)
         self._usage = Usage(store, role.name, role.settings.dir)
@@ -99,6 +100,8 @@ class Front:
         self._completions = Completions(role, around, accounts, self._replies, quotas, line, self._claims)
         requester = Requester(role, accounts, quotas, admission, self._replies)
         self._jobs = Jobs(role, store, accounts, self._gossip, requester, self._obstacle)
+        self._jobs.runner.roster.unsaved = lambda: answers.taken_over
+        self._replies.hold_for_job = self._jobs.responses.hold_version
         self._completions.accept_job = self._jobs.responses.accept
         credits = Credits(store, lambda: role.bans)
         self._attestations = Attestations(store, credits, role.secret("cluster id"), role.settings.dir)

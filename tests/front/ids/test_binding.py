@@ -111,7 +111,8 @@ async def test_attempts_that_overlap_and_are_all_refused_leave_the_id_free(rig: 
     await assert_free(rig, starts)
 
 
-async def test_a_refused_retry_leaves_the_id_of_a_reply_that_has_begun_bound(rig: Rig):
+async def test_a_refused_retry_leaves_the_id_of_a_reply_that_has_begun_bound(rig: Rig, monkeypatch):
+    monkeypatch.setattr(rig.fronts[0]._checkpoints, "write", lambda: asyncio.sleep(0, 0))  # Or it would wait.
     rig.script(automatic=False)
     async with await rig.post(chat(stream=True), "id"):
         await rig.next_stream()

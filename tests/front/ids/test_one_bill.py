@@ -7,7 +7,7 @@ import pytest
 from shoal.front.accounts import quotas
 from shoal.front.accounts.keys import Account
 from shoal.front.jobs import batch_runs
-from shoal.wire.chat_messages import Started
+from shoal.wire.chat_messages import Failed, Started
 from tests.front.accounts.test_keys import bearer
 from tests.front.jobs.clients import jsonl, line, once, results, sdk, submit
 from tests.front.jobs.test_one_id import charges  # noqa: F401
@@ -157,3 +157,101 @@ async def test_a_batch_costs_no_more_for_a_lost_front(rig, monkeypatch, charges)
         ended = await once(there.batches.retrieve, batch.id, "completed")
         assert len(await results(there, ended.output_file_id)) == 2
     assert sum(charges) == price
+
+
+async def test_a_quick_retry_at_another_front_and_engine_pays_nothing_again(rig, charges, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(rig.fronts[0]._checkpoints, "write", lambda: asyncio.sleep(0, 0))  # None is due yet.
+    body = {"prompt": [5] * 100, "max_tokens": 6}
+    rig.script(automatic=False)
+    async with await rig.post(body | {"stream": True}, "id"):
+        stream = await rig.next_stream()
+    await rig.until_metric("open_requests", 0)
+    await until(lambda: rig.fronts[1]._checkpoints._heard)
+    stream.engine.die()
+    rig.script(automatic=True)
+    await rig.ask(body, "id", front=1)
+    assert sum(charges) == 50 + 6
+
+
+async def test_a_scored_retry_pays_for_no_token_again(rig, charges):  # noqa: F811
+    body = {"prompt": [5] * 100, "max_tokens": 6, "logprobs": 0}
+    rig.script(automatic=False)
+    async with await rig.post(body | {"stream": True}, "id"):
+        stream = await rig.next_stream()
+        stream.send(3)
+        await until(lambda: rig.fronts[0]._traffic.tokens == 3)
+    await rig.until_metric("open_requests", 0)
+    stream.engine.die()
+    rig.script(automatic=True)
+    await rig.ask(body, "id")
+    assert sum(charges) == 50 + 6
+
+
+async def test_a_scored_echo_that_hangs_up_pays_for_its_prompt_all_the_same(rig, monkeypatch):
+    monkeypatch.setattr(quotas, "FREE_ECHO_MINUTES", 0)
+    ada = await bearer(rig, "create", "ada", "--tokens-per-minute", "1000")
+    body = {"prompt": [5] * 100, "echo": True, "logprobs": 0, "max_tokens": 2}
+    rig.script(automatic=False)
+    async with await rig.post(body | {"stream": True}, "id", **ada):
+        (await rig.next_stream()).send(1)
+        await until(lambda: rig.fronts[0]._traffic.tokens)
+    await rig.until_metric("open_requests", 0)
+    assert await used_tokens(rig) == 100
+    rig.script(automatic=True)
+    await rig.ask(body, "id", **ada)
+    await rig.until_metric("open_requests", 0)
+    assert await used_tokens(rig) == 100 + 2
+
+
+async def test_scored_tokens_are_in_an_accounts_use_before_their_reply_ends(rig):
+    ada = await bearer(rig, "create", "ada")
+    rig.script(automatic=False)
+    async with await rig.post({"prompt": [5] * 100, "max_tokens": 6, "logprobs": 0, "stream": True}, **ada):
+        (await rig.next_stream()).send(2)
+        await until(lambda: rig.fronts[0]._traffic.tokens == 2)
+        await rig.fronts[0]._checkpoints.write()
+        assert await used_tokens(rig) == 50 + 2
+
+
+async def test_a_prompt_is_in_its_accounts_use_only_once_it_has_started(rig):
+    """If its front is killed before that, a retry pays for it."""
+    ada = await bearer(rig, "create", "ada")
+    rig.script(automatic=False, busy_for_s=1)
+    async with await rig.post({"prompt": [5] * 100, "max_tokens": 6, "stream": True}, **ada) as response:
+        stream = await rig.next_stream()
+        assert await used_tokens(rig) == 0
+        stream.link.send(Started(stream.start.stream, 50))
+        stream.send()
+        await response.read()
+    await rig.until_metric("open_requests", 0)
+    assert await used_tokens(rig) == 50 + 6
+
+
+async def test_a_retry_neither_computes_nor_pays_for_a_choice_that_had_ended(rig, charges):  # noqa: F811
+    body = {"prompt": [[5] * 100, [6] * 100], "max_tokens": 6, "seed": 1}
+    rig.fronts[1]._gossip.on_paid = lambda key, tokens: None
+    rig.script(automatic=False)
+    async with await rig.post(body | {"stream": True}, "id"):
+        (await rig.next_stream()).send()
+        (await rig.next_stream()).send(2)
+        await until(lambda: rig.fronts[0]._traffic.tokens == 8)
+    await rig.until_metric("open_requests", 0)
+    await rig.fronts[0]._checkpoints.write()
+    rig.script(automatic=True)
+    _, retried = await rig.ask(body, "id", front=1)
+    assert sum(charges) == 2 * (50 + 6)
+    assert len((await rig.next_stream()).start.reply) == 5
+    assert retried["choices"] == (await rig.ask(body))[1]["choices"]
+
+
+async def test_a_line_that_starts_again_counts_once(rig):
+    rig.script(automatic=False)
+    async with sdk(rig.urls[0], await rig.fronts[0]._accounts.create(Account("ada"))) as ada:
+        await until(lambda: rig.fronts[0]._jobs.runner.roster._is_fit)
+        batch, stream = await submit(ada, jsonl([line("a")])), await rig.next_stream()
+        stream.send(2)
+        rig.script(automatic=True)
+        stream.link.send(Failed(stream.start.stream, "grammar", is_engines_fault=True))
+        await once(ada.batches.retrieve, batch.id, "completed")
+    prompt = len(stream.start.prompt)
+    assert await used_tokens(rig) == prompt - prompt // 2 + 4

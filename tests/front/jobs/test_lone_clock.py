@@ -10,11 +10,16 @@ import pytest
 from shoal.front.accounts.keys import Account
 from shoal.front.jobs import clock as clocks
 from shoal.front.jobs import files
+from shoal.front.jobs.backups import reconcile
 from shoal.front.jobs.records import key_of
-from shoal.front.jobs.storage import HEADS
-from tests.front.jobs.clients import job, sdk, sweep_after
+from shoal.front.jobs.storage import GAPS, HEADS
+from shoal.store.backup import back_up, copy_into
+from tests.front.jobs.clients import job, jsonl, line, sdk, submit, sweep_after
 from tests.front.jobs.test_passing_states import NINE_DAYS_S, set_clocks
 from tests.front.jobs.test_shares import FILE
+from tests.store.fakes import MemoryStore
+
+AN_HOUR = {"extra_headers": {"X-Deadline-Seconds": "3600"}}
 
 
 async def lone_clock(rig, monkeypatch):
@@ -94,3 +99,43 @@ async def test_another_coordinators_uptime_ends_no_job_though_they_share_a_boot(
     longer_up = SimpleNamespace(time=time.time, monotonic=lambda: time.monotonic() + NINE_DAYS_S)
     monkeypatch.setattr(clocks, "time", longer_up)
     assert not (await there.responses.retrieve(id)).error
+
+
+async def reboot(rig, monkeypatch, ahead_s, uptime_s):
+    (await lone_clock(rig, monkeypatch))._boot = "another"
+    readings = SimpleNamespace(time=lambda: time.time() + ahead_s, monotonic=lambda: uptime_s)
+    monkeypatch.setattr(clocks, "time", readings)
+
+
+async def test_no_number_of_sweeps_makes_a_clocks_jump_count_against_a_job(rig, here, there, monkeypatch):
+    async def sweep_until(minutes, jump_s):
+        for minute in minutes:
+            await reboot(rig, monkeypatch, 60 * minute + jump_s, 60 * (minute - minutes[0]))
+            await rig.fronts[1]._jobs.storage.sweep(time.time() + NINE_DAYS_S)
+        return (await there.responses.retrieve(id)).error
+
+    rig.script(automatic=False)
+    id = (await here.responses.create(**job(), **AN_HOUR)).id
+    await sweep_until(range(21), 0)
+    assert not await sweep_until(range(20, 55), 7200)
+    assert await sweep_until(range(55, 63), 7200)
+
+
+async def test_a_restore_on_a_fresh_machine_runs_no_overdue_job(rig, here, there, monkeypatch, tmp_path):
+    rig.script(automatic=False)
+    id = (await here.responses.create(**job(), **AN_HOUR)).id
+    await back_up(rig.store.real, tmp_path / "backup", "credit/", "credit/head", reconcile=reconcile)
+    await copy_into(restored := MemoryStore(), tmp_path / "backup")
+    await rig.store.delete(GAPS)
+    for key, record in restored.records.items():
+        await rig.store.put_if_absent(key, record.value)
+    await reboot(rig, monkeypatch, 7200, 10)
+    assert (await there.responses.retrieve(id)).status == "failed"
+
+
+async def test_nobody_sees_a_batch_open_after_its_deadline_and_a_short_reboot(rig, here, there, monkeypatch):
+    rig.script(automatic=False)
+    monkeypatch.setattr(rig.fronts[1]._jobs.runner, "review", lambda name: None)
+    batch = await submit(here, jsonl([line("a")]), extra_headers={"X-Deadline-Seconds": "100"})
+    await reboot(rig, monkeypatch, 110, 80)
+    assert (await there.batches.retrieve(batch.id)).status == "expired"

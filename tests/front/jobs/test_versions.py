@@ -1,5 +1,7 @@
 """An accepted job outlasts a publish, and no id gets a second reply."""
 
+import pytest
+
 from tests.front.jobs.clients import ended, job, take
 from tests.front.scripted import until
 
@@ -28,3 +30,19 @@ async def test_an_answered_id_is_not_checked_against_a_later_version(rig, here):
     plain = await here.responses.create(**pinned | {"background": False}, **NAMED)
     rig.serve(rig.models[1])
     assert (await ended(here, (await here.responses.create(**pinned, **NAMED)).id)).output == plain.output
+
+
+@pytest.mark.parametrize("is_job_first", [False, True])
+async def test_a_waiting_job_keeps_the_version_that_a_plain_request_bound(
+    rig, here, monkeypatch, is_job_first
+):
+    rig.script(automatic=False)
+    for front in rig.fronts:
+        monkeypatch.setattr(front._jobs.runner, "review", lambda name: None)
+    if is_job_first:
+        await here.responses.create(**job(), **NAMED)
+    async with await here.responses.create(**job(background=False), stream=True, **NAMED) as stream:
+        await take(stream, 1)
+    await here.responses.create(**job(), **NAMED)
+    await rig.until_metric("open_requests", 0)
+    assert rig.roles[0].busy_versions() == [rig.models[0].version]

@@ -122,6 +122,8 @@ class Bill:
     tokens: int = 0
     has_passed: bool = False  # Its account's limit of tokens, if that has one.
     unstarted: int = 0  # Of its prompts. Each is charged in full, though it may be cached.
+    unstarted_tokens: int = 0  # Theirs. No checkpoint has them, so they are not yet in its account's use.
+    is_under_way: bool = False  # It rejoins a job that has started, so no limit holds it back.
     is_counted: bool = True  # In its account's use. A batch counts a line only when it stores its result.
 
 
@@ -159,8 +161,8 @@ class Quotas:
             self.leave(account, key)
             raise
 
-    def may_chat(self, account: Account) -> bool:
-        return self._has_room(account, 1)
+    def may_chat(self, account: Account, key: str = "") -> bool:
+        return self._has_room(account, 1) or bool(self._attempts(key))
 
     def open_chat(self, account: Account, key: str) -> None:
         number = _number(key)
@@ -290,7 +292,7 @@ class Quotas:
 
     def _lets_pass(self, bill: Bill) -> bool:
         """A retry waits too, unless its request still runs, or was the last to be let in."""
-        if not bill.account.tokens_per_minute or self._held.total(f"passed {bill.key}"):
+        if bill.is_under_way or not bill.account.tokens_per_minute or self._held.total(f"passed {bill.key}"):
             return True
         times_s, numbers = (
             self._lasting.values(f"last {each} {bill.account.name}") for each in ("at", "key")
@@ -310,16 +312,17 @@ class Quotas:
     def reserve(self, bill: Bill, prompt_tokens: int, now_s: float, prompts: int = 1) -> None:
         """Checks and charges in one step, or any number of prompts could pass the limit together."""
         self.check_bill(bill, now_s)
-        self._change(bill, prompt_tokens, prompts, now_s)
+        self._change(bill, prompt_tokens, prompts, prompt_tokens, now_s)
         if bill.account.tokens_per_minute:
             self._held.add(f"passed {bill.key}", not bill.has_passed)
             self._lasting.set(f"last key {bill.account.name}", _number(bill.key))
             self._lasting.set(f"last at {bill.account.name}", now_s)
             bill.has_passed = True
 
-    def refund(self, bill: Bill, free_tokens: int) -> None:
+    def refund(self, bill: Bill, free_tokens: int, prompt_tokens: int = 0) -> None:
         """As soon as its engine has said that so much of a prompt need not be read."""
-        self._change(bill, max(bill.tokens - free_tokens, 0), max(bill.unstarted - 1, 0), time.monotonic())
+        unstarted = max(bill.unstarted - 1, 0), max(bill.unstarted_tokens - prompt_tokens, 0)
+        self._change(bill, max(bill.tokens - free_tokens, 0), *unstarted, time.monotonic())
 
     def waives_echo(self, account: Account, is_scored: bool, cached_tokens: int) -> bool:
         """The store keeps an echo for a day, though it takes no work. But scoring needs to repeat prompts."""
@@ -337,14 +340,14 @@ class Quotas:
         if bill.has_passed:
             self._held.add(f"passed {bill.key}", -1)
             bill.has_passed = False
-        self._change(bill, used_tokens, 0, now_s)
+        self._change(bill, used_tokens, 0, 0, now_s)
 
-    def _change(self, bill: Bill, tokens: int, unstarted: int, now_s: float) -> None:
+    def _change(self, bill: Bill, tokens: int, unstarted: int, unstarted_tokens: int, now_s: float) -> None:
         self.charge(bill.account, tokens - bill.tokens, now_s)
-        self.count_tokens(bill, tokens - bill.tokens)
+        self.count_tokens(bill, tokens - unstarted_tokens - (bill.tokens - bill.unstarted_tokens))
         if bill.account.tokens_per_minute:
             self._held.add(f"unstarted {bill.account.name}", unstarted - bill.unstarted)
-        bill.tokens, bill.unstarted = tokens, unstarted
+        bill.tokens, bill.unstarted, bill.unstarted_tokens = tokens, unstarted, unstarted_tokens
 
     def charge(self, account: Account, tokens: int, now_s: float) -> None:
         if account.tokens_per_minute:

@@ -69,7 +69,7 @@ class _Cost:
     cached_tokens: int | None = None  # Of the prompt. None until an engine has started it.
     is_shared: bool = False  # Another attempt pays for the prompt.
     is_cache_free: bool = True
-    new_tokens: int = 0
+    new_tokens: int = 0  # Of the reply. A scored prompt comes back before those, and is paid for as a prompt.
     taken_back: int = 0
 
     @property
@@ -105,11 +105,13 @@ class RemoteChat:
         self._marks, self._around = marks, around
         self._least_tokens = least_tokens  # Of the reply, that an engine must have room for.
         self._digest, self._digested = progress.digest, len(self.tokens)  # It can go on only from there.
+        self._last_digest = progress.digest  # The same, but also after its last token.
         self._taken_s: float | None = None  # When an engine first took it.
         self._stream: _Stream | None = None  # None while it is unplaced, and once it has ended.
         self._failure: Exception | None = None  # Only once it has ended.
         self._changed: asyncio.Future[None] | None = None
         self._losses, self._cost = Losses(), _Cost(is_shared=is_prompt_paid)
+        self._paid_tokens = max(progress.paid, transcript.dictated_tokens)
         for token in self.tokens:
             transcript.push(token, b"")
         self._end_if_complete()
@@ -129,7 +131,7 @@ class RemoteChat:
         await self._run_until(Status.ENDED)
         if self._failure:
             raise self._failure
-        return self.transcript.answer(self._digest, self._cost.cached_tokens or 0)
+        return self.transcript.answer(self._last_digest, self._cost.cached_tokens or 0)
 
     def fail(self, failure: Exception) -> None:
         if self.status is not Status.ENDED:
@@ -137,6 +139,8 @@ class RemoteChat:
             self._leave(Status.ENDED)
 
     def close(self) -> None:
+        if self._cost.new_tokens:
+            self._around.gossip.tell_paid(self.start.key, len(self.tokens))
         self._leave(Status.ENDED)
         self._failure = self.on_piece = self.on_change = None  # All lead back to it.
 
@@ -239,9 +243,11 @@ class RemoteChat:
         self._losses.on_started()
         if cost.cached_tokens is None:
             cost.cached_tokens, cost.is_shared = started.cached_tokens, cost.is_shared or started.is_shared
-            cost.is_cache_free = not self.waives_cached or self.waives_cached(started.cached_tokens)
+            if self.waives_cached and not cost.is_shared:
+                cost.is_cache_free = self.waives_cached(started.cached_tokens)
             if self.on_free:
-                self.on_free(len(self.start.prompt) if cost.is_shared else cost.free_tokens)
+                self.on_free(self._prompt_tokens if cost.is_shared else cost.free_tokens)
+            self._around.gossip.tell_paid(self.start.key, 0)
         elif not self.tokens:  # After a move, the engine's cache also has what was read for this attempt.
             cost.cached_tokens = min(cost.cached_tokens, started.cached_tokens)
 
@@ -330,15 +336,16 @@ class RemoteChat:
         (traffic.gaps if tokens else traffic.first_tokens).add(now_s - self.heard_s)
         traffic.tokens += 1
         self.heard_s = now_s
-        self._cost.new_tokens += not token.is_repeat
+        self._cost.new_tokens += not token.is_repeat and len(tokens) >= self._paid_tokens
         self._cost.taken_back += token.taken_back
         tokens.append(token.token)
         if len(tokens) == 1:
             self._tell_change()
         self._losses.on_token(self._size)
-        if token.digest:
-            self._digest, self._digested = token.digest, len(tokens)
         piece, scored = self.transcript.push(token.token, token.scores)
+        self._last_digest = token.digest or self._last_digest
+        if token.digest and not self.transcript.finish_reason:
+            self._digest, self._digested = token.digest, len(tokens)
         if self.on_piece:
             self.on_piece(piece, scored)
         if self.transcript.finish_reason or len(tokens) >= stream.most_tokens:
@@ -358,16 +365,16 @@ class RemoteChat:
     # What others read:
 
     def progress(self) -> ReplyProgress | None:
-        if self.transcript.finish_reason:
-            return None
+        (engine, mirror), paid = self.placement.copies, max(len(self.tokens), self._paid_tokens)
         if self._digested and self._can_resume:
-            return ReplyProgress(self.tokens[: self._digested], self._digest, *self.placement.copies)
+            return ReplyProgress(self.tokens[: self._digested], self._digest, engine, mirror, paid)
         is_paid = self._cost.cached_tokens is not None or self._cost.is_shared
-        return ReplyProgress([], FIRST_DIGEST, *self.placement.copies) if is_paid else None
+        return ReplyProgress([], FIRST_DIGEST, engine, mirror, paid) if is_paid else None
 
-    def new_tokens_in(self, progress: ReplyProgress) -> int:
+    @property
+    def new_tokens(self) -> int:
         """Those that this attempt pays for."""
-        return max(self._cost.new_tokens - (len(self.tokens) - len(progress.tokens)), 0)
+        return self._cost.new_tokens
 
     def missing_slice(self, uncovered: Container[str]) -> str | None:
         """An engine that reaches less than another is believed only if the leader agrees."""
@@ -376,12 +383,17 @@ class RemoteChat:
 
     @property
     def used_tokens(self) -> int:
-        """What this attempt has cost the fleet. A scored prompt comes back among its tokens."""
+        """What this attempt has cost the fleet."""
         if self._cost.cached_tokens is None:
             return 0
-        uncached = len(self.start.prompt) - self._cost.free_tokens
+        uncached = self._prompt_tokens - self._cost.free_tokens
         read = 0 if self._cost.is_shared else max(uncached, 0)
-        return read + max(min(self._cost.new_tokens, uncached + len(self.tokens)), 0) + self._cost.taken_back
+        written = min(self._cost.new_tokens, self._size - self._cost.free_tokens)
+        return read + max(written, 0) + self._cost.taken_back
+
+    @property
+    def _prompt_tokens(self) -> int:
+        return len(self.start.prompt) + self.transcript.dictated_tokens
 
     @property
     def _size(self) -> int:

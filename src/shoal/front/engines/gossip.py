@@ -1,6 +1,6 @@
 """What fronts tell each other: where prompts went, what clients saw, which hung up, unsaved answers, jobs.
 
-Any engine passes it on. Losing any of it costs only time, or an answer's second copy.
+Any engine passes it on. Losing any of it costs only time, an answer's second copy, or a quick retry's tokens.
 """
 
 import asyncio
@@ -41,6 +41,7 @@ class _News(msgspec.Struct, omit_defaults=True):
     bequest: _Bequest | None = None
     inherited: bytes = b""  # The id of a bequest that is safe with its heir.
     jobs: bytes = b""
+    paid: dict[bytes, int] = {}  # By a chat's key: its prompt is paid for, and so many of its tokens.
 
 
 def coordinator_of(front: str) -> str:
@@ -53,11 +54,13 @@ class Gossip:
         self._front, self._engines = front.removesuffix("/front-0"), engines
         self._homes, self._orphans = Homes(), Orphans()
         self._untold: list[Placed] = []
+        self._untold_paid: dict[bytes, int] = {}
         self._windows: dict[str, tuple[float, RecentTraffic]] = {}  # Each with its expiry.
         self._bequests: dict[bytes, asyncio.Event] = {}
         # It gets an answer, and what to call once that is safe.
         self.on_bequest: Callable[[bytes, Callable[[], None]], None] = lambda unsaved, confirm: None
         self.on_jobs: Callable[[bytes], None] = lambda news: None
+        self.on_paid: Callable[[bytes, int], None] = lambda key, tokens: None
         engines.on_gossip = self._hear
 
     @property
@@ -118,6 +121,17 @@ class Gossip:
     def tell_of_jobs(self, news: bytes) -> None:
         self._tell(_News(self._front, jobs=news))
 
+    def tell_paid(self, key: bytes, tokens: int) -> None:
+        """A retry may come long before the next checkpoint."""
+        self.on_paid(key, tokens)
+        if not self._untold_paid:
+            asyncio.get_running_loop().call_soon(self._tell_payments)
+        self._untold_paid[key] = max(tokens, self._untold_paid.get(key, 0))
+
+    def _tell_payments(self) -> None:
+        paid, self._untold_paid = self._untold_paid, {}
+        self._tell(_News(self._front, paid=paid))
+
     def _tell_places(self) -> None:
         placed, self._untold = self._untold, []
         self._tell(_News(self._front, placed))
@@ -127,7 +141,8 @@ class Gossip:
         if ranked := self._engines.ranked(self._front.encode()):
             news.revision, heir = REVISION, news.bequest and coordinator_of(news.bequest.heir)
             engine = next((each for each in ranked if each.coordinator == heir), ranked[0])
-            engine.send(GossipMessage(msgspec.msgpack.encode(news)))
+            for each in ranked[:2] if news.paid else [engine]:  # That matters most when an engine is lost.
+                each.send(GossipMessage(msgspec.msgpack.encode(news)))
 
     def _hear(self, data: bytes) -> None:
         news, now_s = msgspec.msgpack.decode(data, type=_News), time.monotonic()
@@ -135,6 +150,8 @@ class Gossip:
             return
         for placed in news.placed:
             self._homes.note(placed, now_s)
+        for key, tokens in news.paid.items():
+            self.on_paid(key, tokens)
         if news.orphaned:
             self._orphans.add(news.orphaned, now_s)
         if news.adopted:

@@ -26,6 +26,7 @@ from shoal.front.ids.records import (
     Binding,
     Gather,
     patiently,
+    short_key,
     unless_damaged,
 )
 from shoal.front.ids.sealing import Seal
@@ -72,7 +73,8 @@ Heir = Callable[[bytes, float], Awaitable[bool]]  # Whether it has a record safe
 
 
 class _Safety:
-    def __init__(self, head: _Kept) -> None:
+    def __init__(self, head: _Kept, is_taken_over: bool) -> None:
+        self.is_taken_over = is_taken_over  # From another front, or from this one's last process.
         self.head = head  # Of the first answer under its key, as far as is known.
         self.is_reached = False  # The store or some disk has the answer.
         self._is_known = asyncio.Event()
@@ -217,6 +219,11 @@ class Answers:
         self._confirming.add(task := asyncio.create_task(confirm_once_safe()))
         task.add_done_callback(self._confirming.discard)
 
+    @property
+    def taken_over(self) -> set[str]:
+        """The short keys of the requests whose answers another process made, and the store still lacks."""
+        return {short_key(key.split("/")[2]) for key, safe in self._safe.items() if safe.is_taken_over}
+
     def check_room(self) -> None:
         if self._is_full:
             raise errors.store_away()
@@ -268,7 +275,7 @@ class Answers:
     ) -> None:
         """With `heir_s`, another front gets it too if the store does not, and has so long to say so."""
         store_key, head = unsaved[-1]
-        safe = self._safe[store_key] = _Safety(head)
+        safe = self._safe[store_key] = _Safety(head, is_taken_over=heir_s is None)
         task = asyncio.create_task(self._save(unsaved, safe, patience_s, path, heir_s))
         self._saving[task] = _size_bytes(unsaved)
         self._unsaved_bytes += self._saving[task]

@@ -8,12 +8,15 @@ its answer.
 import asyncio
 import contextlib
 import time
+from collections import OrderedDict
 from collections.abc import Callable, Iterator
 
 import msgspec
+from msgspec.structs import replace
 
 from shoal.front.cache import Cache
 from shoal.front.ids.sealing import Seal
+from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.store import cadence
 from shoal.store.base import Store, StoreAway
 from shoal.store.sound import scan_sound
@@ -25,6 +28,7 @@ MAX_RECORD_BYTES = 4 << 20
 READ_KEPT_S = 1.0
 STOPPED_KEPT_S = 600.0  # How long a reply that broke off waits for its retry.
 MAX_STOPPED = 2_000
+HEARD_KEPT_S = 60.0  # Another front's word on what is paid for. By then its record has that.
 RECORD_KEPT_S = 86_400  # Of a front that no longer runs.
 
 
@@ -33,6 +37,15 @@ class ReplyProgress(msgspec.Struct, frozen=True, array_like=True):
     digest: bytes
     engine: str | None  # Where the chat's state is,
     mirror: str | None  # and where its copy is.
+    paid_tokens: int = 0  # Of the reply. They may be more than it can go on from. Not said before 0.3.1.
+
+    @property
+    def paid(self) -> int:
+        return max(len(self.tokens), self.paid_tokens)
+
+    @classmethod
+    def only_paid(cls, tokens: int) -> "ReplyProgress":
+        return cls([], FIRST_DIGEST, None, None, tokens)
 
 
 class ReplyCheckpoint(msgspec.Struct):
@@ -41,7 +54,7 @@ class ReplyCheckpoint(msgspec.Struct):
 
 
 # Hears of a checkpoint that is about to be written, and returns what to call once it has been.
-OnWrite = Callable[[ReplyProgress], Callable[[], None]]
+OnWrite = Callable[[], Callable[[], None]]
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(ReplyCheckpoint).decode
@@ -70,6 +83,14 @@ class Checkpoints:
         self._written: dict[bytes, msgspec.Raw] | None = None  # None until the record has been read.
         self._revision: int | None = None
         self._reads: Cache[list[ReplyCheckpoint]] = Cache(READ_KEPT_S)
+        self._heard = OrderedDict[bytes, tuple[float, int]]()  # Paid tokens, each with its expiry.
+
+    def hear_paid(self, key: bytes, tokens: int) -> None:
+        """That another attempt has paid for the prompt and so many tokens."""
+        now_s, (_, earlier) = time.monotonic(), self._heard.pop(key, (0, 0))
+        self._heard[key] = now_s + HEARD_KEPT_S, max(tokens, earlier)
+        while self._heard and next(iter(self._heard.values()))[0] < now_s:
+            self._heard.popitem(last=False)
 
     @contextlib.contextmanager
     def following(
@@ -79,7 +100,7 @@ class Checkpoints:
         read: Callable[[], ReplyProgress | None],
         on_write: OnWrite | None = None,
     ) -> Iterator[None]:
-        """`read` gives None when there is nothing to go on from: before the start, and at the end."""
+        """`read` gives None when there is nothing to go on from: before the start."""
         self._running[read] = key, seal, on_write
         try:
             yield
@@ -89,6 +110,10 @@ class Checkpoints:
             if progress := read():
                 self._keep(key, _close(progress, key, seal))
 
+    def forget(self, keys: list[bytes]) -> None:
+        for key in keys:
+            self._stopped.pop(key, None)
+
     async def find(self, keys: list[bytes], seal: Seal) -> dict[bytes, ReplyProgress]:
         """For each of one request's keys, the furthest that any front has recorded."""
         records = await self._reads.get(self._read_all)
@@ -96,7 +121,12 @@ class Checkpoints:
         found += [(key, self._stopped[key][1]) for key in keys if key in self._stopped]
         opened = [(key, progress) for key, raw in found if (progress := _open(raw, key, seal))]
         opened = [entry for entry in opened if entry[1].digest]  # 0.2.0 could record one without.
-        return dict(sorted(opened, key=lambda entry: len(entry[1].tokens)))
+        heard = [(key, ReplyProgress.only_paid(self._heard[key][1])) for key in keys if key in self._heard]
+        furthest: dict[bytes, ReplyProgress] = {}
+        for key, each in sorted(heard + opened, key=lambda entry: len(entry[1].tokens)):
+            paid_tokens = max(each.paid_tokens, furthest.get(key, each).paid_tokens)
+            furthest[key] = replace(each, paid_tokens=paid_tokens)
+        return furthest
 
     async def write_forever(self) -> None:
         pause_s = PERIOD_S
@@ -165,6 +195,4 @@ class Checkpoints:
             if key not in replies and len(key) + len(raw) <= room_bytes:
                 replies[key] = raw
                 room_bytes -= len(key) + len(raw)
-        return replies, [
-            on_write(progress) for progress, key, _, on_write in running if on_write and key in replies
-        ]
+        return replies, [on_write() for _, key, _, on_write in running if on_write and key in replies]

@@ -105,6 +105,11 @@ def request_key(account: str, request_id: str) -> str:
     return hashlib.sha256(msgspec.msgpack.encode([account, request_id])).hexdigest()[:40]
 
 
+def short_key(key: str) -> str:
+    """For news that may list thousands."""
+    return key[:10]
+
+
 class _Queue:
     """This front's calls that wait for the store."""
 

@@ -2,17 +2,19 @@
 
 import msgspec
 
+from shoal.front.jobs.gaps import NONE_UNTIL_NEXT_SWEEP
 from shoal.front.jobs.records import Envelope
-from shoal.front.jobs.storage import HEADS, PARTS
+from shoal.front.jobs.storage import GAPS, HEADS, PARTS, TICKETS
 from shoal.store.backup import Copied
-from shoal.store.base import Store, scan_large
+from shoal.store.base import Record, Store, first_revision, scan_large
 
 
 async def reconcile(store: Store, copied: Copied) -> None:
     """Drops what was deleted during the backup, and only then copies anew what has changed.
 
     A head goes before its parts, so those of one that is still there were copied whole. And a batch whose
-    input is dropped is read after that delete, by when it has ended.
+    input is dropped is read after that delete, by when it has ended. A response stays as it was read,
+    since its id's record was read after that, and may be older than its end.
     """
     parts: dict[str, dict[str, str]] = {}  # The prefix of each head's parts, by its nonce.
     for part in copied.revisions(PARTS):
@@ -26,9 +28,11 @@ async def reconcile(store: Store, copied: Copied) -> None:
                 copied.drop(part)
     revisions = copied.revisions(HEADS)
     async for key, head in scan_large(store, HEADS):
-        if revisions.pop(key, head.revision) != head.revision:
+        if revisions.pop(key, head.revision) != head.revision and not key.startswith(HEADS + "response/"):
             nonce = msgspec.msgpack.decode(head.value, type=Envelope).nonce
             if own := parts.get(key, {}).get(nonce):
                 copied.write(key, head)
                 async for part, record in scan_large(store, own):
                     copied.write(part, record)
+    if copied.revisions(TICKETS):  # The time until a restore is no jump of a clock.
+        copied.write(GAPS, Record(msgspec.msgpack.encode(NONE_UNTIL_NEXT_SWEEP), first_revision()))

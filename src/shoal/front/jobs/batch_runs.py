@@ -179,6 +179,7 @@ class _Run:
                     if entry.problem:
                         self._add_error(index, entry, ApiError(400, "bad_input", entry.problem))
                         continue
+                    await self._until_own()
                     try:
                         slots = await self._runs.take_slot(self._batch.account)
                     except ApiError as error:  # The lines that run outlive their key.
@@ -189,6 +190,12 @@ class _Run:
             raise failures.exceptions[0] from None
         if refusal:
             raise refusal
+
+    async def _until_own(self) -> None:
+        """Another front's batch is kept here only for the lines that have begun."""
+        roster = self._runs.runner.roster
+        while (ticket := roster.tickets.get(self._batch.name)) and not roster.is_mine(ticket):
+            await asyncio.sleep(OTHERS_POLL_S)
 
     async def _run_line(self, index: int, entry: Entry) -> None:
         batch, progress, id = self._batch, Progress(), objects.line_id(self._batch, index)

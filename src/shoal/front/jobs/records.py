@@ -60,6 +60,7 @@ class Ticket(msgspec.Struct, frozen=True, gc=False):
     has_started: bool = False  # An engine has let it in. This never goes back.
     version: str = ""  # That its id is bound to, which must not retire.
     due: Uptime | None = None
+    chat: str = ""  # What all attempts at its id count under, among their account's chats.
 
     def after(self, earlier: "Ticket") -> "Ticket":
         """News may come in any order."""

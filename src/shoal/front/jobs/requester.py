@@ -64,7 +64,9 @@ def attempt_at(
     account: Account, request_id: str | None, request: Request, body: bytes, trace: Trace, is_batch: bool
 ) -> Attempt:
     ends_s = time.monotonic() + MAX_DEADLINE_S  # A job keeps its own time.
-    return Attempt(account, request_id, request, body, MAX_DEADLINE_S, ends_s, trace, is_batch=is_batch)
+    return Attempt(
+        account, request_id, request, body, MAX_DEADLINE_S, ends_s, trace, is_batch=is_batch, is_job=True
+    )
 
 
 def _attempt_of(job: ResponseJob, account: Account, trace: Trace) -> Attempt:
@@ -98,9 +100,9 @@ class Requester:
         self._quotas.count_request(account, time.monotonic())
 
     def settle_line(self, bills: list[Bill], is_stored: bool) -> None:
-        """A line is paid for only at the front that stores its result."""
+        """A line is paid for only at the front that stores its result, and only for its last attempt."""
         for bill in bills:
-            if is_stored:
+            if is_stored and bill is bills[-1]:
                 self._quotas.count(bill.account, tokens=bill.tokens)
             else:
                 self._quotas.settle(bill, 0, time.monotonic())
@@ -121,17 +123,18 @@ class Requester:
         It is no chat at a front that only follows it for a stream.
         """
         account, is_counted = Account(ticket.account, chats=0), False
+        key = ticket.chat or ticket.name.key
 
         def recount(is_open: bool = True) -> None:
             nonlocal is_counted
             if is_counted != (is_open and is_mine()):
                 is_counted = not is_counted
-                (self._quotas.open_chat if is_counted else self._quotas.leave)(account, ticket.name.key)
+                (self._quotas.open_chat if is_counted else self._quotas.leave)(account, key)
 
         if not ticket.has_started:
             async with self._lines.setdefault(ticket.account, asyncio.Lock()):
                 while not self._quotas.may_chat(
-                    account := await persistently(lambda: self.account(ticket.account))
+                    account := await persistently(lambda: self.account(ticket.account)), key
                 ):
                     await asyncio.sleep(CHATS_POLL_S)
         recount()
@@ -149,7 +152,9 @@ class Requester:
             if error.status != 401 or not has_started:
                 raise
             account = Account(job.account)  # As a running chat does, it outlives its key.
-        return await self._run(_attempt_of(job, account, progress.trace), progress, has_started)
+        attempt = _attempt_of(job, account, progress.trace)
+        attempt.is_under_way = has_started
+        return await self._run(attempt, progress)
 
     async def run_line(self, name: str, kind: Kind, body: bytes, progress: Progress) -> Reply:
         """Nothing of it is shown until its batch has stored it, so it needs no id that is bound for good."""
@@ -189,10 +194,12 @@ class Requester:
         finally:
             watching.cancel()
 
-    async def _run(self, attempt: Attempt, progress: Progress, has_started: bool = False) -> Reply:
+    async def _run(self, attempt: Attempt, progress: Progress) -> Reply:
         progress.note, name = attempt.note, attempt.account.name
         try:
-            async with contextlib.nullcontext() if has_started else self._while_key_lasts(name, progress):
+            async with (
+                contextlib.nullcontext() if attempt.is_under_way else self._while_key_lasts(name, progress)
+            ):
                 answers = await self._replies.run(attempt, _Reporter(progress))
         except Exception:
             progress.note = str  # The attempt has the body, which a waiting job must not hold.

@@ -21,7 +21,7 @@ from shoal.front import errors
 from shoal.front.accounts.keys import Account
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response
-from shoal.front.ids.records import JOBS_REVISION, patiently
+from shoal.front.ids.records import JOBS_REVISION, patiently, request_key, short_key
 from shoal.front.jobs import objects
 from shoal.front.jobs.attempts import FINAL_CODES, STOPPED, TURN, Progress, outcome_name
 from shoal.front.jobs.records import CANCELLED, Name, ResponseJob, Ticket, key_of
@@ -80,9 +80,7 @@ class Responses:
         if exchange.outlet and not parsed.stream:
             raise RequestError(f"{EARLY_HEADER} needs 'stream'", "stream")
         ends_s, due = now_s + exchange.left_s, self._runner.clock.uptime_in(exchange.left_s)
-        # Where all share one account, a job is private because nobody can work out its id.
-        owner = msgspec.json.encode([account.name, request_id])
-        id = "resp_" + hmac.digest(self._id_secret, owner, "sha256")[:24].hex()
+        id = self._id(account.name, request_id)
         key, exchange.trace.facts["job"] = key_of("response", account.name, id), id
         attempt = attempt_at(account, exchange.given_id, parsed, body, exchange.trace, False)
         admission = self._requester.admission
@@ -122,13 +120,21 @@ class Responses:
             exchange.trace.wait_for("saving")
             if exchange.given_id and model and not known:
                 await admission.reserve(attempt, model)
-            job = await self._runner.accept("response", job, last.name if last else None)
+            job = await self._runner.accept(
+                "response", job, last.name if last else None, known.version if known else ""
+            )
             if not self._storage.is_kept(job):  # Another attempt made it meanwhile, and it was deleted.
                 raise not_found("response")
         job = await self._settle(job)
         if isinstance(exchange.outlet, EventStream):
             return partial(self._show_early, exchange, exchange.outlet, job)
         return partial(self._show, exchange.request, job, -1 if parsed.stream else None)
+
+    async def hold_version(self, account: str, request_id: str, version: str) -> None:
+        """For a plain request that binds the id of a job, which may wait long after that has hung up."""
+        key = key_of("response", account, self._id(account, request_id))
+        for ticket in [each for name, each in self._runner.roster.tickets.items() if name.key == key]:
+            await self._advance(replace(ticket, version=version))
 
     async def fetch(self, request: web.Request, account: Account) -> web.StreamResponse:
         stream = request.query.get("stream", "false").lower()
@@ -157,6 +163,11 @@ class Responses:
         job = await self._find(request, account)
         await even_if_cancelled(remove())
         return json_response({"id": job.id, "object": "response.deleted", "deleted": True})
+
+    def _id(self, account: str, request_id: str) -> str:
+        """Where all share one account, a job is private because nobody can work out its id."""
+        owner = msgspec.json.encode([account, request_id])
+        return "resp_" + hmac.digest(self._id_secret, owner, "sha256")[:24].hex()
 
     def _charge_repeats(self, account: Account, size_bytes: int, now_s: float) -> None:
         if account.requests_per_minute and size_bytes > 0:
@@ -201,22 +212,31 @@ class Responses:
         return job
 
     async def _end(self, name: Name, end: Callable[[ResponseJob], ResponseJob]) -> ResponseJob | None:
-        return await self._storage.change(ResponseJob, name, lambda job: job if job.final else end(job))
+        def ended(job: ResponseJob) -> ResponseJob:
+            job = end(job)
+            trace = self._runner.progress(name).trace if name in self._runner.tasks else self._trace(job)
+            return replace(job, timing=job.timing or trace.server_timing())
+
+        return await self._storage.change(ResponseJob, name, lambda job: job if job.final else ended(job))
+
+    def _trace(self, job: ResponseJob | Ticket) -> Trace:
+        """All its time until now counts as a wait for its turn."""
+        return Trace(TURN, time.monotonic() - max(self._runner.clock.now() - job.created_s, 0.0))
 
     async def _end_overdue(self, name: Name, timing: str = "") -> ResponseJob | None:
         """It may have finished in time, while the store was away."""
         job = await self._storage.read(ResponseJob, name)
         if job is None or job.final:
             return job
+        was_unsaved = self._runner.roster.is_unsaved(short_key(request_key(job.account, job.request_id)))
         reply = await self._requester.stored_reply(job)
-        if not reply and self._runner.roster.is_finished(name):
+        if not reply and (was_unsaved or self._runner.roster.is_finished(name)):
             raise StoreAway("a front has yet to store the job's end")
         outcome = reply or _overdue(self._runner.progress(name))
         return await self._end(name, partial(_ended, outcome=outcome, now_s=job.ends_s, timing=timing))
 
     async def _work(self, ticket: Ticket, progress: Progress) -> ResponseJob | None:
-        age_s = max(self._runner.clock.now() - ticket.created_s, 0.0)
-        trace = progress.trace = Trace(TURN, time.monotonic() - age_s)
+        trace = progress.trace = self._trace(ticket)
         trace.account = ticket.account
         noting = asyncio.create_task(self._note_progress(ticket, progress))
         try:
@@ -288,9 +308,12 @@ class Responses:
         roster = self._runner.roster
         ticket = roster.tickets.get(name)
         if ticket and roster.is_mine(ticket) and (heir := roster.older_heir(ticket)):
-            await self._storage.advance(ticket := replace(ticket, front=heir))
-            if name in roster.tickets:
-                self._runner.change(name, ticket)
+            await self._advance(replace(ticket, front=heir))
+
+    async def _advance(self, ticket: Ticket) -> None:
+        await self._storage.advance(ticket)
+        if ticket.name in self._runner.roster.tickets:  # It may have ended meanwhile.
+            self._runner.change(ticket.name, ticket)
 
     async def _note_progress(self, ticket: Ticket, progress: Progress) -> None:
         for step in progress.bound, progress.started:
@@ -298,6 +321,4 @@ class Responses:
             later = replace(ticket, version=progress.version, has_started=progress.started.is_set())
             if later.after(ticket) != ticket:
                 ticket = later.after(ticket)
-                await self._write(partial(self._storage.advance, ticket))
-                if ticket.name in self._runner.roster.tickets:  # It may have ended meanwhile.
-                    self._runner.change(ticket.name, ticket)
+                await self._write(partial(self._advance, ticket))

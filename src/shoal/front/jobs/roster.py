@@ -9,7 +9,7 @@ import contextlib
 import hashlib
 import math
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -29,6 +29,7 @@ class News(msgspec.Struct, frozen=True):
     is_hindered: bool = False  # It has an obstacle, though it may still count as fit.
     clock_s: float = 0.0  # Its machine's time.
     finished: list[Name] = []  # Jobs whose outcome or lines it has, and has yet to store.
+    unsaved: set[str] = set()  # Requests whose answers it has taken over, and has yet to store.
 
 
 class _Peer(NamedTuple):
@@ -38,6 +39,7 @@ class _Peer(NamedTuple):
     is_hindered: bool
     finished: set[Name]
     is_old: bool  # Of 0.3.0, which tells no time.
+    unsaved: set[str]
 
 
 def _heir(ticket: Ticket, fronts: list[str]) -> str | None:
@@ -49,7 +51,8 @@ class Roster:
     def __init__(self, front: str, serial: int) -> None:
         self.front = front
         self.tickets: dict[Name, Ticket] = {}
-        self.finished = Counter[Name]()  # As in its news.
+        self.finished = Counter[Name]()  # As in its news,
+        self.unsaved: Callable[[], set[str]] = set  # and so is this.
         self._serial, self._is_fit = serial, False
         self._is_hindered, self._outdone_s = False, math.inf  # Since when another has had no obstacle.
         self._peers: dict[str, _Peer] = {}
@@ -68,7 +71,14 @@ class Roster:
         changes, self._untold = list(self._untold.items()), {}
         self._serial += 1
         return News(
-            self.front, self._serial, self._is_fit, changes, self._is_hindered, clock_s, [*self.finished]
+            self.front,
+            self._serial,
+            self._is_fit,
+            changes,
+            self._is_hindered,
+            clock_s,
+            [*self.finished],
+            self.unsaved(),
         )
 
     def hear(self, news: News, now_s: float) -> None:
@@ -78,7 +88,13 @@ class Roster:
         if last is None or news.serial != last.serial + 1:
             self.doubt()
         self._peers[news.front] = _Peer(
-            now_s, news.serial, news.is_fit, news.is_hindered, set(news.finished), not news.clock_s
+            now_s,
+            news.serial,
+            news.is_fit,
+            news.is_hindered,
+            set(news.finished),
+            not news.clock_s,
+            news.unsaved,
         )
         for name, ticket in news.changes:
             self._note(name, ticket)
@@ -105,6 +121,9 @@ class Roster:
 
     def is_finished(self, name: Name) -> bool:
         return name in self.finished or any(name in peer.finished for peer in self._peers.values())
+
+    def is_unsaved(self, request: str) -> bool:
+        return request in self.unsaved() or any(request in peer.unsaved for peer in self._peers.values())
 
     def tick(self, is_fit: bool, now_s: float) -> None:
         if now_s - self._ticked_s > SILENT_S / 2:

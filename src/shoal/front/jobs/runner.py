@@ -9,14 +9,17 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
+from shoal.front.accounts.keys import Account
 from shoal.front.errors import ApiError, Unreadable
 from shoal.front.ids.records import patiently
 from shoal.front.jobs.attempts import Progress
 from shoal.front.jobs.clock import Clock
-from shoal.front.jobs.records import Job, Kind, Name, Ticket
+from shoal.front.jobs.records import Job, Kind, Name, ResponseJob, Ticket
 from shoal.front.jobs.roster import News, Roster
 from shoal.front.jobs.storage import YIELD_POLL_S, YIELD_S, Storage, even_if_cancelled
+from shoal.front.requests.attempt import quota_key
 from shoal.ingress.fair_queue import has_room
 from shoal.store.base import StoreAway
 
@@ -25,7 +28,7 @@ log = logging.getLogger(__name__)
 TICK_S = 1.0
 GATHER_S = 0.02  # Changes are told together.
 RETRY_S = 5.0
-SWEEPS_GAIN, DOUBT_S = 4, 60.0  # Seconds of lag that sweeps make up in one, and the least wait for that.
+DOUBT_S = 60.0  # How long a lone clock's doubt lasts at once. Another coordinator may come and settle it.
 WRITES_AT_ONCE = 16  # Thousands of jobs may start or end together, and requests need the store too.
 HEADLESS_S = 60.0  # A ticket is stored first. For so long, its head may yet come.
 # That have not ended. An account may have as many as it leaves free.
@@ -79,15 +82,13 @@ class Runner:
         if (left_s := job.ends_s - self.clock.earliest()) > 0:
             return left_s
         await self.clock.is_sure.wait()
-        if (left_s := self.clock.most_left_s(job)) <= 0:
-            return left_s
-        try:  # A clock that the sweeps' time has kept up with has made no jump.
-            lag_s = self._storage.now() - await self._storage.next_sweep_s()
-        except ApiError:
-            return min(left_s, RETRY_S)
-        if lag_s <= 0:
+        if not self.clock.is_alone:
             return job.ends_s - self.clock.earliest()
-        return min(left_s, max(lag_s / SWEEPS_GAIN, DOUBT_S))
+        try:
+            doubted_s = (await self._storage.gaps()).length_since_s(job.created_s)
+        except ApiError:
+            return min(self.clock.most_left_s(job), RETRY_S)
+        return min(job.ends_s + doubted_s - self.clock.earliest(), self.clock.most_left_s(job), DOUBT_S)
 
     def _may_run(self, ticket: Ticket) -> bool:
         if (left_s := self._steadily_left_s(ticket)) is not None:
@@ -99,9 +100,9 @@ class Runner:
             return progress.due_s - time.monotonic()
         return self.clock.left_alone_s(job.due)
 
-    async def accept(self, kind: Kind, head: J, over: Name | None = None) -> J:
+    async def accept(self, kind: Kind, head: J, over: Name | None = None, version: str = "") -> J:
         """Returns the job that has its id, which is an earlier one if there is one."""
-        ticket, progress = self._ticket(kind, head), self.progress(head.name)
+        ticket, progress = replace(self._ticket(kind, head), version=version), self.progress(head.name)
         progress.due_s = time.monotonic() + head.ends_s - self.clock.now()
         self.check_room(kind, head.account, head.name.key)
         self._coming[head.name] = ticket
@@ -232,6 +233,7 @@ class Runner:
             head.ends_s,
             head.weight,
             due=head.due,
+            chat=quota_key(Account(head.account), head.request_id) if isinstance(head, ResponseJob) else "",
         )
 
     def _notice(self, name: Name) -> None:

@@ -21,10 +21,11 @@ from shoal.front.accounts.shares import party_of
 from shoal.front.errors import ApiError, Unreadable
 from shoal.front.ids.records import STORE_RETRY_S, patiently, unless_damaged
 from shoal.front.ids.sealing import Seal
+from shoal.front.jobs.gaps import Gaps
 from shoal.front.jobs.objects import as_marked
 from shoal.front.jobs.records import BatchJob, Claim, Content, Envelope, Head, Kind, Name, ResponseJob, Ticket
 from shoal.store import endings
-from shoal.store.base import Record, Store, StoreAway, update
+from shoal.store.base import Record, Store, StoreAway, update, upsert
 from shoal.store.mark import Witness
 from shoal.store.sound import scan_sound, sound_page
 from shoal.tracebacks import drop_locals
@@ -35,7 +36,7 @@ PART_BYTES = 1 << 20
 DELETED_AT_ONCE = 32
 YIELD_S, YIELD_POLL_S = 3.0, 0.1  # A claim to room waits for later ones to give way.
 WITNESS_POLL_S = 1.0
-SWEPT = "clock/jobs"
+SWEPT, GAPS = "clock/jobs", "clock/jobs-gaps"
 MAX_SWEEP_S = 300  # Sweeps come every minute, so they catch up after the cluster was stopped.
 
 T = TypeVar("T")
@@ -276,12 +277,24 @@ class Storage:
         swept = await patiently(lambda: self._get(SWEPT))
         return min(self.now(), int(swept.value) + MAX_SWEEP_S) if swept else 0.0
 
+    async def gaps(self) -> Gaps:
+        if (record := await patiently(lambda: self._get(GAPS))) and record.value:
+            return msgspec.msgpack.decode(record.value, type=Gaps).until(self.now())
+        swept = await patiently(lambda: self._get(SWEPT))
+        return Gaps(int(swept.value) if swept else 0).until(self.now())
+
     async def sweep(self, now_s: float) -> None:
         """Its time is stored, and moves only so far at once. So a wrong clock does not delete everything."""
         if not await sound_page(self._store, PARTS, "", 1):
             if await self._store.get(SWEPT):
+                await self._store.delete(GAPS)
                 await self._store.delete(SWEPT)
             return
+        try:
+            gaps = _encode(await self.gaps())
+            await upsert(self._store, GAPS, lambda _: gaps)
+        except Unreadable:
+            await self._store.delete(GAPS)
         now_s = min(now_s, self.now())
         swept = await self._store.put_if_absent(SWEPT, b"%d" % now_s)
         now_s = min(now_s, int(swept.value) + MAX_SWEEP_S)

@@ -3,12 +3,14 @@
 A plan starts no chat and binds no id, so any of its refusals leaves nothing behind.
 """
 
+import asyncio
 import contextlib
 import functools
 import hashlib
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import msgspec
@@ -46,6 +48,7 @@ from shoal.model.text.fields import RequestError
 from shoal.model.text.options import Options
 from shoal.model.text.request import Resolved, choices, is_as_before, lowest_revision
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
+from shoal.model.text.unchanged import has_same_prompt, is_same_reply
 from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.process.role import Role
 from shoal.wire.chat_messages import Start
@@ -68,6 +71,8 @@ class Plan(NamedTuple):
     is_signed: bool = False  # Its id carries the binding instead.
     reserved: Binding | None = None  # What the store has in the place of a proposal.
     old_content: bytes = b""  # The hash that 0.2.1 would expect in a proposal, if that is another.
+    # If an earlier revision began it, it runs without its grammar. Nothing is shown until this passes it.
+    is_unchanged: Callable[[list[int]], Awaitable[bool]] | None = None
 
     @property
     def choices(self) -> int:
@@ -85,8 +90,8 @@ class Plan(NamedTuple):
         )
 
 
-def _chat_key(key: str, binding: Binding, index: int) -> bytes:
-    bound = [key, binding.content, binding.version, binding.seed]
+def _chat_key(key: str, binding: Binding, index: int, is_unheld: bool = False) -> bytes:
+    bound = [key, binding.content, binding.version, binding.seed, *["without its grammar"] * is_unheld]
     return hashlib.sha256(msgspec.json.encode([*bound, index] if index else bound)).digest()
 
 
@@ -172,6 +177,7 @@ class Admission:
         self._checkpoints, self._prompts, self._quotas = checkpoints, prompts, quotas
         self._answers, self._isolation = answers, isolation
         self._sealing = Sealing(role.secrets.derive_all("content"), role.secret("seeds"))
+        self._judging = ThreadPoolExecutor(1)  # Of the replies that an earlier revision began.
 
     async def plan(self, attempt: Attempt, bill: Bill) -> Plan:
         """The id comes first: what refuses a new request does not refuse one that was accepted before."""
@@ -195,18 +201,22 @@ class Admission:
             return replay
 
         vocabulary = await self._prompts.load(await self.versions.runnable(binding.version))
-        if not is_as_before(request, vocabulary.text, binding.defaults.revision):
+        if may_differ := not is_as_before(request, vocabulary.text, binding.defaults.revision):
             if may_come:
                 cause = "this request's id was used at a coordinator of another release"
                 raise errors.other_release(cause, needs_older=binding.read_as == JOBS_REVISION)
-            raise errors.answer_changed()
+            if not attempt.is_job:
+                raise errors.answer_changed()
         self._quotas.check_bill(bill, time.monotonic())
         prompt = await self._prepare(attempt, request, binding.version)
+        plan = Plan(request_id, key, request, binding, seal, _weigh(request, prompt), [])
+        if may_differ:
+            if not has_same_prompt(request, prompt.batch[0], vocabulary, binding.defaults.revision):
+                raise errors.answer_changed()
+            plan = plan._replace(is_unchanged=functools.partial(self._is_unchanged, prompt))
         self._quotas.reserve(bill, prompt.tokens, time.monotonic(), len(prompt.batch))
         attempt.step = Step.LOOKUP
-        plan = Plan(request_id, key, request, binding, seal, _weigh(request, prompt), [])
-        keys = [_chat_key(key, binding, index) for index in range(plan.choices)]
-        found = await patiently(lambda: self._checkpoints.find(keys, seal))
+        found = await patiently(lambda: self._progress(plan))
         if not await self._records.pin(key, binding):
             return await self.plan(attempt, bill)
         await self.versions.runnable(binding.version)  # All that may have taken seconds.
@@ -254,6 +264,20 @@ class Admission:
         key = request_key(account, request_id)
         own = Binding.reserved(_hash_of_batch(key, order), now_s, Defaults(), "")
         return _of_same_batch(await self._records.bind(key, own), key, order)
+
+    async def _is_unchanged(self, prompt: Prompt, reply: list[int]) -> bool:
+        verdict = self._judging.submit(is_same_reply, prompt.batch[0], prompt.vocabulary, reply)
+        return await asyncio.wrap_future(verdict)
+
+    async def _progress(self, plan: Plan) -> dict[bytes, ReplyProgress]:
+        """A chat without its grammar takes over only what the one with it has paid for."""
+        keys = [_chat_key(plan.key, plan.binding, index) for index in range(plan.choices)]
+        found = await self._checkpoints.find(keys, plan.seal)
+        if not plan.is_unchanged:
+            return found
+        unheld = _chat_key(plan.key, plan.binding, 0, is_unheld=True)
+        paid = {unheld: ReplyProgress.only_paid(found[keys[0]].paid)} if found else {}
+        return await self._checkpoints.find([unheld], plan.seal) or paid
 
     async def _binding(self, attempt: Attempt) -> Binding | None:
         attempt.step = Step.LOOKUP
@@ -382,11 +406,12 @@ class Admission:
         pack = functools.lru_cache(1)(Options.pack)  # A grammar can be long, and all choices share it.
         every = choices(prompt.batch, n, binding.seed)
         revision = lowest_revision(request, prompt.vocabulary.text)
-        is_batch = attempt.is_batch
+        is_batch, is_unheld = attempt.is_batch, bool(plan.is_unchanged)
         patience_s = math.inf if is_batch else min(attempt.deadline_s, MAX_QUEUED_S)
 
         def make(index: int) -> RemoteChat:
-            resolved, key = every[index], _chat_key(plan.key, binding, index)
+            resolved, key = every[index], _chat_key(plan.key, binding, index, is_unheld)
+            progress = found.get(key) or ReplyProgress.only_paid(0)
             assert resolved.seed is not None
             start = Start(
                 stream=0,
@@ -401,20 +426,23 @@ class Admission:
                 reply=[],
                 digest=FIRST_DIGEST,
                 mirror=None,
-                options=pack(resolved.options),
-                patience_s=math.inf if index or key in found else patience_s,
+                options=pack(replace(resolved.options, grammar="") if is_unheld else resolved.options),
+                patience_s=math.inf if index or progress.engine else patience_s,
                 party=party_of(account),
                 owner=owner_of(attempt.account),
                 revision=revision,
                 is_batch=is_batch,
             )
             copies = (binding.engine, binding.mirror) if index < n else (None, None)
-            progress = found.get(key) or ReplyProgress([], FIRST_DIGEST, *copies)
-            transcript = Transcript(prompt.vocabulary, resolved)
+            if not progress.engine:
+                progress = replace(progress, engine=copies[0], mirror=copies[1])
+            transcript = Transcript(prompt.vocabulary, resolved, binding.defaults.revision)
             marks, least_tokens = prompt.marks[index // n], _least_tokens(request, resolved)
             chat = RemoteChat(start, least_tokens, progress, marks, transcript, self._around, key in found)
             if index % n == 0:  # Each prompt was charged once.
-                chat.on_free = functools.partial(self._quotas.refund, bill)
+                chat.on_free = functools.partial(
+                    self._quotas.refund, bill, prompt_tokens=resolved.prompt_tokens
+                )
             is_scored = resolved.options.logprobs is not None
             if request.extras.echo and (is_scored or index % n == 0):  # Each choice stores its own scores.
                 chat.waives_cached = functools.partial(self._quotas.waives_echo, attempt.account, is_scored)

@@ -58,10 +58,12 @@ class Attempt:
         trace: Trace,
         *,
         is_batch: bool = False,
+        is_job: bool = False,
         nonce: str | None = None,
         refusal: RequestError | None = None,
     ) -> None:
         self.account, self.request, self.body, self.is_batch = account, request, body, is_batch
+        self.is_job = is_job  # Its reply may be withheld until it is whole.
         self.request_id = request_id  # Without one, the front makes one from the nonce.
         self.nonce, self.trace = nonce or new_nonce(), trace
         self.deadline_s, self.ends_s = deadline_s, ends_s  # How long it was given, and when that is up.
@@ -69,6 +71,7 @@ class Attempt:
         self.heading: Heading | None = None  # Once its id is bound,
         self.weight = Weight(0, 0)  # and so is this.
         self.bill: Bill | None = None  # Once it runs.
+        self.is_under_way = False  # An engine has started an earlier attempt at its job.
         self.is_replay = False  # Its answer was stored.
         self.version: str | None = None  # While it needs one, which must not retire.
         self.running: list[RemoteChat] = []  # One that broke off stays, to say what it was waiting for.

@@ -8,7 +8,7 @@ import asyncio
 import math
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 
 from msgspec.structs import replace
@@ -19,7 +19,7 @@ from shoal.front.engines.chat import ChatSurroundings, RemoteChat, Status
 from shoal.front.engines.isolation import Isolation
 from shoal.front.errors import ApiError
 from shoal.front.ids.answers import Answers
-from shoal.front.ids.checkpoints import Checkpoints, ReplyProgress
+from shoal.front.ids.checkpoints import Checkpoints
 from shoal.front.ids.records import Records
 from shoal.front.requests.admission import Admission, Plan
 from shoal.front.requests.attempt import Attempt, Listener, Step
@@ -50,6 +50,7 @@ class _Choices:
         self.answers: dict[int, ChoiceAnswer] = {}  # In the order in which they end.
         self._attempt, self._plan, self._listener, self._checkpoints = attempt, plan, listener, checkpoints
         self._chats: dict[int, RemoteChat] = {}
+        self._keys: list[bytes] = []  # Of those that are closed.
         self._count_early, self._counted = count_early, Counter[int]()
         self._refusals: dict[int, str] = {}  # The lowest choice's is the request's, so retries get the same.
 
@@ -88,6 +89,12 @@ class _Choices:
     def close(self) -> None:
         for index in list(self._chats):
             self._close(index)
+        self._count_early(-self._counted.total())
+        self._counted.clear()
+
+    def forget(self) -> None:
+        """Once the answer is safe. Until then, a retry needs the ended choices' checkpoints."""
+        self._checkpoints.forget(self._keys)
 
     async def _run_slot(self, waiting: Iterator[int], slots: ChoiceSlots) -> None:
         answers, refusals = self.answers, self._refusals
@@ -103,7 +110,8 @@ class _Choices:
 
     async def _run_choice(self, index: int) -> None:
         attempt, chat = self._attempt, self._open(index)
-        chat.on_piece = await self._listener.begin(index, chat.transcript)
+        if not (is_unchanged := self._plan.is_unchanged):
+            chat.on_piece = await self._listener.begin(index, chat.transcript)
         attempt.running.append(chat)
         attempt.on_change()
         answer, on_write = None, partial(self._before_checkpoint, index)
@@ -120,19 +128,26 @@ class _Choices:
         attempt.running.remove(chat)
         attempt.on_change()
         attempt.finished_s = max(attempt.finished_s, chat.progressed_s)
+        if answer and is_unchanged:
+            if answer.is_split_anew or not await is_unchanged(chat.tokens):
+                raise errors.answer_changed()
+            await self._listener.begin(index, chat.transcript)
         if answer:
             await self._listener.catch_up(index)
             self.answers[index] = answer
         self._close(index)
 
-    def _before_checkpoint(self, index: int, progress: ReplyProgress) -> Callable[[], None]:
-        return partial(self._after_checkpoint, index, self._chats[index].new_tokens_in(progress))
+    def _before_checkpoint(self, index: int) -> Callable[[], None]:
+        return partial(self._after_checkpoint, index, self._chats[index].new_tokens)
 
     def _after_checkpoint(self, index: int, new_tokens: int) -> None:
         """No retry pays for these, so they count now, in case this front is killed."""
         if index in self._chats:
-            self._count_early(new_tokens - self._counted[index])
-            self._counted[index] = new_tokens
+            self._count_up_to(index, new_tokens)
+
+    def _count_up_to(self, index: int, new_tokens: int) -> None:
+        self._count_early(new_tokens - self._counted[index])
+        self._counted[index] = new_tokens
 
     def _open(self, index: int) -> RemoteChat:
         if index not in self._chats:
@@ -144,7 +159,8 @@ class _Choices:
     def _close(self, index: int) -> None:
         chat = self._chats.pop(index)
         chat.close()
-        self._count_early(-self._counted.pop(index, 0))
+        self._count_up_to(index, chat.new_tokens)
+        self._keys.append(chat.start.key)
         self.used_tokens += chat.used_tokens
         self._reply_tokens += len(chat.tokens)
         self._attempt.trace.facts.update(
@@ -167,6 +183,7 @@ class Replies:
         isolation: Isolation,
     ) -> None:
         self.open: set[Attempt] = set()
+        self.hold_for_job: Callable[[str, str, str], Awaitable[None]]  # By account and id, a version.
         self.chats = 0  # Those that had tokens at the last tick,
         self.gap_s, self._tokens = 0.0, 0  # their mean gap, and the tokens until then.
         self._role, self._engines, self._traffic = role, around.engines, around.traffic
@@ -176,6 +193,7 @@ class Replies:
     async def run(self, attempt: Attempt, listener: Listener) -> list[ChoiceAnswer]:
         """Raises `ApiError` or `RequestError`. It keeps no time: its caller cancels it at the deadline."""
         bill = attempt.bill = Bill(attempt.account, attempt.quota_key, is_counted=not attempt.is_batch)
+        bill.is_under_way = attempt.is_under_way
         choices, count_early = None, partial(self._quotas.count_tokens, bill)
         self.open.add(attempt)
         try:
@@ -186,6 +204,8 @@ class Replies:
                     first = await choices.offer_first()
                     attempt.step, (engine, mirror) = Step.BINDING, first.placement.copies
                     bound = own = replace(plan.binding, engine=engine or "", mirror=mirror)
+                    if plan.reserved and not attempt.is_job:
+                        await self.hold_for_job(attempt.account.name, plan.request_id, own.version)
                     if plan.is_proposal:
                         bound = await self._records.bind(plan.key, own, plan.reserved, plan.old_content)
                     if bound.has_same_chat(own):
@@ -249,6 +269,7 @@ class Replies:
         answers = await self._answers.keep(
             plan.key, plan.binding, plan.seal, answers, most_s, with_binding=plan.is_signed
         )
+        choices.forget()
         # Nothing is awaited from here to a stream's end, so no deadline can fail a reply that has ended.
         listener.end(*choices.answers.popitem())
         await listener.close(answers)
