@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.front.jobs.clients import ended, job, take
-from tests.front.scripted import until
+from tests.front.jobs.clients import ended, job, jsonl, line, submit, take
+from tests.front.scripted import chat, until
 
 NAMED = {"extra_headers": {"Idempotency-Key": "one"}}
 
@@ -46,3 +46,26 @@ async def test_a_waiting_job_keeps_the_version_that_a_plain_request_bound(
     await here.responses.create(**job(), **NAMED)
     await rig.until_metric("open_requests", 0)
     assert rig.roles[0].busy_versions() == [rig.models[0].version]
+
+
+async def test_a_waiting_job_that_names_its_version_outlasts_a_publish(rig, here):
+    rig.script(room=0)
+    await rig.until_metric("room", 0)
+    id = (await here.responses.create(**job(model=(old := rig.models[0].version)))).id
+    assert rig.roles[0].busy_versions() == [old]
+    rig.serve(rig.models[1], rig.models[0])
+    rig.script(room=10)
+    assert not (await ended(here, id)).error
+    assert (await rig.next_stream()).start.version == old
+
+
+async def test_a_line_that_goes_on_from_a_chat_gets_the_new_version(rig, here, monkeypatch):
+    rig.serve(rig.models[1], rig.models[0])
+    for front in rig.fronts:
+        monkeypatch.setattr(front._versions, "to_stay_on", lambda *_: rig.models[0].version)
+        monkeypatch.setattr(front._versions, "usable_old", lambda _: [rig.models[0].version])
+    await rig.ask(chat())
+    await submit(here, jsonl([line("a")]))
+    assert [(await rig.next_stream()).start.version for _ in rig.models] == [
+        each.version for each in rig.models
+    ]

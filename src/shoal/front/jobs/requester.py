@@ -65,7 +65,15 @@ def attempt_at(
 ) -> Attempt:
     ends_s = time.monotonic() + MAX_DEADLINE_S  # A job keeps its own time.
     return Attempt(
-        account, request_id, request, body, MAX_DEADLINE_S, ends_s, trace, is_batch=is_batch, is_job=True
+        account,
+        request_id,
+        request,
+        body,
+        MAX_DEADLINE_S,
+        ends_s,
+        trace,
+        is_batch=is_batch,
+        is_job=not is_batch,
     )
 
 

@@ -120,9 +120,9 @@ class Responses:
             exchange.trace.wait_for("saving")
             if exchange.given_id and model and not known:
                 await admission.reserve(attempt, model)
-            job = await self._runner.accept(
-                "response", job, last.name if last else None, known.version if known else ""
-            )
+            pinned = model.version if model and parsed.pinned_version else ""
+            version = (known and known.version) or pinned
+            job = await self._runner.accept("response", job, last.name if last else None, version)
             if not self._storage.is_kept(job):  # Another attempt made it meanwhile, and it was deleted.
                 raise not_found("response")
         job = await self._settle(job)

@@ -365,8 +365,11 @@ class Admission:
     async def _prepare_new(self, attempt: Attempt, request: Request) -> Prompt:
         version = await self._version_to_bind(attempt)
         prompt = await self._prepare(attempt, request, version)
-        old = self.versions.to_stay_on(
-            attempt.account.name, request, version, prompt.tokens, time.monotonic()
+        account, now_s = attempt.account.name, time.monotonic()
+        old = (
+            None
+            if attempt.is_batch
+            else self.versions.to_stay_on(account, request, version, prompt.tokens, now_s)
         )
         while (better := await self._version_to_bind(attempt, old)) != version:  # It may retire meanwhile.
             try:
@@ -385,7 +388,8 @@ class Admission:
             raise (
                 errors.cut_off() if self._isolation.is_cut_off else errors.uncovered(self._role.uncovered[0])
             )
-        version = await self.versions.serving(attempt.request)
+        held = attempt.is_job and attempt.request.pinned_version  # By its ticket, since it was accepted.
+        version = await (self.versions.runnable(held) if held else self.versions.serving(attempt.request))
         if not self._engines.room:
             raise self._no_room()
         return old if old and old in self.versions.usable_old(time.monotonic()) else version

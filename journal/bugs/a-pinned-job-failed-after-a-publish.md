@@ -1,0 +1,13 @@
+# A waiting job that named its version failed after a publish
+
+Found by an independent reading of the jobs' code, and confirmed by its test (model-run).
+
+**How it showed.** It was accepted, and then failed with `model_not_found`.
+
+**Cause.** Nothing held its version while it waited, and only the serving version could be bound.
+
+**Fix.** Its ticket holds the version from its acceptance on, and it runs there.
+
+**Test.** `test_a_waiting_job_that_names_its_version_outlasts_a_publish`.
+
+**Cost.** The old version stays until such a job has run.
