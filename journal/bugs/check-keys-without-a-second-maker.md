@@ -15,7 +15,7 @@ If either changes a key, the coordinator's dispatchers restart, since work in fl
 
 **Cost.** One request for 32 bytes for each slice, after each start of an origin.
 
-**Limits.** Bars that wrong keys caused before the review run their course. With only two coordinators nobody can be outvoted, and the log says that they differ.
+**Limits.** Wrong keys could still bar devices before the review, and with two coordinators nobody was outvoted. [A later fix](wrong-check-keys-barred-honest-devices.md) checks keys as they are made.
 
 **The first fix was slow,** as an independent test found (model-run): each key waited 16 s for the store, and none was borrowed after a 404 or an error page.
 An outage is now remembered for 30 s, and a version that was ready borrows after any failure to read.

@@ -23,6 +23,7 @@ from shoal.model.toy import make_toy
 from shoal.origin.library_writer import LibraryWriter
 from shoal.origin.replicator import Replicator
 from tests.clusters import chat, chat_body, eventually, readiness_when, roles_of, signal_each
+from tests.origin.faulty_origin import make_wrong_keys
 from tests.promises.lies import flip_bit
 from tests.slice_stores import FaultyStore
 
@@ -133,8 +134,9 @@ async def test_one_peers_keys_are_borrowed_until_the_store_is_back(model, tmp_pa
 
 
 @pytest.mark.cluster
-async def test_a_dispatcher_restarts_once_its_coordinators_keys_are_outvoted(up):
-    cluster = up("--coordinators", 3, "--workers", 3)
+@pytest.mark.parametrize("coordinators", [2, 3])
+async def test_a_dispatcher_restarts_once_its_coordinators_keys_are_outvoted(up, coordinators):
+    cluster = up("--coordinators", coordinators, "--workers", 3)
     faulty, name = cluster.coordinators[0], Model.open(cluster.model_dir).manifest.slices[0][0].hash
     folder = Path(faulty["dir"])
     library = Library(folder / "library", derive(folder.parent / "secret", "check"))
@@ -159,3 +161,62 @@ async def test_lost_keys_are_borrowed_however_the_store_fails(model, tmp_path, m
             await loser.key_maker.obtain(model.version, info)
         assert has_right_keys(loser, model)
         assert failure is BadInput or read.call_count == 1, "each key waited for a store that is away"
+
+
+def test_keys_with_any_flipped_bit_do_not_fit_their_slice(model):
+    loaded = Slice.load(model.path(model.manifest.slices[0][0].hash))
+    checker = Checker(SECRET, loaded.hidden, loaded.intermediate)
+    keys = checker.make_keys(loaded)
+    assert checker.are_keys_of(loaded, keys)
+    for at in range(8 + int.from_bytes(keys[:8], "little"), len(keys), 37):
+        assert not checker.are_keys_of(loaded, keys[:at] + bytes([keys[at] ^ 1 << at % 7]) + keys[at + 1 :])
+
+
+async def test_wrong_keys_are_never_saved_and_one_peer_lends_right_ones(model, tmp_path, monkeypatch):
+    async with origins(tmp_path, model, monkeypatch) as ((_, faulty, peer), urls):
+        del urls["c0"]
+        peer.key_maker._peers = dict
+        await peer.install(model.version)
+        monkeypatch.setattr(Checker, "make_keys", make_wrong_keys)
+        with monkeypatch.context() as alone, pytest.raises(BadInput, match="wrong check keys"):
+            alone.setattr(faulty.key_maker, "_peers", dict)
+            await faulty.install(model.version)
+        assert not list(faulty._library.keys_dir.iterdir())
+        await faulty.install(model.version)
+        await faulty.key_maker.review(model.version)
+    monkeypatch.undo()
+    assert has_right_keys(faulty, model)
+
+
+@pytest.mark.parametrize("is_still_faulty", [False, True])
+async def test_of_two_that_differ_the_one_with_wrong_keys_yields(
+    model, tmp_path, monkeypatch, is_still_faulty
+):
+    async with origins(tmp_path, model, monkeypatch) as ((_, faulty, peer), urls):
+        del urls["c0"]
+        for name in model.manifest.slices_by_hash():  # As an earlier release left them.
+            loaded = Slice.load(model.path(name))
+            checker = Checker(SECRET, loaded.hidden, loaded.intermediate)
+            faulty._library.save_keys(name, make_wrong_keys(checker, loaded))
+            peer._library.save_keys(name, checker.make_keys(loaded))
+        await peer.key_maker.review(model.version)
+        with monkeypatch.context() as machine:
+            if is_still_faulty:
+                machine.setattr(Checker, "make_keys", make_wrong_keys)
+            await faulty.key_maker.review(model.version)
+    for origin in peer, faulty:
+        assert has_right_keys(origin, model)
+        assert bool(origin._library.corrected_at()) == (origin is faulty)
+
+
+@pytest.mark.cluster
+async def test_a_faulty_one_of_two_coordinators_bars_nobody(up, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+    cluster = up("--coordinators", 2, "--workers", 2, modules={"origin": "tests.origin.faulty_origin"})
+    for seed, url in enumerate(cluster.urls):
+        await readiness_when(url, 200)
+        assert await chat(url, chat_body(seed)) == cluster.expected(chat_body(seed))
+    folders = [Path(each["dir"]) for each in cluster.coordinators]
+    for name in Model.open(cluster.model_dir).manifest.slices_by_hash():
+        assert len({(folder / "library" / "keys" / name).read_bytes() for folder in folders}) == 1
+    assert not any("barred" in (folder.parent / "log").read_text() for folder in folders)

@@ -4,7 +4,8 @@ Keys are the same wherever they are made. A coordinator keeps those that two coo
 its own. Every slice ranks the coordinators in an order of its own, and they are asked to make its keys in
 that order. So each is made twice in a cluster, and more often only where views or keys differ.
 While the slice store is away, one peer's are borrowed. A review makes those anew, and lets two peers outvote
-keys that were made alone.
+keys that were made alone. Where two differ and no third decides, each makes its own again.
+New keys are checked against their slice before they are saved. A machine that fails at that borrows too.
 """
 
 import asyncio
@@ -37,6 +38,10 @@ POLL_S = 2.0  # A peer that waits for keys hears within this time that they are 
 SILENT_S = 30.0  # For so long, a peer that let a request time out is not asked.
 
 
+class FaultyMachine(BadInput):
+    """The keys that were made here don't fit their slice."""
+
+
 class KeyMaker:
     def __init__(
         self,
@@ -52,6 +57,8 @@ class KeyMaker:
         self._making: dict[str, asyncio.Task[Exception | None]] = {}
         self._unconfirmed: set[str] = set()  # Made here, and not yet held against the peers'.
         self._seconded: set[str] = set()  # A review has found the same keys at a peer.
+        self._made: set[str] = set()  # By this process, and so checked against their slices.
+        self._disputed: set[str] = set()  # A peer's differ, so they are to be made again.
         self._has_corrected = False
         self._store_away_at = -math.inf
         self._turns = asyncio.Semaphore(PARALLEL_SLICES)
@@ -92,7 +99,8 @@ class KeyMaker:
                 copies[name] = keys
         else:
             is_repair = self._role.settings.slice_store and version in self._library.ready_versions()
-            if isinstance(failure, BadInput if is_repair else SliceStoreAway) and len(copies) == 1:
+            excuses = BadInput if is_repair else (SliceStoreAway, FaultyMachine)
+            if isinstance(failure, excuses) and len(copies) == 1:
                 await asyncio.to_thread(self._save, info, *copies.values(), is_borrowed=True)
             elif failure:
                 raise failure
@@ -116,8 +124,9 @@ class KeyMaker:
         for name in random.sample(doubtful := list(slices.keys() - self._seconded), len(doubtful)):
             if not is_store_away and self._library.is_borrowed(name):
                 is_store_away = bool(await asyncio.shield(self._start(version, slices[name])))
-            if len(peers := self._peers()) >= 2:
-                await self._put_to_vote(slices[name], peers)
+            await self._put_to_vote(slices[name], self._peers())
+            if not is_store_away and name in self._disputed:
+                is_store_away = await self._make_again(version, slices[name])
         if self._has_corrected:
             self._library.note_correction()
             self._has_corrected = False
@@ -136,12 +145,27 @@ class KeyMaker:
                 self._seconded.add(info.hash)
                 return
             seals.append(seal)
+        if seals and info.hash not in self._made and not self._library.is_borrowed(info.hash):
+            self._disputed.add(info.hash)
+
+    async def _make_again(self, version: str, info: SliceInfo) -> bool:
+        """Returns whether the slice could not be read."""
+        failure = await asyncio.shield(self._start(version, info))
+        if not isinstance(failure, FaultyMachine):
+            return bool(failure)
+        for url in self._peers().values():
+            if keys := await self._ask(url, info.hash, None):
+                await asyncio.to_thread(self._save, info, keys, is_borrowed=True)
+                break
+        return False
 
     def _save(self, info: SliceInfo, keys: bytes, *, is_borrowed: bool = False) -> None:
         before = self._library.keys(info.hash)
         self._library.save_keys(info.hash, keys, is_borrowed)
         self._seconded.discard(info.hash)
+        self._disputed.discard(info.hash)
         if before not in (None, keys):
+            log.error("the check keys of %s were wrong here, and have been replaced", info.name)
             self._has_corrected = True
 
     def _adopt(self, info: SliceInfo, agreed: bytes, copies: Mapping[str, bytes]) -> None:
@@ -173,7 +197,8 @@ class KeyMaker:
         """A failure is returned, since all who waited for it may have gone."""
         try:
             async with self._turns:
-                if self._library.is_borrowed(info.hash) or not await self._writer.verify_keys(info.hash):
+                is_doubtful = info.hash in self._disputed or self._library.is_borrowed(info.hash)
+                if is_doubtful or not await self._writer.verify_keys(info.hash):
                     self._unconfirmed.add(info.hash)
                     await asyncio.to_thread(self._make, version, info, await self._read(info))
         except (BadInput, OSError) as error:
@@ -221,7 +246,16 @@ class KeyMaker:
         shape, loaded = (architecture.hidden, architecture.intermediate), Slice(view_tensors(data))
         if loaded.layout != (info.layer, info.first_expert, info.experts, *shape):
             raise BadInput(f"the file {info.hash} is not {info.name}, as the manifest says")
-        self._save(info, Checker(self._role.secret("check"), *shape).make_keys(loaded))
+        keys = Checker(self._role.secret("check"), *shape).make_keys(loaded)
+        # The secret is drawn anew and the slice is hashed again, since memory may have changed either.
+        are_right = Checker(self._role.secret("check"), *shape).are_keys_of(loaded, keys)
+        if not are_right or hashlib.sha256(data).hexdigest() != info.hash:
+            log.error(
+                "%s made wrong check keys for %s: its machine is faulty", self._role.settings.name, info.name
+            )
+            raise FaultyMachine(f"this machine computes wrong check keys for {info.name}")
+        self._save(info, keys)
+        self._made.add(info.hash)
         log.debug("made the keys of %s", info.hash)
 
 

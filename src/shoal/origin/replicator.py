@@ -17,7 +17,7 @@ from shoal.config.settings import ORIGIN_PEERS, make_url
 from shoal.errors import BadInput
 from shoal.model.format import MAX_MANIFEST_BYTES, Manifest
 from shoal.model.slice_store import SliceStoreAway
-from shoal.origin.key_maker import KeyMaker
+from shoal.origin.key_maker import FaultyMachine, KeyMaker
 from shoal.origin.library_writer import CHUNK_BYTES, DAY_S, Interrupted, LibraryWriter, ShortOfDisk
 from shoal.origin.retired_keys import RetiredKeys
 from shoal.process.role import Role
@@ -38,7 +38,7 @@ class PeerAway(BadInput):
     """A coordinator that may have the file did not send it."""
 
 
-PASSING = SliceStoreAway, PeerAway, OSError  # None of these shows that a file is gone.
+PASSING = SliceStoreAway, PeerAway, FaultyMachine, OSError  # None of these shows that a file is gone.
 
 
 class Replicator:

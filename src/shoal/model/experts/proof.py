@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 from shoal.errors import BadInput
 from shoal.model.experts import compact_numpy, expert_native
 from shoal.model.experts.expert_numpy import common_shape
-from shoal.model.experts.proof_numpy import P, Residues, SliceKeys
+from shoal.model.experts.proof_numpy import P, Residues, SliceKeys, dot
 from shoal.model.experts.slices import Slice, take, view_tensors
 from shoal.model.experts.work import SUMS, read_work
 
@@ -50,6 +50,19 @@ class Checker:
             "mark": np.frombuffer(self._mark, "<u8"),
         }
         return safetensors.numpy.save({**slice.common_tensors(), **keys})
+
+    def are_keys_of(self, slice: Slice, data: bytes) -> bool:
+        """Freivalds' check again, and by other code than made them: key . x = r . (weights . x)."""
+        try:
+            keys = self.load_keys(data)
+        except BadInput:
+            return False
+        common = slice.common_tensors()
+        return (
+            all(np.array_equal(tensor, common[name]) for name, tensor in keys.common_tensors().items())
+            and _is_projection(keys.gate_up, self._r1, slice.gate_up)
+            and _is_projection(keys.down, self._r2, slice.down)
+        )
 
     def load_keys(self, data: bytes) -> SliceKeys:
         tensors = view_tensors(data)
@@ -122,3 +135,12 @@ def _draw(secret: bytes, purpose: str, count: int) -> bytes:
 
 def _project(secret: bytes, matrices: NDArray[np.int8]) -> Residues:
     return np.array([np.frombuffer(_backend.project(secret, matrix), "<u8") for matrix in matrices])
+
+
+def _is_projection(keys: Residues, secret: bytes, matrices: NDArray[np.int8]) -> bool:
+    x = np.random.default_rng().integers(1, 128, matrices.shape[2], np.int32)
+    r = np.frombuffer(secret, "<u8")
+    return bool((keys < P).all()) and all(
+        dot(key, x) == dot(r, np.einsum("ij,j->i", matrix, x))
+        for key, matrix in zip(keys, matrices, strict=True)
+    )
