@@ -1,5 +1,6 @@
 import pytest
 
+from tests.origin.test_retired_slices import SIZE_BYTES, SLICES, kept, shrink_disk, writer  # noqa: F401
 from tests.promises.rig import Rig
 from tests.worker.test_receipt_store import Run, lose_power, synced  # noqa: F401
 
@@ -7,11 +8,11 @@ from tests.worker.test_receipt_store import Run, lose_power, synced  # noqa: F40
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/killed-with-its-dispatcher.md")
 def test_a_receipt_outlasts_a_loss_of_power_together_with_its_dispatcher(tmp_path, synced):  # noqa: F811
     run = Run(tmp_path)
-    kept = {run.answer(1)}
+    owed = {run.answer(1)}
     run.review()
     run.review(1)
     lose_power(tmp_path, synced)
-    assert Run(tmp_path).found == kept
+    assert Run(tmp_path).found == owed
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/work-forfeited-by-a-rotation.md")
@@ -26,3 +27,11 @@ def test_work_that_no_dispatcher_had_checked_is_paid_after_a_plain_rotation():
     rig.restart("d0")
     rig.run(6)
     assert rig.balances()[device.name] > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/a-receipt-outlived-its-slices.md")
+def test_the_slices_of_late_claims_outlast_a_publish_that_needs_their_room(writer, monkeypatch):  # noqa: F811
+    shrink_disk(monkeypatch, writer, 8 * SIZE_BYTES)
+    writer.sweep(())
+    writer.check_room({"b" * 64: 5 * SIZE_BYTES})
+    assert kept(writer) == SLICES

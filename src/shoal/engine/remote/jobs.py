@@ -64,7 +64,7 @@ class Jobs:
 
     def take(self, peer: Peer, messages: Iterable[FromDispatcher], now: float) -> None:
         """A dispatcher's frame. Every row comes through here twice, so its usual way has few calls."""
-        jobs = self._jobs
+        jobs, peer.was_heard = self._jobs, True
         for message in messages:
             if type(message) is Mixed:
                 if (job := jobs.get(message.job)) is None:

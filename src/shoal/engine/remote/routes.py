@@ -4,7 +4,7 @@ import heapq
 import random
 from collections.abc import Callable
 
-from shoal.engine.rules import ENOUGH_STRENGTH, QUIET_TICKS
+from shoal.engine.rules import ENOUGH_STRENGTH, QUIET_TICKS, UNREPORTED_TICKS
 from shoal.wire.cluster_map import Cell, cells_by_id, layer_of
 from shoal.wire.peers import Message
 from shoal.wire.row_messages import CellHealth, Health
@@ -17,12 +17,21 @@ class Peer:
         self.send, self.alone = send, (self,)
         self.held: list[Message] = []  # What only saves it work goes with the next job, or at the next tick.
         self.cells: dict[int, CellHealth] = {}
-        self.quiet_ticks = self.limp = 0
+        self.quiet_ticks = self.unreported_ticks = self.limp = 0
+        self.was_heard = False  # Since the last tick.
         self.busy: float | None = None  # As last reported: the busier it is, the more often it is quiet.
 
     @property
     def is_quiet(self) -> bool:
         return self.quiet_ticks >= QUIET_TICKS
+
+    def tick(self) -> None:
+        """Only a report ends its quiet, since its cells have been forgotten by then."""
+        if self.was_heard and not self.is_quiet and self.unreported_ticks + QUIET_TICKS <= UNREPORTED_TICKS:
+            self.quiet_ticks = 0
+        self.was_heard = False
+        self.quiet_ticks += 1
+        self.unreported_ticks += 1
 
     def send_held(self) -> None:
         held, self.held = self.held, []
@@ -73,7 +82,7 @@ class Routes:
     def tick(self) -> list[Peer]:
         """Ten times a second. Returns the dispatchers that have just fallen quiet."""
         for peer in self.peers.values():
-            peer.quiet_ticks += 1
+            peer.tick()
             peer.send_held()
         quiet = [peer for peer in self.peers.values() if peer.quiet_ticks == QUIET_TICKS]
         for peer in quiet:
@@ -82,6 +91,7 @@ class Routes:
 
     def update(self, peer: Peer, health: Health) -> None:
         peer.quiet_ticks, peer.busy = 0, next((cell.busy for cell in health.cells), None)
+        peer.unreported_ticks = 0
         self._take(peer, health.cells)
         if peer.limp != health.limp:
             peer.limp = health.limp
