@@ -425,3 +425,13 @@ It took up the four laxer changes of the table before. Nobody else has read thes
 | Every guard in place | The same faults also run among the other cluster tests, where every promise but the deadline must hold | The deadline of 3 s is judged only on free cores. A starved front misses it, which is a known issue |
 | The scripted tab's heartbeat | A new test counts heartbeats: a tab keeps an answered line through six, and hangs up after exactly four without an answer | Other tests see fewer heartbeats go by |
 | A dropped member is not awaited | None. The old test's members had no note of the drop, and that case is a known issue | It is narrower |
+
+It then read each later change as it came, from `dfbbf3c3` on. Tests that left `tests/open` with the same or more assertions have no row.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| `test_detours` | Two tests of a deleted rule became tests of what each side of a cut is granted | Stricter: they ask for grants and holders, where they asked a method |
+| A version of another shape | The open test wanted 0.2.1's 25 of 30 seeds, and is deleted. The passing one wants 0.2.1's 447 of 600, where it wanted 18 of 30 | Yes. It is the same comparison on more seeds, the first 30 among them. The reader got 457 three times, and did not run 0.2.1 |
+| `test_random_publishing` | Rollbacks, returning devices, and each slice's reserve | Stricter, though its seeds now draw other runs |
+| Open tests of imports and of a rotation | The fixed cases pass elsewhere, and what is left took their places | Yes. The fixed rotation needs the dispatcher's disk, which the old rig lacked |
+| Tests of revisions; error pages; a resting tab | Revision 8, and more cases | The same or stricter |

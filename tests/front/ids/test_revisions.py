@@ -91,7 +91,7 @@ async def test_an_older_id_is_computed_again_only_if_nothing_has_changed_for_it(
         ({"messages": calling("{}")}, 8),
     ],
 )
-@pytest.mark.parametrize("bound", [2, 3, 4, 5, 6])
+@pytest.mark.parametrize("bound", [2, 3, 4, 5, 6, 7])
 async def test_an_id_is_computed_again_unless_a_later_revision_has_changed_it(
     rig: Rig, monkeypatch, more, revision, bound
 ):
