@@ -10,14 +10,31 @@ from shoal.wire.chat_messages import Started
 from tests.front.accounts.test_keys import bearer
 from tests.front.conftest import *  # noqa: F403
 from tests.front.ids.test_one_bill import used_tokens
+from tests.front.ids.test_two_engines import run, two_attempts
+from tests.front.jobs.test_one_id import charges  # noqa: F401
 from tests.front.scripted import chat, until
 
 is_open = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
 
-@is_open(reason="while the store is away, two fronts can't learn whose answer it will keep")
+def cut_apart(rig):
+    for front in rig.fronts:
+        front._gossip._tell_payments = lambda: None
+
+
+@is_open(reason="an attempt learns only from the other's front what that has paid for meanwhile")
+async def test_attempts_at_fronts_that_stay_cut_apart_pay_once(rig, charges):  # noqa: F811
+    cut_apart(rig)
+    for front, (asking, stream) in enumerate(await two_attempts(rig)):
+        await run(rig, front, stream, 50, 6)
+        await asking
+    assert sum(charges) == 50 + 6
+
+
+@is_open(reason="while the store is away, fronts that are cut apart can't learn whose answer it will keep")
 async def test_attempts_that_end_while_the_store_is_away_show_one_usage(rig, monkeypatch):
     monkeypatch.setattr(answers, "WAIT_S", 0.0)
+    cut_apart(rig)
     rig.script(automatic=False, busy_for_s=1)
     asking, streams = [], []
     for front in 0, 1:

@@ -255,3 +255,9 @@ async def test_a_line_that_starts_again_counts_once(rig):
         await once(ada.batches.retrieve, batch.id, "completed")
     prompt = len(stream.start.prompt)
     assert await used_tokens(rig) == prompt - prompt // 2 + 4
+
+
+async def test_the_choices_of_a_prompt_pay_for_it_once(rig, charges):  # noqa: F811
+    _, reply = await rig.ask({"prompt": [[5] * 100, [6] * 100], "max_tokens": 6, "n": 3})
+    usage = reply["usage"]
+    assert sum(charges) == usage["total_tokens"] - usage["prompt_tokens_details"]["cached_tokens"] == 136

@@ -324,6 +324,11 @@ class Quotas:
         unstarted = max(bill.unstarted - 1, 0), max(bill.unstarted_tokens - prompt_tokens, 0)
         self._change(bill, max(bill.tokens - free_tokens, 0), *unstarted, time.monotonic())
 
+    def pay_back(self, bill: Bill, tokens: int) -> None:
+        """Whether or not the bill is settled."""
+        self.charge(bill.account, -tokens, time.monotonic())
+        self.count_tokens(bill, -tokens)
+
     def waives_echo(self, account: Account, is_scored: bool, cached_tokens: int) -> bool:
         """The store keeps an echo for a day, though it takes no work. But scoring needs to repeat prompts."""
         if not (is_scored and (limit := account.tokens_per_minute)):

@@ -9,7 +9,7 @@ import math
 import time
 from collections import deque
 from collections.abc import Callable, Container
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -22,6 +22,7 @@ from shoal.front.engines.links import STRANDED_S, Engines, RemoteEngine
 from shoal.front.engines.losses import Losses
 from shoal.front.engines.placement import Placement
 from shoal.front.ids.checkpoints import ReplyProgress
+from shoal.front.ids.paid import Paid, Spans, length, without
 from shoal.front.traffic import Traffic
 from shoal.model.text.fields import RequestError, TooLong
 from shoal.model.text.grammar import GrammarFailed
@@ -69,8 +70,13 @@ class _Cost:
     cached_tokens: int | None = None  # Of the prompt. None until an engine has started it.
     is_shared: bool = False  # Another attempt pays for the prompt.
     is_cache_free: bool = True
-    new_tokens: int = 0  # Of the reply. A scored prompt comes back before those, and is paid for as a prompt.
+    # Of the reply. A scored prompt comes back before those, and is paid for as a prompt.
+    spans: Spans = field(default_factory=list)
     taken_back: int = 0
+
+    def add_token(self, at: int) -> None:
+        start = self.spans.pop()[0] if self.spans and self.spans[-1][1] == at else at
+        self.spans.append((start, at + 1))
 
     @property
     def free_tokens(self) -> int:
@@ -88,6 +94,7 @@ class RemoteChat:
         marks: Marks,
         transcript: Transcript,
         around: ChatSurroundings,
+        paid: Paid,
         is_prompt_paid: bool = False,
     ) -> None:
         self.start, self.transcript = start, transcript
@@ -101,8 +108,10 @@ class RemoteChat:
         self.on_piece: OnPiece | None = None
         self.on_change: Callable[[], None] | None = None  # Hears whenever it waits for something else.
         self.on_free: Callable[[int], None] | None = None  # Hears once how much of its prompt costs nothing.
+        self.on_overpaid: Callable[[int], None] | None = None  # May hear of such tokens long after its end.
         self.waives_cached: Callable[[int], bool] | None = None  # Says once if so many are free.
-        self._marks, self._around = marks, around
+        self.is_prompt_free = False  # Another choice pays for it.
+        self._marks, self._around, self._paid = marks, around, paid
         self._least_tokens = least_tokens  # Of the reply, that an engine must have room for.
         self._digest, self._digested = progress.digest, len(self.tokens)  # It can go on only from there.
         self._last_digest = progress.digest  # The same, but also after its last token.
@@ -131,7 +140,8 @@ class RemoteChat:
         await self._run_until(Status.ENDED)
         if self._failure:
             raise self._failure
-        return self.transcript.answer(self._last_digest, self._cost.cached_tokens or 0)
+        payer = self._cost if self._paid.cached_tokens is None else self._paid
+        return self.transcript.answer(self._last_digest, payer.cached_tokens or 0)
 
     def fail(self, failure: Exception) -> None:
         if self.status is not Status.ENDED:
@@ -139,8 +149,13 @@ class RemoteChat:
             self._leave(Status.ENDED)
 
     def close(self) -> None:
-        if self._cost.new_tokens:
-            self._around.gossip.tell_paid(self.start.key, len(self.tokens))
+        """An attempt at another engine may have had the same tokens. The one that ends first pays."""
+        spans, gossip = without(self._cost.spans, self._paid.spans), self._around.gossip
+        self._cost.spans = spans
+        if spans:
+            gossip.tell_paid(self.start.key, Paid(len(self.tokens), spans))
+            if self._cost.is_shared and self.on_overpaid:
+                gossip.refunds.expect(self.start.key, spans, self.on_overpaid)
         self._leave(Status.ENDED)
         self._failure = self.on_piece = self.on_change = None  # All lead back to it.
 
@@ -242,14 +257,16 @@ class RemoteChat:
         self._on_taken(Status.RUNNING, now_s)
         self._losses.on_started()
         if cost.cached_tokens is None:
-            cost.cached_tokens, cost.is_shared = started.cached_tokens, cost.is_shared or started.is_shared
+            cost.cached_tokens = started.cached_tokens
+            cost.is_shared |= started.is_shared or self._paid.cached_tokens is not None
             if self.waives_cached and not cost.is_shared:
                 cost.is_cache_free = self.waives_cached(started.cached_tokens)
             if self.on_free:
                 self.on_free(self._prompt_tokens if cost.is_shared else cost.free_tokens)
-            self._around.gossip.tell_paid(self.start.key, 0)
         elif not self.tokens:  # After a move, the engine's cache also has what was read for this attempt.
             cost.cached_tokens = min(cost.cached_tokens, started.cached_tokens)
+        paid = Paid(cached_tokens=None if cost.is_shared else cost.cached_tokens)
+        self._around.gossip.tell_paid(self.start.key, paid)
 
     def on_token(self, token: Token, now_s: float) -> None:
         if self.waiting_for:
@@ -336,7 +353,8 @@ class RemoteChat:
         (traffic.gaps if tokens else traffic.first_tokens).add(now_s - self.heard_s)
         traffic.tokens += 1
         self.heard_s = now_s
-        self._cost.new_tokens += not token.is_repeat and len(tokens) >= self._paid_tokens
+        if not token.is_repeat and len(tokens) >= self._paid_tokens:
+            self._cost.add_token(len(tokens))
         self._cost.taken_back += token.taken_back
         tokens.append(token.token)
         if len(tokens) == 1:
@@ -374,7 +392,7 @@ class RemoteChat:
     @property
     def new_tokens(self) -> int:
         """Those that this attempt pays for."""
-        return self._cost.new_tokens
+        return length(self._cost.spans)
 
     def missing_slice(self, uncovered: Container[str]) -> str | None:
         """An engine that reaches less than another is believed only if the leader agrees."""
@@ -387,8 +405,8 @@ class RemoteChat:
         if self._cost.cached_tokens is None:
             return 0
         uncached = self._prompt_tokens - self._cost.free_tokens
-        read = 0 if self._cost.is_shared else max(uncached, 0)
-        written = min(self._cost.new_tokens, self._size - self._cost.free_tokens)
+        read = 0 if self._cost.is_shared or self.is_prompt_free else max(uncached, 0)
+        written = min(self.new_tokens, self._size - self._cost.free_tokens)
         return read + max(written, 0) + self._cost.taken_back
 
     @property

@@ -8,6 +8,7 @@ its answer.
 import asyncio
 import contextlib
 import time
+import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 
@@ -15,6 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.front.cache import Cache
+from shoal.front.ids.paid import Paid
 from shoal.front.ids.sealing import Seal
 from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.store import cadence
@@ -83,12 +85,19 @@ class Checkpoints:
         self._written: dict[bytes, msgspec.Raw] | None = None  # None until the record has been read.
         self._revision: int | None = None
         self._reads: Cache[list[ReplyCheckpoint]] = Cache(READ_KEPT_S)
-        self._heard = OrderedDict[bytes, tuple[float, int]]()  # Paid tokens, each with its expiry.
+        self._heard = OrderedDict[bytes, tuple[float, Paid]]()  # Each with its expiry.
+        self._paid = weakref.WeakValueDictionary[bytes, Paid]()
 
-    def hear_paid(self, key: bytes, tokens: int) -> None:
-        """That another attempt has paid for the prompt and so many tokens."""
-        now_s, (_, earlier) = time.monotonic(), self._heard.pop(key, (0, 0))
-        self._heard[key] = now_s + HEARD_KEPT_S, max(tokens, earlier)
+    def paid(self, key: bytes) -> Paid:
+        """It gains all news for as long as it is held."""
+        return self._paid.setdefault(key, Paid())
+
+    def hear_paid(self, key: bytes, news: Paid) -> None:
+        """That another attempt has paid for the prompt, and for these tokens."""
+        now_s, paid = time.monotonic(), self.paid(key)
+        paid.add(news)
+        self._heard[key] = now_s + HEARD_KEPT_S, paid
+        self._heard.move_to_end(key)
         while self._heard and next(iter(self._heard.values()))[0] < now_s:
             self._heard.popitem(last=False)
 
@@ -121,7 +130,7 @@ class Checkpoints:
         found += [(key, self._stopped[key][1]) for key in keys if key in self._stopped]
         opened = [(key, progress) for key, raw in found if (progress := _open(raw, key, seal))]
         opened = [entry for entry in opened if entry[1].digest]  # 0.2.0 could record one without.
-        heard = [(key, ReplyProgress.only_paid(self._heard[key][1])) for key in keys if key in self._heard]
+        heard = [(key, ReplyProgress.only_paid(self.paid(key).tokens)) for key in keys if key in self._heard]
         furthest: dict[bytes, ReplyProgress] = {}
         for key, each in sorted(heard + opened, key=lambda entry: len(entry[1].tokens)):
             paid_tokens = max(each.paid_tokens, furthest.get(key, each).paid_tokens)

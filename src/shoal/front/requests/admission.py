@@ -442,7 +442,9 @@ class Admission:
                 progress = replace(progress, engine=copies[0], mirror=copies[1])
             transcript = Transcript(prompt.vocabulary, resolved, binding.defaults.revision)
             marks, least_tokens = prompt.marks[index // n], _least_tokens(request, resolved)
-            chat = RemoteChat(start, least_tokens, progress, marks, transcript, self._around, key in found)
+            around, paid = self._around, self._checkpoints.paid(key)
+            chat = RemoteChat(start, least_tokens, progress, marks, transcript, around, paid, key in found)
+            chat.on_overpaid = functools.partial(self._quotas.pay_back, bill)
             if index % n == 0:  # Each prompt was charged once.
                 chat.on_free = functools.partial(
                     self._quotas.refund, bill, prompt_tokens=resolved.prompt_tokens
@@ -450,6 +452,8 @@ class Admission:
             is_scored = resolved.options.logprobs is not None
             if request.extras.echo and (is_scored or index % n == 0):  # Each choice stores its own scores.
                 chat.waives_cached = functools.partial(self._quotas.waives_echo, attempt.account, is_scored)
+            elif index % n:
+                chat.is_prompt_free = True
             return chat
 
         return make
