@@ -7,4 +7,4 @@
 - **Not taken:** the rule of ports for every worker. One behind a local proxy would lose its other coordinators. It applies only if the cluster gives no name.
 - **Tests:** `tests/worker/test_tunnels.py` and `tests/browser/test_tunnels.py`.
 - **Cost:** one more request for each attempt at another coordinator on loopback. If a cluster on loopback is founded anew, its devices return only through a given URL.
-- **Still open:** the directory of 0.3.0 and earlier has no name, so such a cluster can still be mistaken for another. Refusing it would end failover during an upgrade (`test_an_earlier_release_on_loopback_is_not_taken_for_our_cluster`).
+- **Later:** [a trial, and a cluster of 0.3.0, still passed](chats-failed-over-to-a-trial.md).

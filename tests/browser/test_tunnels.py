@@ -1,5 +1,7 @@
 """Through a tunnel, another cluster may answer at the ports on loopback that a page's cluster lists."""
 
+import pytest
+
 from shoal.wire import messages
 from tests.browser import test_chat
 from tests.browser.phone import join, shows
@@ -10,16 +12,17 @@ from tests.clusters import eventually
 fronts = test_chat.fronts
 
 
-async def name_cluster(phone, url, cluster, coordinators, dispatchers=()):
-    directory = {"dispatchers": dispatchers, "coordinators": coordinators, "cluster": cluster}
+async def name_cluster(phone, url, cluster, coordinators, dispatchers=(), **rest):
+    directory = {"dispatchers": dispatchers, "coordinators": coordinators, "cluster": cluster} | rest
     headers = {"Access-Control-Allow-Origin": "*"}
     await phone.route(f"{url}/v1/directory", lambda route: route.fulfill(json=directory, headers=headers))
 
 
-async def test_the_chat_page_fails_over_only_within_its_cluster(fronts, phone):
+@pytest.mark.parametrize(("name", "is_trial"), [("other", False), ("", False), ("", True)])
+async def test_the_chat_page_fails_over_only_within_its_cluster(fronts, phone, name, is_trial):
     tunnel, listed = fronts.urls
-    await name_cluster(phone, tunnel, "ours", fronts.urls)
-    await name_cluster(phone, listed, "other", [listed])
+    await name_cluster(phone, tunnel, "ours", fronts.urls, unnamed=[listed] * is_trial)
+    await name_cluster(phone, listed, name, [listed], trial_dispatchers=[] if is_trial else None)
     page = await fronts.open(phone)
     await phone.route(f"{tunnel}/v1/**", lambda route: route.abort())
     await fronts.say(page, "private", reply(text("yes")))
@@ -39,10 +42,11 @@ async def test_a_tab_leaves_another_clusters_dispatcher(phone, script):
     await eventually(lambda: ours.heartbeats)
 
 
-async def test_a_tab_does_not_follow_another_clusters_directory(phone, script):
+@pytest.mark.parametrize("name", ["other", ""])
+async def test_a_tab_does_not_follow_another_clusters_directory(phone, script, name):
     async with Script().serve() as other:
         script.cluster, script.fronts = "ours", [other.url] * 1000  # It picks one at random.
-        await name_cluster(phone, other.url, "other", [other.url], [other.device_url])
+        await name_cluster(phone, other.url, name, [other.url], [other.device_url])
         page, peer = await join(phone, script.url), await script.next_peer()
         await peer.hear(messages.Hello)
         peer.connection.close()

@@ -14,9 +14,9 @@ is_open = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
 
 @is_open(reason="journal/bugs/failover-to-another-cluster.md")
-async def test_an_earlier_release_on_loopback_is_not_taken_for_our_cluster(monkeypatch):
+async def test_a_worker_of_an_earlier_releases_cluster_takes_no_other_for_it(monkeypatch):
     tunnel, listed = "http://127.0.0.1:9000", "http://127.0.0.1:8000"
-    answers = [Directory(["ws://ours"], [listed], cluster="ours"), Directory(["ws://other"], [listed])]
+    answers = [Directory(["ws://ours"], [tunnel, listed]), Directory(["ws://other"], [listed])]
     monkeypatch.setattr("shoal.worker.machine.get_json", AsyncMock(side_effect=answers))
     monkeypatch.setattr("shoal.worker.machine.random", Mock(choice=Mock(side_effect=[tunnel, listed])))
     host, found = Machine([tunnel], Mock(), Mock(), compute, Mock()), []

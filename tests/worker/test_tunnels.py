@@ -1,6 +1,7 @@
 """Through a tunnel, a cluster's loopback is another machine's. Ours may have another cluster at its ports."""
 
 import asyncio
+import contextlib
 import subprocess
 import sys
 from unittest.mock import AsyncMock, Mock
@@ -77,13 +78,23 @@ async def test_a_worker_leaves_another_clusters_dispatcher_and_remembers_its_own
     assert load_memory(tmp_path, identity.id).cluster == "ours"
 
 
-@pytest.mark.parametrize(("name", "is_asked"), [("other", False), ("ours", True)])
-async def test_a_chat_fails_over_only_within_its_cluster(name, is_asked):
+@pytest.mark.parametrize(
+    ("its", "is_unnamed", "is_asked"),
+    [
+        ({"cluster": "other"}, False, False),
+        ({"cluster": "ours"}, False, True),
+        ({}, False, False),
+        ({}, True, True),
+        ({"trial_dispatchers": []}, True, False),
+    ],
+)
+async def test_a_chat_fails_over_only_within_its_cluster(its, is_unnamed, is_asked):
     asked = []
 
     async def directory(request):
-        cluster = "ours" if request.url.port == tunnel.port else name
-        return web.json_response({"dispatchers": [], "coordinators": urls, "cluster": cluster})
+        ours = {"cluster": "ours", "unnamed": urls[1:] * is_unnamed}
+        about = ours if request.url.port == tunnel.port else its
+        return web.json_response({"dispatchers": [], "coordinators": urls} | about)
 
     async def refuse(request):
         asked.append(request.url.port)
@@ -126,3 +137,24 @@ async def test_a_rotation_leaves_the_directorys_name_alone(up):
     _, after = await directory()
     assert after.cluster == before.cluster
     assert after.renamed not in ("", before.cluster)
+
+
+async def test_an_earlier_release_on_loopback_is_not_taken_for_our_cluster(monkeypatch):
+    tunnel, listed = "http://127.0.0.1:9000", "http://127.0.0.1:8000"
+    answers = [Directory(["ws://ours"], [listed], cluster="ours"), Directory(["ws://other"], [listed])]
+    monkeypatch.setattr("shoal.worker.machine.get_json", AsyncMock(side_effect=answers))
+    monkeypatch.setattr("shoal.worker.machine.random", Mock(choice=Mock(side_effect=[tunnel, listed])))
+    host, found = Machine([tunnel], Mock(), Mock(), compute, Mock()), []
+    for _ in answers:
+        with contextlib.suppress(OSError):
+            found += await host.find_dispatchers()
+    assert found == ["ws://ours"]
+
+
+async def test_a_worker_follows_a_coordinator_that_its_cluster_has_yet_to_upgrade(monkeypatch):
+    ours = Directory([], [LISTED], cluster="ours", unnamed=[LISTED])
+    monkeypatch.setattr(machine, "get_json", AsyncMock(side_effect=[ours, Directory(["ws://old"], [LISTED])]))
+    monkeypatch.setattr(machine, "random", Mock(choice=Mock(side_effect=[TUNNEL, LISTED])))
+    host = Machine([TUNNEL], Mock(), Mock(), compute, Uplink(None))
+    await host.find_dispatchers()
+    assert await host.find_dispatchers() == ["ws://old"]

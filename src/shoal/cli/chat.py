@@ -19,7 +19,7 @@ from shoal.client import DEFAULT_DEADLINE_S, MAX_DEADLINE_S, Attempt, Client, Re
 from shoal.terminal import printable, without_secrets
 from shoal.wire.messages import Directory
 from shoal.worker.machine import get_json
-from shoal.worker.network import is_on_loopback, is_stranger, proxy_for, within_reach
+from shoal.worker.network import is_stranger, proxy_for, within_reach
 
 NOTE_POLL_S = 0.2
 NOTE_KEPT_S = 15.0
@@ -87,9 +87,11 @@ def command(
                     tell_failure()
 
         async def vet(other: str) -> None:
-            if other != url and is_on_loopback(other) and (ours := directory.get("cluster")):
+            if other != url and (ours := directory.get("cluster")):
                 its = await get_json(session, f"{other}/v1/directory", Directory)
-                if is_stranger(other, its.cluster, ours):
+                if its.trial_dispatchers is not None:
+                    raise ConnectionError("the trial of a restore answers there")
+                if is_stranger(other, its.cluster, ours, other in directory.get("unnamed", ())):
                     raise ConnectionError("another cluster answers there")
 
         explaining = [asyncio.create_task(each) for each in (_explain_silence(attempts), tell_long_waits())]

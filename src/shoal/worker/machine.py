@@ -136,6 +136,7 @@ class Uplink:
 
 class Machine:
     cluster = name_in_welcomes = ""  # As the last directory had them.
+    _unnamed: list[str] | None = None
 
     def __init__(
         self,
@@ -177,6 +178,7 @@ class Machine:
         if directory.trial_dispatchers is not None:
             return directory.trial_dispatchers
         self.cluster, self.name_in_welcomes = directory.cluster, directory.renamed or directory.cluster
+        self._unnamed = directory.unnamed
         listed = directory.coordinators if self.cluster else within_reach(url, directory.coordinators)
         self.fronts = listed or self.fronts  # A restored map begins with none.
         if self._enrol:
@@ -186,7 +188,8 @@ class Machine:
     async def _read_directory(self, url: str) -> Directory:
         directory = await get_json(self._session, f"{url}/v1/directory", Directory)
         is_given = url in (each.rstrip("/") for each in self._urls)
-        if not is_given and is_stranger(url, directory.cluster, self.cluster):
+        may_lack_name = self._unnamed is None or url in self._unnamed
+        if not is_given and is_stranger(url, directory.cluster, self.cluster, may_lack_name):
             raise ConnectionError(f"another cluster answers at {url}")
         return directory
 

@@ -42,9 +42,10 @@ def _as_url(proxy: str) -> str:
     return f"{scheme}://{quote(login, safe=':')}{at}{address}"
 
 
-def is_stranger(url: str, its_cluster: str, our_cluster: str) -> bool:
+def is_stranger(url: str, its_cluster: str, our_cluster: str, may_lack_name: bool = True) -> bool:
     """Seen through a tunnel, a cluster's loopback is another machine's, and ours may have another cluster."""
-    return is_on_loopback(url) and bool(its_cluster) and not its_cluster.startswith(our_cluster)
+    is_ours = its_cluster.startswith(our_cluster) or (may_lack_name and not its_cluster)
+    return is_on_loopback(url) and not is_ours
 
 
 def within_reach(url: str, listed: list[str]) -> list[str]:

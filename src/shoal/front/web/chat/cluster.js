@@ -63,9 +63,10 @@ export async function* readLines(front, path, { method, headers, body, signal } 
 /** Before it gets the key or a message. */
 async function vet(front) {
   const ours = recall("cluster");
-  if (!ours || front === OWN_URL || !isOnLoopback(front)) return;
-  const { cluster } = await getJson(`${front}/v1/directory`);
-  if (isStranger(front, cluster, ours)) throw new Error(`Another cluster answers at ${front}.`);
+  if (!ours || front === OWN_URL) return;
+  const { cluster, trial_dispatchers } = await getJson(`${front}/v1/directory`);
+  if (trial_dispatchers) throw new Error(`The trial of a restore answers at ${front}.`);
+  if (isStranger(front, cluster, ours, recall("unnamed")?.includes(front))) throw new Error(`Another cluster answers at ${front}.`);
 }
 
 /** Gives each coordinator one try. If all fail, it throws the failure that says most. */
@@ -100,8 +101,9 @@ function withinReach(listed) {
 }
 
 export function learnFronts() {
-  ask("/v1/directory").then(({ coordinators, cluster }) => {
+  ask("/v1/directory").then(({ coordinators, cluster, unnamed = [] }) => {
     if (cluster) remember("cluster", cluster);
+    if (coordinators.length) remember("unnamed", cluster ? unnamed : coordinators);
     if (coordinators.length) remember("fronts", withinReach(coordinators)); // The trial of a restore names none.
   }, console.warn);
 }

@@ -36,6 +36,7 @@ export class Volunteer {
   isSparing = false; // Then it sends one claim, and the others only once that is settled.
   #firstClaimed;
   #cluster; // The name that no rotation changes.
+  #unnamed; // Its coordinators whose release gives no name.
   #lines = new Map(); // By URL. A closed one stays until it is redialled or given up.
   #fronts = []; // As the cluster names them.
   #claiming = false;
@@ -136,9 +137,11 @@ export class Volunteer {
   async #lookAround() {
     try {
       const coordinator = choice([OWN_URL, ...this.#fronts]);
-      const { dispatchers, coordinators, cluster, renamed } = await getJson(`${coordinator}/v1/directory`);
-      if (isStranger(coordinator, cluster, this.#cluster)) throw new Error(`another cluster answers at ${coordinator}`);
-      [this.#cluster, this.nameInWelcomes] = [cluster, renamed ?? cluster];
+      const { dispatchers, coordinators, cluster, renamed, unnamed = [] } = await getJson(`${coordinator}/v1/directory`);
+      if (isStranger(coordinator, cluster, this.#cluster, this.#unnamed?.includes(coordinator))) {
+        throw new Error(`another cluster answers at ${coordinator}`);
+      }
+      [this.#cluster, this.nameInWelcomes, this.#unnamed] = [cluster, renamed ?? cluster, unnamed];
       if (coordinators.length) this.#fronts = coordinators; // The trial of a restore names none.
       this.#attestation = await this.#credentials.fetchAttestation().catch((error) => {
         if (error instanceof IdTaken || !this.#attestation) throw error;
