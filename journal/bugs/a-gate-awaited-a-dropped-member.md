@@ -21,3 +21,5 @@ Each gate also reports its own obstacle, so the status always names a cause.
 **Tests.** `tests/store/test_repairs.py`, and with real members `test_members_with_outdated_settings_start_without_the_one_that_they_saw_dropped` in `tests/store/test_growth.py`.
 
 **Cost.** One small file. A member with outdated settings still waits if a disk is also empty, or if the drop was under an earlier release.
+
+**Why that stays.** Beside an empty disk, only one disk says that the third member was dropped. If that one is old and the member was added again, the two would start without the only whole log. A drop under an earlier release looks just like the retired machine above. `tests/open/test_store.py` shows both waits.

@@ -13,4 +13,6 @@
 **A failed try.** Before each scan, 0.2.0 increments one fixed document, while 0.3.0 picks one of 1,024 and retries with another. That document was spoiled by hand in a real MongoDB.
 0.2.0 still gave the second answer: it serves from the stored map, and binds an id, without a scan.
 
+**Two more ways, ruled out by reading.** A unique index needs only `readWrite`, but both releases insert documents of the same form. And 0.3.0 opens each file in the coordinator's folder that could stop 0.2.0.
+
 **Tests.** `tests/upgrade/test_old_releases.py`, and `tests/open/test_store.py` for the rest.

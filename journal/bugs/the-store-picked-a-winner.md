@@ -19,6 +19,7 @@ Looking for the same mistake showed that a member deleted its earlier `set-aside
 ## Tests
 
 In `tests/store/`, `test_undoing.py` kills an SQLite restore after each commit and rename, and then both undoes and repeats it. `test_growth.py` brings another store's disk to real members.
+`test_every_step.py` does the same for a trial, and for both at `store_uri` on a real MongoDB. `test_host_orders.py` stops both on three members, and undoes or finishes them in every order of hosts. Its commands, folders and gate are real, but an SQLite file stands for each replica set. These showed no further bug.
 `test_histories.py` draws orders of hosts, restores and trials, with real folders but stores in memory. See also `test_trials.py`, `test_trial_devices.py`, `test_backed_up_jobs.py` and `test_replacing.py`.
 
 An older check, of a backup made after half a restore, watched the WAL in the store's place to time its interruption. Its copy watches the draft's, and has had no second reader yet.

@@ -1,14 +1,18 @@
-"""Known bugs of going back. Each test asks for the right behaviour."""
+"""Known bugs of upgrades, going back and repairs. Each test asks for the right behaviour."""
 
 import contextlib
 
 import msgspec
 import pytest
 
-from shoal.store import election
+from shoal.store import election, tally
 from shoal.store.replicas import gate
-from tests.store.test_gate import ALL, log, stopped
+from tests.cluster.test_admin_keys import is_replaced, serve
+from tests.deploy.test_secret_copies import FIRST, as_of_0_2_1
+from tests.store.fakes import MemoryStore
+from tests.store.test_gate import ALL, log, running, stopped
 from tests.store.test_mark import used_store
+from tests.store.test_upgraded import old_front_counts
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 reads no mark, and only SQLite stops it")
@@ -29,3 +33,57 @@ def test_two_live_disks_start_beside_one_from_before_a_restore():
     plan = gate.make_plan(reports, ALL)
     assert plan is not None
     assert sorted(plan.voters) == ["a", "b"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier release left no note of the drop")
+def test_a_member_that_both_others_have_dropped_is_not_awaited():
+    reports = stopped(a=log(1, 1)) | {"b": running("ab")}
+    for name, report in reports.items():
+        report.config, report.seat = gate.Config("1", 3, list(reports)), name
+    assert gate.next_step("b", reports, "abc").name == "STOP"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the one disk that says so may be an old one")
+@pytest.mark.parametrize("outdated", "ab")
+def test_a_dropped_member_is_not_awaited_beside_an_empty_disk(outdated):
+    reports = stopped(a=log(1, 1), b=gate.Disk())
+    reports["a"].config, reports["a"].seat, reports["a"].dropped = gate.Config("1", 3, ["a", "b"]), "a", ["c"]
+    assert gate.left_behind(outdated, reports, {name: name for name in ALL}) == ["c"]
+
+
+def keys_of_two_rotations_by_0_2_1():
+    stolen = as_of_0_2_1(FIRST.with_new_admin_key())
+    return stolen, as_of_0_2_1(stolen.with_new_admin_key())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.1 stores nothing of a rotation")
+async def test_a_replaced_admin_key_is_refused_at_the_first_coordinator_that_is_upgraded():
+    stolen, _ = keys_of_two_rotations_by_0_2_1()
+    await serve(store := MemoryStore(), stolen)
+    assert await is_replaced(store, stolen)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing orders two keys of 0.2.1")
+@pytest.mark.parametrize("order", [list, reversed])
+async def test_the_later_of_two_admin_keys_from_0_2_1_goes_on_working(order):
+    store, both = MemoryStore(), keys_of_two_rotations_by_0_2_1()
+    for each in order(both):
+        await serve(store, each)
+    assert [await is_replaced(store, each) for each in both] == [True, False]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="0.2.1's writes fail only after they took effect"
+)
+async def test_a_front_of_0_2_1_that_wakes_runs_no_retry_however_many_come():
+    async def old_front_confirms():
+        """As 8a0946a does. It lists 16 attempts, notes that the id is retried, and then writes no more."""
+        record = await store.get("request/signed")
+        if int(record.value) > 16:
+            return True
+        await store.cas("request/signed", record.revision, b"%d" % (int(record.value) + 1))
+        return await old_front_counts(store, "asleep")
+
+    await tally.close_old_fronts(store := MemoryStore(), ["asleep"])
+    await store.put_if_absent("request/signed", b"0")  # Its first attempt, which then failed to count.
+    assert not any([await old_front_confirms() for _ in range(20)])

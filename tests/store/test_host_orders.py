@@ -1,7 +1,7 @@
 """A restore on three members, a trial, and their undoing: stopped at every step, in every order of hosts.
 
 The commands, folders, guards and the gate's decisions are real. An SQLite file stands for each replica set,
-and a member's data names that file. `test_members.py` has real members meet another store.
+and a member's data names that file. `test_replaced_disks.py` has real members meet another store.
 """
 
 import asyncio
@@ -19,11 +19,12 @@ from shoal.durable import write_private
 from shoal.steward.mark_sync import MarkSync
 from shoal.store import backup, mark, sqlite_file
 from shoal.store.base import StoreAway
-from shoal.store.replicas import gate
+from shoal.store.replicas import gate, seat
 from shoal.store.sqlite import SqliteStore
 from tests.store.test_backup import shoal_store
 
 HOSTS, LATE = "abc", "request/late"
+ORDERS = ["".join(each) for each in itertools.permutations(HOSTS)]
 
 
 class Stopped(Exception):
@@ -77,11 +78,17 @@ class Site:
             self.step()
         self.serving = name
 
-    def restore_and_undo(self, order, back):
+    def restore(self, order):
+        """It goes on where an earlier try was stopped."""
         for host in order:
-            self.run(host, "set-aside")
+            if not (self.data(host).exists() and self.data(host).read_text() == "new"):
+                self.run(host, "set-aside")
         self.found("new", order)
-        self.run(order[0], "restore", "--yes")
+        if self.has("new", mark.RESTORING) or not self.has("new", mark.KEY):
+            self.run(order[0], "restore", "--yes")
+
+    def restore_and_undo(self, order, back):
+        self.restore(order)
         for host in back:
             folder = self.settings(host).dir
             (folder / "store").rename(folder / "unwanted")
@@ -115,17 +122,29 @@ class Site:
         finally:
             await store.close()
 
-    def start(self, running=""):
-        """The store that the gates let serve, if the members of the `running` one were never stopped."""
+    def reports(self, running=""):
         reports = {host: gate.GateReport(host, disk=gate.Disk()) for host in HOSTS}
         for host, report in reports.items():
             if self.data(host).exists():
                 report.store = self.data(host).read_text()
                 report.disk, report.config = gate.Disk((1, 1, 0)), gate.Config(report.store, 1, list(HOSTS))
+                if self.has(report.store, mark.KEY):
+                    report.mark = mark.decode(backup.read(self.folder / report.store, mark.KEY))
+                report.put_back = seat.is_put_back(self.settings(host).dir / "store")
                 if report.store == running:
                     report.phase, report.voters = gate.Phase.RUNNING, list(HOSTS)
+        return reports
+
+    def giving_way(self, running=""):
+        reports = self.reports(running)
+        return [host for host in HOSTS if gate.next_step(host, reports, HOSTS) is gate.Step.GIVE_WAY]
+
+    def start(self, running=""):
+        """The store that the gates let serve, if the members of the `running` one were never stopped."""
+        reports = self.reports(running)
         for host, report in reports.items():
-            assert not report.store or gate.next_step(host, reports, HOSTS) is not gate.Step.JOIN
+            step = gate.next_step(host, reports, HOSTS)
+            assert not report.store or step not in (gate.Step.JOIN, gate.Step.GIVE_WAY)
         if gate.may_commit(reports):
             return running
         plan = gate.make_plan(reports, HOSTS)
@@ -151,10 +170,8 @@ class Site:
         return (self.folder / name).exists() and backup.read(self.folder / name, key) is not None
 
 
-@pytest.mark.parametrize("back", ["".join(each) for each in itertools.permutations(HOSTS)])
-@pytest.mark.parametrize("course", ["restore_and_undo", "try_and_undo"])
-def test_the_old_store_keeps_its_writes_and_at_most_one_serves(tmp_path, monkeypatch, course, back):
-    """The hosts are alike, so one order there and all orders back make every case."""
+@pytest.fixture
+def site(tmp_path, monkeypatch):
     site = Site(tmp_path / "site")
     monkeypatch.setattr("os.fsync", lambda _: None)
     monkeypatch.setattr(
@@ -167,14 +184,39 @@ def test_the_old_store_keeps_its_writes_and_at_most_one_serves(tmp_path, monkeyp
     assert all(asyncio.run(site.serves(host, "request/early")) for host in HOSTS)
     site.run("a", "backup")
     assert all(asyncio.run(site.serves(host, LATE)) for host in HOSTS)
-    site.folder.rename(original := tmp_path / "original")
+    return site
+
+
+def each_stop(site, course):
+    """Yields once the course was stopped after so many steps, each time from the same beginning."""
+    original = site.folder.rename(site.folder.with_name("original"))
     for steps in itertools.count():
         shutil.copytree(original, site.folder)
         site.serving, site.steps_left = "old", steps
         with contextlib.suppress(Stopped):
-            getattr(site, course)(HOSTS, back)
-        serving = site.check(back)
-        if site.steps_left >= 0:
-            break
+            course()
+        has_ended, site.steps_left = site.steps_left >= 0, None
+        yield steps
+        if has_ended:
+            assert steps > 10
+            return
         shutil.rmtree(site.folder)
-    assert serving == {"old"} and steps > 10
+
+
+@pytest.mark.parametrize("back", ORDERS)
+@pytest.mark.parametrize("course", ["restore_and_undo", "try_and_undo"])
+def test_the_old_store_keeps_its_writes_and_at_most_one_serves(site, course, back):
+    """The hosts are alike, so one order there and all orders back make every case."""
+    for _ in each_stop(site, lambda: getattr(site, course)(HOSTS, back)):
+        serving = site.check(back)
+    assert serving == {"old"}
+
+
+@pytest.mark.parametrize("again", ORDERS)
+def test_a_stopped_restore_is_finished_in_any_order_and_then_ousts_an_old_disk(site, again):
+    for _ in each_stop(site, lambda: site.restore(HOSTS)):
+        site.check(again)  # Coordinators start meanwhile, as after a reboot.
+        site.restore(again)
+        assert site.check(again) == {"new"} and site.has("new", "request/early")
+        site.data(again[0]).write_text("old")
+        assert site.giving_way() == site.giving_way(running="new") == [again[0]]
