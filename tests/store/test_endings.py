@@ -13,8 +13,9 @@ from shoal.front.accounts.attestations import Attestations
 from shoal.front.jobs.records import Name
 from shoal.front.jobs.storage import Storage
 from shoal.ledger import attestations
-from shoal.store import mark
+from shoal.store import endings, mark
 from shoal.store.backup import back_up
+from shoal.store.base import Record
 from shoal.wire.credentials import id_of_secret
 from tests.clusters import eventually
 from tests.store.fakes import MemoryStore
@@ -88,3 +89,21 @@ async def test_a_forced_store_learns_of_a_rotation_again_and_its_backup_refuses_
     write_private(tmp_path / "secret", stale.text())
     done = await asyncio.to_thread(shoal_store, "restore", tmp_path / "b", "--yes", "--config", config)
     assert done.exit_code and "has been replaced" in done.output
+
+
+async def test_deletes_that_the_backup_already_has_cost_no_scan_each(tmp_path, monkeypatch):
+    monkeypatch.setattr("os.fsync", lambda _: None)
+    records = {}
+    for index in range(1000):
+        records[f"part/{index:04}//empty"] = Record(b"", 1)
+        if index % 100 in (1, 2):
+            records[f"part/{index:04}/text"] = Record(b"private", 1)
+        if index % 2:
+            await endings.note(tmp_path, endings.Deleted(f"head/{index}", b"", f"part/{index:04}/"))
+    store = MemoryStore(records)
+    store.scan = AsyncMock(wraps=store.scan)
+    await endings.repeat(tmp_path, store)
+    assert [key for key, record in records.items() if record.value] == [
+        f"part/{index:04}/text" for index in range(2, 1000, 100)
+    ]
+    assert store.scan.await_count < 50

@@ -4,8 +4,10 @@ A store that is restored or forced gets these changes again, from each folder th
 """
 
 import asyncio
+import bisect
 import contextlib
 import hashlib
+import itertools
 import time
 from pathlib import Path
 
@@ -17,6 +19,7 @@ from shoal.store.base import Store, StoreAway, scan_large
 
 FOLDER = "endings"
 FOR_GOOD = 10**12 - 1
+READ_AT_ONCE, PAGE_BYTES = 128, 1 << 20
 SPARE_S = 30 * 86_400  # A note outlives its use by this, so that a clock that is ahead drops none.
 
 
@@ -29,6 +32,8 @@ class Deleted(msgspec.Struct, frozen=True, tag=True):
     async def repeat(self, store: Store) -> None:
         if (record := await store.get(self.key)) and self.holding in record.value:
             await store.delete(self.key)
+
+    async def delete_dependants(self, store: Store) -> None:
         if any([await store.get(key) for key in self.readers]):
             return
         async for key, _ in scan_large(store, self.dependants):
@@ -78,9 +83,45 @@ async def repeat(folder: Path, store: Store) -> None:
     async def repeat_each() -> None:
         for ending in noted:
             await ending.repeat(store)
+            if isinstance(ending, Deleted):
+                await ending.delete_dependants(store)
 
-    noted = iter(await asyncio.to_thread(_read, folder))
+    async def may_be_undone(ending: Ending) -> bool:
+        if isinstance(ending, Taken) or (isinstance(ending, Deleted) and ending.dependants in filled):
+            return True
+        return bool((record := await store.get(ending.key)) and ending.holding in record.value)
+
+    every, undone = await asyncio.to_thread(_read, folder), []
+    filled = await _filled(store, sorted(each.dependants for each in every if isinstance(each, Deleted)))
+    for start in range(0, len(every), READ_AT_ONCE):
+        some = every[start : start + READ_AT_ONCE]
+        undone += list(itertools.compress(some, await asyncio.gather(*map(may_be_undone, some))))
+    noted = iter(undone)
     await asyncio.gather(*(repeat_each() for _ in range(16)))
+
+
+async def _filled(store: Store, prefixes: list[str]) -> set[str]:
+    """Those of the sorted `prefixes` that may have a record which is not empty. One scan covers many."""
+    filled: set[str] = set()
+    after, passed, limit = "", 0, 1
+    while passed < len(prefixes):
+        try:
+            page = await store.scan("", max(after, prefixes[passed]), limit)
+        except StoreAway:  # The cause may be a large or damaged record under none of them.
+            if limit == 1:
+                return filled.union(prefixes[passed:])
+            limit = 1
+            continue
+        for after, record in page:
+            last = bisect.bisect(prefixes, after) - 1
+            passed = last + (not after.startswith(prefixes[last]))
+            if record.value and passed == last:
+                filled.add(prefixes[last])
+                passed += 1
+        if len(page) < limit:
+            break
+        limit = min(2 * limit, READ_AT_ONCE) if sum(len(each.value) for _, each in page) < PAGE_BYTES else 1
+    return filled
 
 
 async def marked_keys(folder: Path) -> set[str]:

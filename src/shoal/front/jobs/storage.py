@@ -322,7 +322,8 @@ class Storage:
         return record if record and _envelope(record.value).nonce == name.nonce else None
 
     def _close(self, head: Head, marks: tuple[str, ...] = ()) -> bytes:
-        sealed = self._seals[0].close(_encode(as_marked(head, marks)), head.name.key.encode())
+        head = as_marked(head, marks)
+        sealed = self._seals[0].close(_encode(head), head.name.key.encode())
         party = party_of(head.account) or head.account
         return _encode(Envelope(head.name.nonce, party, head.size_bytes, sealed, marks))
 
