@@ -26,12 +26,12 @@ A stream goes on in the old release's pieces, since revision 5 held no comma bac
 
 | | Goes on | Gets 410 |
 | --- | --- | --- |
-| The request | Tools that the model may choose. A schema for an object that needs all its keys | A required call, `json_object`, a format's description, or a schema with Granite's template. Their prompts have changed |
+| The request | Tools that the model may choose. A schema for an object that needs all its keys | A required call, `json_object`, a format's description, or a schema with Granite's template. Their prompts have changed. Also stop strings and `logprobs` |
 | Its schemas | Types, keys, lists, and enums of words in an object without inner objects | Bounds, patterns, choices and references |
 | The model's own reply | Words. Calls as the model is shown them, except in XML. JSON in a usual layout, with its keys in the schema's order | Any other, such as JSON in a fence, or a call that `max_output_tokens` cuts off |
 
 **How it was checked.** Random requests and replies, with eleven templates and Granite's tokenizer, went through the code of revisions 5, 6, 7 and 8. For each that passed the two tests, all had to make the same prompt, keep every token, and send the same events.
-That found four mistakes in the first draft: the held comma, keys that the schema does not list, long or dotted keys, and the words "must be" in a schema.
+That found four mistakes in the first draft: the held comma, keys that the schema does not list, long or dotted keys, and the words "must be" in a schema. The last run had 2,174 such cases, and none differed. That is a test, and no proof.
 On a real cluster with the toy model, six jobs that 0.3.0 had begun got the events and digests that it gave their twins.
 
 **Not done.** The rest would need the prompts, grammars and parsers of each old release beside the new ones, which are thousands of lines.

@@ -25,6 +25,7 @@ def held(**more):
         (TURNS, offering({"type": "string", "enum": ["red", "dead"]}), 5, True),
         (TURNS, held(), 7, True),
         (TURNS, offering(), 4, False),
+        (TURNS, offering(logprobs=True), 6, False),
         (TURNS, offering(), 99, False),
         (TURNS, offering(tool_choice="required"), 5, False),
         (TURNS, offering({"type": "integer", "minimum": 1}), 5, False),

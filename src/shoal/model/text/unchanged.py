@@ -37,7 +37,9 @@ def has_same_prompt(request: Request, resolved: Resolved, vocabulary: Vocabulary
     """Whether that revision is sure to have shown the model what this one does."""
     extras, text, grammar = request.extras, vocabulary.text, resolved.options.grammar
     functions = extras.tools.functions if extras.tools else []
-    if not FIRST_REVISION <= revision <= REVISION or request.stop or extras.continues:
+    if not FIRST_REVISION <= revision <= REVISION:
+        return False
+    if request.stop or extras.continues or extras.options.logprobs is not None:  # These are read anew.
         return False
     if (extras.tools and extras.tools.is_required) or (grammar and Constraint.unpack(grammar).key_order):
         return False
