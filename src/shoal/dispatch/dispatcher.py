@@ -312,6 +312,7 @@ class Dispatcher:
         yield
         self._tables.sweep()
         self._lease_manager.free_seats()
+        self._planner.free_pools(now)
 
     def _learn(self, now: float) -> None:
         calls, self._learn_at = self._tables.calls, now + self._long_unit_s

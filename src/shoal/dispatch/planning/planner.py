@@ -29,6 +29,7 @@ class Planner:
         self._tables, self._rules, self._make_policy = tables, rules, make_policy
         self._with_new_rows: dict[Policy, None] = {}
         self._opened = 0
+        self._closed: list[Pool] = []  # Their holders are leaving.
         self.served_at = 0.0
 
     def open(self, key: PoolKey, layer: ServedLayer) -> None:
@@ -38,7 +39,14 @@ class Planner:
         self.policies[key] = self._make_policy(pool, self._tables, self.caller, self._rules)
 
     def close(self, key: PoolKey) -> None:
-        self._with_new_rows.pop(self.policies.pop(key), None)
+        self._with_new_rows.pop(policy := self.policies.pop(key), None)
+        self._closed.append(policy.pool)
+
+    def free_pools(self, now: float) -> None:
+        """A pool and the holders that it last ranked keep each other alive, and with them the check keys."""
+        for pool in [pool for pool in self._closed if pool.is_empty]:
+            pool.arrange(now)
+            self._closed.remove(pool)
 
     def policy_of(self, pool: Pool) -> Policy | None:
         policy = self.policies.get(pool.key)

@@ -94,6 +94,10 @@ class Pool:
             or self.queued.any()
         )
 
+    @property
+    def is_empty(self) -> bool:
+        return not self._holders
+
     def add(self, holder: Holder) -> None:
         self._holders[holder], self.has_changed = None, True
 
