@@ -192,7 +192,7 @@ def test_a_field_of_an_earlier_message_reaches_the_template(ask, name, calls):
     template = TURNS.replace(":", "{{ turn.name }}{{ turn.reasoning_content }}")
     vocabulary, request, resolved = ask(template, **said(tool_calls=calls, **{name: "ebbing"}))
     assert "ebbing" in vocabulary.text.show(resolved.prompt)
-    assert lowest_revision(request, vocabulary.text) == (7 if calls else 4)
+    assert lowest_revision(request, vocabulary.text) == (8 if calls else 4)
 
 
 def test_what_the_sdks_send_back_changes_nothing(ask):

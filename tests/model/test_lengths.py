@@ -35,7 +35,7 @@ def test_a_thought_is_closed_at_its_budget(monkeypatch, ask, template, body, exp
     whole = f"{'<think>' * (template == THINKS)}abéc\n</think>{{}}"
     script(monkeypatch, {whole: 60, f"{expected}\n</think>{{}}": 30})
     assert Reference(vocabulary.model).generate(resolved).text == f"{expected}\n</think>{{}}"
-    assert lowest_revision(request, vocabulary.text) == (7 if resolved.options.grammar else 5)
+    assert lowest_revision(request, vocabulary.text) == (8 if resolved.options.grammar else 5)
     assert not samples_as_before(resolved.options, 4)
 
 
