@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import socket
 from types import SimpleNamespace
 
@@ -96,3 +97,19 @@ async def test_a_device_on_both_sides_is_only_confirmed_beyond_the_cut():
         while all(each.device != "both" for each in said.grants):
             said = await asyncio.wait_for(far.inbox.get(), 30)
         assert said == Grants(STAND_IN_SERIAL, [Grant("both", [(0, "a/0/0")])])
+
+
+async def test_no_version_takes_over_while_a_far_side_that_served_is_briefly_unheard(monkeypatch):
+    monkeypatch.setattr(service, "FAR_SIDE_AWAITED_S", math.inf, raising=False)
+    async with cut(near := Dispatcher()) as (market, stand_in, store, far):
+        assert await first_slices(near, volunteer("near", 1))
+        assert await first_slices(far, volunteer("far", 1))
+        monkeypatch.setattr(market._market, "carries", lambda version: True)
+        store.network = away
+        stand_in.close()
+        await eventually(lambda: list(market._links) == ["1"])
+        assert market.carries("a") and not market.carries("b")
+
+        store.network = direct
+        monkeypatch.setattr(service, "FAR_SIDE_AWAITED_S", 2.0)
+        await eventually(lambda: market.carries("b"))

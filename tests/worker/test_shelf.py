@@ -379,6 +379,29 @@ async def test_a_disk_that_has_filled_up_gives_up_a_spare_slice(origin, monkeypa
     await eventually(lambda: shelf.slices.keys() == {kept.hash, new.hash})
 
 
+@pytest.mark.parametrize("budget_slices", [1, 2])
+async def test_no_slice_goes_for_one_that_the_disk_would_still_have_no_room_for(
+    origin, monkeypatch, budget_slices
+):
+    old, new = origin.offers[:2]
+    await origin.fetch(shelf := origin.shelf(budget_slices * old.size_bytes), old)
+    monkeypatch.setattr(disk_shelf, "disk_room_bytes", lambda folder: -1 - origin.on_disk_bytes())
+    assign, downloads = follow(origin, shelf, budget_slices * old.size_bytes)
+    assign(new)
+    await eventually(lambda: "nearly full" in downloads.trouble)
+    assert list(shelf.slices) == [old.hash] and origin.on_disk_bytes() == old.size_bytes
+
+
+async def test_a_disk_that_fills_during_a_download_costs_no_slice_in_memory(origin, monkeypatch):
+    old, new = origin.offers[:2]
+    await origin.fetch(shelf := origin.shelf(old.size_bytes), old)
+    monkeypatch.setattr(disk_shelf, "disk_room_bytes", lambda folder: origin.on_disk_bytes())
+    assign, downloads = follow(origin, shelf, old.size_bytes)
+    assign(new)
+    await eventually(lambda: "nearly full" in downloads.trouble)
+    assert list(shelf.slices) == [old.hash]
+
+
 @pytest.mark.parametrize("code", [errno.EDQUOT, errno.ENOSPC])
 async def test_a_write_that_finds_no_room_means_a_full_disk(origin, monkeypatch, code):
     shelf, (spare, new), real_open = origin.shelf(), origin.offers[:2], Path.open

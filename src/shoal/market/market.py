@@ -57,6 +57,10 @@ class Market:
         """Nothing to grant, load or move."""
         return self.allocator.calm and not (self.busy or self.holdings.book.coming)
 
+    @property
+    def serves(self) -> bool:
+        return not self.uncovered(self.holdings.catalogue.offering.serving or "")
+
     def follow(self, offering: Offering, now: float) -> None:
         """Slices that stay on offer keep their holders and their demand; the others free their room."""
         holdings, old = self.holdings, self.holdings.catalogue

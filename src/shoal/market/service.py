@@ -25,6 +25,7 @@ QUIET_S = 0.5  # After the last dispatcher's first report.
 UNREACHABLE_S = 3.0  # A dispatcher that has not answered by then is not waited for.
 PATIENCE_S = 5.0
 DETOURS_SOUGHT_EVERY_S = 1.0
+FAR_SIDE_AWAITED_S = 60.0  # For it to serve, before a new version may take over without it.
 FULLY_COLLECTED_DEVICES = 5000
 YOUNG_ONLY_GC_THRESHOLDS = 1_000_000, 10, 2**31 - 1
 
@@ -56,6 +57,7 @@ class MarketService:
         self._market = market_factory()
         self._far = FarMarket(self._market)
         self._beyond: set[str] = set()  # The dispatchers that report to the far market.
+        self._far_idle_s: float | None = None  # Since it served or was first heard of. None without a cut.
         self._dialers: dict[tuple[str, str, int], Dialer] = {}
         self._links: dict[str, Link | Detour] = {}
         self._awaited: dict[str, float] = {}  # Dispatchers that have not reported yet, and until when.
@@ -114,7 +116,9 @@ class MarketService:
             while True:
                 await asyncio.sleep(DETOURS_SOUGHT_EVERY_S)
                 with contextlib.suppress(StoreAway):
-                    for key, record in await store.scan(PREFIX) if self._unlinked() else ():
+                    records = await store.scan(PREFIX) if self._unlinked() else []
+                    self._watch_far_side(is_heard_of=bool(records))
+                    for key, record in records:
                         name = key.removeprefix(PREFIX)
                         if name in self._unlinked() and Detour.awaits(record, self._epoch):
                             detour = Detour(store, key, record.revision)
@@ -123,6 +127,19 @@ class MarketService:
                                 self._beyond.add(name)
                                 self._stock_far_market()
                             tasks.create_task(self._keep_detour(store, name, detour))
+
+    def _watch_far_side(self, is_heard_of: bool) -> None:
+        """Time without the store does not count, since that side has no other way to speak."""
+        if len(self._dialled()) >= len(self._dialers):
+            self._far_idle_s = None
+        elif (self._beyond and self._far.serves) or (is_heard_of and self._far_idle_s is None):
+            self._far_idle_s = 0.0
+        elif self._far_idle_s is not None:
+            self._far_idle_s += DETOURS_SOUGHT_EVERY_S
+
+    def _awaits_far_side(self) -> bool:
+        is_recent = self._far_idle_s is not None and self._far_idle_s < FAR_SIDE_AWAITED_S
+        return is_recent and not (self._beyond and self._far.serves)
 
     async def _keep_detour(self, store: Store, name: str, detour: Detour) -> None:
         with contextlib.suppress(StoreAway, ConnectionError):
@@ -153,10 +170,12 @@ class MarketService:
 
     def carries(self, version: str) -> bool:
         """In a cut, it must on each side that serves."""
-        if not self._beyond:
-            return self._market.carries(version)
-        sides, serving = [self._market, self._far], self._market.holdings.catalogue.offering.serving or ""
-        if at_work := [side for side in sides if not side.uncovered(serving)]:
+        if self._awaits_far_side() and version != (
+            self._market.holdings.catalogue.offering.serving or version
+        ):
+            return False
+        sides = [self._market, self._far] if self._beyond else [self._market]
+        if at_work := [side for side in sides if side.serves]:
             return all(side.carries(version) for side in at_work)
         return any(side.carries(version) for side in sides)
 
@@ -168,6 +187,8 @@ class MarketService:
         if self._beyond and not status["rollout_wait"] and (far := self._far.status())["rollout_wait"]:
             status["rollout_wait"] = f"beyond a network cut, {far['rollout_wait']}"
             status["rollout_idle"] = far["rollout_idle"]
+        if self._awaits_far_side() and self._market.holdings.book.filling and not status["rollout_wait"]:
+            status["rollout_wait"] = "the devices beyond a network cut are awaited"
         return status
 
     def _round(self, now: float) -> None:

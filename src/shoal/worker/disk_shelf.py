@@ -134,6 +134,13 @@ class DiskShelf:
             self._sizes[offer.hash] = offer.size_bytes
             await self._shelve(path)
 
+    def worth_deleting(self, spares: list[str], offer: Offer) -> list[str]:
+        kept, files = self.slices.keys() - spares, stored_files(self._folder)
+        sizes = [(path.stem, stat.st_size) for path, stat in files.items() if path.stem not in kept]
+        if (offer.hash, offer.size_bytes) not in sizes:
+            self._expect_room(offer.size_bytes - sum(size_bytes for _, size_bytes in sizes))
+        return [each for each in spares if each not in self._fileless]
+
     async def fetch_beside(
         self, leaving: Iterable[str], offer: Offer, origin: str, on_progress: Callable[[int], None]
     ) -> None:

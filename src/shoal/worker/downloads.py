@@ -154,9 +154,10 @@ class Downloader:
             return
         await shelf.ask_for(offer, source)
         if isinstance(shelf, HasFiles):
+            shelf.worth_deleting(self._spares(), offer)  # Raises before any file goes.
             while not all(map(self._secure_receipts, leaving := self._in_the_way(offer.size_bytes))):
                 await self._host.sleep(PROGRESS_EVERY_S)
-            await self._persist(partial(shelf.fetch_beside, leaving, offer, source, self._on_progress))
+            await self._persist(offer, partial(shelf.fetch_beside, leaving, offer, source, self._on_progress))
         while not all(map(self._evict, self._in_the_way(offer.size_bytes))):
             await self._host.sleep(PROGRESS_EVERY_S)
         self._on_change()
@@ -250,12 +251,12 @@ class Downloader:
 
     async def _fetch_from(self, source: str, offer: Offer) -> None:
         await self._make_room(source, offer)
-        await self._persist(partial(self._host.shelf.fetch, offer, source, self._on_progress))
+        await self._persist(offer, partial(self._host.shelf.fetch, offer, source, self._on_progress))
 
     def _on_progress(self, loaded_bytes: int) -> None:
         self.loaded_bytes = loaded_bytes
 
-    async def _persist(self, fetch: Callable[[], Awaitable[None]]) -> None:
+    async def _persist(self, offer: Offer, fetch: Callable[[], Awaitable[None]]) -> None:
         """It keeps to a source for as long as that gets it further."""
         while True:
             while self._computing:
@@ -264,7 +265,10 @@ class Downloader:
             try:
                 return await fetch()
             except DiskFull:
-                if not any(map(self._evict, self._spares())):
+                shelf, spares = self._host.shelf, self._spares()
+                if isinstance(shelf, HasFiles):
+                    spares = shelf.worth_deleting(spares, offer)
+                if not any(map(self._evict, spares)):
                     raise
                 self._on_change()
             except Broken as error:

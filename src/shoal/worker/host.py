@@ -51,6 +51,9 @@ class Shelf(Protocol):
 class HasFiles(Protocol):
     """A shelf with each slice both in memory and on disk. So one can give up its file and go on serving."""
 
+    def worth_deleting(self, spares: list[str], offer: Offer) -> list[str]:
+        """Those that still have a file. Raises DiskFull if the slice would not fit even without them."""
+
     async def fetch_beside(
         self, leaving: Iterable[str], offer: Offer, origin: str, on_progress: Callable[[int], None]
     ) -> None:

@@ -1,0 +1,14 @@
+# A version took over without the far side of a cut
+
+**Found by** an independent test of [the books for each side](a-cut-left-new-devices-without-slices.md) (model-run).
+
+**How it showed.** A rollout rightly waited for the far side of a cut. Then that side's dispatcher restarted, or the store was away for 13 s. The new version served at once, and every far chat got 503.
+
+**Cause.** The far side's books end with its last link. A side without books counted as one that does not serve.
+
+**Fix.** No version takes over for a minute after the far side last served, or after this leader first heard of it. Time without the store does not count.
+
+**Test.** `test_no_version_takes_over_while_a_far_side_that_served_is_briefly_unheard`.
+
+**Cost.** In a cut, a rollout may wait a minute for a side that will not serve.
+In a cut's first 10 s or so, the far side has not yet spoken, and the leader can't tell it from dead coordinators. A rollout that ends just then does not wait.
