@@ -10,6 +10,8 @@ from shoal.worker.memory_shelf import MemoryShelf
 from tests.clusters import eventually
 from tests.dispatch.test_policy import throttle
 from tests.market.bazaar import STEP_S, Bazaar, layers, volunteer
+from tests.market.test_detours import cut, first_slices
+from tests.market.test_service import Dispatcher
 from tests.promises.rig import Rig
 from tests.promises.toys import Reply
 from tests.worker import test_shelf
@@ -66,3 +68,12 @@ def p99_gap_s(batch_lines):
 @is_open("journal/one-budget.md")
 def test_a_batch_lengthens_the_gaps_of_chats_on_a_small_fleet_by_a_tenth_at_most():
     assert p99_gap_s(batch_lines=40) <= 1.1 * p99_gap_s(batch_lines=0)
+
+
+@is_open("journal/bugs/a-version-took-over-without-the-far-side.md")
+async def test_no_version_takes_over_before_the_far_side_of_a_new_cut_has_spoken(monkeypatch):
+    async with cut(near := Dispatcher()) as (market, stand_in, *_):
+        stand_in.close()
+        await first_slices(near, volunteer("near", 1))
+        monkeypatch.setattr(market._market, "carries", lambda version: True)
+        assert not market.carries("b")
