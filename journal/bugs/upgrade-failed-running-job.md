@@ -34,6 +34,8 @@ A stream goes on in the old release's pieces, since revision 5 held no comma bac
 That found four mistakes in the first draft: the held comma, keys that the schema does not list, long or dotted keys, and the words "must be" in a schema. The last run had 2,174 such cases, and none differed. That is a test, and no proof.
 On a real cluster with the toy model, six jobs that 0.3.0 had begun got the events and digests that it gave their twins.
 
+**A fault of this fix.** An independent test of jobs (model-run) got a second answer all the same. A schema's description said "must be an integer", which adds a sentence to the prompt since revision 6, and only keys and enums had been searched for that. The test now asks the prompt's own code whether it adds the sentence. As a second guard, the reply must begin with the tokens of the old release's checkpoint, if that is still there.
+
 **Not done.** The rest would need the prompts, grammars and parsers of each old release beside the new ones, which are thousands of lines.
 
 **Cost.** Such a job computes its reply again from the start. One that then fails has paid for the tokens that were new.

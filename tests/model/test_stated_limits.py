@@ -117,3 +117,11 @@ def test_two_lengths_that_differ_are_refused():
     with pytest.raises(RequestError, match="differ"):
         parse_request(body, "chat")
     assert parse_as_before(body, "chat", 5) == parse_request(body.replace(b"2", b"9"), "chat")
+
+
+@pytest.mark.parametrize(("revision", "noted"), [(5, []), (6, ["maximum"]), (7, ["maximum", "enum"])])
+def test_a_retry_is_read_with_the_long_decimals_that_its_revision_noted(revision, noted):
+    schema = b'{"maximum": 3.14159265358979323846, "enum": [1.00000000000000000001]}'
+    form = b'{"type": "json_schema", "json_schema": {"name": "n", "schema": %s}}' % schema
+    read = parse_as_before(b'{"prompt": "a", "response_format": %s}' % form, "completion", revision)
+    assert [key[8:] for key in read.extras.schema if key.startswith("x-exact-")] == noted

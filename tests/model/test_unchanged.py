@@ -34,6 +34,8 @@ def held(**more):
         (TURNS, held(description="A sea."), 5, False),
         (TURNS, {"response_format": {"type": "json_object"}}, 5, False),
         (LISTS, held(), 5, False),
+        (TURNS, held(schema=DEPTH | {"description": "It must be an integer."}), 5, False),
+        (TURNS, held(schema=DEPTH | {"description": "It must be a sea."}), 5, True),
     ],
 )
 def test_which_prompts_are_the_same(toy, template, body, revision, is_same):  # noqa: F811

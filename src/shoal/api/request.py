@@ -7,7 +7,7 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from shoal.api.response_request import as_chat_body, as_sent, echoed, has_chat_names, heeded_before
-from shoal.model.text.body import Extras, Kind, Request, Tools, Verbosity, with_options
+from shoal.model.text.body import REVISION, Extras, Kind, Request, Tools, Verbosity, with_options
 from shoal.model.text.chat_types import (
     ResponseFormat,
     SentMessage,
@@ -97,12 +97,18 @@ def parse_request(body: bytes, kind: Kind) -> Request:
     request = _parse_as_sent(given := decode_body(body), kind)
     if kind == "chat" and given.get("max_tokens") not in (None, request.max_tokens):
         raise RequestError("'max_tokens' and 'max_completion_tokens' differ: give only one", "max_tokens")
-    if not (request.extras.schema or request.extras.may_call):
+    return _with_long_decimals(request, body, REVISION)
+
+
+def _with_long_decimals(request: Request, body: bytes, revision: int) -> Request:
+    """Revision 6 noted them in bounds, 7 in constants too, and 8 within those."""
+    if revision < 6 or not (request.extras.schema or request.extras.may_call):
         return request
-    nested = with_exact_nested(noted := with_exact_bounds(body))
+    noted = with_exact_bounds(body, with_constants=revision >= 7)
+    nested = with_exact_nested(noted) if revision >= 8 else None
     if noted == body and not nested:
         return request
-    exact = _parse_as_sent(nested or decode_body(noted), kind).extras
+    exact = _parse_as_sent(nested or decode_body(noted), request.kind).extras
     extras = replace(request.extras, schema=exact.schema, tools=exact.tools)
     return replace(request, extras=extras, has_nested_decimals=bool(nested))
 
@@ -121,7 +127,7 @@ def _parse_as_sent(given: Json, kind: Kind) -> Request:
 def parse_as_before(body: bytes, kind: Kind, revision: int = 0) -> Request:
     """As this revision read it. Those before 4 passed over some keys that are now heeded or refused."""
     if revision >= 4:
-        return _parse_as_sent(decode_body(body), kind)
+        return _with_long_decimals(_parse_as_sent(decode_body(body), kind), body, revision)
     given = sent = decode_body(body)
     if kind == "response":
         given = as_chat_body(sent := heeded_before(given, revision))

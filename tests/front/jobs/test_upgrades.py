@@ -15,7 +15,12 @@ SCHEMA = {"text": {"format": {"type": "json_schema", "name": "pair", "schema": P
 CALL = '<tool_call>\n{"name": "f", "arguments": {"a": 1, "b": 2}}\n</tool_call>'
 
 
-async def after_upgrade(rig, monkeypatch, revision, fields, text):
+def write(stream, text):
+    for token in spelled(text):
+        stream.link.send(Token(stream.start.stream, token, b"digest"))
+
+
+async def after_upgrade(rig, monkeypatch, revision, fields, text, begun=""):
     """The job and its events, if that revision began it and the model would write this text by itself."""
     rig.script(automatic=False)
     async with sdk(rig.urls[0]) as old, sdk(rig.urls[1]) as new:
@@ -26,12 +31,14 @@ async def after_upgrade(rig, monkeypatch, revision, fields, text):
             patch.setattr(admission, "lowest_revision", lambda *_: revision)
             id = (await old.responses.create(**job(max_output_tokens=len(text)), **fields)).id
             await once(new.responses.retrieve, id, "in_progress")
+        write(await rig.next_stream(), begun)
+        await until(lambda: rig.fronts[0]._traffic.tokens == len(begun))
+        await rig.fronts[0]._checkpoints.write()
         await rig.fronts[0]._jobs.runner.stop("it is upgraded")
         while Options.unpack((stream := await rig.next_stream()).start.options).grammar:
             pass
         async with await new.responses.retrieve(id, stream=True) as events:
-            for token in spelled(text):
-                stream.link.send(Token(stream.start.stream, token, b"digest"))
+            write(stream, text)
             shown = await take(events)
         return await ended(new, id), [each["delta"] for each in shown if "delta" in each]
 
@@ -62,3 +69,9 @@ async def test_a_batchs_line_with_a_schema_does_not_wait_for_the_upgrades_end(ri
     await until(lambda: any(each.load.revision == 5 for each in rig.fronts[0]._engines.reached))
     batch = await submit(here, jsonl([line("a", response_format={"type": "json_object"})]))
     assert (await once(here.batches.retrieve, batch.id, "completed")).request_counts.completed == 1
+
+
+@pytest.mark.parametrize("begun", ["In w", "In o"])
+async def test_a_reply_must_begin_as_the_earlier_releases_checkpoint_does(rig, monkeypatch, begun):
+    _, deltas = await after_upgrade(rig, monkeypatch, 5, TOOLS, "In words.", begun)
+    assert "".join(deltas) == ("In words." if begun == "In w" else "")

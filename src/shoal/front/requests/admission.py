@@ -210,13 +210,16 @@ class Admission:
         self._quotas.check_bill(bill, time.monotonic())
         prompt = await self._prepare(attempt, request, binding.version)
         plan = Plan(request_id, key, request, binding, seal, _weigh(request, prompt), [])
-        if may_differ:
-            if not has_same_prompt(request, prompt.batch[0], vocabulary, binding.defaults.revision):
-                raise errors.answer_changed()
-            plan = plan._replace(is_unchanged=functools.partial(self._is_unchanged, prompt))
+        if may_differ and not has_same_prompt(
+            request, prompt.batch[0], vocabulary, binding.defaults.revision
+        ):
+            raise errors.answer_changed()
         self._quotas.reserve(bill, prompt.tokens, time.monotonic(), len(prompt.batch))
         attempt.step = Step.LOOKUP
-        found = await patiently(lambda: self._progress(plan))
+        keys = [_chat_key(key, binding, index) for index in range(plan.choices)]
+        found = await patiently(lambda: self._checkpoints.find(keys, seal))
+        if may_differ:
+            plan, found = await self._without_grammar(plan, prompt, found.get(keys[0]))
         if not await self._records.pin(key, binding):
             return await self.plan(attempt, bill)
         await self.versions.runnable(binding.version)  # All that may have taken seconds.
@@ -265,19 +268,21 @@ class Admission:
         own = Binding.reserved(_hash_of_batch(key, order), now_s, Defaults(), "")
         return _of_same_batch(await self._records.bind(key, own), key, order)
 
-    async def _is_unchanged(self, prompt: Prompt, reply: list[int]) -> bool:
-        verdict = self._judging.submit(is_same_reply, prompt.batch[0], prompt.vocabulary, reply)
-        return await asyncio.wrap_future(verdict)
+    async def _without_grammar(
+        self, plan: Plan, prompt: Prompt, begun: ReplyProgress | None
+    ) -> tuple[Plan, dict[bytes, ReplyProgress]]:
+        """Its chat takes over only what the earlier revision's has paid for, and must come to its tokens."""
 
-    async def _progress(self, plan: Plan) -> dict[bytes, ReplyProgress]:
-        """A chat without its grammar takes over only what the one with it has paid for."""
-        keys = [_chat_key(plan.key, plan.binding, index) for index in range(plan.choices)]
-        found = await self._checkpoints.find(keys, plan.seal)
-        if not plan.is_unchanged:
-            return found
-        unheld = _chat_key(plan.key, plan.binding, 0, is_unheld=True)
-        paid = {unheld: ReplyProgress.only_paid(found[keys[0]].paid)} if found else {}
-        return await self._checkpoints.find([unheld], plan.seal) or paid
+        async def is_unchanged(reply: list[int]) -> bool:
+            if begun and reply[: len(begun.tokens)] != begun.tokens:
+                return False
+            verdict = self._judging.submit(is_same_reply, prompt.batch[0], prompt.vocabulary, reply)
+            return await asyncio.wrap_future(verdict)
+
+        key = _chat_key(plan.key, plan.binding, 0, is_unheld=True)
+        found = await patiently(lambda: self._checkpoints.find([key], plan.seal))
+        paid = {key: ReplyProgress.only_paid(begun.paid)} if begun else {}
+        return plan._replace(is_unchanged=is_unchanged), found or paid
 
     async def _binding(self, attempt: Attempt) -> Binding | None:
         attempt.step = Step.LOOKUP

@@ -41,13 +41,16 @@ class Exact(float):
         return int(Decimal(self.written))
 
 
-def with_exact_bounds(body: bytes) -> bytes:
+def with_exact_bounds(body: bytes, with_constants: bool = True) -> bytes:
     def noted(found: re.Match[bytes]) -> bytes:
         if not any(_is_long(each.decode()) for each in _LONG_DECIMAL.findall(found[2])):
             return found[0]
         return found[0] + f',"{_PREFIX}{found[1].decode()}":{json.dumps(found[2].decode())}'.encode()
 
-    return _CONSTANTS.sub(noted, _LONG_BOUND.sub(noted, body)) if _LONG_DECIMAL.search(body) else body
+    if not _LONG_DECIMAL.search(body):
+        return body
+    body = _LONG_BOUND.sub(noted, body)
+    return _CONSTANTS.sub(noted, body) if with_constants else body
 
 
 def with_exact_nested(body: bytes) -> Json | None:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from shoal.model.text.body import REVISION, Request
 from shoal.model.text.constraints import Constraint, Shape
+from shoal.model.text.conversation import warns_of_numbers
 from shoal.model.text.dialect import LISTED, dialect_of
 from shoal.model.text.fields import Json
 from shoal.model.text.grammar import Vocabulary
@@ -29,7 +30,7 @@ _SCALARS = "string", "integer", "number", "boolean", "null"
 _MOST_DEPTH, _MOST_KEYS, _LONGEST_ENUM, _LONGEST_SCHEMA = 4, 16, 200, 8000
 _LAYOUTS: list[Json] = [{}, {"separators": (",", ":")}, {"indent": 2}, {"indent": 4}]
 _ODD_IN_JSON = re.compile(r"\\[ubf]|\x7f|[0-9]e[-+][0-9]|[0-9.]{15}|-0\.0\b")
-_PLAIN_KEY = re.compile(r"(?!.*must be)[\w -]{1,48}")
+_PLAIN_KEY = re.compile(r"[\w -]{1,48}")
 _LIKE_A_CALL = re.compile(r"[<{]|tool_call", re.IGNORECASE)
 
 
@@ -43,17 +44,16 @@ def has_same_prompt(request: Request, resolved: Resolved, vocabulary: Vocabulary
         return False
     if (extras.tools and extras.tools.is_required) or (grammar and Constraint.unpack(grammar).key_order):
         return False
-    if (
-        text.shield(written := repr([request.messages, extras.variables, functions, extras.schema]))
-        != written
-    ):
+    written = repr([request.messages, extras.variables, functions, extras.schema])
+    if text.shield(written) != written or "x-exact-" in written:
         return False
     if extras.schema is not None:
         has_form = extras.may_call or outline(extras.schema).endswith("}")
         if extras.schema_description or dialect_of(text.chat_template) is LISTED or not has_form:
             return False
     schemas = filter(None, [extras.schema, *(function.parameters for function in functions)])
-    return all(len(repr(schema)) <= _LONGEST_SCHEMA and _is_plain_object(schema) for schema in schemas)
+    are_plain = all(len(repr(schema)) <= _LONGEST_SCHEMA and _is_plain_object(schema) for schema in schemas)
+    return are_plain and not warns_of_numbers(extras)
 
 
 def is_same_reply(resolved: Resolved, vocabulary: Vocabulary, reply: list[int]) -> bool:
@@ -86,9 +86,7 @@ def _is_plain(schema: object, depth: int, may_have_enums: bool) -> bool:
         return False
     keywords = schema.keys() - _NOTES - {"type"}
     if kind == "string" and keywords == {"enum"} and isinstance(words := schema["enum"], list):
-        are_words = all(isinstance(word, str) and "must be" not in word for word in words) and 0 < len(
-            set(words)
-        ) == len(words)
+        are_words = all(isinstance(word, str) for word in words) and 0 < len(set(words)) == len(words)
         return may_have_enums and are_words and len(json.dumps(words)) <= _LONGEST_ENUM
     if not keywords <= _KEYWORDS.get(str(kind), set()):
         return False
