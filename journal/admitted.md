@@ -32,21 +32,27 @@ A third (model-run) held each against 0.3.1, mostly by reading its tests. An ite
 | The bench showed a wrongly measured time as 0 | `test_slow_calls_change_no_way_to_the_devices_whenever_they_come` |
 | The chat page's Stop missed a job whose acceptance was lost | `test_stop_ends_a_job_whose_acceptance_was_lost` |
 | No fault run of the suite had compact proofs | The case `compact` of `test_local.py`, and `test_ring.py` |
+| Checked work was unpaid if its device lost power as its dispatcher died, or after a plain rotation | `tests/dispatch/test_credit_log.py` |
+| A receipt without a result was unpaid once its slices had retired | `tests/worker/test_retired_receipts.py` |
+| A lone coordinator's clock ended jobs, if it was far ahead after a reboot | `test_no_number_of_sweeps_makes_a_clocks_jump_count_against_a_job` |
+| A reply's tokens counted only at its end | `test_tokens_are_in_an_accounts_use_before_their_reply_ends` |
+| A batch's unsaved lines were charged again after a lost front | `test_a_batchs_line_counts_once_though_it_breaks_off` |
 
 ## Open
 
+[The README](../README.md#known-issues) has these and every other open bug.
+
 | Bug | Test in `tests/open/` |
 | --- | --- |
-| 0.2.0 can serve an upgraded store in MongoDB, and answer an id again | `test_release_0_2_0_cannot_lead_an_upgraded_store` |
-| Work is unpaid if its device loses power as its dispatcher dies, or after a plain rotation | `test_unsettled_work.py` |
-| A receipt without a result is unpaid once its slices have retired | `tests/open/test_workers.py`. Only keeping every result would mend it |
-| A lone coordinator's wrong clock can still end jobs after a reboot | `test_a_lone_coordinators_clock_ends_no_job_after_a_reboot` |
-| A reply's tokens count only at its end, so a killed front forgets them | `test_tokens_are_in_an_accounts_use_before_their_reply_ends` |
-| A batch's unsaved lines are computed and charged again after a lost front | `tests/open/test_coordinators.py` |
-| A [starved front](starved-fronts.md) misses deadlines in a herd | † It shows only in real time |
+| 0.2.0 can serve an upgraded store in MongoDB, and answer an id again | `test_store.py` |
+| Work that no dispatcher has saved is unpaid if its device loses power as its dispatcher dies, or after a plain rotation | `test_unsettled_work.py` |
+| A receipt without a result is unpaid if no coordinator had room for its retired slices | `test_unsettled_work.py` |
+| A lone coordinator's clock can end jobs, if it is a little ahead after a reboot | `test_jobs.py` |
+| A killed front forgets the tokens since its last checkpoints | `test_ids.py` |
+| A [starved front](starved-fronts.md) misses deadlines in a herd | `test_bursts.py` |
 | Strangers can chat through a plain tunnel to a keyless `shoal up` | † They look like local callers, and programs rely on needing no key |
-| `double-outage` misses its limit, and `churn` has gaps, on some seeds. [0.2.1 does too](expected-demand.md#luck-and-what-is-still-missed) | `tests/open/test_judge_and_simulator.py`, for `churn` |
-| A batch lengthens chats' gaps on a small fleet | `tests/open/test_fleet.py`, in virtual time |
+| `churn` has gaps, and `cold-crawlers` and `double-outage` miss their limits, [on some seeds](expected-demand.md#luck-and-what-is-still-missed) | `test_judge_and_simulator.py`, for the first two. The third meets its limit on its file's seed |
+| A batch lengthens chats' gaps on a small fleet | `test_fleet.py` |
 
 ## No fix is possible
 
@@ -76,7 +82,7 @@ Their records are gone, and this reading repeated none: it had three crowded cor
 | Credit of 564 in place of 376 after a restore; a failed fetch among 3,000 jobs | Nothing |
 | The front's soak and the leader's benchmark miss their limits on pauses | Nothing |
 | A false 429 and a false 503 that were mended by reading | Nothing |
-| The store's CPU beside a limping coordinator; leaks in a failover | Memory was still growing after [an hour's soak](last-checks-of-0.3.0.md#the-soak) |
+| The store's CPU beside a limping coordinator; leaks in a failover | A later soak without faults found and mended [one leak](bugs/retired-keys-stayed-in-memory.md) |
 | The suite's black-box checks fail on starved cores | The judge now knows [that its devices leave](bugs/the-check-forgot-that-its-devices-left.md) |
 
 One was traced: [starved parsers were taken for frozen](bugs/starved-parsers-were-taken-for-frozen.md).
@@ -86,11 +92,11 @@ One was traced: [starved parsers were taken for frozen](bugs/starved-parsers-wer
 | Test | Now |
 | --- | --- |
 | A ban that a restore undoes; a quoted call; the bench's time | They want the right outcome, and pass |
-| A loss of power; a plain rotation | They want the right outcome, and are expected to fail |
+| A loss of power; a plain rotation | They want the right outcome. They pass for checked work, and are expected to fail for the rest |
 | An answer on one disk; a name of hex digits | They still want 410 and 409, since no fix is possible |
 | Keys that 0.2.0 ended unseen; an id that it refused | Deleted with rolling upgrades from that release |
 | A herd's deadline, from 0.5 to 2 s | It is 0.5 s again |
-| Even placement, on 18 seeds | An expected failure wants 25 |
+| Even placement, on 18 seeds | It wants 0.2.1's 447 of 600 seeds, and gets 457 |
 | A token's hold, from 0.4 to 2 s; a burst's slowdown, from a quarter to double | **Not put back.** [The longer buffer](release-buffer.md#one-steady-pace) and [the one budget](one-budget.md) were chosen, and no promise has the old figures |
 | The handshakes' share | **Not put back,** since its mechanism is gone. `test_shedding.py` tests its successor |
 | A cut-off leader | Still tested in parts |

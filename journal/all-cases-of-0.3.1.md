@@ -7,7 +7,7 @@ That is all the cases of the bugs that were known when work on 0.3.1 began, and 
 | --- | --- |
 | The promise holds | 313, of which 7 are mended copies |
 | A regression from 0.3.0 | 1 |
-| A [known issue](../docs/known-issues.md) | 7 |
+| A [known issue](../README.md#known-issues) | 7 |
 | The script is stale, or lacked something on this machine | 26, each of which holds once that is mended |
 
 ## The regression

@@ -256,7 +256,7 @@ It wrote the mends in bold rows itself, and nobody else has read those. Other ve
 | --- | --- | --- |
 | The engine's `test_doubts`: rows under lies, drafts, moves and short memory | A look ahead now runs to the answer's end, so the rows must end | **It was not.** Replies shrank from 48 or 70 tokens to 29. They now have four or six rows, which is all that fits their limits |
 | `test_moved_doubts`: a reply that is cut anywhere | Its text is the same, but it has those rows | **It was not.** None of its 16 cuts of rows came after a token was taken back. A new test cuts there, and demands one |
-| `test_moved_doubts`: a cut at a comma; `test_doubts`: a refusal | The look ahead is longer; a second number stands for noise | Yes. The first pins a [known issue](../docs/known-issues.md) |
+| `test_moved_doubts`: a cut at a comma; `test_doubts`: a refusal | The look ahead is longer; a second number stands for noise | Yes. The first pins a [known issue](../README.md#known-issues) |
 | The simulations' invariants | A standby has rows without jobs or sums, and answers for proofs that are away | **Laxer than it need be.** A freed row's entry excused the next row in its slot. It no longer does, and the plays of split cells pass |
 | `test_signed_ids`: a coordinator that is away | It pinned the replaced rule for signing | Yes, for the new rule. The forced start is in `test_upgraded` |
 | `test_local`, and the check's judges | New checks of jobs, sibling fronts and compact proofs | Yes. Seeds, lengths and limits are the same. But CI's runs have exact proofs, so only simulations there put the default under faults |

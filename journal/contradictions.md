@@ -15,7 +15,7 @@ and against the code where they still disagreed. The five marked * needed more w
 | How early a deadline ends | By 0.25 s; by a tenth, up to 1 s | The API's table has the code's rule, and the changelog links to it |
 | Declined calls | They earn nothing; one may be paid | They earn nothing, but for [an open bug](bugs/declined-call-paid.md), which each page now names |
 | Prefixes | Accounts share none; the check excused one during a fault | They share none. A chat that moves finds its own tokens at its mirror, and only a prompt that is cached whole is excused |
-| A new secret | Identities and credit stay; deeds and unsettled work end | Identities and the ledger stay, and devices fetch new deeds. Unsettled work is [a known issue](../docs/known-issues.md) |
+| A new secret | Identities and credit stay; deeds and unsettled work end | Identities and the ledger stay, and devices fetch new deeds. Unsettled work is [a known issue](../README.md#known-issues) |
 | Upgrading workers | At leisure; before the last coordinator | After the coordinators. From protocol 1, all coordinators stop at once, and chats wait for upgraded workers |
 | Valid JSON * | Any spelling is kept; some are forbidden | It is kept, but for the spellings in one table |
 | A call's arguments | They meet the parameters; some constraints are passed over | All of them in a `strict` tool, and otherwise those that are enforced |

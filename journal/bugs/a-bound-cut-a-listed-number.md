@@ -21,4 +21,4 @@ The 494 replies to the prompts of `benchmarks.model.facts` and `benchmarks.model
 ## The fix was undone
 
 An independent try of it (model-run) asked for 100% under `[0.5, 1, 1.5, 2]`, beside a bound. Of 18 replies none was right, against 16 at `fd5caab`: the model was pushed from `1` to `15`, and the new rule then kept `150`.
-So the rule and its tests are gone, and the bug is [open](../../docs/known-issues.md).
+So the rule and its tests are gone, and the bug is [open](../../README.md#known-issues).

@@ -16,3 +16,5 @@
 Each serving slice keeps its reserve of holders, so chats go on.
 
 **What is left.** A tab hashes a slice only in memory. So a whole file of the right size and wrong bytes still costs it the old slice.
+
+**An independent reading (model-run)** agrees for `--memory-only` and for a tab without storage: a full budget can't hold both slices. It is not shown for a GPU's worker, whose card has a copy besides the file. A tab's wrong bytes could be found by hashing the stored file in parts.

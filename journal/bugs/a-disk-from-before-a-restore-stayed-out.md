@@ -23,3 +23,5 @@ The same goes for a member that still runs, such as a VM that resumes from a sna
 **Cost.** A stopped member starts `mongod` once more when stores differ. A usual start is unchanged.
 
 **Still open.** A store from before 0.2.1 has no mark, and a restore can't name a store that neither its backup nor its folder knew. Such a disk waits for the operator (`tests/open/test_store.py`).
+
+**An independent reading (model-run)** agrees that such a disk must wait. Without a mark that names it, the gate can't tell it from the only live disk beside two of another store.

@@ -23,3 +23,5 @@ Each gate also reports its own obstacle, so the status always names a cause.
 **Cost.** One small file. A member with outdated settings still waits if a disk is also empty, or if the drop was under an earlier release.
 
 **Why that stays.** Beside an empty disk, only one disk says that the third member was dropped. If that one is old and the member was added again, the two would start without the only whole log. A drop under an earlier release looks just like the retired machine above. `tests/open/test_store.py` shows both waits.
+
+**An independent reading (model-run)** agrees that both waits must stay. In each, the same reports can come from old disks, and starting those would lose confirmed writes.

@@ -13,3 +13,5 @@ Found by [a review of the manual's limits](../admitted.md) (model-run).
 **Test.** `test_tokens_are_in_an_accounts_use_before_their_reply_ends`.
 
 **Cost.** One addition for each running reply at each checkpoint. What no checkpoint had is free unless a retry has it computed again: about the last 2 s. To count those too, a front would have to tell the store or the other fronts of every token before it counts it. `tests/open/test_ids.py` shows it.
+
+**An independent reading (model-run)** agrees that counting at once would charge retries twice, which is worse. A fix is possible, at the price of a message before each token, and was not built.

@@ -21,3 +21,5 @@ To pay without a result would pay for every ticket, computed or not. Two other w
 
 **What is left.** Retired slices give way to a publish that needs their room, and always leave as much free as they take, up to 32 GiB. Where every coordinator had to delete one, its receipts still go unpaid.
 To hold up a publish, or to fill the store's disk, would be worse.
+
+**An independent reading (model-run)** agrees that a claim can't be paid without its result. What is left is a choice between that credit and a publish or a full disk, and no proof that it has no fix.

@@ -32,3 +32,5 @@ The tester, who had not written the fix, repeated its run with 0.2.1 itself on t
 
 By reading, 0.2.1 can still skip the write if it is refusing or slow, and one id has had 17 attempts within that second. No run showed this, but `tests/open/test_store.py` plays it.
 That attempt only reads, and a store cannot tell its reads from a new front's. So only the old code could mend it.
+
+**An independent reading (model-run)** agrees that no change to the tally can stop an attempt that only reads. It does not agree that no fix is possible: storing signed ids, or moving the records, was rejected above for its cost.

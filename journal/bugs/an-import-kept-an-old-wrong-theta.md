@@ -11,3 +11,5 @@
 **With a Hugging Face name,** `shoal up` compares its import with the configs in the hub's cache, and imports again if all of them show it wrong. If that cache has none, it fetches the config.
 
 **What is left.** With an empty cache and no network, nothing shows the true theta, and the import stays. Refusing to start would stop every right import that is used offline. `tests/open/test_imports.py` shows it.
+
+**An independent reading (model-run)** agrees that nothing then shows the true theta, but not that no fix is possible. Refusing an earlier release's import until it has been checked once would trade the wrong answer for an outage. That was rejected, and not tried.

@@ -13,3 +13,5 @@
 **Cost.** A stale copy of the secret now also ends the latest key of 0.2.1, until one rotation. The case that showed the bug, and one test, asked for the latest key to work. Both now ask that the replaced key is refused, and that a rotation gives one which works.
 
 **Tests.** `tests/cluster/test_admin_keys.py`. `tests/open/test_store.py` shows that cost, and that the replaced key works until the two have met. Until then the store looks as it does after a single rotation, whose key must work.
+
+**An independent reading (model-run)** agrees that nothing orders the two keys, or tells the first from a single rotation's. The hole could close only by refusing every key that 0.2.1 rotated until a second coordinator confirms it, which would lock out rightful operators meanwhile.

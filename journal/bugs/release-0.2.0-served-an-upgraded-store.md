@@ -16,3 +16,5 @@
 **Two more ways, ruled out by reading.** A unique index needs only `readWrite`, but both releases insert documents of the same form. And 0.3.0 opens each file in the coordinator's folder that could stop 0.2.0.
 
 **Tests.** `tests/upgrade/test_old_releases.py`, and `tests/open/test_store.py` for the rest.
+
+**An independent reading (model-run)** finds no fault in the ways that are ruled out, and knows no other while 0.3.0 shares the store. They are a list, and no proof. A later release that shuts 0.3.0 out can mend it.

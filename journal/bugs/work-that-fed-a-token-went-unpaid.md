@@ -29,3 +29,5 @@ The write is on a thread. If it fails or takes over 0.25 s, verdicts go on witho
 - Results that were on their way, and calls of which some sum was still unchecked. Only the device could prove them.
 - The last moment's calls that no verdict waits for: late copies, and the proofs of a split cell's standby.
 - About a second's work, if the coordinator's disk is lost or was hanging.
+
+**An independent reading (model-run)** agrees that unsaved work has no fix after a new secret, since a thief could make the same claim. After a loss of power it has one, the device's own sync, which was tried and undone for its wear.

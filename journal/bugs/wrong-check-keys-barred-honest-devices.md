@@ -16,3 +16,5 @@ Keys from an earlier release are compared even with a single peer's. If they dif
 
 **What is left.** Wrong keys that an earlier release made can bar devices until the review, which comes 30 s after a start. Those bars run their course: a minute for a first offence.
 To lift them, the market would have to know which keys each bar rests on. To lift all would pardon liars.
+
+**An independent reading (model-run)** agrees that lifting all bars would pardon liars. Recording each bar's keys is a possible fix, and was not built.

@@ -1,6 +1,7 @@
-"""Open bugs of imports."""
+"""Open bugs of imports and uploads."""
 
 import contextlib
+import hashlib
 from unittest.mock import Mock
 
 import huggingface_hub
@@ -9,9 +10,11 @@ import pytest
 from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.importing import find_or_import
-from tests.model import test_import_runs
+from shoal.model.uploading import Uploader
+from tests.model import test_import_runs, test_uploading
 
 deepseek = test_import_runs.deepseek
+bucket, model = test_uploading.bucket, test_uploading.model
 
 
 @pytest.mark.xfail(
@@ -25,3 +28,11 @@ def test_a_wrong_theta_is_not_served_without_the_hub_or_its_cache(deepseek, tmp_
     with contextlib.suppress(BadInput):
         again = Model.open(find_or_import("sea/tiny", tmp_path / "old", print))
         assert again.manifest.files() == fresh.manifest.files()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upload compares only sizes")
+def test_an_upload_replaces_a_damaged_slice(bucket, model):
+    [[info]] = model.manifest.slices
+    bucket.files[info.hash] = bytes(info.size_bytes)
+    list(Uploader(bucket.url).upload(model.files, [info]))
+    assert hashlib.sha256(bucket.files[info.hash]).hexdigest() == info.hash

@@ -25,3 +25,11 @@ async def test_a_lone_clock_that_boots_a_little_ahead_ends_no_job(rig, here, the
     id = (await here.responses.create(**job(), extra_headers={"X-Deadline-Seconds": "100"})).id
     await reboot(rig, monkeypatch, ahead_s=100, uptime_s=10)
     assert not (await there.responses.retrieve(id)).error
+
+
+@is_open(reason="it looks just like a clock that is ahead, which must end no job")
+async def test_a_job_keeps_its_deadline_through_a_long_time_without_power(rig, here, there, monkeypatch):
+    rig.script(automatic=False)
+    id = (await here.responses.create(**job(), extra_headers={"X-Deadline-Seconds": "3600"})).id
+    await reboot(rig, monkeypatch, ahead_s=7200, uptime_s=10)
+    assert (await there.responses.retrieve(id)).status == "failed"
