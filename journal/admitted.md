@@ -36,7 +36,7 @@ A third (model-run) held each against 0.3.1, mostly by reading its tests. An ite
 | A receipt without a result was unpaid once its slices had retired | `tests/worker/test_retired_receipts.py` |
 | A lone coordinator's clock ended jobs, if it was far ahead after a reboot | `test_no_number_of_sweeps_makes_a_clocks_jump_count_against_a_job` |
 | A reply's tokens counted only at its end | `test_tokens_are_in_an_accounts_use_before_their_reply_ends` |
-| A batch's unsaved lines were charged again after a lost front | `test_a_batchs_line_counts_once_though_it_breaks_off` |
+| A batch's unsaved lines were charged again after a lost front | `test_a_batch_costs_no_more_for_a_lost_front` |
 
 ## Open
 

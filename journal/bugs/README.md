@@ -48,6 +48,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A thought differed, whole and streamed](a-thought-differed-whole-and-streamed.md)
 - [A call that a thought abandoned got the answer refused](an-abandoned-draft-refused-the-answer.md)
 - [`logprobs` lost the commas of JSON](logprobs-lost-the-commas-of-json.md)
+- [A backtick swallowed a reply's first line](a-backtick-swallowed-the-first-line.md)
+- [A bare opener passed as an empty answer](a-bare-opener-passed-as-an-answer.md)
+- [A stop string with a backtick got 422](a-stop-string-with-a-backtick-got-422.md)
 
 ## Request ids and stored answers
 
@@ -71,6 +74,13 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A request with `prefix` got another request's answer](prefix-got-the-first-answer.md)
 - [Retries paid for a prompt again](retries-paid-for-a-prompt-again.md)
 - [Two attempts under one id showed other usage](retries-showed-other-usage.md)
+- [A quick retry at another front paid for its prompt again](a-quick-retry-paid-again.md)
+- [A scored echo that hung up paid for almost none of its prompt](a-scored-echo-hung-up-for-free.md)
+- [A retry with `logprobs` paid again for the tokens that it repeated](a-scored-retry-paid-again.md)
+- [A waiting prompt was charged twice after a killed front](a-waiting-prompt-was-charged-twice.md)
+- [After a coordinator's pause, two attempts paid for the same tokens](a-woken-front-paid-again.md)
+- [A retry computed and paid for its finished choices again](finished-choices-were-paid-again.md)
+- [Further choices paid for part of their prompt again](further-choices-paid-for-their-prompt.md)
 
 ## Jobs, files and batches
 
@@ -110,6 +120,17 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Large jobs failed every backup over a slow link](large-jobs-failed-every-backup.md)
 - [Lines that waited for an absent engine held up short ones](long-lines-blocked-short-ones.md)
 - [Two tools of one name broke a job's stream](twin-tools-broke-a-jobs-stream.md)
+- [A backup held a finished job without its binding](a-backup-had-a-job-without-its-binding.md)
+- [A batch's line stayed on the old version](a-batchs-line-stayed-on-the-old-version.md)
+- [A plain retry of a running job counted as a second chat](a-jobs-retry-took-a-second-chat.md)
+- [A waiting job that named its version failed after a publish](a-pinned-job-failed-after-a-publish.md)
+- [A job under an id that was bound already lost its version](a-resent-job-lost-its-version.md)
+- [A line that started again was charged for both runs](a-restarted-line-was-charged-twice.md)
+- [A restore onto a fresh lone machine ran overdue jobs](a-restore-ran-overdue-jobs.md)
+- [A job failed for its deadline though another front had its answer](an-heirs-answer-missed-its-deadline.md)
+- [A running job's stream was silent where its account was overdrawn](an-overdraft-silenced-a-stream.md)
+- [Some ended jobs had no `Server-Timing`](ended-jobs-had-no-timing.md)
+- [After a pause, two fronts computed every line of a batch](two-fronts-ran-one-batch.md)
 
 ## Deadlines, overload and limits at a front
 
@@ -186,6 +207,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A rotation ended failover on loopback](a-rotation-ended-failover-on-loopback.md)
 - [Through a tunnel, clients failed over to another cluster](failover-to-another-cluster.md)
 - [Stop missed a job whose acceptance never arrived](stop-missed-an-unnamed-job.md)
+- [Inline code lost its spaces](inline-code-lost-its-spaces.md)
 
 ## Engines
 
@@ -221,6 +243,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A liar with new ids stopped all chats](a-liar-with-new-ids-stopped-all-chats.md)
 - [Batch work starved at the dispatcher](batch-work-starved-at-the-dispatcher.md)
 - [Busy holders were flooded, and a slow one set its own standard](busy-holders-were-flooded.md)
+- [A dispatcher that reported late had its jobs sent to the standby too](late-reports-doubled-jobs.md)
+- [A dispatcher kept every retired version's check keys in memory](retired-keys-stayed-in-memory.md)
 
 ## Publishing, rollouts and the market
 
@@ -260,6 +284,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [In a cut, parts of slices counted as room](a-cut-counted-parts-of-slices.md)
 - [An error page passed for the first byte of a slice](an-error-page-passed-for-a-slice.md)
 - [Check keys without a second maker were kept, or could not be had](check-keys-without-a-second-maker.md)
+- [A version took over without the far side of a cut](a-version-took-over-without-the-far-side.md)
+- [Two waits for stalled devices never ended](two-waits-for-stalled-devices-never-ended.md)
+- [A faulty coordinator's check keys barred honest devices](wrong-check-keys-barred-honest-devices.md)
 
 ## Workers and the join page
 
@@ -287,6 +314,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A tunnelled tab never tried its relay](a-tunnelled-tab-never-tried-its-relay.md)
 - [The pages showed stale or unhelpful words](stale-words-on-the-pages.md)
 - [The join page's total counted fresh work twice](the-total-counted-fresh-work-twice.md)
+- [A download that broke off cost a device its slice](a-broken-download-cost-a-slice.md)
+- [A full disk cost a worker its serving slice](a-full-disk-cost-a-serving-slice.md)
 
 ## Credit and receipts
 
@@ -309,6 +338,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A new name or owner waited for work](a-new-owner-waited-for-work.md)
 - [A coordinator that started late brought back a former owner](a-late-label-undid-a-later-one.md)
 - [A receipt without a result goes unpaid once its version has retired (open)](a-receipt-outlived-its-slices.md)
+- [Drafts of unstored credit were left for good](drafts-of-credit-were-left.md)
+- [Work that had fed a token could go unpaid after a crash](work-that-fed-a-token-went-unpaid.md)
 
 ## The store
 
@@ -341,6 +372,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A gate awaited a member that had been dropped](a-gate-awaited-a-dropped-member.md)
 - [A hung front failed its sibling's requests](a-hung-front-held-up-its-siblings.md)
 - [The status allowed a stop that ended the store](the-status-missed-a-cut-between-secondaries.md)
+- [A disk from before a restore never caught up](a-disk-from-before-a-restore-stayed-out.md)
+- [The survivor of a forced start never stopped for the next start](a-forced-survivor-never-stopped-again.md)
 
 ## Backups and restores
 
@@ -378,6 +411,12 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A trial stranded devices that restarted beside it](a-trial-stranded-restarted-devices.md)
 - [A ban was confirmed though no folder had saved it](an-order-was-confirmed-unsaved.md)
 - [A publish to a trial switched the live cluster's model](a-publish-to-a-trial-reached-the-live-cluster.md)
+- [A restore deleted a backup in the folder of its draft](a-restore-deleted-its-own-backup.md)
+- [A restore turned a rollout into a staged version](a-restore-staged-a-rollout.md)
+- [A trial took orders that were meant for the live cluster](a-trial-took-orders-by-url.md)
+- [A trial's second folder deleted live files after the real restore](a-trials-second-folder-followed-the-real-restore.md)
+- [Clients failed over to a trial, or to another cluster of 0.3.0](chats-failed-over-to-a-trial.md)
+- [Old deletes kept a coordinator unready after a restore](old-deletes-kept-a-restored-coordinator-unready.md)
 
 ## Leaders, coordinators and bans
 
@@ -443,6 +482,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [An upgrade failed a running job with tools (open)](upgrade-failed-running-job.md)
 - [A job with a schema waited out a whole upgrade](a-job-waited-out-an-upgrade.md)
 - [An upgraded front kept jobs that it could not run](an-upgraded-front-kept-jobs-it-could-not-run.md)
+- [After a restore, going back to 0.3.0 ran a cancelled job](going-back-revived-what-a-restore-had-ended.md)
 
 ## Tests and benchmarks
 
@@ -453,3 +493,4 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The black-box check called a true refusal false](the-check-forgot-that-its-devices-left.md)
 - [Any fault excused a job's `version_gone`](any-fault-excused-a-job.md)
 - [More tests that failed by chance](more-tests-that-failed-by-chance.md)
+- [The black-box judge excused too much](the-judge-excused-too-much.md)
