@@ -26,7 +26,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [7/2 became 0.75, and 007 became 12345](numbers-begun-with-the-wrong-digit.md)
 - [A reply that was cut within a fraction changed when it moved](a-cut-fraction-moved.md)
 - [Marks of 3/20 became 0.5, and a listed 20% became 0.02](steps-and-exponents-far-off.md)
-- [What a constraint cannot tell (open)](what-a-constraint-cannot-tell.md)
+- [What a constraint cannot tell](what-a-constraint-cannot-tell.md)
 - [Settings, templates and request values were taken and ignored](values-taken-and-ignored.md)
 - [Another field's bound cut a listed 150% to 1](a-bound-cut-a-listed-number.md)
 - [Calls were invented or dropped](calls-were-invented-or-dropped.md)
@@ -337,7 +337,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Credit on a coordinator's disk was changed, or left behind](credit-on-a-coordinators-disk.md)
 - [A new name or owner waited for work](a-new-owner-waited-for-work.md)
 - [A coordinator that started late brought back a former owner](a-late-label-undid-a-later-one.md)
-- [A receipt without a result goes unpaid once its version has retired (open)](a-receipt-outlived-its-slices.md)
+- [A receipt without a result went unpaid once its version had retired](a-receipt-outlived-its-slices.md)
 - [Drafts of unstored credit were left for good](drafts-of-credit-were-left.md)
 - [Work that had fed a token could go unpaid after a crash](work-that-fed-a-token-went-unpaid.md)
 
@@ -479,7 +479,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [After going back to 0.3.0, stored answers gave 500](going-back-gave-500-for-stored-calls.md)
 - [Release 0.2.0 served an upgraded store, and gave a second answer](release-0.2.0-served-an-upgraded-store.md)
 - [A plain `shoal up` could not go back to 0.2.1](up-could-not-go-back.md)
-- [An upgrade failed a running job with tools (open)](upgrade-failed-running-job.md)
+- [An upgrade fails a running job with tools (partly open)](upgrade-failed-running-job.md)
 - [A job with a schema waited out a whole upgrade](a-job-waited-out-an-upgrade.md)
 - [An upgraded front kept jobs that it could not run](an-upgraded-front-kept-jobs-it-could-not-run.md)
 - [After a restore, going back to 0.3.0 ran a cancelled job](going-back-revived-what-a-restore-had-ended.md)
@@ -488,7 +488,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [Tests that were loosened or dropped](loosened-tests.md)
-- [The bench's way to the devices read below zero (partly open)](a-way-that-took-less-than-no-time.md)
+- [The bench's way to the devices read below zero](a-way-that-took-less-than-no-time.md)
 - [A process blamed its own pauses on others](pauses-blamed-on-others.md)
 - [The black-box check called a true refusal false](the-check-forgot-that-its-devices-left.md)
 - [Any fault excused a job's `version_gone`](any-fault-excused-a-job.md)

@@ -35,9 +35,9 @@ The same script then kept the ban 2 times of 2. Writing to the giver's own folde
 
 **Test.** `test_keys_that_were_ended_stay_so_if_an_older_front_set_the_next_terms`, in the same file.
 
-## Still open
+## Left open at that time
 
-Both have tests in `tests/open/test_orders_and_restores.py`.
+The first was [fixed in 0.3.1](../admitted.md#fixed). The second needs 0.2.0, which no longer runs beside this release.
 
 - A folder lacks an order if its steward was down, cut from the store or unable to write, from the order until the store was lost. If no other folder is left, the order is lost.
   Only refusing orders while any coordinator is unwell would close that wholly, and then nobody could be banned during a fault. A front could write for its own dead steward, which was not tried.

@@ -26,7 +26,7 @@ With the store's members paused and the front then killed, six ids of six had st
 
 **What is left.** An id that was refused at the door by an earlier release, or beside one, stays bound. It gets 410 once its version has retired, or the upgrade has changed its kind of reply.
 No fix is possible. Such a release leaves the same records of a refused id as of one whose front was killed after its first tokens and before its first checkpoint: a binding, and nothing else.
-To run the one would give the other a second answer. The second test in `tests/open/test_lone_answers.py` shows it.
+To run the one would give the other a second answer. Its test was [deleted](../admitted.md#tests-that-were-turned-round-or-loosened) with rolling upgrades from 0.2.0.
 The same holds, for the same reason, until a front that refused an id while the store was away reaches the store again. The third test shows that.
 
 A version could also [retire under a retry](version-retired-under-a-retry.md).

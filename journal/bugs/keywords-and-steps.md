@@ -16,6 +16,6 @@ OpenAPI 3.0.3 wants null listed in the `enum`, but read so, the model would agai
 The first three tries assumed that the grammar must enforce the step. That stopped being true once [a refused number ended the reply](../values-are-the-models.md):
 a check at the end gives the same error as a mask. It could replace the long division too, but a toy never means its numbers, so nearly all of its replies under a step would fail.
 
-**What is left.** The check does not know which choice of an `anyOf` the grammar took. It tells objects apart by their required keys and constant strings.
+**What was left,** until [0.3.1](../admitted.md#fixed) mended the refusal. The check does not know which choice of an `anyOf` the grammar took. It tells objects apart by their required keys and constant strings.
 Where that leaves several, a number must keep the long steps of them all, so it may refuse a valid reply, and never passes an invalid one.
 Compiling a second grammar from the reply's own numbers would be exact, but the engine would wait seconds for it. An unlucky draw under a long step is an error too, where a mask would redraw it.

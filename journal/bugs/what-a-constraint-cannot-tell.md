@@ -1,6 +1,6 @@
-# What a constraint cannot tell (open)
+# What a constraint cannot tell
 
-The numbers and the XML below were settled in 0.3.0, by [a rule in place of the guesses](../values-are-the-models.md). Quoted calls are still open.
+The numbers and the XML below were settled in 0.3.0, by [a rule in place of the guesses](../values-are-the-models.md). A quoted call is [an error](../admitted.md#fixed) since 0.3.1.
 
 **Found by** reviews of [the tokens in doubt](small-numbers-were-changed.md) (model-run), and repeated on Granite 3.1 1B. Each reply meets its schema.
 
