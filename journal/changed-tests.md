@@ -435,3 +435,9 @@ It then read each later change as it came, from `dfbbf3c3` on. Tests that left `
 | `test_random_publishing` | Rollbacks, returning devices, and each slice's reserve | Stricter, though its seeds now draw other runs |
 | Open tests of imports and of a rotation | The fixed cases pass elsewhere, and what is left took their places | Yes. The fixed rotation needs the dispatcher's disk, which the old rig lacked |
 | Tests of revisions; error pages; a resting tab | Revision 8, and more cases | The same or stricter |
+| A quick retry at another front pays nothing again | It left `tests/open`, and waits until that front has heard of the payment | **Narrower.** A retry that overtakes the news is not tried. Fronts that are cut apart have an open test |
+| A job that an earlier release began | It left `tests/open`, and checks the text under three revisions | Stricter. A reply that the old grammar steered has an open test |
+| Two attempts show one usage; a worker beside an earlier release | Both stay open, with only the cases that still fail | Yes. The fixed cases have passing tests |
+| A refused retry leaves a begun reply's id bound | It writes no checkpoint, after which the retry would wait and not be refused | Yes. It had only passed without one |
+| `test_host_orders` | Its loop became a helper, and the gates see marks | Stricter: no member may give way either, and a second test finishes each stopped restore |
+| Both `test_tunnels`, `test_key_maker` | More cases | Stricter |
