@@ -424,7 +424,7 @@ It took up the four laxer changes of the table before. Nobody else has read thes
 | A job whose binding is damaged | The chat must be free after one try, and after six. Each must have been refused | No request is sent during a try, which does hold the chat |
 | Every guard in place | The same faults also run among the other cluster tests, where every promise but the deadline must hold | The deadline of 3 s is judged only on free cores. A starved front misses it, which is a known issue |
 | The scripted tab's heartbeat | A new test counts heartbeats: a tab keeps an answered line through six, and hangs up after exactly four without an answer | Other tests see fewer heartbeats go by |
-| A dropped member is not awaited | None. The old test's members had no note of the drop, and that case is a known issue | It is narrower |
+| A dropped member is not awaited | The old test is back in `tests/open`, beside its replacement | Nothing |
 
 It then read each later change as it came, from `dfbbf3c3` on. Tests that left `tests/open` with the same or more assertions have no row.
 

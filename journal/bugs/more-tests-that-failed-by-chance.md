@@ -42,3 +42,16 @@ They overlapped on ten cores, with up to 30 tests at once. Counts include expect
 The test needs free cores, which `make test` gives it.
 
 **Cost.** Browser tests that wait for a heartbeat take a few seconds longer, and the `alone` lane has one more test.
+
+## A later search
+
+Another search (model-run) had four cores of a crowded machine. It ran `tests/open` and the files that the 40 commits up to `dfbbf3c3` had changed.
+None failed of 1,386 cases with tests paused, 665 with all paused, and 665 with late answers. Only the first run had cluster tests.
+
+These still need the free cores that `make test` gives them:
+
+| Test | Why |
+|---|---|
+| `test_a_busy_dispatcher` | The status blames a dispatcher that uses over half a core. In the failed run it had 43% |
+| Every guard in place | A starved front does miss a deadline of 3 s. The other promises now have a test on crowded cores too |
+| `test_local`: jobs and sibling fronts | It failed three times of five, beside four other tests on those four cores. Its plan goes by the clock, and the store took 12 to 31 s to gather. So the second version served no reply before the devices left. Once, no time was left to lose a front or to end the last batch. Its timing is unchanged |
