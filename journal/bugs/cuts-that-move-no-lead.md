@@ -28,8 +28,8 @@ It begins after 10 s, so that an ordinary election makes no dispatcher report al
 Two real coordinators on `store_uri` were cut in network namespaces, and all three workers were replaced, once before and once after. Before, the follower gave 503 until the cut healed, 55 s later.
 Now it served again after 16 s, and within 8 s of its dispatcher's crash. The leader served in both. The tests have `stand_in` or `stands_in` in their names.
 
-**What is left.** With three or more that are all cut from each other, the market can't see the devices of a cell that has no dispatcher on the leader.
-Nobody stands in if the stewards hear each other and only the dispatchers' ports are cut both ways. A cut of only some of a coordinator's dispatchers is missed unless it takes the last.
-Of three or more, one whose dispatchers nobody else can dial does not get the lead.
+**Later,** reports and grants got [a way through the store](a-cut-left-new-devices-without-slices.md). That serves three or more that are all cut from each other, a cut of only the dispatchers' ports, and a coordinator whose dispatchers nobody can dial.
+
+**Still open.** A steward watches only one dispatcher of each other coordinator, so it misses a cut that spares that one.
 
 **Tests.** The two in `tests/steward/test_cut_off_leader.py` with `dial` in their names. They replace two expected failures, one of which gave the stewards' word by hand, so that no steward could have noticed the cut.

@@ -1,10 +1,15 @@
 """Open bugs of downloads, of the market and of the engine's shares."""
 
+from types import SimpleNamespace
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from shoal.market.far_market import FarMarket
+from shoal.steward import reachability
+from shoal.wire.cluster_map import Process
 from shoal.wire.market_messages import Report
 from shoal.worker.memory_shelf import MemoryShelf
 from tests.clusters import eventually
@@ -77,3 +82,12 @@ async def test_no_version_takes_over_before_the_far_side_of_a_new_cut_has_spoken
         await first_slices(near, volunteer("near", 1))
         monkeypatch.setattr(market._market, "carries", lambda version: True)
         assert not market.carries("b")
+
+
+@is_open("journal/bugs/cuts-that-move-no-lead.md")
+def test_a_steward_watches_every_dispatcher_of_another_coordinator(monkeypatch):
+    monkeypatch.setattr(reachability, "Dialer", dialer := Mock())
+    dispatchers = [Process(f"b/d{port}", "b", "127.0.0.1", port) for port in (1, 2)]
+    state = SimpleNamespace(map=SimpleNamespace(dispatchers=dispatchers), unfit=[])
+    reachability.Reachability("a", Mock()).cut_from(state)
+    assert dialer.call_count == len(dispatchers)

@@ -17,6 +17,7 @@ from shoal.worker.host import Host
 from shoal.worker.line import Line
 from shoal.worker.network import is_stranger, relay_url
 from shoal.worker.receipts import Receipts
+from shoal.worker.turns import Turns
 
 log = logging.getLogger(__name__)
 
@@ -56,6 +57,7 @@ class Worker:
         self.trouble = ""
         self.upgrade_to = ""  # A release that some dispatcher has asked for.
         self._host, self._rng = host, rng or random.Random()
+        self._first_dials = Turns(self._rng.choice)
         self.downloads = Downloader(
             host, budget_bytes, self._rng, self.receipts, self._report_holdings, fronts
         )
@@ -138,7 +140,7 @@ class Worker:
             self.trouble = f"no coordinator answers: {error}"
         else:
             if urls:
-                self._dial(self._rng.choice(urls))
+                self._dial(self._first_dials.next_of(urls))
 
     def _on_assignment(self, assignment: messages.Assignment) -> None:
         if assignment.order >= self.assignment.order or not self._is_connected_as_assigned():

@@ -25,6 +25,7 @@ from shoal.worker.downlink import Downlink
 from shoal.worker.host import NO_RESULT, Shelf
 from shoal.worker.network import is_on_loopback, is_stranger, proxy_for, within_reach
 from shoal.worker.tunnel import Tunnel
+from shoal.worker.turns import Turns
 
 log = logging.getLogger(__name__)
 
@@ -150,6 +151,7 @@ class Machine:
         most_cores: float | None = None,
     ) -> None:
         """`downlink` is the one that paces the shelf. `enrol` is given each coordinator that answers."""
+        self._lookups = Turns(random.choice)
         self._inline_weights = INLINE_WEIGHTS
         if most_cores:  # A paced call may sleep, which the event loop must not.
             compute, self._inline_weights = Paced(compute, most_cores), 0
@@ -167,7 +169,7 @@ class Machine:
         await asyncio.sleep(seconds)
 
     async def find_dispatchers(self) -> list[str]:
-        url = self._any_coordinator()
+        url = self._lookups.next_of(self._coordinators())
         try:
             directory = await self._read_directory(url)
             if directory.trial_dispatchers is not None and await self._knows_live_cluster():
@@ -275,7 +277,10 @@ class Machine:
             return await session.ws_connect(url, max_msg_size=limit, autoping=False)
 
     def _any_coordinator(self) -> str:
-        return random.choice(sorted({*self._urls, *self.fronts})).rstrip("/")
+        return random.choice(self._coordinators())
+
+    def _coordinators(self) -> list[str]:
+        return sorted({url.rstrip("/") for url in (*self._urls, *self.fronts)})
 
 
 async def get_json(session: aiohttp.ClientSession, url: str, kind: type[T]) -> T:

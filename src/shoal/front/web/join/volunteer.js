@@ -3,7 +3,7 @@
 import { getJson, isStranger, OWN_URL, sleep } from "../page.js";
 import { IdTaken } from "./credentials.js";
 import { Line } from "./line.js";
-import { choice, uniform } from "./random.js";
+import { choice, inTurns, uniform } from "./random.js";
 import { Receipts, weightBytes } from "./receipts.js";
 
 const PROTOCOL = 2;
@@ -38,6 +38,8 @@ export class Volunteer {
   #cluster; // The name that no rotation changes.
   #unnamed; // Its coordinators whose release gives no name.
   #lines = new Map(); // By URL. A closed one stays until it is redialled or given up.
+  #nextCoordinator = inTurns();
+  #nextDispatcher = inTurns();
   #fronts = []; // As the cluster names them.
   #claiming = false;
   #cutClaims = 0; // Large ones in a row whose connection ended first.
@@ -136,7 +138,7 @@ export class Volunteer {
 
   async #lookAround() {
     try {
-      const coordinator = choice([OWN_URL, ...this.#fronts]);
+      const coordinator = this.#nextCoordinator([OWN_URL, ...this.#fronts]);
       const { dispatchers, coordinators, cluster, renamed, unnamed = [] } = await getJson(`${coordinator}/v1/directory`);
       if (isStranger(coordinator, cluster, this.#cluster, this.#unnamed?.includes(coordinator))) {
         throw new Error(`another cluster answers at ${coordinator}`);
@@ -147,7 +149,7 @@ export class Volunteer {
         if (error instanceof IdTaken || !this.#attestation) throw error;
         return this.#attestation; // The store is away, and devices are admitted without it.
       });
-      if (dispatchers.length) this.#dial(choice(dispatchers));
+      if (dispatchers.length) this.#dial(this.#nextDispatcher(dispatchers));
     } catch (error) {
       if (error instanceof IdTaken) throw error;
       this.trouble = error.message;
