@@ -11,3 +11,6 @@ Found by an independent test of going back (model-run).
 **Test.** `test_release_0_3_0_cannot_stream_a_job_whose_text_it_cannot_see`.
 
 **Cost.** A job's record has one more field. The error at 0.3.0 is a plain 500.
+
+**What remains.** A later test (model-run) opened the stream at 0.3.0 while the job still ran. It skipped the remaining deltas, though its last event had the whole response. That takes a coordinator that returns with 0.3.0.
+We read that release's code for a record that would fail only such a stream. An answer without pieces does not, and a failed status would make its fetches call a completed job failed. The test is in `tests/open/test_jobs.py`.

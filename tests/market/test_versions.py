@@ -124,3 +124,14 @@ def test_a_rollout_that_waits_says_why():
     bazaar.run(5)
     assert bazaar.market.status()["rollout_wait"] == ""
     assert bazaar.market.carries("b")
+
+
+def test_a_rollout_that_waits_for_a_replaced_version_says_so():
+    bazaar, serving = Bazaar(OLD), layers(2, 4, "b")
+    bazaar.join("phone", 20, slices=1)
+    bazaar.run(5)
+    bazaar.offer("a", a=OLD, b=serving)
+    bazaar.run(20)
+    bazaar.offer("b", a=OLD, b=serving, c=layers(2, 4, "c"))
+    bazaar.run(20)
+    assert "a replaced one, which chats or jobs still need" in bazaar.market.status()["rollout_wait"]

@@ -114,6 +114,8 @@ def explain(holdings: FleetHoldings, idle: bool) -> str:
     if idle and holdings.catalogue.offering.is_staged:
         return f"{lacking}; the serving version needs the other devices until the switch"
     if idle:
-        return f"{lacking}; no device has room for them beside the serving version"
+        is_held = any(slot.draining and not slot.unwanted for slot in holdings.catalogue.slots)
+        replaced = " and a replaced one, which chats or jobs still need" * is_held
+        return f"{lacking}; no device has room for them beside the serving version{replaced}"
     origin = f"the origin is {downloads.used_share:.0%} busy"
     return f"{lacking}; {moving} downloads of them are running, and {origin}"
