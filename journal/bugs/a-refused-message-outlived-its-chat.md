@@ -7,3 +7,4 @@
 - **Tests:** the three about refusals in `tests/browser/test_chat_stop.py`.
 - **Cost:** one more write after a refusal.
 - **After a new key.** Only the key that had sent a message looked for its job, so Stop missed it once that key was replaced. Now any key looks. If it finds nothing, the message waits for its own key, at most two days. That look can cost another account a tiny prompt and one token.
+  At first the old key's 401 still erased the message before a new key could be entered, as an independent test (model-run) showed. Now only a 401 without a key does.

@@ -109,7 +109,10 @@ async def test_a_refused_repetition_does_not_hide_the_job_from_stop(fronts, page
 
 
 async def test_stop_ends_a_job_whose_acceptance_was_lost_before_its_key_was_replaced(fronts, page):
-    await page.evaluate("""() => {
+    fronts.key = "old"
+    await page.evaluate("""async () => {
+      const main = document.querySelector("script[type=module]").src;
+      (await import(new URL("../join/settings.js", main))).remember("key", "old");
       const real = (window.realFetch = fetch);
       window.fetch = (...given) => real(...given).then(() => Promise.reject(new TypeError("lost")));
     }""")
@@ -120,11 +123,13 @@ async def test_stop_ends_a_job_whose_acceptance_was_lost_before_its_key_was_repl
     fronts.key = "new"
     await page.evaluate("""async () => {
       const load = (path) => import(new URL(path, document.querySelector("script[type=module]").src));
-      (await load("../join/settings.js")).remember("key", "new");
       window.fetch = realFetch;
       await (await load("replies.js")).sendDiscards();
+      (await load("../join/settings.js")).remember("key", "new");
+      await (await load("replies.js")).sendDiscards();
     }""")
-    await eventually(lambda: fronts.deleted == set(fronts.jobs))
+    (stopped,) = fronts.jobs
+    assert fronts.deleted == {stopped}
     await forgets_discards(page)
 
 

@@ -8,6 +8,7 @@ import msgspec
 from shoal.api.completion import Completion, Heading, TokenUsage
 from shoal.model.text.body import Tools
 from shoal.model.text.chat_types import Function
+from shoal.model.text.exact_bounds import has_notes, without_notes
 from shoal.model.text.fields import Json
 from shoal.model.text.markup import NO_MARKUP, Markup, Splitter, TextPart
 from shoal.model.text.transcript import ChoiceAnswer, Scored
@@ -173,7 +174,7 @@ class Response:
             "error": None,
             "incomplete_details": None,
             "output": [item.to_json() for item in self._items],
-            "tools": list(map(_listed, tools.functions)) if tools else [],
+            "tools": [_listed(each, heading.revision) for each in tools.functions] if tools else [],
             "tool_choice": _tool_choice(tools),
             "parallel_tool_calls": tools is None or tools.is_parallel,
             "store": False,
@@ -196,8 +197,14 @@ def _tool_choice(tools: Tools | None) -> str:
     return "required" if tools and tools.is_required else "auto"
 
 
-def _listed(function: Function) -> Json:
+def _listed(function: Function, revision: int) -> Json:
+    """As it was sent. An id of before revision 8 is replayed with the list that it first got."""
     listed = {"type": "function", **msgspec.structs.asdict(function), "name": function.own_name}
+    if revision >= 8:
+        if has_notes(function.parameters):
+            listed["parameters"] = without_notes(function.parameters)
+        if function.namespace and function.name == function.own_name:  # A key of its own, in no namespace.
+            return listed
     if namespace := listed.pop("namespace"):
         return {"type": "namespace", "name": namespace, "description": "", "tools": [listed]}
     return listed

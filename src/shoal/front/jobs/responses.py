@@ -33,7 +33,7 @@ from shoal.front.requests.completions import JobView
 from shoal.front.requests.events import EventStream
 from shoal.front.requests.exchange import Exchange
 from shoal.front.requests.trace import Trace
-from shoal.model.text.body import Request
+from shoal.model.text.body import REVISION, Request
 from shoal.model.text.fields import RequestError
 from shoal.store.base import StoreAway
 
@@ -102,6 +102,7 @@ class Responses:
                 model_name=model.manifest.name if model else bound_name,
                 version="",
                 seed=0,
+                revision=known.defaults.revision if known and bound_name else REVISION,
             )
             queued = objects.queued_response(heading, id, now_s)
             self._charge_repeats(account, len(queued) - ORDINARY_BYTES, time.monotonic())

@@ -87,6 +87,7 @@ class Plan(NamedTuple):
             model_name=self.binding.model_name,
             version=self.binding.version,
             seed=self.binding.seed,
+            revision=self.binding.defaults.revision,
         )
 
 

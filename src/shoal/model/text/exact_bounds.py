@@ -6,6 +6,8 @@ import re
 from decimal import Decimal
 from typing import Any, Self
 
+import msgspec
+
 from shoal.model.text.fields import Json
 
 _BOUNDS = "minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"
@@ -92,6 +94,11 @@ def exact_bounds(schema: Json) -> Json:
                 if json.loads(text) == schema.get(name):
                     exact[name] = without_notes(json.loads(text, parse_float=_number))
     return exact
+
+
+def has_notes(schema: object) -> bool:
+    """It reads the bytes, since a walk over every large schema would hold up a front."""
+    return _PREFIX.encode() in msgspec.json.encode(schema)
 
 
 def without_notes(constant: object) -> object:

@@ -152,7 +152,8 @@ export async function sendDiscards() {
       const isFinal = error.isFinal || (input && error.status === 401);
       if (input && error instanceof Refusal && !isFinal) continue; // The others' removal may make room.
       if (!isFinal) return;
-      isHidden ||= needsItsKey(discard, error, usedEnd);
+      const isReplaced = input && usedEnd && error.status === 401; // The next key may be of its account.
+      isHidden ||= isReplaced || needsItsKey(discard, error, usedEnd);
     }
     if (isHidden) hiddenFrom.set(id, usedEnd);
     else await history.forgetDiscard(id);

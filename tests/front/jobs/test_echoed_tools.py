@@ -1,20 +1,13 @@
-"""Open bugs of the tools that a response echoes."""
+"""A response echoes its tools as they were sent."""
 
 import json
 
-import pytest
-
 from shoal.wire.chat_messages import Token
-from tests.front.conftest import *  # noqa: F403
 from tests.front.jobs.clients import ended, job, take
-from tests.front.jobs.conftest import *  # noqa: F403
 from tests.front.jobs.test_upgrades import CALL, TOOLS
 from tests.model.grammars import spelled
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a job's stream reads its tools from their echo"
-)
 async def test_a_jobs_stream_shows_its_stored_call_if_a_flat_tool_has_a_namespace(rig, here):
     rig.script(automatic=False)
     tools = [TOOLS["tools"][0] | {"namespace": "sea"}]
@@ -27,9 +20,6 @@ async def test_a_jobs_stream_shows_its_stored_call_if_a_flat_tool_has_a_namespac
     assert items == (await ended(here, id)).to_dict()["output"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a long decimal's digits are noted in its schema"
-)
 async def test_a_response_echoes_a_schema_with_a_long_decimal_as_it_was_sent(rig):
     rig.script()
     schema = '{"type": "object", "properties": {"a": {"maximum": 0.12345678901234567891}}}'
