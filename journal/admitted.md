@@ -83,6 +83,7 @@ Their records are gone, and this reading repeated none: it had three crowded cor
 | The front's soak and the leader's benchmark miss their limits on pauses | Nothing |
 | A false 429 and a false 503 that were mended by reading | Nothing |
 | The store's CPU beside a limping coordinator; leaks in a failover | A later soak without faults found and mended [one leak](bugs/retired-keys-stayed-in-memory.md) |
+| [Seed 12852 on crowded cores](records-of-0.3.1.md); [a bystander that waited 5.7 s](bugs/cached-scores-stall-engine.md) | Seeds 12861 to 12863 passed, on ten cores |
 | The suite's black-box checks fail on starved cores | The judge now knows [that its devices leave](bugs/the-check-forgot-that-its-devices-left.md) |
 
 One was traced: [starved parsers were taken for frozen](bugs/starved-parsers-were-taken-for-frozen.md).

@@ -12,7 +12,7 @@ Twelve runs had 245 faults and steps, 37,236 attempts, 3,002 jobs, 196 batches a
 No run gave wrong content, calls or digests, lost credit, or accepted a lie. They found four bugs, since fixed:
 [a thought that differed](bugs/a-thought-differed-whole-and-streamed.md), [a job that waited out an upgrade](bugs/a-job-waited-out-an-upgrade.md), [a stream without its text](bugs/an-old-front-streamed-a-job-without-its-text.md) and [a shared boot](bugs/a-shared-boot-failed-running-jobs.md).
 
-Nobody followed two flags up. Two finished jobs had no `Server-Timing` (93105 and 93111), and retries across 0.2.1 differ in the `metadata` and `tool_choice` that they echo.
+It raised two more flags. Two finished jobs had no `Server-Timing` (93105 and 93111), which was [mended later](bugs/ended-jobs-had-no-timing.md). Retries across 0.2.1 differ in the `metadata` and `tool_choice` that they echo, and nobody followed that up.
 The records leave out charges, restores, rotations, the pages, imports and scale.
 
 At the same commit, `python -m checks local --faults surges --seconds 210` passed unchanged on seeds 12861, 12862 and 12863, on ten cores each. Earlier, 12851 and 12853 had passed, and 12852 had failed on crowded cores, untraced.
