@@ -51,6 +51,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A backtick swallowed a reply's first line](a-backtick-swallowed-the-first-line.md)
 - [A bare opener passed as an empty answer](a-bare-opener-passed-as-an-answer.md)
 - [A stop string with a backtick got 422](a-stop-string-with-a-backtick-got-422.md)
+- [A response echoed other tools than it was sent](a-response-echoed-other-tools.md)
 
 ## Request ids and stored answers
 
@@ -170,6 +171,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A killed front forgot the tokens of its unfinished replies](a-killed-front-forgot-tokens.md)
 - [After a lost engine, a retry paid for its prompt again](a-lost-engine-charged-a-prompt-again.md)
 - [Echoes of a cached prompt filled the store](cached-echoes-filled-the-store.md)
+- [After an upgrade, a retry with a long decimal got a false 409](a-long-decimal-gave-a-false-409.md)
 
 ## Streams, errors and clients
 
@@ -316,6 +318,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The join page's total counted fresh work twice](the-total-counted-fresh-work-twice.md)
 - [A download that broke off cost a device its slice](a-broken-download-cost-a-slice.md)
 - [A full disk cost a worker its serving slice](a-full-disk-cost-a-serving-slice.md)
+- [A device kept asking coordinators beyond a cut](a-device-kept-asking-beyond-a-cut.md)
 
 ## Credit and receipts
 
