@@ -12,6 +12,6 @@
 
 **Tests.** `tests/worker/test_tunnels.py` and `tests/browser/test_tunnels.py`.
 
-**Cost.** One more request for each attempt at another coordinator. If a cluster on loopback goes back to 0.3.0, an open chat page fails over again only after a reload.
+**Cost.** One more request for each attempt at another coordinator. It also [hinders failover after going back to 0.3.0](going-back-ended-failover-on-loopback.md).
 
 **Still open.** If our own cluster runs 0.3.0, its directory gives nothing to compare (`tests/open/test_workers.py`).

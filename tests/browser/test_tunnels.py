@@ -28,7 +28,7 @@ async def test_the_chat_page_fails_over_only_within_its_cluster(fronts, phone, n
     await fronts.say(page, "private", reply(text("yes")))
     await ends_with(page, "Trying again")
     assert not fronts.inputs
-    await name_cluster(phone, listed, "ours", fronts.urls)
+    await name_cluster(phone, listed, name and "ours", fronts.urls)  # Without a name, it is back on 0.3.0.
     await ends_with(page, "digest")
 
 

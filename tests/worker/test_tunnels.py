@@ -83,8 +83,9 @@ async def test_a_worker_leaves_another_clusters_dispatcher_and_remembers_its_own
     [
         ({"cluster": "other"}, False, False),
         ({"cluster": "ours"}, False, True),
-        ({}, False, False),
-        ({}, True, True),
+        ({"coordinators": []}, False, False),
+        ({"coordinators": []}, True, True),
+        ({}, False, True),  # It has gone back to 0.3.0, and lists the given URL.
         ({"trial_dispatchers": []}, True, False),
     ],
 )

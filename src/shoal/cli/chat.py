@@ -91,7 +91,9 @@ def command(
                 its = await get_json(session, f"{other}/v1/directory", Directory)
                 if its.trial_dispatchers is not None:
                     raise ConnectionError("the trial of a restore answers there")
-                if is_stranger(other, its.cluster, ours, other in directory.get("unnamed", ())):
+                # One that has gone back to 0.3.0 since then lists the given URL as its cluster's.
+                unnamed = [*directory.get("unnamed", ()), *within_reach(url, its.coordinators)]
+                if is_stranger(other, its.cluster, ours, other in unnamed):
                     raise ConnectionError("another cluster answers there")
 
         explaining = [asyncio.create_task(each) for each in (_explain_silence(attempts), tell_long_waits())]

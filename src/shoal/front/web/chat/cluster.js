@@ -64,9 +64,11 @@ export async function* readLines(front, path, { method, headers, body, signal } 
 async function vet(front) {
   const ours = recall("cluster");
   if (!ours || front === OWN_URL) return;
-  const { cluster, trial_dispatchers } = await getJson(`${front}/v1/directory`);
+  const { cluster, coordinators, trial_dispatchers } = await getJson(`${front}/v1/directory`);
   if (trial_dispatchers) throw new Error(`The trial of a restore answers at ${front}.`);
-  if (isStranger(front, cluster, ours, recall("unnamed")?.includes(front))) throw new Error(`Another cluster answers at ${front}.`);
+  // One that has gone back to 0.3.0 since then lists this page's address as its cluster's.
+  const mayLackName = withinReach(coordinators).includes(front) || recall("unnamed")?.includes(front);
+  if (isStranger(front, cluster, ours, mayLackName)) throw new Error(`Another cluster answers at ${front}.`);
 }
 
 /** Gives each coordinator one try. If all fail, it throws the failure that says most. */
