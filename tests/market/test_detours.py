@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from shoal.market import detour, service
 from shoal.market.catalogue import Offering
+from shoal.market.far_market import FarMarket
 from shoal.market.stand_in import StandIn
 from shoal.wire.cluster_map import Cell, ClusterMap
 from shoal.wire.market_messages import STAND_IN_SERIAL, Grant, Grants, Report
@@ -100,7 +101,7 @@ async def test_a_device_on_both_sides_is_only_confirmed_beyond_the_cut():
 
 
 async def test_no_version_takes_over_while_a_far_side_that_served_is_briefly_unheard(monkeypatch):
-    monkeypatch.setattr(service, "FAR_SIDE_AWAITED_S", math.inf, raising=False)
+    monkeypatch.setattr(service, "SIDE_AWAITED_S", math.inf)
     async with cut(near := Dispatcher()) as (market, stand_in, store, far):
         assert await first_slices(near, volunteer("near", 1))
         assert await first_slices(far, volunteer("far", 1))
@@ -111,5 +112,29 @@ async def test_no_version_takes_over_while_a_far_side_that_served_is_briefly_unh
         assert market.carries("a") and not market.carries("b")
 
         store.network = direct
-        monkeypatch.setattr(service, "FAR_SIDE_AWAITED_S", 2.0)
+        monkeypatch.setattr(service, "SIDE_AWAITED_S", 2.0)
+        await eventually(lambda: market.carries("b"))
+
+
+async def test_no_version_takes_over_while_the_leaders_side_is_briefly_out_of_service(monkeypatch):
+    monkeypatch.setattr(service, "SIDE_AWAITED_S", math.inf)
+    monkeypatch.setattr(FarMarket, "serves", True)
+    monkeypatch.setattr(FarMarket, "carries", lambda self, version: True)
+    async with cut(near := Dispatcher()) as (market, _, _, far):
+        held = await first_slices(near, device := volunteer("near", 1))
+        near.link.send(Report([replace(device, cached=["a/0/0"], granted=held, proven=["a/0/0"])], [], []))
+        assert await first_slices(far, volunteer("far", 1))
+        await eventually(lambda: not market.uncovered("a"))
+        assert not market.carries("b")
+
+        def report_on_each_new_link(message):
+            if not isinstance(message, Grants):
+                far.link.send(Report([], [], []))
+
+        monkeypatch.setattr(far.inbox, "put_nowait", report_on_each_new_link)
+        near.link.close()
+        await eventually(lambda: market.uncovered("a") and market._beyond)
+        assert market.carries("a") and not market.carries("b")
+
+        monkeypatch.setattr(service, "SIDE_AWAITED_S", 2.0)
         await eventually(lambda: market.carries("b"))

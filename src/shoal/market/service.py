@@ -25,7 +25,7 @@ QUIET_S = 0.5  # After the last dispatcher's first report.
 UNREACHABLE_S = 3.0  # A dispatcher that has not answered by then is not waited for.
 PATIENCE_S = 5.0
 DETOURS_SOUGHT_EVERY_S = 1.0
-FAR_SIDE_AWAITED_S = 60.0  # For it to serve, before a new version may take over without it.
+SIDE_AWAITED_S = 60.0  # For a side of a cut to serve, before a new version may take over without it.
 FULLY_COLLECTED_DEVICES = 5000
 YOUNG_ONLY_GC_THRESHOLDS = 1_000_000, 10, 2**31 - 1
 
@@ -57,7 +57,7 @@ class MarketService:
         self._market = market_factory()
         self._far = FarMarket(self._market)
         self._beyond: set[str] = set()  # The dispatchers that report to the far market.
-        self._far_idle_s: float | None = None  # Since it served or was first heard of. None without a cut.
+        self._idle_s: dict[str, float] = {}  # By side of a cut: since it served, or the cut was heard of.
         self._dialers: dict[tuple[str, str, int], Dialer] = {}
         self._links: dict[str, Link | Detour] = {}
         self._awaited: dict[str, float] = {}  # Dispatchers that have not reported yet, and until when.
@@ -117,7 +117,7 @@ class MarketService:
                 await asyncio.sleep(DETOURS_SOUGHT_EVERY_S)
                 with contextlib.suppress(StoreAway):
                     records = await store.scan(PREFIX) if self._unlinked() else []
-                    self._watch_far_side(is_heard_of=bool(records))
+                    self._watch_sides(is_heard_of=bool(records))
                     for key, record in records:
                         name = key.removeprefix(PREFIX)
                         if name in self._unlinked() and Detour.awaits(record, self._epoch):
@@ -128,18 +128,24 @@ class MarketService:
                                 self._stock_far_market()
                             tasks.create_task(self._keep_detour(store, name, detour))
 
-    def _watch_far_side(self, is_heard_of: bool) -> None:
-        """Time without the store does not count, since that side has no other way to speak."""
+    def _watch_sides(self, is_heard_of: bool) -> None:
+        """Time without the store does not count, since the far side has no other way to speak."""
         if len(self._dialled()) >= len(self._dialers):
-            self._far_idle_s = None
-        elif (self._beyond and self._far.serves) or (is_heard_of and self._far_idle_s is None):
-            self._far_idle_s = 0.0
-        elif self._far_idle_s is not None:
-            self._far_idle_s += DETOURS_SOUGHT_EVERY_S
+            self._idle_s = {}
+        elif self._idle_s or is_heard_of:
+            for side, serves in self._sides_serve().items():
+                is_idle = side in self._idle_s and not serves
+                self._idle_s[side] = self._idle_s[side] + DETOURS_SOUGHT_EVERY_S if is_idle else 0.0
 
-    def _awaits_far_side(self) -> bool:
-        is_recent = self._far_idle_s is not None and self._far_idle_s < FAR_SIDE_AWAITED_S
-        return is_recent and not (self._beyond and self._far.serves)
+    def _sides_serve(self) -> dict[str, bool]:
+        """One book for both sides says nothing of either."""
+        is_one_book = bool(self._links.keys() - self._dialled() - self._beyond)
+        near = not is_one_book and self._dials_every_layer() and self._market.serves
+        return {"near": near, "far": bool(self._beyond) and self._far.serves}
+
+    def _awaited_sides(self) -> list[str]:
+        recent = [side for side, idle_s in self._idle_s.items() if idle_s < SIDE_AWAITED_S]
+        return [side for side in recent if not self._sides_serve()[side]]
 
     async def _keep_detour(self, store: Store, name: str, detour: Detour) -> None:
         with contextlib.suppress(StoreAway, ConnectionError):
@@ -170,9 +176,7 @@ class MarketService:
 
     def carries(self, version: str) -> bool:
         """In a cut, it must on each side that serves."""
-        if self._awaits_far_side() and version != (
-            self._market.holdings.catalogue.offering.serving or version
-        ):
+        if self._awaited_sides() and version != (self._market.holdings.catalogue.offering.serving or version):
             return False
         sides = [self._market, self._far] if self._beyond else [self._market]
         if at_work := [side for side in sides if side.serves]:
@@ -187,8 +191,13 @@ class MarketService:
         if self._beyond and not status["rollout_wait"] and (far := self._far.status())["rollout_wait"]:
             status["rollout_wait"] = f"beyond a network cut, {far['rollout_wait']}"
             status["rollout_idle"] = far["rollout_idle"]
-        if self._awaits_far_side() and self._market.holdings.book.filling and not status["rollout_wait"]:
-            status["rollout_wait"] = "the devices beyond a network cut are awaited"
+        if (
+            self._market.holdings.book.filling
+            and not status["rollout_wait"]
+            and (sides := self._awaited_sides())
+        ):
+            where = "beyond" if "far" in sides else "on the leader's side of"
+            status["rollout_wait"] = f"the devices {where} a network cut are awaited"
         return status
 
     def _round(self, now: float) -> None:
