@@ -289,6 +289,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A version took over without the far side of a cut](a-version-took-over-without-the-far-side.md)
 - [Two waits for stalled devices never ended](two-waits-for-stalled-devices-never-ended.md)
 - [A faulty coordinator's check keys barred honest devices](wrong-check-keys-barred-honest-devices.md)
+- [A version took over without the leader's side of a cut](a-version-took-over-without-the-leaders-side.md)
 
 ## Workers and the join page
 
@@ -486,6 +487,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A job with a schema waited out a whole upgrade](a-job-waited-out-an-upgrade.md)
 - [An upgraded front kept jobs that it could not run](an-upgraded-front-kept-jobs-it-could-not-run.md)
 - [After a restore, going back to 0.3.0 ran a cancelled job](going-back-revived-what-a-restore-had-ended.md)
+- [After going back to 0.3.0, an open chat refused its own coordinators](going-back-ended-failover-on-loopback.md)
 
 ## Tests and benchmarks
 

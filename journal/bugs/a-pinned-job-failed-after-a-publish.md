@@ -11,4 +11,4 @@ Found by an independent reading of the jobs' code, and confirmed by its test (mo
 **Test.** `test_a_waiting_job_that_names_its_version_outlasts_a_publish`.
 
 **Cost.** The old version stays until such a job has run. On a fleet with room for only two versions, the next publish waits for that, as it does for any job that has begun.
-An independent test (model-run) showed that the publish then blamed the serving version. It now names the cause (`test_a_rollout_that_waits_for_a_replaced_version_says_so`).
+An independent test (model-run) showed that the publish then blamed the serving version. It now names the cause (`test_a_rollout_that_waits_for_a_replaced_version_says_so`). The wait is still open, with a test in `tests/open/test_jobs.py`.

@@ -14,3 +14,5 @@ Found by an independent test of going back (model-run).
 
 **What remains.** A later test (model-run) opened the stream at 0.3.0 while the job still ran. It skipped the remaining deltas, though its last event had the whole response. That takes a coordinator that returns with 0.3.0.
 We read that release's code for a record that would fail only such a stream. An answer without pieces does not, and a failed status would make its fetches call a completed job failed. The test is in `tests/open/test_jobs.py`.
+
+**An independent reading (model-run)** agrees that a completed job which is fetched as failed would be worse. But two records that don't work are no proof that none does.

@@ -11,3 +11,5 @@
 **Tests.** The cases without a name in `tests/worker/test_tunnels.py` and `tests/browser/test_tunnels.py`.
 
 **Still open.** A stopped coordinator leaves the list after `away_s`. From then on, nothing tells the others from another cluster of 0.3.0, and the chat must be restarted (`tests/open/test_store.py`). We kept the first fix, since the old bug sent a key and a message to another cluster.
+
+**An independent reading (model-run)** agrees. A directory with no name and without the user's URL can be another cluster's, word for word.

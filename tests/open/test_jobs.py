@@ -13,6 +13,7 @@ from tests.front.jobs.clients import ended, job
 from tests.front.jobs.conftest import *  # noqa: F403
 from tests.front.jobs.test_lone_clock import reboot
 from tests.front.jobs.test_upgrades import SCHEMA, after_upgrade
+from tests.market.bazaar import Bazaar, layers
 
 is_open = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
@@ -47,3 +48,21 @@ async def test_a_stream_that_is_open_at_0_3_0_does_not_end_well_without_its_text
     await ended(here, (await here.responses.create(**job())).id)
     (head,) = await rig.fronts[0]._jobs.storage.heads(ResponseJob, "response/")
     assert head.answer or json.loads(head.final).get("status") not in ("completed", "incomplete")
+
+
+@is_open(reason="journal/bugs/a-pinned-job-failed-after-a-publish.md")
+async def test_a_waiting_job_that_names_its_version_holds_up_no_later_publish(rig, here):
+    rig.script(room=0)
+    await rig.until_metric("room", 0)
+    await here.responses.create(**job(model=rig.models[0].version))
+    versions = {name: layers(2, 4, name) for name in "abc"}
+    bazaar = Bazaar(versions["a"])
+    bazaar.join("phone", 20, slices=1)
+    bazaar.run(5)
+    bazaar.offer("a", a=versions["a"], b=versions["b"])
+    bazaar.run(20)
+    if not rig.roles[0].busy_versions():
+        del versions["a"]
+    bazaar.offer("b", **versions)
+    bazaar.run(120)
+    assert bazaar.market.carries("c")
