@@ -431,7 +431,7 @@ It then read each later change as it came, from `dfbbf3c3` on. Tests that left `
 | Test | Change, and why | As strict? |
 | --- | --- | --- |
 | `test_detours` | Two tests of a deleted rule became tests of what each side of a cut is granted | Stricter: they ask for grants and holders, where they asked a method |
-| A version of another shape | The open test wanted 0.2.1's 25 of 30 seeds, and is deleted. The passing one wants 0.2.1's 447 of 600, where it wanted 18 of 30 | Yes. It is the same comparison on more seeds, the first 30 among them. The reader got 457 three times, and did not run 0.2.1 |
+| A version of another shape | The open test wanted 0.2.1's 25 of 30 seeds, and is deleted. The passing one wants 0.2.1's 447 of 600, where it wanted 18 of 30 | Yes. It is the same comparison on more seeds, the first 30 among them. The reader got 457 three times, and 447 with 0.2.1 |
 | `test_random_publishing` | Rollbacks, returning devices, and each slice's reserve | Stricter, though its seeds now draw other runs |
 | Open tests of imports and of a rotation | The fixed cases pass elsewhere, and what is left took their places | Yes. The fixed rotation needs the dispatcher's disk, which the old rig lacked |
 | Tests of revisions; error pages; a resting tab | Revision 8, and more cases | The same or stricter |
@@ -441,3 +441,5 @@ It then read each later change as it came, from `dfbbf3c3` on. Tests that left `
 | A refused retry leaves a begun reply's id bound | It writes no checkpoint, after which the retry would wait and not be refused | Yes. It had only passed without one |
 | `test_host_orders` | Its loop became a helper, and the gates see marks | Stricter: no member may give way either, and a second test finishes each stopped restore |
 | Both `test_tunnels`, `test_key_maker` | More cases | Stricter |
+| The jobs' `test_upgrades`; Stop after a replaced key | The job has a checkpoint. The old key is tried first, and the deletion must be done when the page's call returns | Stricter |
+| The case `tunnel_opens_keyless_up_to_strangers` | It forbade a chat, which no document does, and gave the stranger the file's id. Its replacement, `tunnel_stranger_finds_no_files`, was written only at the end of the work on 0.3.1 | **It asks for less, by decision:** he may chat, and an id that he is given still works. It is stricter on finding ids: seven lists and nine public routes must show none of a file, batch or response. It held when the reader ran it, and showed the bug under 0.3.0 |
