@@ -10,3 +10,5 @@ Found by an independent test of the clients (model-run).
 shell turns it on again after Ctrl-Z, which a test of the fix found (model-run).
 
 **Test.** `test_a_long_line_that_is_pasted_during_a_reply_arrives_whole` in `tests/cli/test_chat_input.py`.
+
+**It came back after Ctrl-Z,** as a run of all cases found (model-run). The process had gained threads. One of them took the signal to go on, so readline never woke to run its handler. The chat now handles Ctrl-Z itself, and turns editing off as it resumes. The last test of that file shows it.

@@ -1,6 +1,7 @@
 """`shoal chat` and its client send what they were given, and only to the cluster that was named."""
 
 import asyncio
+import contextlib
 import os
 import pty
 import signal
@@ -116,3 +117,28 @@ async def test_a_retry_has_the_first_body_and_a_refusal_is_final_on_any_session(
         with pytest.raises(RequestFailed, match="No"):
             await client.complete({"messages": history}, history.append, on_attempt=allow_two)
     assert bodies[0] == bodies[1]
+
+
+async def test_editing_is_off_after_ctrl_z_though_another_thread_takes_the_signal_to_go_on():
+    ours, theirs = pty.openpty()
+    program = """
+import signal, termios
+from shoal.cli import chat
+modes = termios.tcgetattr(0)
+chat._leave_editing_to_readline()
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])
+termios.tcsetattr(0, termios.TCSANOW, modes)  # As a shell does.
+signal.raise_signal(signal.SIGTSTP)
+assert not termios.tcgetattr(0)[3] & termios.ICANON
+"""
+    child = await asyncio.create_subprocess_exec(sys.executable, "-c", program, stdin=theirs)
+
+    def has_ended():
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(child.pid, signal.SIGCONT)
+        return child.returncode is not None
+
+    await eventually(has_ended)
+    os.close(ours)
+    os.close(theirs)
+    assert child.returncode == 0

@@ -156,8 +156,16 @@ def _leave_editing_to_readline() -> None:
         modes[tty.LFLAG] &= ~termios.ICANON
         termios.tcsetattr(sys.stdin, termios.TCSANOW, modes)
 
+    def suspend(*_: object) -> None:
+        """Any thread may take SIGCONT, and readline then runs no handler until its line has ended."""
+        signal.signal(signal.SIGTSTP, signal.SIG_DFL)
+        signal.raise_signal(signal.SIGTSTP)
+        signal.signal(signal.SIGTSTP, suspend)
+        turn_editing_off()
+
     atexit.register(termios.tcsetattr, sys.stdin, termios.TCSANOW, termios.tcgetattr(sys.stdin))
     signal.signal(signal.SIGCONT, turn_editing_off)  # After Ctrl-Z, a shell turns it on again.
+    signal.signal(signal.SIGTSTP, suspend)
     turn_editing_off()
 
 
