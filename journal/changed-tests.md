@@ -443,3 +443,6 @@ It then read each later change as it came, from `dfbbf3c3` on. Tests that left `
 | Both `test_tunnels`, `test_key_maker` | More cases | Stricter |
 | The jobs' `test_upgrades`; Stop after a replaced key | The job has a checkpoint. The old key is tried first, and the deletion must be done when the page's call returns | Stricter |
 | The case `tunnel_opens_keyless_up_to_strangers` | It forbade a chat, which no document does, and gave the stranger the file's id. Its replacement, `tunnel_stranger_finds_no_files`, was written only at the end of the work on 0.3.1 | **It asks for less, by decision:** he may chat, and an id that he is given still works. It is stricter on finding ids: seven lists and nine public routes must show none of a file, batch or response. It held when the reader ran it, and showed the bug under 0.3.0 |
+| Both `test_tunnels`, again | A chat now fails over to a coordinator without a name that lists the given URL, as its own do after going back to 0.3.0 | **No.** One case was turned round. One that does not list that URL, and a trial, are still refused |
+| The cases `rerun_gives_id_second_answer` and `old_coordinator_answers_rerun_job_otherwise` | Their copies have tools in place of a schema | **Narrower.** The assertions are the same, but no job with a schema is tried |
+| The case `upgrade_fails_running_job_with_tools` | Its copy wants six jobs to have the old release's events, text and digest | Stricter for responses. **It lost its batch** |

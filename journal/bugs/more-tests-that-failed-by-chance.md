@@ -55,3 +55,9 @@ These still need the free cores that `make test` gives them:
 | `test_a_busy_dispatcher` | The status blames a dispatcher that uses over half a core. In the failed run it had 43% |
 | Every guard in place | A starved front does miss a deadline of 3 s. The other promises now have a test on crowded cores too |
 | `test_local`: jobs and sibling fronts | It failed three times of five, beside four other tests on those four cores. Its plan goes by the clock, and the store took 12 to 31 s to gather. So the second version served no reply before the devices left. Once, no time was left to lose a front or to end the last batch. Its timing is unchanged |
+
+Each test that was added or changed from `dfbbf3c3` to `f9974354`, but for the `alone` lane, then ran five times under pauses. No assertion failed in over 2,100 cases.
+One pytest worker died without a trace, in the test that counts a tab's heartbeats. The cause is not known, and that test then passed 20 times.
+
+A test of retired slices had failed once for its author. Their three cases with clusters passed 32 times each, 20 of them on a single core.
+The likely cause is a front with an older map, which `666c27d7` mended. That is not confirmed.
