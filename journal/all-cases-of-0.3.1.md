@@ -64,3 +64,26 @@ An independent review (model-run) read each copy against its original. These ask
 
 `one_tool_frees_all_tools` is as strict. The bug would let the call without its key pass, and a refusal of every call fails the other half.
 `pattern_long_escape_ignored` already allowed a refusal, and the emoji still may not pass.
+
+## A later run
+
+We ran the cases again at `36abe5c9`, in the same way. With the mended copies there were 373. Every case that held at `8166528e` held again, one of them only when it was rerun.
+
+| Verdict | Scripts |
+| --- | --- |
+| The promise holds | 340, of which 30 are mended copies |
+| A [known issue](../README.md#known-issues) | 5, which are those above without the first row |
+| The script is stale, and its copy holds | 25 |
+| The script lacked a registry or MongoDB 7, and we did not run it with them | 2 |
+| The set-up failed by chance | 1 |
+
+- `old_disk_from_before_restore` and `rolling_upgrade_keeps_jobs` now hold.
+- `upgrade_fails_running_job_with_tools` is now stale. It expects the old stream to be refused, but the job goes on. Its copy asks for the old release's very events.
+- The copy of `upgrade_keeps_stolen_admin_key` asks for less than its original: it allows a rotation before a key must work.
+- `second_offence_gets_first_bar` needs its liar to be given another dispatcher. That failed in two runs of five, and the other three held. The second bar had the right length in all five.
+
+We also ran 59 scripts that tests of this release's fixes had left, and 56 held. Two fail in their set-up, because their job gets the known 410 after an upgrade. Their copies are among the 340.
+The third, `chat_cuts_line_after_ctrl_z`, showed [a bug that we had counted as fixed](bugs/a-pasted-line-was-cut.md), in three runs of three. It holds at `f9974354`, which has the new fix.
+
+The replacement for `tunnel_opens_keyless_up_to_strangers` was not among the scripts, so we wrote one. Its stranger is given no id. He asks for the lists and the public routes, and tries to read and delete whatever they name.
+It holds at `36abe5c9` and `f9974354`, where he can only chat. Under 0.3.0 he lists, reads and deletes. Nobody else has reviewed that script.
