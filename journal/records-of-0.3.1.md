@@ -16,3 +16,27 @@ It raised two more flags. Two finished jobs had no `Server-Timing` (93105 and 93
 The records leave out charges, restores, rotations, the pages, imports and scale.
 
 At the same commit, `python -m checks local --faults surges --seconds 210` passed unchanged on seeds 12861, 12862 and 12863, on ten cores each. Earlier, 12851 and 12853 had passed, and 12852 had failed on crowded cores, untraced.
+
+## After the last fixes
+
+Another independent test (model-run) used the same clients and checker, on seven crowded cores.
+Six runs had 104 faults and steps, 24 publishes, 12,313 attempts and 335 lies. It compared 9,027 replies.
+
+| Commit | Seed | Run | Verdict |
+| --- | --- | --- | --- |
+| `36abe5c9` | 140501 | Upgrade from 0.3.0 and back, with kills, tools and schemas | Flags 1 to 3 |
+| `36abe5c9` | 140502 | Kills, pauses, cuts, and old, empty and full disks | Passed |
+| `36abe5c9` | 140503 | Upgrade from 0.2.1, with kills and a pause | Flags 1 and 4 |
+| `0ee0fe7c` | 140504 | Ten publishes with the multi-token module, split cells, kills, and late and stale devices | Passed |
+| `0436c216` | 140505 | Upgrade from 0.3.0 and back, with kills, a pause and a cut | Flag 5 |
+| `f9974354` | 140506 | Kills, pauses, cuts and an empty disk | Passed |
+
+No run gave wrong content, calls or digests, lost credit, or accepted a lie. All three upgrades failed the checker:
+
+1. While another coordinator was down, 26 attempts got the documented 503 of a mixed cluster.
+2. Five retries of unfinished requests got the documented 410 for another release's id.
+3. A job that 0.3.0 had begun [failed with 410](bugs/upgrade-failed-running-job.md), which is a known issue.
+4. Three responses of 0.2.1 were replayed with the same answer in another body. The record has only the bodies' hashes; the likely cause is the echoed fields above.
+5. Of three attempts at once, the one at a front of 0.3.0 showed other `cached_tokens`, [as that release does](bugs/retries-showed-other-usage.md).
+
+Trying the latest fixes by hand found two bugs, since fixed: [a version took over without the leader's side of a cut](bugs/a-version-took-over-without-the-leaders-side.md), and [Stop missed a job once its key was refused](bugs/a-refused-message-outlived-its-chat.md).
