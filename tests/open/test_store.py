@@ -1,15 +1,18 @@
 """Known bugs of upgrades, going back and repairs. Each test asks for the right behaviour."""
 
 import contextlib
+import secrets
 
 import msgspec
 import pytest
 
-from shoal.store import election, tally
+from shoal.store import election, mark, tally
 from shoal.store.replicas import gate
+from shoal.store.replicas.replica_set import OwnMember
 from tests.cluster.test_admin_keys import is_replaced, serve
 from tests.deploy.test_secret_copies import FIRST, as_of_0_2_1
 from tests.store.fakes import MemoryStore
+from tests.store.members import PATIENCE_S, founded, until
 from tests.store.test_gate import ALL, log, running, stopped
 from tests.store.test_mark import used_store
 from tests.store.test_upgraded import old_front_counts
@@ -34,6 +37,22 @@ def test_two_live_disks_start_beside_one_from_before_a_restore():
     plan = gate.make_plan(reports, ALL)
     assert plan is not None
     assert sorted(plan.voters) == ["a", "b"]
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A member reads its mark only from its log")
+async def test_a_member_knows_its_store_after_a_refusal_that_filled_its_whole_log(tmp_path):
+    async def log_has_moved_on():
+        await store.put_if_absent(secrets.token_hex(8), bytes(50_000))
+        return await members.log_begins_after(marked_at)
+
+    async with founded(tmp_path, oplog_mb=1) as members, members.store() as store:
+        await until(lambda: store.put_if_absent(mark.KEY, mark.encode(mark.Mark("old"))))
+        marked_at = await members.now()
+        await until(log_has_moved_on)
+        settings = members.settings(await members.primary())
+        async with contextlib.aclosing(OwnMember(settings, settings.address.mongod_port)) as own:
+            assert await own.last_written(mark.KEY, PATIENCE_S)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier release left no note of the drop")

@@ -1,15 +1,19 @@
 """A member gives up the data of another store only if the others' store names that one as replaced."""
 
+import contextlib
 import shutil
 
+import pymongo
 import pytest
 from msgspec.structs import replace
 
-from shoal.store import backup
+from shoal.store import backup, mark
 from shoal.store.mark import Mark
 from shoal.store.replicas import gate
 from shoal.store.replicas.gate import Phase, Step
-from tests.store.members import founded, until
+from shoal.store.replicas.replica_set import OwnMember
+from shoal.store.replicas.settings import DATABASE
+from tests.store.members import PATIENCE_S, founded, until
 from tests.store.test_gate import ALL, EMPTY, log, steps, stopped
 from tests.store.test_mark import Coordinator
 from tests.store.test_members import assert_kept, write
@@ -106,3 +110,22 @@ async def test_a_disk_from_before_a_restore_is_kept_aside_and_its_member_catches
         await members.whole()
         assert (tmp_path / "c" / "set-aside" / "WiredTiger").exists()
         await assert_kept(members, written)
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize(("doubts", "thousands"), [(3, 0), (1, 25)], ids=["doubted again", "a long refusal"])
+async def test_a_member_finds_the_mark_of_a_store_that_was_refused(tmp_path, doubts, thousands):
+    async with founded(tmp_path) as members, members.store() as store:
+        await until(lambda: store.put_if_absent(mark.KEY, mark.encode(OLD)))
+        for _ in range(doubts):
+            await mark.doubt(store, lambda _: True)
+        settings = members.settings(await members.primary())
+        async with contextlib.aclosing(OwnMember(settings, settings.address.mongod_port)) as own:
+            with pymongo.timeout(PATIENCE_S):
+                filler = own._client[DATABASE]["filler"]
+                await filler.insert_many({"n": 0} for _ in range(1000))
+                for _ in range(thousands):
+                    await filler.update_many({}, {"$inc": {"n": 1}})
+                assert await own.last_written(mark.KEY) == mark.encode(replace(OLD, doubted=True))
+                await own._client[DATABASE]["records"].delete_one({"_id": mark.KEY})
+                assert await own.last_written(mark.KEY) is None

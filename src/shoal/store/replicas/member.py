@@ -41,6 +41,7 @@ log = logging.getLogger(__name__)
 
 TICK_S = 0.2
 CALM_TICK_S = 1.0
+WHOLE_LOG_S = 120.0  # For a stopped member to search it.
 START_PATIENCE_S = 900.0  # Recovery after a crash replays the log.
 CRASHES_UNTIL_UNREADABLE = 2
 CRASH_MEMORY_S = 300.0
@@ -238,9 +239,9 @@ class Member:
                 yield own
         await self._mongod.stop()
 
-    async def _read_mark(self, own: OwnMember) -> None:
+    async def _read_mark(self, own: OwnMember, limit_s: float = COMMAND_S) -> None:
         with contextlib.suppress(PyMongoError):  # The next tick tries again.
-            value = await own.last_written(mark.KEY)
+            value = await own.last_written(mark.KEY, limit_s)
             self._report.mark = mark.decode(value) if value else mark.Mark("")
 
     async def _lead(self, reports: Reports) -> None:
@@ -290,7 +291,7 @@ class Member:
         if gate.of_other_stores(self._name, reports) and not self._report.mark and self._report.config:
             async with self._on_spare_port() as own:
                 await self._once_started(own.read_disk)
-                await self._read_mark(own)
+                await self._read_mark(own, WHOLE_LOG_S)
         if rivals := gate.rivals(self._name, reports):
             self._hold_back(
                 f"{self._name} holds another store than {' and '.join(rivals)}; "

@@ -16,7 +16,6 @@ from shoal.store.replicas.stall import Lead
 COMMAND_S = 3.0
 PRIMARY, SECONDARY, RECOVERING, REMOVED = 1, 2, 3, 10
 NOT_IN_CONFIG = 93
-ENTRIES_SEARCHED = 20_000
 TIMING = {
     "electionTimeoutMillis": 2000,
     "heartbeatIntervalMillis": 250,
@@ -95,14 +94,16 @@ class OwnMember(MongoAdmin):
         position = (int(last.get("t", -1)), last["ts"].time, last["ts"].inc) if last else None
         return Disk(position, config["version"])
 
-    async def last_written(self, key: str) -> bytes | None:
-        """A record's value, if the end of the log has it. Only the log is readable on a spare port."""
+    async def last_written(self, key: str, limit_s: float = COMMAND_S) -> bytes | None:
+        """A record's value, if the log has it. Only the log is readable on a spare port."""
         is_wanted = {"ns": f"{DATABASE}.records", "$or": [{"o._id": key}, {"o2._id": key}]}
-        stages: list[Document] = [{"$limit": ENTRIES_SEARCHED}, {"$match": is_wanted}, {"$limit": 1}]
-        for entry in await (await self._oplog.aggregate(stages, hint={"$natural": -1})).to_list():
-            written = entry["o"].get("diff", {}).get("u", entry["o"])  # Changed fields, or the whole record.
-            return bytes(written["value"]) if "value" in written else None
-        return None
+        keeps_value = {"o.diff": {"$exists": True}, "o.diff.u.value": {"$exists": False}}
+        with pymongo.timeout(limit_s):
+            entry = await self._oplog.find_one({**is_wanted, "$nor": [keeps_value]}, sort=[("$natural", -1)])
+        if entry is None:
+            return None
+        written = entry["o"].get("diff", {}).get("u", entry["o"])  # Changed fields, or the whole record.
+        return bytes(written["value"]) if "value" in written else None
 
     async def impose(self, plan: Plan, members: dict[str, MemberAddress], forced: str | None) -> None:
         """Make the plan's voters the only ones. Forcing is safe here, as every other member is stopped.
