@@ -86,4 +86,4 @@ We also ran 59 scripts that tests of this release's fixes had left, and 56 held.
 The third, `chat_cuts_line_after_ctrl_z`, showed [a bug that we had counted as fixed](bugs/a-pasted-line-was-cut.md), in three runs of three. It holds at `f9974354`, which has the new fix.
 
 The replacement for `tunnel_opens_keyless_up_to_strangers` was not among the scripts, so we wrote one. Its stranger is given no id. He asks for the lists and the public routes, and tries to read and delete whatever they name.
-It holds at `36abe5c9` and `f9974354`, where he can only chat. Under 0.3.0 he lists, reads and deletes. Nobody else has reviewed that script.
+It holds at `36abe5c9` and `f9974354`, where he can only chat. Under 0.3.0 he lists, reads and deletes. An independent review (model-run) [read and ran it](changed-tests.md#the-last-changes-of-031).
