@@ -126,7 +126,7 @@ import signal, termios
 from shoal.cli import chat
 modes = termios.tcgetattr(0)
 chat._leave_editing_to_readline()
-signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])
+signal.signal(signal.SIGCONT, signal.SIG_DFL)  # Its handler would not run.
 termios.tcsetattr(0, termios.TCSANOW, modes)  # As a shell does.
 signal.raise_signal(signal.SIGTSTP)
 assert not termios.tcgetattr(0)[3] & termios.ICANON
