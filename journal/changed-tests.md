@@ -446,3 +446,5 @@ It then read each later change as it came, from `dfbbf3c3` on. Tests that left `
 | Both `test_tunnels`, again | A chat now fails over to a coordinator without a name that lists the given URL, as its own do after going back to 0.3.0 | **No.** One case was turned round. One that does not list that URL, and a trial, are still refused |
 | The cases `rerun_gives_id_second_answer` and `old_coordinator_answers_rerun_job_otherwise` | Their copies have tools in place of a schema | **Narrower.** The assertions are the same, but no job with a schema is tried |
 | The case `upgrade_fails_running_job_with_tools` | Its copy wants six jobs to have the old release's events, text and digest | Stricter for responses. **It lost its batch** |
+
+One test of `tests/store/test_trials.py` builds a machine by hand, and now gives it its order of lookups. Its assertions are unchanged. Nobody else has read that line.
