@@ -1,6 +1,6 @@
 """The release's number changes whenever the workers' protocol or a stored format does.
 
-`python -m tests.upgrade.test_version` records the formats of a number that has none yet.
+`python -m tests.upgrade.test_version` records the formats of a number that is not yet released.
 """
 
 import hashlib
@@ -27,6 +27,7 @@ from shoal.wire import frames, messages
 from shoal.worker import identity, memory
 
 RECORDED = Path(__file__).with_name("formats.json")
+CHANGELOG = Path(__file__).parents[2] / "CHANGELOG.md"
 FORMATS = {
     "protocol": [messages, frames, work],
     "requests": [records, signed, answers, checkpoints, transcript.ChoiceAnswer],
@@ -100,10 +101,12 @@ def test_a_changed_field_changes_the_digest_and_a_renamed_class_does_not():
 
 
 def test_the_changelog_begins_with_this_release():
-    changelog = (Path(__file__).parents[2] / "CHANGELOG.md").read_text()
-    assert changelog.split("\n## ")[1].startswith(f"{__version__}\n")
+    assert CHANGELOG.read_text().split("\n## ")[1].startswith(f"{__version__}\n")
 
 
 if __name__ == "__main__":
     now = {__version__: {name: digest(sources) for name, sources in FORMATS.items()}}
-    RECORDED.write_text(json.dumps(now | json.loads(RECORDED.read_text()), indent=2) + "\n")
+    recorded = json.loads(RECORDED.read_text())
+    if f"## {__version__}\n\nNot yet released." in CHANGELOG.read_text():
+        recorded.pop(__version__, None)
+    RECORDED.write_text(json.dumps(now | recorded, indent=2) + "\n")
