@@ -2,7 +2,8 @@
 
 The fixtures `0.1.0-*` are from commit 2974171, with protocol 1. `e50028a-*` have protocol 2,
 `0.2.0-*` are from commit faaec0d, `fd5caab-*` from the first shipped build of 0.2.1,
-`8a0946a-*` from 0.2.1, and `5d41ffb5-*` from 0.3.0. Those also have jobs and files.
+`8a0946a-*` from 0.2.1, `5d41ffb5-*` from 0.3.0, and `bd8e9b3f-*` from 0.3.1.
+The last two also have jobs and files, and the last has bans, a revoked key, a cancel and deletes.
 """
 
 import asyncio
@@ -88,6 +89,21 @@ async def assert_jobs_are_whole(url, recorded):
                 assert await response.text() == body
 
 
+async def assert_still_ended(url, recorded, admin_key):
+    async with aiohttp.ClientSession() as session:
+
+        async def get(path, authorization=recorded["headers"]["Authorization"]):
+            async with session.get(url + path, headers={"Authorization": authorization}) as response:
+                return response.status, await response.json()
+
+        if ended := recorded.get("ended"):
+            assert (await get("/v1/files", f"Bearer {ended['revoked']}"))[0] == 401
+            bans = (await get("/v1/bans", f"Bearer {admin_key}"))[1]
+            assert all(sorted(bans[kind]) == sorted(entries) for kind, entries in ended["bans"].items())
+            assert (await get(ended["cancelled"]))[1]["status"] == "cancelled"
+            assert [(await get(path))[0] for path in ended["deleted"]] == [404, 404]
+
+
 async def until_replayed(url):
     """A reply that was computed again would be the same."""
     async with asyncio.timeout(PATIENCE_S), aiohttp.ClientSession() as session:
@@ -140,6 +156,7 @@ async def assert_goes_on(folder, recorded):
             assert list(await chat(url, recorded["body"], recorded["headers"])) == recorded["reply"]
             await until_replayed(url)
             await assert_jobs_are_whole(url, recorded)
+            await assert_still_ended(url, recorded, (folder / "admin.key").read_text())
             assert await chat(url, chat_body(1)) == cluster.expected(chat_body(1))
         async with asyncio.timeout(PATIENCE_S):  # The same ids go on earning.
             while sum((now := await read_credits(cluster.url)).values()) == sum(credits.values()):
