@@ -69,7 +69,7 @@ class Story:
 
         await self._empty_store()
         self._assert_fails("restore", str(backup), "--yes")
-        shoal("store", "restore", backup, "--yes", *self._config)
+        shoal("store", "restore", "--replace", backup, "--yes", *self._config)
         shoal("store", "reinstate", "ada", *self._config)
         await self._install(self._old, "coordinator")
         await self._assert_refuses(signed[0])

@@ -106,9 +106,15 @@ async def test_half_a_restore_is_neither_served_nor_built_on(up, tmp_path):
     await readiness_when(cluster.url, 503)
     assert await store.scan("") == half
     await store.close()
-    assert "is in use" in (await asyncio.to_thread(shoal_store, "restore", backup, "--yes", *config)).output
+    assert (
+        "is in use"
+        in (await asyncio.to_thread(shoal_store, "restore", "--replace", backup, "--yes", *config)).output
+    )
     await cluster.kill(coordinator)
-    assert "Restored" in (await asyncio.to_thread(shoal_store, "restore", backup, "--yes", *config)).output
+    assert (
+        "Restored"
+        in (await asyncio.to_thread(shoal_store, "restore", "--replace", backup, "--yes", *config)).output
+    )
     cluster.restart(coordinator)
     await check_replies(cluster, 1)
 

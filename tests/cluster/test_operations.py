@@ -42,7 +42,7 @@ async def restore(site, backup):
             site.run("serve", "store", "serve", "--bootstrap", "--config", each) for each in site.configs
         ]
         shoal("store", "status", "--wait", PATIENCE_S, *config)
-    said = shoal("store", "restore", backup, "--yes", *config)
+    said = shoal("store", "restore", "--replace", backup, "--yes", *config)
     await asyncio.gather(*(member.stop(PATIENCE_S) for member in members))
     return said
 

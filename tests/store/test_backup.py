@@ -58,10 +58,12 @@ def test_the_commands_copy_a_store_and_warn_before_restoring(tmp_path):
     assert "Wrote 3 records" in shoal_store("backup", file, "--config", old).output
     assert file.stat().st_mode & 0o077 == 0
     assert "exists already" in shoal_store("backup", file, "--config", old).output
-    declined = shoal_store("restore", file, "--config", new, input="n\n")
+    declined = shoal_store("restore", "--replace", file, "--config", new, input="n\n")
     assert declined.exit_code == 1 and "acknowledged credit may be lost" in declined.output
-    assert "not a readable backup" in shoal_store("restore", old, "--config", new, "--yes").output
-    assert "Restored 3 records" in shoal_store("restore", file, "--config", new, "--yes").output
+    assert (
+        "not a readable backup" in shoal_store("restore", "--replace", old, "--config", new, "--yes").output
+    )
+    assert "Restored 3 records" in shoal_store("restore", "--replace", file, "--config", new, "--yes").output
     assert (
         "only into an empty store" in shoal_store("restore", file, "--config", new, "--yes", "--trial").output
     )
@@ -203,7 +205,7 @@ def test_only_a_bootstrap_or_a_restore_makes_a_store_where_there_was_one(tmp_pat
         file.write_bytes(left)
     for command in ("backup", tmp_path / "backup"), ("reinstate",), ("force-start", "--yes"):
         assert shoal_store(*command, "--config", config).exit_code
-    assert shoal_store("restore", config, "--yes", "--config", config).exit_code
+    assert shoal_store("restore", "--replace", config, "--yes", "--config", config).exit_code
     with pytest.raises(BadInput, match="gone or empty"):
         take_bootstrap(load_settings(config), False)
     assert wal.read_bytes() == b"the last writes" and not (tmp_path / "backup").exists()
@@ -217,7 +219,7 @@ def test_half_a_restore_is_neither_backed_up_nor_restored(tmp_path):
         put_in_file(tmp_path / "half" / "store.sqlite", key)
     for done in (
         shoal_store("backup", tmp_path / "backup", "--config", half),
-        shoal_store("restore", tmp_path / "half" / "store.sqlite", "--yes", "--config", new),
+        shoal_store("restore", "--replace", tmp_path / "half" / "store.sqlite", "--yes", "--config", new),
     ):
         assert done.exit_code and "only part of a backup" in done.output
 
@@ -276,7 +278,7 @@ def test_reinstating_all_leaves_a_key_that_was_withheld_after_an_earlier_restore
     for old, new, good in (first, second, "ada"), (second, third, "--all"):
         file = tmp_path / f"{old[1].stem}.backup"
         shoal_store("backup", file, *old)
-        assert "suspended: ada mallory" in shoal_store("restore", file, "--yes", *new).output
+        assert "suspended: ada mallory" in shoal_store("restore", "--replace", file, "--yes", *new).output
         assert "suspended: mallory" in shoal_store("reinstate", good, *new).output
     assert "No key is suspended" in shoal_store("reinstate", "mallory", *third).output
 
@@ -286,7 +288,9 @@ def test_a_restored_store_has_no_address_of_the_cluster_that_it_came_from(tmp_pa
     kept = state.State(live, ["c0"], {"c0": Address("live.example", 1)}, "version")
     for key, value in (state.STATE_KEY, kept), (f"{state.MEMBERS_PREFIX}c0", "live.example"):
         asyncio.run(put(SqliteStore(tmp_path / "backup"), key, msgspec.msgpack.encode(value)))
-    shoal_store("restore", tmp_path / "backup", "--yes", "--config", lone_coordinator(tmp_path, "spare"))
+    shoal_store(
+        "restore", "--replace", tmp_path / "backup", "--yes", "--config", lone_coordinator(tmp_path, "spare")
+    )
     restored = (tmp_path / "spare" / "store.sqlite").read_bytes()
     assert b"version" in restored and b"live.example" not in restored
 

@@ -48,8 +48,13 @@ def test_restore_into_a_new_replica_set_then_lose_a_member_and_force_the_start(t
         assert two.exit_code == 1 and "is serving" in two.output and "none may stop" in two.output
         stray = subprocess.run([*serve, tmp_path / "a.toml"], capture_output=True, text=True, check=False)
         assert "already running" in stray.stderr
-        assert "Restored 1 records" in shoal_store("restore", tmp_path / "backup", *config, "--yes").output
-        assert "set-aside" in shoal_store("restore", tmp_path / "backup", *config, "--yes").output
+        assert (
+            "Restored 1 records"
+            in shoal_store("restore", "--replace", tmp_path / "backup", *config, "--yes").output
+        )
+        assert (
+            "set-aside" in shoal_store("restore", "--replace", tmp_path / "backup", *config, "--yes").output
+        )
         assert "already running" in shoal_store("set-aside", tmp_path / "backup", *config).output
         assert "nothing to force" in shoal_store("force-start", *config, "--yes").output
         assert "already" in shoal_store("replace", *config).output

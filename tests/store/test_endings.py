@@ -87,7 +87,9 @@ async def test_a_forced_store_learns_of_a_rotation_again_and_its_backup_refuses_
     assert await admin_keys.is_replaced(store, STOLEN.admin_key)
     await back_up(store, tmp_path / "b", "credit/", "credit/head")
     write_private(tmp_path / "secret", stale.text())
-    done = await asyncio.to_thread(shoal_store, "restore", tmp_path / "b", "--yes", "--config", config)
+    done = await asyncio.to_thread(
+        shoal_store, "restore", "--replace", tmp_path / "b", "--yes", "--config", config
+    )
     assert done.exit_code and "has been replaced" in done.output
 
 

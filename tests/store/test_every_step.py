@@ -117,7 +117,10 @@ class TestUnderStoreUri:
     def test_a_restore_serves_the_old_store_or_the_whole_backup(self, tmp_path, server, monkeypatch, then):
         monkeypatch.setattr(replacing, "QUIET_S", 0)
         for step, file, both in self.sites(tmp_path, server, then):
-            database, command = server[f"{file.parent.name}-live"], ("restore", file, "--yes", "--config")
+            database, command = (
+                server[f"{file.parent.name}-live"],
+                ("restore", "--replace", file, "--yes", "--config"),
+            )
             has_ended = ends_within_writes(step, monkeypatch, *command, both[0])
             if not has_ended:
                 assert [*map(served, both)] == [None if step else [EARLY, LATE]] * 2

@@ -85,7 +85,7 @@ class Site:
                 self.run(host, "set-aside")
         self.found("new", order)
         if self.has("new", mark.RESTORING) or not self.has("new", mark.KEY):
-            self.run(order[0], "restore", "--yes")
+            self.run(order[0], "restore", "--replace", "--yes")
 
     def restore_and_undo(self, order, back):
         self.restore(order)

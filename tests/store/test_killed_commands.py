@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from shoal.cli import store as commands
+from shoal.cli.store import accounts as commands
 from shoal.cluster import bans, rebinding
 from shoal.ledger import attestations
 from shoal.store import keys, mark

@@ -40,7 +40,7 @@ def start(tmp_path, monkeypatch, clock):
     async def start(name, store, secrets, is_command=False):
         settings = settings_of(name, tmp_path)
         write_private(settings.secret_file, secrets.text())
-        for module in stores, cli:
+        for module in stores, cli.common:
             monkeypatch.setattr(module, "open_store", lambda settings: store)
         guarded = stores.open_guarded(settings, may_name=not is_command)
         await guarded.get("id")

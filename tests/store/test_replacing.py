@@ -59,22 +59,25 @@ def test_a_damaged_backup_is_found_before_anything_is_touched(tmp_path, file, cr
     assert "Read 1 records" in shoal_store("verify", file).output
     file.write_bytes(file.read_bytes().replace(b"backed up", b"backed op"))
     before = contents(tmp_path)
-    for done in shoal_store("verify", file), shoal_store("restore", file, *crashed):
+    for done in shoal_store("verify", file), shoal_store("restore", "--replace", file, *crashed):
         assert done.exit_code and "is damaged" in done.output
     assert contents(tmp_path) == before
 
 
 def test_a_store_stays_if_it_runs_or_the_restore_is_a_trial_or_declined_or_of_itself(tmp_path, file, crashed):
     with own_folder(tmp_path / "c"):
-        assert "already running" in shoal_store("restore", file, *crashed).output
+        assert "already running" in shoal_store("restore", "--replace", file, *crashed).output
     assert "only into an empty store" in shoal_store("restore", file, "--trial", *crashed).output
-    assert "Aborted" in shoal_store("restore", file, *crashed[1:], input="n\n").output
-    assert "the store itself" in shoal_store("restore", tmp_path / "c" / "store.sqlite", *crashed).output
+    assert "Aborted" in shoal_store("restore", "--replace", file, *crashed[1:], input="n\n").output
+    assert (
+        "the store itself"
+        in shoal_store("restore", "--replace", tmp_path / "c" / "store.sqlite", *crashed).output
+    )
     assert answer_in(tmp_path / "c") == b"old"
 
 
 def test_each_restore_keeps_the_store_before_it(tmp_path, file, crashed):
-    first, second = (kept_in(shoal_store("restore", file, *crashed)) for _ in range(2))
+    first, second = (kept_in(shoal_store("restore", "--replace", file, *crashed)) for _ in range(2))
     assert [answer_in(each) for each in (first, second, tmp_path / "c")] == [b"old", *[b"backed up"] * 2]
 
 
@@ -83,7 +86,7 @@ def test_each_restore_keeps_the_store_before_it(tmp_path, file, crashed):
 def test_a_damaged_store_is_kept_byte_for_byte(tmp_path, file, crashed, damaged, left):
     (tmp_path / "c" / damaged).write_bytes(left)
     before = contents(tmp_path / "c")
-    assert contents(kept_in(shoal_store("restore", file, *crashed))) == before
+    assert contents(kept_in(shoal_store("restore", "--replace", file, *crashed))) == before
 
 
 @pytest.mark.parametrize("renames", range(4))
@@ -95,8 +98,8 @@ def test_an_interrupted_move_ends_with_the_store_and_its_wal_together(file, cras
 
     count = itertools.count()
     monkeypatch.setattr(Path, "rename", rename)
-    assert shoal_store("restore", file, *crashed).exit_code
-    assert answer_in(kept_in(shoal_store("restore", file, *crashed))) == b"old"
+    assert shoal_store("restore", "--replace", file, *crashed).exit_code
+    assert answer_in(kept_in(shoal_store("restore", "--replace", file, *crashed))) == b"old"
 
 
 @pytest.fixture(scope="module")
@@ -136,7 +139,7 @@ class TestUnderStoreUri:
         monkeypatch.setattr(replacing, "QUIET_S", 0)
         uri, options = own_database(tmp_path, server, name)
         asyncio.run(put(MongoStore(uri), "request/1", b"old"))
-        kept = kept_in(shoal_store("restore", file, *options))
+        kept = kept_in(shoal_store("restore", "--replace", file, *options))
         assert [each["value"] for each in server[name or "shoal"][kept.name].find()] == [b"old"]
         assert asyncio.run(put(MongoStore(uri), "request/1")) == b"backed up"
 
@@ -144,7 +147,9 @@ class TestUnderStoreUri:
     async def test_a_store_that_another_coordinator_serves_stays(self, tmp_path, file, server, sign):
         uri, options = own_database(tmp_path, server, "served")
         await (store := MongoStore(uri)).put_if_absent("request/1", b"old")
-        restoring = asyncio.create_task(asyncio.to_thread(shoal_store, "restore", file, *options))
+        restoring = asyncio.create_task(
+            asyncio.to_thread(shoal_store, "restore", "--replace", file, *options)
+        )
         while not restoring.done():
             await upsert(store, sign, lambda _: b"beat")
         assert "is in use" in restoring.result().output
@@ -154,13 +159,13 @@ class TestUnderStoreUri:
         monkeypatch.setattr(
             "shoal.store.mongo.LEAST_WIRE_VERSION", server.admin.command("hello")["maxWireVersion"] + 1
         )
-        done = shoal_store("restore", file, *own_database(tmp_path, server, "old")[1])
+        done = shoal_store("restore", "--replace", file, *own_database(tmp_path, server, "old")[1])
         assert done.exit_code and "needs MongoDB 8" in done.output
         assert not server["old"]["records"].count_documents({})
 
     def test_a_name_that_differs_from_another_only_in_case_is_refused(self, tmp_path, file, server):
         server["Taken"]["other"].insert_one({})
-        done = shoal_store("restore", file, *own_database(tmp_path, server, "taken")[1])
+        done = shoal_store("restore", "--replace", file, *own_database(tmp_path, server, "taken")[1])
         assert done.exit_code and "`store_uri` cannot name" in done.output and "Taken" in done.output
 
 
@@ -177,6 +182,17 @@ def test_another_clusters_backup_moves_no_store_aside(tmp_path, crashed):
     asyncio.run(theirs.put_if_absent(mark.KEY, mark.encode(mark.Mark("theirs", secret="another"))))
     asyncio.run(back_up(theirs, file, "credit/", "credit/head"))
     before = contents(tmp_path)
-    for done in shoal_store("restore", file, *crashed), shoal_store("set-aside", file, *crashed[1:]):
+    for done in (
+        shoal_store("restore", "--replace", file, *crashed),
+        shoal_store("set-aside", file, *crashed[1:]),
+    ):
         assert done.exit_code and "another cluster's secret" in done.output
     assert contents(tmp_path) == before
+
+
+@pytest.mark.parametrize("flags", [(), ("--trial", "--replace")])
+def test_a_restore_must_say_whether_it_is_a_trial(tmp_path, file, crashed, flags):
+    before = {path: path.read_bytes() for path in (tmp_path / "c").iterdir()}
+    done = shoal_store("restore", file, *flags, *crashed)
+    assert done.exit_code == 2 and "either --trial" in done.output
+    assert {path: path.read_bytes() for path in (tmp_path / "c").iterdir()} == before

@@ -273,7 +273,9 @@ def served_after_a_restore(tmp_path, seen, folders_serial):
     for key, value in records.items():
         asyncio.run(put(SqliteStore(tmp_path / "backup"), key, value))
     (folder / "state").write_bytes(state_with("v2", folders_serial))
-    shoal_store("restore", tmp_path / "backup", "--yes", "--config", lone_coordinator(tmp_path, "c"))
+    shoal_store(
+        "restore", "--replace", tmp_path / "backup", "--yes", "--config", lone_coordinator(tmp_path, "c")
+    )
     wanted, state = (
         asyncio.run(put(SqliteStore(folder / "store.sqlite"), key)) for key in (WANTED_KEY, STATE_KEY)
     )

@@ -75,7 +75,7 @@ def test_a_restore_that_is_killed_at_any_step_can_be_undone_or_repeated(
     folder.rename(original)
     for step in itertools.count():
         shutil.copytree(original, folder)
-        has_ended = ends_within(step, "restore", file, *crashed)
+        has_ended = ends_within(step, "restore", "--replace", file, *crashed)
         shutil.copytree(folder, killed)
         for kept in list(folder.glob("replaced*/*")):
             kept.rename(folder / kept.name)
@@ -83,7 +83,7 @@ def test_a_restore_that_is_killed_at_any_step_can_be_undone_or_repeated(
         assert answer_in(folder) == b"old"
         shutil.rmtree(folder)
         killed.rename(folder)
-        assert shoal_store("restore", file, *crashed).exit_code == 0
+        assert shoal_store("restore", "--replace", file, *crashed).exit_code == 0
         assert answer_in(folder) == b"backed up"
         assert b"old" in map(answer_in, folder.glob("replaced*"))
         shutil.rmtree(folder)
@@ -94,7 +94,7 @@ def test_a_restore_that_is_killed_at_any_step_can_be_undone_or_repeated(
 
 async def test_moving_a_store_back_replaces_the_wal_of_its_successor(tmp_path, file, crashed):
     sqlite_file.tidy((folder := tmp_path / "c") / "store.sqlite")
-    await asyncio.to_thread(shoal_store, "restore", file, *crashed)
+    await asyncio.to_thread(shoal_store, "restore", "--replace", file, *crashed)
     await (restored := SqliteStore(folder / "store.sqlite")).put_if_absent("account/ada", b"{}")
     shutil.copytree(folder, killed := tmp_path / "killed")
     await restored.close()
@@ -109,7 +109,9 @@ def test_a_copy_whose_wal_is_damaged_fails_verify_and_a_restore_names_the_loss(t
     Path(f"{copy}-wal").write_bytes(wal)  # It ends before the second write.
     verified = shoal_store("verify", copy)
     assert verified.exit_code and "lacks the last 1 writes" in verified.output
-    restored = shoal_store("restore", copy, "--config", lone_coordinator(tmp_path, "d"), input="y\n")
+    restored = shoal_store(
+        "restore", "--replace", copy, "--config", lone_coordinator(tmp_path, "d"), input="y\n"
+    )
     assert restored.exit_code == 0 and "lacks the last 1 writes" in restored.output.partition("Restore?")[0]
 
 
@@ -122,7 +124,9 @@ def test_a_backup_without_a_mark_replaces_only_the_store_that_it_is_of(tmp_path,
     asyncio.run(mark.Witness(tmp_path / "c").save(mark.Mark("ours", founded=salt is None)))
     asyncio.run(put(old := MemoryStore(), *((records.HEAD, head(salt)) if salt else ["request/1"])))
     asyncio.run(backup.back_up(old, tmp_path / "backup", records.PREFIX, records.HEAD))
-    done = shoal_store("restore", tmp_path / "backup", "--yes", "--config", lone_coordinator(tmp_path, "c"))
+    done = shoal_store(
+        "restore", "--replace", tmp_path / "backup", "--yes", "--config", lone_coordinator(tmp_path, "c")
+    )
     assert (done.exit_code == 0) == is_taken == any((tmp_path / "c").glob("replaced*"))
 
 
@@ -167,7 +171,7 @@ def test_no_start_founds_a_store_after_a_restore_on_a_new_disk_was_killed(tmp_pa
         settings.dir.mkdir()
         if has_bootstrap_file:
             settings.bootstrap_file.touch()
-        has_ended = ends_within(step, "restore", file, "--yes", "--config", config)
+        has_ended = ends_within(step, "restore", "--replace", file, "--yes", "--config", config)
         with contextlib.suppress(BadInput):
             stores.take_bootstrap(settings, flag=False)
             assert answer_in(settings.dir) == b"backed up"
@@ -203,7 +207,7 @@ def test_a_trial_that_has_not_started_rotates_no_live_key(tmp_path, file, monkey
 def test_a_real_restore_refuses_the_folder_of_a_trial(tmp_path, file):
     (tmp_path / "c").mkdir()
     asyncio.run(mark.Witness(tmp_path / "c").save(mark.Mark("rehearsed").as_trial()))
-    done = shoal_store("restore", file, "--yes", "--config", lone_coordinator(tmp_path, "c"))
+    done = shoal_store("restore", "--replace", file, "--yes", "--config", lone_coordinator(tmp_path, "c"))
     assert done.exit_code and "has served a trial" in done.output
 
 
@@ -213,7 +217,7 @@ async def test_the_folder_of_a_trial_that_was_forced_onto_a_live_store_serves_li
     assert not await trials.is_trial(tmp_path, store)
 
 
-@pytest.mark.parametrize("command", [("set-aside",), ("restore", "--yes")])
+@pytest.mark.parametrize("command", [("set-aside",), ("restore", "--replace", "--yes")])
 @pytest.mark.parametrize("has_noted_its_ledger", [True, False])
 @pytest.mark.parametrize("origin", ["ours", "theirs"])
 async def test_a_folder_knows_a_foreign_backup_without_a_mark_though_its_store_is_unreadable(
@@ -237,11 +241,11 @@ async def test_a_folder_knows_a_foreign_backup_without_a_mark_though_its_store_i
     assert (done.exit_code == 0) == (origin == "ours") == any((tmp_path / "a").glob("replaced*"))
 
 
-@pytest.mark.parametrize("command", ["restore", "set-aside"])
+@pytest.mark.parametrize("command", ["restore --replace", "set-aside"])
 def test_no_start_founds_a_store_after_a_backup_has_failed_its_check(tmp_path, command):
     (damaged := tmp_path / "backup").write_bytes(b"damaged")
     config = lone_coordinator(tmp_path, "new")
-    assert shoal_store(command, damaged, "--config", config).exit_code
+    assert shoal_store(*command.split(), damaged, "--config", config).exit_code
     (settings := load_settings(config)).dir.mkdir(exist_ok=True)
     with pytest.raises(BadInput, match="gone or empty"):
         stores.take_bootstrap(settings, flag=False)
@@ -257,7 +261,9 @@ def test_a_restore_does_not_stage_a_rollout_whose_version_was_staged_once_before
     asyncio.run(backup.back_up(store, tmp_path / "backup", records.PREFIX, records.HEAD))
     later = msgspec.structs.replace(state, wanted="new", map=msgspec.structs.replace(state.map, serial=9))
     (tmp_path / "c" / SAVED_NAME).write_bytes(msgspec.msgpack.encode(later))
-    assert shoal_store("restore", tmp_path / "backup", "--yes", "--config", config).exit_code == 0
+    assert (
+        shoal_store("restore", "--replace", tmp_path / "backup", "--yes", "--config", config).exit_code == 0
+    )
     restored = backup.read(tmp_path / "c" / "store.sqlite", key)
     assert msgspec.msgpack.decode(restored, type=Publication) == Publication(False, picks)
 
@@ -266,7 +272,7 @@ def test_a_restore_keeps_a_backup_that_lies_in_a_folder_called_restoring(tmp_pat
     config = lone_coordinator(tmp_path, "c")
     (folder := tmp_path / "c" / "restoring").mkdir(parents=True)
     moved = file.rename(folder / "store.sqlite")
-    assert shoal_store("restore", moved, "--yes", "--config", config).exit_code == 0
+    assert shoal_store("restore", "--replace", moved, "--yes", "--config", config).exit_code == 0
     assert moved.exists() and answer_in(tmp_path / "c") == b"backed up"
 
 

@@ -140,7 +140,7 @@ def restore(backup, folder):
             serve = [*SHOAL, "store", "serve", "--bootstrap", "--config", data.parents[1] / "shoal.toml"]
             members.callback(members.enter_context(subprocess.Popen(serve)).terminate)
         wait = [("status", "--wait", str(PATIENCE_S))] if (folder / "c1").exists() else []
-        for step in *wait, ("restore", backup, "--yes"), ("reinstate", "ada"):
+        for step in *wait, ("restore", "--replace", backup, "--yes"), ("reinstate", "ada"):
             subprocess.run([*SHOAL, "store", *step, "--config", folder / "c0" / "shoal.toml"], check=True)
 
 

@@ -1,0 +1,24 @@
+"""`shoal store`: look at the store, repair it, back it up and restore it."""
+
+import click
+
+from shoal.cli.store import accounts, backups, forcing, members, restoring
+
+
+@click.group(
+    "store",
+    commands=[
+        accounts.rebind,
+        accounts.reinstate,
+        backups.back_up,
+        backups.verify,
+        forcing.force_start,
+        members.replace_member,
+        members.serve,
+        members.status,
+        restoring.restore,
+        restoring.set_aside,
+    ],
+)
+def command() -> None:
+    """Repair, back up or restore the store."""

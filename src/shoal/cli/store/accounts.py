@@ -1,0 +1,55 @@
+"""The commands that give a key or an identity back to its owner."""
+
+import re
+
+import click
+
+from shoal.cli.store.common import config_option, with_store
+from shoal.cluster import rebinding
+from shoal.config.settings import Settings
+from shoal.errors import BadInput
+from shoal.store import keys, mark
+from shoal.store.base import Store
+
+
+@click.command()
+@click.argument("accounts", nargs=-1)
+@click.option("--all", "everyone", is_flag=True, help="All that the last restore or forced start suspended.")
+@config_option
+def reinstate(accounts: tuple[str, ...], everyone: bool, config: Settings) -> None:
+    """Let the suspended keys of ACCOUNTS work again. With none, list the suspended ones.
+
+    Name only those whose keys were neither revoked nor rotated after the backup.
+    """
+    names = with_store(config, _lately_suspended) if everyone else accounts
+    if names:
+        with_store(config, lambda store: keys.reinstate(store, names))
+        click.echo(f"Reinstated {' '.join(names)}. Their keys work within 5 s.")
+    tell_of_suspended_keys(config)
+
+
+@click.command()
+@click.argument("device")
+@click.argument("key")
+@config_option
+def rebind(device: str, key: str, config: Settings) -> None:
+    """Give the id DEVICE, from release 0.1, to the public KEY. The device that is refused prints both."""
+    if not re.fullmatch("[0-9a-f]{64}", key):
+        raise BadInput("a key is 64 hexadecimal digits")
+    with_store(config, lambda store: rebinding.rebind(config.dir, store, device, key))
+    click.echo(f"That key holds {device} now. Start its device again.")
+
+
+async def _lately_suspended(store: Store) -> list[str]:
+    """A key that was suspended before may be one that the operator has withheld."""
+    return await keys.suspended_accounts(store, await mark.latest_setback(store))
+
+
+def tell_of_suspended_keys(config: Settings) -> None:
+    if names := with_store(config, keys.suspended_accounts):
+        click.echo(f"These accounts' keys are suspended: {' '.join(names)}")
+        click.echo(
+            "Use `shoal store reinstate` for those that you know are still good, or `shoal keys rotate`."
+        )
+    else:
+        click.echo("No key is suspended.")
