@@ -22,9 +22,9 @@ class Disk:
     the next ones fail at once, so nothing piles up, and none overtakes it.
     """
 
-    def __init__(self, patience_s: float = 0.0) -> None:
+    def __init__(self, patience_s: float | None = None) -> None:
         """It waits `patience_s` for one write to end, and by default `PATIENCE_S`."""
-        self._patience_s = patience_s
+        self._patience_s = PATIENCE_S if patience_s is None else patience_s
         self._turn = asyncio.Lock()
         self._last: asyncio.Future[Any] | None = None
         self._given_up: asyncio.Future[Any] | None = None
@@ -41,7 +41,7 @@ class Disk:
     async def _wait(self, writing: asyncio.Future[Any]) -> None:
         if not writing.done() and writing is not self._given_up:
             try:
-                async with patience(self._patience_s or PATIENCE_S):
+                async with patience(self._patience_s):
                     await asyncio.wait([writing])
             except TimeoutError:
                 self._given_up = writing

@@ -1,5 +1,7 @@
 """Credit that waits on a coordinator's disk reaches the ledger as it was, whatever the settings become."""
 
+import asyncio
+import threading
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -10,6 +12,7 @@ from shoal.ledger.balances import Balances
 from shoal.ledger.records import encode, new_run
 from shoal.ledger.writer import CreditWriter
 from shoal.store.base import StoreAway
+from tests.clusters import PATIENCE_S
 from tests.store.fakes import MemoryStore
 
 
@@ -78,3 +81,19 @@ async def test_a_draft_that_a_crash_left_is_removed(tmp_path):
     Unstored(tmp_path, owing(10), 1, 4).keep()
     assert await paid_after_start(tmp_path) == 10
     assert not list(tmp_path.iterdir())
+
+
+async def test_credit_reaches_a_store_that_is_back_while_the_disk_still_hangs(tmp_path, monkeypatch):
+    monkeypatch.setattr("shoal.disk.PATIENCE_S", 0.05)
+    monkeypatch.setattr("shoal.dispatch.service.cadence.rest", AsyncMock())
+    mended, on_saved = threading.Event(), Mock()
+    monkeypatch.setattr("os.fsync", lambda _: mended.wait())
+    commit = AsyncMock(side_effect=[StoreAway, StoreAway, None, MemoryError])
+    service = Mock(_dispatcher=Mock(commit=commit), _blocks=Mock(dispatchers=1))
+    try:
+        with pytest.raises(MemoryError):
+            async with asyncio.timeout(PATIENCE_S):
+                await DispatcherService.commit_forever(service, Unstored(tmp_path, owing(1)), on_saved)
+    finally:
+        mended.set()
+    on_saved.assert_called_once()

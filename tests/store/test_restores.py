@@ -21,6 +21,7 @@ from shoal.ledger import attestations
 from shoal.origin.library_writer import LibraryWriter
 from shoal.origin.replicator import Replicator
 from shoal.steward.planner import FIRST_STATE
+from shoal.steward.saved_state import SavedState
 from shoal.steward.service import Steward
 from shoal.store import election, guard, keys, mark
 from shoal.store.backup import back_up, restore, verify
@@ -307,7 +308,7 @@ def state_in_epoch(version, epoch, serial, begun=0):
 
 async def steward_without_its_store(folder, epoch):
     steward = Steward.__new__(Steward)
-    steward._saved, steward._state, steward._store_answers = folder / "state", None, False
+    steward._saved, steward._state, steward._store_answers = SavedState(folder), None, False
     steward._mark_sync = (await used_store(folder))[1]._mark_sync
     steward._adopt_stored(state_in_epoch("serving", epoch, 11))
     return steward
@@ -336,6 +337,7 @@ async def test_a_model_is_deleted_on_the_stores_word_and_not_on_a_peers(tmp_path
     )
     library.mark_ready("serving")
     steward._hear_rumour(other := state_in_epoch("other", 2, 21, steward._state.begun))
+    await steward._saved.save(steward._state)
     for state in steward._state, read_saved(tmp_path):
         replicator._sweep(state)
     assert library.ready_versions() == ["serving"]

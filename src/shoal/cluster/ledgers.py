@@ -3,13 +3,13 @@
 A folder notes those that it has served, since a damaged store and a stopped member can't be asked.
 """
 
-import asyncio
 import contextlib
 import hashlib
 from pathlib import Path
 
 import msgspec
 
+from shoal.disk import Disk
 from shoal.durable import write_whole
 from shoal.ledger import records
 from shoal.store.base import Store
@@ -27,11 +27,11 @@ def known(folder: Path) -> set[str]:
     return set()
 
 
-async def note(folder: Path, store: Store) -> bool:
-    """False if the store has no ledger yet, or the folder has no room."""
+async def note(folder: Path, store: Store, disk: Disk) -> bool:
+    """False if the store has no ledger yet, or the folder cannot save it."""
     with contextlib.suppress(OSError, msgspec.DecodeError):
         if head := await store.peek(records.HEAD):
             names = "\n".join(sorted(known(folder) | {name(head.value)}))
-            await asyncio.to_thread(write_whole, folder / NOTE, names.encode())
+            await disk.write(write_whole, folder / NOTE, names.encode())
             return True
     return False

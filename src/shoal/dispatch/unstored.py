@@ -5,7 +5,6 @@ A file's name has its dispatcher's number and its checksum, so no stop overwrite
 The pages of an earlier process's log of credit are read in the same way.
 """
 
-import asyncio
 import contextlib
 import hashlib
 import logging
@@ -16,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 
+from shoal.disk import Disk
 from shoal.dispatch.credit_log import PAGE_PREFIX, read_page
 from shoal.durable import write_private
 from shoal.ledger.records import CreditBatch, encode
@@ -34,7 +34,7 @@ class Unstored:
         """Those that run now share the files of all that ran before."""
         self._folder, self._writer, self._index = folder, writer, index
         self._adopted: set[Path] = set()
-        self._writing = threading.Lock()
+        self._writing, self._disk = threading.Lock(), Disk()
         for path in folder.iterdir():
             if (name := _NAME.fullmatch(path.name)) and int(name["index"]) % dispatchers == index:
                 if name["draft"]:
@@ -59,7 +59,12 @@ class Unstored:
         """While the store is away, in case of a crash. Returns whether the disk has all of it."""
         if not (batch := self._writer.unstored()).runs:
             return True
-        if path := await asyncio.to_thread(self._write, encode(batch)):
+        try:
+            path = await self._disk.write(self._write, encode(batch))
+        except OSError as error:  # If it lands later, the next start stores it again, which is harmless.
+            log.error("cannot keep credit in %s: %s", self._folder, error)
+            return False
+        if path:
             self._keep_only(path)
         return bool(path)
 

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import logging
 from collections.abc import Collection
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -13,6 +14,7 @@ from shoal.cluster import bans, ledgers, orders, rebinding
 from shoal.cluster.state import KEYS_ENDED_KEY, TERMS_KEY
 from shoal.cluster.stores import is_embedded, secret_mark
 from shoal.config.settings import Settings
+from shoal.disk import Disk
 from shoal.durable import write_whole
 from shoal.store import cadence, election, endings, mark
 from shoal.store.base import Record, Store, StoreAway, update, upsert
@@ -37,7 +39,7 @@ class MarkSync:
         with contextlib.suppress(OSError, ValueError):
             self._keys_ended_s = int(self._keys_note.read_bytes())
         self._vouched: list[Record | None] = []  # The mark was read after these.
-        self._turn = asyncio.Lock()
+        self._turn, self._disk = asyncio.Lock(), Disk()
         self._failure = self._ledger_noted_for = ""
 
     @property
@@ -132,8 +134,8 @@ class MarkSync:
                     await self.beat()
 
     async def _note_ledger(self) -> None:
-        seen = self._seen
-        if seen and seen.id != self._ledger_noted_for and await ledgers.note(self._settings.dir, self._store):
+        seen, note = self._seen, partial(ledgers.note, self._settings.dir, self._store, self._disk)
+        if seen and seen.id != self._ledger_noted_for and await note():
             self._ledger_noted_for = seen.id
 
     async def _rest(self) -> None:

@@ -13,7 +13,6 @@ import msgspec
 from shoal.cluster import bans
 from shoal.cluster.state import (
     MEMBERS_PREFIX,
-    SAVED_NAME,
     STATE_KEY,
     CoordinatorRecord,
     State,
@@ -33,6 +32,7 @@ from shoal.steward.hub import Hub
 from shoal.steward.leader import Leader
 from shoal.steward.mark_sync import MarkSync
 from shoal.steward.planner import as_dialled
+from shoal.steward.saved_state import SavedState
 from shoal.store import cadence
 from shoal.store.base import StoreAway
 from shoal.store.election import Election
@@ -60,7 +60,7 @@ class Steward:
         self._heartbeat = CoordinatorHeartbeat(role, self._store, self._hub)
         self._leader: Leader | None = None
         self._store_answers = False
-        self._saved, self._state = role.settings.dir / SAVED_NAME, read_saved(role.settings.dir)
+        self._saved, self._state = SavedState(role.settings.dir), read_saved(role.settings.dir)
         self._saved_bans, self._bans = role.settings.dir / "bans", b""
         self._bans_are_saved = True
         with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
@@ -76,6 +76,7 @@ class Steward:
                 tasks.create_task(self._election.run(self._heir, cadence.rest))
                 tasks.create_task(self._visit_store())
                 tasks.create_task(self._mark_sync.run())
+                tasks.create_task(self._save_state_forever())
                 tasks.create_task(self._spread_news())
                 tasks.create_task(self._lead_when_elected())
                 tasks.create_task(self._stand_in_when_leaderless())
@@ -125,10 +126,17 @@ class Steward:
         self._adopt(msgspec.structs.replace(state, begun=self._mark_sync.begun))
 
     def _adopt(self, state: State) -> None:
-        if state == self._state:
-            return
-        self._state = state
-        _save(self._saved, msgspec.msgpack.encode(state))
+        if state != self._state:
+            self._state = state
+
+    async def _save_state_forever(self) -> None:
+        """For a start while the store is away. No beat waits for the disk."""
+        try:
+            while True:
+                await self._saved.save(self._state)
+                await asyncio.sleep(TICK_S)
+        finally:
+            await self._saved.save(self._state)
 
     def _adopt_bans(self, stored: bytes) -> None:
         if stored != self._bans:

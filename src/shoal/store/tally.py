@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from shoal.disk import Disk
 from shoal.durable import write_whole
 from shoal.store import summed
 from shoal.store.base import Record, Store, scan_all, update
@@ -43,8 +44,7 @@ class Tally:
         self._record: Record | None = None
         self._last: Count | None = None
         self._turns: Turns[str, bool] = Turns(self._count, slots=1)
-        self._saving: asyncio.Task[None] | None = None
-        self._is_saved = True
+        self._disk, self._is_saved = Disk(SAVE_PATIENCE_S), True
 
     async def count(self, identity: str) -> bool:
         """Covers the writes that have ended. False if the store has lost an earlier count."""
@@ -78,14 +78,12 @@ class Tally:
             if await self._store.cas(self._key, record.revision, value := b"%d" % count):
                 break
         self._record, self._last = Record(value, record.revision + 1), Count(identity, self._key, count)
-        if self._saving is None or self._saving.done():
-            self._saving = asyncio.create_task(self._save(self._last))
-            await asyncio.wait([self._saving], timeout=SAVE_PATIENCE_S)
+        await self._save(self._last)
         return [True] * len(identities)
 
     async def _save(self, count: Count) -> None:
         try:
-            await asyncio.to_thread(write_whole, self._path, summed.with_sum(msgspec.json.encode(count)))
+            await self._disk.write(write_whole, self._path, summed.with_sum(msgspec.json.encode(count)))
             self._is_saved = True
         except OSError as error:
             if self._is_saved:
