@@ -56,7 +56,7 @@ def start(tmp_path, monkeypatch, clock):
 
 @pytest.fixture
 def force(tmp_path, monkeypatch):
-    monkeypatch.setattr(cli, "load_settings", lambda path: settings_of(path.name, tmp_path))
+    monkeypatch.setattr(cli.common, "load_settings", lambda path: settings_of(path.name, tmp_path))
     return lambda name, answer: asyncio.to_thread(
         CliRunner().invoke, cli.command, ["force-start", "--config", name], input=answer
     )
