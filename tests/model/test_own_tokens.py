@@ -1,5 +1,4 @@
-"""But for a bracket in place of its end, each token is the model's draw or its likeliest,
-or the reply is refused.
+"""Each token is the model's draw or its likeliest, or the reply is refused.
 
 The model is random: it wavers between valid and broken answers. Nothing here judges what a text means.
 """
@@ -62,7 +61,7 @@ def outcome(vocabulary, dialect, seed):
     (options, schemas, texts), temperature = some_request(rng, dialect), float(seed % 2)
     ends = vocabulary.end_tokens(options)
     wishes, opened = [spelled(text) + ends for text in texts], spelled("No." + texts[0]) + ends
-    constraint, forced = Constraint.unpack(options.grammar), 0
+    constraint = Constraint.unpack(options.grammar)
     resolved = Resolved([5], temperature, 1.0, 900, [], seed, options, constraint.markup)
     try:
         generated = generate(vocabulary, resolved, logits_after, Transcript(vocabulary, resolved))
@@ -70,15 +69,12 @@ def outcome(vocabulary, dialect, seed):
         return "refused"
     assert len(all_logits) == len(generated.tokens)  # No pass is made in vain.
     for at, (token, logits) in enumerate(zip(generated.tokens, all_logits, strict=True), 1):
-        if token not in (own := (logits.argmax(), sample_numpy(logits, seed, at, temperature, 1.0))):
-            assert constraint.content and constraint.tools and [token] == spelled("{"), (seed, generated.text)
-            assert token not in generated.tokens[: at - 1] and not set(ends).isdisjoint(own)
-            forced += 1
+        assert token in (logits.argmax(), sample_numpy(logits, seed, at, temperature, 1.0)), seed
     content, calls = split(generated.answer)
     assert calls or not constraint.requires_call
     for name, text in calls or [("", content)] * bool(constraint.content):
         jsonschema.validate(json.loads(text), schemas[name])
-    return "opened" if forced else "own"
+    return "own"
 
 
 @pytest.mark.parametrize("number", range(len(DIALECTS)))
@@ -86,4 +82,4 @@ def test_a_reply_has_only_the_models_own_tokens_and_meets_its_schemas(monkeypatc
     monkeypatch.setattr(Vocabulary, "means_values", True)
     vocabulary, seeds = reference(toy()).vocabulary, range(100 * number, 100 * number + 100)
     outcomes = collections.Counter(outcome(vocabulary, DIALECTS[number], seed) for seed in seeds)
-    assert min(outcomes["own"], outcomes["refused"]) >= 20 and outcomes["opened"]
+    assert min(outcomes["own"], outcomes["refused"]) >= 20

@@ -15,6 +15,7 @@ from shoal.model.text.options import Options
 from shoal.model.text.parsing.parameters import parameter_kinds
 from shoal.model.text.parsing.rules import Rules
 from shoal.model.text.request import with_preface
+from shoal.model.text.sampler import Sampler
 from shoal.model.text.thinking import ThinkingBudget
 from tests.model.grammars import generate, script, spelled
 from tests.model.test_facts import DOSE, closed, held_to
@@ -114,15 +115,32 @@ def test_a_call_may_end_an_open_thought(monkeypatch, thought, request_):
 
 
 @pytest.mark.parametrize("dialect", DIALECTS)
-def test_a_model_that_is_done_gets_its_bracket_and_no_further_call(monkeypatch, dialect):
+def test_a_model_that_ends_after_words_is_given_no_answer(monkeypatch, dialect):
     call, options = dialect.write([ONE], str), offering(dialect, schema=closed(b=DOSE))
     script(
         monkeypatch,
         {"You have paid.": 60, call: 50, f"You have paid.{call}": 50, 'You have paid.{"b": 7}': 30},
     )
-    assert reply(options) == ('{"b": 7}', [])
+    with pytest.raises(ValueRefused, match="neither a call nor"):
+        reply(options)
     script(monkeypatch, {call: 50, '{"b": 7}': 30})
     assert reply(options) == ("", [ONE])
+    script(monkeypatch, {'You have paid.{"b": 7}': 30})
+    assert reply(options) == ('{"b": 7}', [])
+
+
+@pytest.mark.parametrize(
+    ("request_", "rest"), [({"choice": "required"}, CALL), ({"schema": closed(b=DOSE)}, '{"b": 7}')]
+)
+def test_an_end_that_is_drawn_after_words_stands_though_more_was_likelier(monkeypatch, request_, rest):
+    def draw(sampler, logits, seed, position):
+        end = sampler._end_tokens[0]
+        return end if logits[end] > 20 else int(logits.argmax())
+
+    monkeypatch.setattr(Sampler, "_draw_from_best", draw)
+    script(monkeypatch, {"I won't.": 50, f"I won't.{rest}": 60})
+    with pytest.raises(ValueRefused, match=r"the model (made no call|ended)"):
+        reply(offering(TAGGED, **request_))
 
 
 def test_a_requests_stop_token_ends_a_reply_with_tools(monkeypatch):

@@ -17,7 +17,7 @@ from shoal.model.text.options import PLAIN, Options
 from shoal.model.text.template import variables_taken
 
 # Rises with any change to what a request comes to. `request.lowest_revision` says which requests it touches.
-REVISION = 8
+REVISION = 9
 
 Kind = Literal["chat", "completion", "response"]
 Verbosity = Literal["low", "medium", "high"]

@@ -1,7 +1,7 @@
 """A constraint never changes a fact. **Its grammar judges a reply, and hides nothing that the model writes.**
 
 Each token is the model's own draw or its likeliest, or the reply ends with `ValueRefused`. Only
-`Facts.opening` and `Facts.is_over` make exceptions.
+`Facts.is_over` makes an exception.
 """
 
 import codecs
@@ -26,6 +26,7 @@ _NO_TOOLS_ARGUMENTS = "what the model wrote before a call's name suits no tool: 
 _UNWANTED_CALL = "the model wrote a call, though it may call no tool"
 _NO_ANSWER = "the model ended its reply in a thought, with no valid answer"
 _NO_REQUIRED_CALL = "the model made no call, though 'tool_choice' requires one"
+_ONLY_WORDS = "the model ended its reply with neither a call nor an answer in the response format"
 _CALL_ACROSS_THOUGHT = f"the model wrote {END_THINK} within a call that it began in its thought"
 _NO_TEXT = "the model wrote a special token, or bytes that are no text"
 _GAP_TOKENS = 16  # Enough for a closing fence and the white space around it.
@@ -68,15 +69,9 @@ class Facts:
             return True
         return bool(self._shapes and re.search(rb"[-0-9]", self._vocabulary.spell(drawn)))
 
-    def opening(self, reply: list[int], token: int) -> int:
-        """The answer's bracket, if the model would end after words alone. Otherwise this token."""
-        markup = self._constraint.markup
-        if not (markup.brackets and token in self._own_ends):
-            return token
-        splitter = self._read(reply).splitter
-        if not splitter.is_in_preface or any(mark in splitter.held for mark in markup.openers):
-            return token  # After an opener, a bracket would begin a call.
-        return self._vocabulary.first_token(markup.brackets[0].encode())
+    def ends_after_words(self, reply: list[int], drawn: int) -> bool:
+        """Whether the model is done, and has begun neither the call nor the answer that it owes."""
+        return drawn in self._own_ends and self._read(reply).splitter.is_in_preface
 
     def is_over(self, allowed: Allowed, reply: list[int], refused: int) -> bool:
         """Of a reply that may end here: whether the request has asked for nothing of what follows."""
@@ -138,7 +133,7 @@ class Facts:
         ):
             return ValueRefused(_NO_REQUIRED_CALL)
         if splitter.is_in_preface:
-            return ValueRefused(_NO_CALL)
+            return ValueRefused(_ONLY_WORDS if token in self._own_ends else _NO_CALL)
         if not self._shapes:
             return ValueRefused(_UNWANTED_CALL if b">" in spelling else _NO_TEXT)
         if splitter.unnamed_arguments is not None:

@@ -117,16 +117,6 @@ class Vocabulary:
                 count += 1
         return count
 
-    def first_token(self, text: bytes) -> int:
-        """The longest that fits. A tokenizer might normalize the text, or add a space."""
-        starts = (text[:end] for end in range(len(text), 0, -1))
-        return next(self._by_spelling[start] for start in starts if start in self._by_spelling)
-
-    @cached_property
-    def _by_spelling(self) -> dict[bytes, int]:
-        tokens = range(self.model.manifest.architecture.vocab)
-        return {self.spell(token): token for token in tokens if token not in self._grammar_ends}
-
     def _escaping(self, tail: str, wanted: bytes) -> Allowed:
         """In a string: the longest token that begins to spell a raw line break, tab or backslash as JSON."""
         written = b"\\" if _OPEN_ESCAPE.search(tail) else b""

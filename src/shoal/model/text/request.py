@@ -30,7 +30,7 @@ __all__ = ["MAX_BODY_BYTES", "Request", "RequestError", "Resolved", "resolve"]
 THINKING_TOKENS = (
     32_768  # The least default length of a reply that may think. DeepSeek-R1 is measured with it.
 )
-_REVISION_OF_GRAMMARS = 8  # The last that changed how schemas and tools are shown or enforced.
+_REVISION_OF_GRAMMARS = 8  # The last that changed how all schemas and tools are shown or enforced.
 _TAIL_TOKENS = 16  # Enough to hold a mark, spelled byte by byte, and the white space after it.
 
 
@@ -142,9 +142,13 @@ def choices(batch: list[Resolved], n: int, seed: int) -> list[Resolved]:
 
 def lowest_revision(request: Request, text: Text) -> int:
     """The first that gives this request the answer that it gets now. Its id is bound under that one."""
+    extras = request.extras
+    if extras.tools and extras.may_call:  # Earlier revisions could go on where the model ended after words.
+        might_go_on = request.temperature > 0 if extras.tools.is_required else extras.schema is not None
+        if might_go_on:
+            return 9
     if request.has_nested_decimals:
         return 8
-    extras = request.extras
     has_tools = request.offers_tools or request.has_used_tools or "tool_choice" in request.given
     if has_tools or extras.schema is not None:
         return _REVISION_OF_GRAMMARS

@@ -76,8 +76,6 @@ class Sampler:
             if (allowed := self._follower.allowed_after(before)) is None or not allowed[token]:
                 return False
             try:
-                if self._vocabulary.means_values and self._facts.opening(before, token) != token:
-                    return False
                 self._facts.check(before, token, token in self._end_tokens)
             except ValueRefused:
                 return False
@@ -125,11 +123,10 @@ class Sampler:
         return token
 
     def _own(self, token: int, likeliest: int, allowed: Allowed, reply: list[int]) -> int:
-        """A refused draw gives way to the likeliest token, unless that would make another value of it."""
+        """A refused draw gives way to the likeliest token, unless that would change what the model says."""
         facts, end = self._facts, self._end_tokens[0]
-        token = facts.opening(reply, token)
-        if not allowed[token] and not facts.is_in_value(reply, token):
-            token = facts.opening(reply, likeliest)
+        if not (allowed[token] or facts.is_in_value(reply, token) or facts.ends_after_words(reply, token)):
+            token = likeliest
         if allowed[token]:
             return token
         if allowed[end] and facts.is_over(allowed, reply, token):
