@@ -461,6 +461,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Another cluster got a volunteer's key](key-went-to-another-cluster.md)
 - [A keyless cluster was open to other sites' pages, and listed its files to anyone](keyless-cluster-open-to-other-sites.md)
 - [Open requests outlived their keys](open-requests-outlived-their-keys.md)
+- [A coordinator crashed on conda-forge's Python](conda-python-lacks-calls.md)
 
 ## Upgrades
 

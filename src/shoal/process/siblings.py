@@ -11,11 +11,13 @@ import tempfile
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from shoal import libc
 from shoal.config.ports import bind
 from shoal.config.settings import Settings
 from shoal.process.shared_counts import HELD_BYTES, PROCESS_BYTES
 
 VARIABLE = "SHOAL_FRONT_FILES"
+MFD_CLOEXEC = 1
 
 
 class Lent(NamedTuple):
@@ -57,7 +59,8 @@ class Siblings:
 
 
 def _memory_file() -> int:
+    """On a disk that hangs or is full, a write to the mapping would stop a front. macOS has no other way."""
     if sys.platform == "linux":
-        return os.memfd_create("shoal-counts")
+        return libc.call("memfd_create", b"shoal-counts", MFD_CLOEXEC)
     with tempfile.TemporaryFile() as file:
         return os.dup(file.fileno())

@@ -6,7 +6,6 @@ No setting or command ends that wait, so the connection is shut for it. Linux le
 
 import asyncio
 import contextlib
-import ctypes
 import logging
 import os
 import socket
@@ -15,12 +14,13 @@ from collections.abc import Callable
 
 import psutil
 
+from shoal import libc
 from shoal.store.replicas.settings import MemberAddress, MemberSettings
 
 log = logging.getLogger(__name__)
 
 LOOK_S = 1.0
-PIDFD_GETFD = 438  # The system call's number, on x86-64 and ARM alike.
+PIDFD_OPEN, PIDFD_GETFD = 434, 438  # The system calls' numbers, on x86-64 and ARM alike.
 
 Endpoint = tuple[str, int]
 
@@ -58,15 +58,13 @@ async def _endpoints(address: MemberAddress) -> set[Endpoint]:
 
 
 def _shut(pid: int, descriptor: int, local: Endpoint) -> None:
-    if sys.platform != "linux" or not hasattr(os, "pidfd_open"):
+    if sys.platform != "linux":
         raise OSError("this system lends no process another's socket")
-    process = os.pidfd_open(pid)
+    process = libc.call("syscall", PIDFD_OPEN, pid, 0)
     try:
-        lent = ctypes.CDLL(None, use_errno=True).syscall(PIDFD_GETFD, process, descriptor, 0)
+        lent = libc.call("syscall", PIDFD_GETFD, process, descriptor, 0)
     finally:
         os.close(process)
-    if lent < 0:
-        raise OSError(number := ctypes.get_errno(), os.strerror(number))
     try:
         connection = socket.socket(fileno=lent)
     except OSError:
