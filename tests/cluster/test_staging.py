@@ -8,11 +8,9 @@ from msgspec.structs import replace
 
 from shoal.cluster.publication import PUBLICATIONS_PREFIX, WANTED_KEY, Publication
 from shoal.cluster.state import STATE_KEY, published_since, without_hosts
-from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.picks import write_picks
 from shoal.model.toy import make_toy, vary_toy
-from shoal.origin.publishing import Status
 from shoal.steward.planner import FIRST_STATE
 from tests.cluster.sites import shoal
 from tests.clusters import chat, chat_body, reference_reply, status_when
@@ -70,10 +68,3 @@ def test_a_restore_keeps_a_later_word_to_stage_or_to_switch(is_staged):
     records = published_since(without_hosts(STATE_KEY, msgspec.msgpack.encode(stored)), saved)
     assert records[PUBLICATIONS_PREFIX + "new"] == msgspec.msgpack.encode(Publication(is_staged))
     assert records[WANTED_KEY] == (b"old" if is_staged else b"new")
-
-
-def test_nothing_is_staged_where_an_old_coordinator_might_lead():
-    old = {"name": "c1", "url": "", "publish_url": "", "live": False, "versions": [], "revision": 3}
-    told = {"coordinators": [old], "joining": [], "versions": ["v"], "serving": "v", "wanted": "v"}
-    with pytest.raises(BadInput, match="upgrade c1"):
-        msgspec.convert(told, Status).check_can_stage()

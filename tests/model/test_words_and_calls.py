@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from shoal.model.text.constraints import Constraint, Shape
 from shoal.model.text.dialect import BARE, FENCED, LISTED, NUMBERED, TAGGED, XML
 from shoal.model.text.facts import ValueRefused
+from shoal.model.text.legacy import is_split_anew
 from shoal.model.text.markup import Markup, Splitter
 from shoal.model.text.options import Options
 from shoal.model.text.parsing.parameters import parameter_kinds
@@ -97,10 +98,10 @@ def test_words_may_stand_between_calls_and_after_them(monkeypatch, dialect, choi
     assert reply(offering(dialect, choice), [". B"]) == ("And: Done", [ONE, TWO])
 
 
-def test_only_an_answer_that_earlier_releases_would_misread_is_kept_from_them(monkeypatch):
+def test_earlier_revisions_split_words_after_a_call_otherwise(monkeypatch):
     for words in "", " Done.":
         script(monkeypatch, {f"So. {CALL}{words}": 60})
-        assert generate(offering(TAGGED), 200).answer.is_split_anew == bool(words)
+        assert is_split_anew(generate(offering(TAGGED), 200).answer) == bool(words)
 
 
 @pytest.mark.parametrize("thought", ["<think>Hm.\n", "<think>I will use <tool_call> tags.\n"])
@@ -290,9 +291,9 @@ def test_arguments_may_come_before_the_name_under_a_response_format(monkeypatch)
 @pytest.mark.parametrize(
     ("asked", "text"), [({"choice": "required"}, CALL), ({"schema": closed(b=DOSE)}, '{"b": 7}')]
 )
-def test_words_that_count_as_thinking_are_kept_from_earlier_releases(monkeypatch, asked, text, words):
+def test_earlier_revisions_split_words_that_count_as_thinking_otherwise(monkeypatch, asked, text, words):
     script(monkeypatch, {words + text: 60})
-    assert generate(offering(TAGGED, **asked), 200).answer.is_split_anew == bool(words)
+    assert is_split_anew(generate(offering(TAGGED, **asked), 200).answer) == bool(words)
 
 
 def test_no_gap_comes_between_a_thought_and_the_answer(monkeypatch):

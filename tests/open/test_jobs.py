@@ -1,15 +1,11 @@
 """Open bugs of background responses."""
 
-import json
 from functools import partial
 
 import pytest
-from msgspec.structs import replace
 
-from shoal.front.jobs.records import ResponseJob
-from shoal.model.text.transcript import Transcript
 from tests.front.conftest import *  # noqa: F403
-from tests.front.jobs.clients import ended, job
+from tests.front.jobs.clients import job
 from tests.front.jobs.conftest import *  # noqa: F403
 from tests.front.jobs.test_lone_clock import reboot
 from tests.front.jobs.test_upgrades import SCHEMA, after_upgrade
@@ -38,16 +34,6 @@ async def test_a_job_keeps_its_deadline_through_a_long_time_without_power(rig, h
     id = (await here.responses.create(**job(), extra_headers={"X-Deadline-Seconds": "3600"})).id
     await reboot(rig, monkeypatch, ahead_s=7200, uptime_s=10)
     assert (await there.responses.retrieve(id)).status == "failed"
-
-
-@is_open(reason="that release takes a stream's last event and a fetch from one field, so both would fail")
-async def test_a_stream_that_is_open_at_0_3_0_does_not_end_well_without_its_text(rig, here, monkeypatch):
-    """It sends the pieces of `answer`, if any, and then an event that has the status of `final`."""
-    answer = Transcript.answer
-    monkeypatch.setattr(Transcript, "answer", lambda *given: replace(answer(*given), is_split_anew=True))
-    await ended(here, (await here.responses.create(**job())).id)
-    (head,) = await rig.fronts[0]._jobs.storage.heads(ResponseJob, "response/")
-    assert head.answer or json.loads(head.final).get("status") not in ("completed", "incomplete")
 
 
 @is_open(reason="journal/bugs/a-pinned-job-failed-after-a-publish.md")

@@ -50,7 +50,7 @@ def counting_once():
 
 
 def id_binding():
-    async def bind(self, key, binding, reserved=None, old_content=b""):
+    async def bind(self, key, binding, reserved=None):
         return binding
 
     async def forget(self, key):

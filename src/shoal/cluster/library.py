@@ -2,7 +2,7 @@
 
 files/<hash>      slices, trunk weights and manifests, shared by all versions
 keys/<hash>       a slice's check keys, after a seal that ties them to that slice and to the secret
-keys/<hash>.2     the same for a retired slice of arithmetic 2, for as long as release 0.2.1 may return
+keys/<hash>.2     the same for a retired slice of arithmetic 2, as 0.3.1 hid it from 0.2.1
 retired/<hash>    a retired slice, for late claims; empty if it is not kept here, as with a slice store
 ready/<version>   empty; says that the version was whole when it was checked
 """

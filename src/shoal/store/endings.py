@@ -124,10 +124,6 @@ async def _filled(store: Store, prefixes: list[str]) -> set[str]:
     return filled
 
 
-async def marked_keys(folder: Path) -> set[str]:
-    return {each.key for each in await asyncio.to_thread(_read, folder) if isinstance(each, Marked)}
-
-
 def forget_spent(folder: Path) -> None:
     for path in (folder / FOLDER).glob("*"):
         if path.name < f"{int(time.time()) - SPARE_S:012d}":

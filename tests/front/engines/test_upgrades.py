@@ -1,7 +1,5 @@
 """Beside another release, a request gets its one answer or a 503, and no engine misreads it."""
 
-import copy
-
 import msgspec
 import pytest
 
@@ -10,8 +8,7 @@ from shoal.front.ids.records import Binding
 from shoal.front.requests import admission
 from shoal.model.text.body import REVISION
 from shoal.wire.cluster_map import Coordinator, Process
-from tests.front.jobs.clients import ended, job, sdk
-from tests.front.scripted import Rig, chat, events, until
+from tests.front.scripted import Rig, chat, events
 
 JSON = {"response_format": {"type": "json_object"}}
 
@@ -149,17 +146,3 @@ async def test_no_job_is_accepted_that_would_wait_for_the_upgrades_end(rig: Rig)
         body = {"input": "hello", "max_output_tokens": 4, "background": True} | more
         async with rig.session.post(f"{rig.urls[0]}/v1/responses", json=body) as response:
             assert response.status == status
-
-
-async def test_a_job_that_needs_an_older_front_is_handed_to_one(rig: Rig, monkeypatch):
-    old = rig.fronts[1]._jobs.runner.roster
-    monkeypatch.setattr(old, "tell", lambda clock_s, tell=old.tell: tell())
-    rig.script(room=0)
-    await rig.until_metric("room", 0)
-    await until(lambda: rig.fronts[0]._jobs.runner.roster._is_fit)
-    async with sdk(rig.urls[0]) as client:
-        id = (await client.responses.create(**job(), text={"format": {"type": "json_object"}})).id
-        rig.roles[0].map = copy.deepcopy(rig.roles[0].map)
-        add_unheard_coordinator(rig)
-        rig.script(room=10)
-        assert not (await ended(client, id)).error

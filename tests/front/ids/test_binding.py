@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from shoal.front.engines.links import RemoteEngine
 from shoal.front.ids import records
-from shoal.front.ids.records import OLDEST_REVISION, Binding, Records
+from shoal.front.ids.records import Binding, Records
 from shoal.front.requests import replies
+from shoal.model.text.body import Defaults
 from shoal.store.base import StoreAway, update
 from shoal.wire.chat_messages import Start
 from tests.front.ids.test_request_ids import essence
@@ -183,27 +184,21 @@ async def change_binding(rig: Rig, **changes) -> Binding:
     return changed
 
 
-async def bind_as_0_2_1(rig: Rig) -> None:
-    """That release would make it void after a refusal, unless it `is_retried`."""
+async def test_an_id_that_0_2_1_freed_is_bound_anew(rig: Rig):
     rig.script(automatic=False)
     async with await rig.post(chat(stream=True), "id"):
-        await change_binding(rig, read_as=OLDEST_REVISION)
+        await change_binding(rig, version="")
     rig.script(automatic=True)
-
-
-async def test_a_retry_keeps_the_last_release_from_freeing_the_id_that_it_runs(rig: Rig):
-    await bind_as_0_2_1(rig)
-    assert (await rig.ask(chat(), "id", front=1))[0] == 200
-    assert (await change_binding(rig)).is_retried
-
-
-async def test_a_retry_whose_id_that_release_frees_under_it_binds_it_anew(rig: Rig, monkeypatch):
-    await bind_as_0_2_1(rig)
-    has_come, may_go = hold(monkeypatch, rig.fronts[1]._records, "pin")
-    asking = asyncio.create_task(rig.ask(chat(), "id", front=1))
-    await until(has_come.is_set)
-    await change_binding(rig, version="")
     rig.serve(*reversed(rig.models))
-    may_go.set()
-    assert (await asking)[1]["system_fingerprint"] == rig.models[1].version
+    assert (await rig.ask(chat("other words"), "id"))[1]["system_fingerprint"] == rig.models[1].version
     assert (await change_binding(rig)).version == rig.models[1].version
+
+
+async def test_a_binding_that_0_3_1_masked_keeps_its_answer(rig: Rig):
+    first = await rig.ask(chat(), "id")
+    real = msgspec.msgpack.encode(await change_binding(rig))
+    await change_binding(rig, content=b"decoy", defaults=Defaults(revision=-1), read_as=3, masked=real)
+    assert (await rig.ask(chat("other words"), "id"))[0] == 409
+    for key in dict(await rig.store.real.scan("answer/")):
+        await rig.store.real.delete(key)
+    assert first[0] == 200 and await rig.ask(chat(), "id", front=1) == first

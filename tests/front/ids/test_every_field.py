@@ -2,8 +2,6 @@
 
 import itertools
 
-import pytest
-
 from shoal.api import request
 from shoal.model.text.chat_types import SentMessage
 from tests.front.scripted import Rig, chat
@@ -73,9 +71,7 @@ def pairs():
         yield chat(messages=HISTORY), chat(messages=other)
 
 
-@pytest.mark.parametrize("may_go_back", [False, True])
-async def test_another_value_gets_409_and_leaves_the_answer_alone(rig: Rig, monkeypatch, may_go_back):
-    monkeypatch.setattr("shoal.front.requests.versions.Versions.may_go_back", may_go_back, raising=False)
+async def test_another_value_gets_409_and_leaves_the_answer_alone(rig: Rig):
     for number, (first, other) in enumerate(pairs()):
         answer = await rig.ask(first, str(number))
         assert answer[0] == 200, answer

@@ -9,6 +9,7 @@ from shoal.model.text.body import Defaults
 from shoal.model.text.dialect import TAGGED
 from shoal.model.text.markup import Splitter
 from shoal.model.text.transcript import ChoiceAnswer
+from shoal.store.base import update
 from tests.front.ids.test_answers import BINDING, SEAL, kept  # noqa: F401
 from tests.front.scripted import PATIENCE_S
 from tests.model.grammars import generate, script
@@ -47,10 +48,13 @@ async def test_an_earlier_answer_is_split_as_it_was(kept, revision, text, parts)
     assert splitter.feed(text) + splitter.finish(is_cut=True) == parts
 
 
-@pytest.mark.parametrize("words", ["", "Done."])
-async def test_an_earlier_release_finds_only_what_it_splits_alike(rig, kept, monkeypatch, words):  # noqa: F811
-    script(monkeypatch, {f"So. {CALL}{words}": 60})
+async def test_an_answer_whose_parts_0_3_1_hid_is_found(rig, kept, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("shoal.front.ids.answers.WHOLE_BYTES", 0)
+    script(monkeypatch, {f"So. {CALL}Done.": 60})
     answer = generate(offering(TAGGED), 200).answer
-    assert await stored(kept, answer, 7) == [answer]
-    head = msgspec.msgpack.decode((await rig.store.real.scan("answer/"))[0][1].value)
-    assert bool(head.get("parts") or SEAL.open(head["sealed"], b"answers")) == (not words)
+    await stored(kept, answer, 7)
+    key, record = (await rig.store.real.scan("answer/"))[0]
+    head = msgspec.msgpack.decode(record.value)
+    head["unseen_parts"] = head.pop("parts")
+    await update(rig.store.real, key, lambda _: msgspec.msgpack.encode(head))
+    assert await kept.find("key", BINDING, SEAL) == [answer]

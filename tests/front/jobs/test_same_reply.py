@@ -1,12 +1,11 @@
 """A job reads its request, and shows its reply, as an ordinary request does."""
 
-import json
-
 from msgspec.structs import replace
 
 from shoal.front.jobs.lines import Entries, Line
 from shoal.front.jobs.records import ResponseJob
-from shoal.model.text.transcript import Transcript
+from shoal.front.jobs.storage import HEADS
+from shoal.store.base import update
 from tests.front.jobs.clients import ended, job, take
 
 
@@ -21,13 +20,12 @@ async def test_a_job_streams_though_tools_that_it_cannot_call_share_a_name(here)
     assert events[-1]["type"] == "response.incomplete"
 
 
-async def test_release_0_3_0_cannot_stream_a_job_whose_text_it_cannot_see(rig, here, monkeypatch):
-    """It builds a stream from the tools in `queued`, and would end it as completed with no text."""
-    answer = Transcript.answer
-    monkeypatch.setattr(Transcript, "answer", lambda *given: replace(answer(*given), is_split_anew=True))
+async def test_a_job_streams_whole_from_the_fields_that_0_3_1_hid_its_answer_in(rig, here):
     done = await ended(here, (await here.responses.create(**job())).id)
-    (head,) = await rig.fronts[0]._jobs.storage.heads(ResponseJob, "response/")
-    assert head.answer is None and "tools" not in json.loads(head.queued)
+    storage = rig.fronts[0]._jobs.storage
+    (head,) = await storage.heads(ResponseJob, "response/")
+    hidden = replace(head, answer=None, unseen_answer=head.answer, queued=b"{}", unseen_queued=head.queued)
+    await update(rig.store.real, HEADS + head.name.key, lambda _: storage._close(hidden, ()))
     events = await take(await here.responses.retrieve(done.id, stream=True))
     assert events[0]["response"]["id"] == done.id
     assert "".join(event.get("delta", "") for event in events) == done.output_text

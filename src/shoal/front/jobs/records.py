@@ -118,8 +118,8 @@ class ResponseJob(Job, frozen=True, kw_only=True):
     body: bytes  # Empty once it has ended.
     final: bytes = b""  # The response object that it ended with. This is set once.
     answer: ChoiceAnswer | None = None  # With `final`, unless it failed or was cancelled.
-    unseen_answer: ChoiceAnswer | None = None  # In its place, if earlier revisions would split it otherwise.
-    unseen_queued: bytes = b""  # Then this replaces `queued`, so that they can't stream it without its text.
+    unseen_answer: ChoiceAnswer | None = None  # 0.3.1 wrote this in its place for some answers,
+    unseen_queued: bytes = b""  # and then this in place of `queued`.
     timing: str = ""  # With `final`: the `Server-Timing` of the front that ran it to its end.
 
     @property
