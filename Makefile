@@ -3,7 +3,7 @@ PORT ?= 8600
 export PATH := $(CURDIR)/.venv/bin:$(PATH):$(CURDIR)/.tools/mongo/bin
 
 UV := .venv/bin/uv
-INSTALL := $(UV) pip install --quiet --python .venv/bin/python
+INSTALL := $(UV) pip install --python .venv/bin/python
 COMPILE := $(UV) pip compile --quiet --universal --python-version 3.11 --no-header --no-annotate pyproject.toml
 KERNELS := $(wildcard src/shoal/*/native/*.[ch])
 
@@ -37,15 +37,17 @@ wasm:
 	src/shoal/model/native/wasm/build.sh
 
 $(UV):
-	$(PYTHON) -m venv .venv
-	.venv/bin/pip install --quiet uv
+	@echo "Making a Python environment in .venv"
+	@$(PYTHON) -m venv .venv
+	@.venv/bin/pip install --quiet uv
 
 .venv/run: requirements/run.txt pyproject.toml $(KERNELS) | $(UV)
-	$(INSTALL) -r requirements/run.txt --reinstall-package shoal-moe -e .
-	touch $@
+	@echo "Installing Shoal's libraries, and compiling its kernels"
+	@$(INSTALL) -r requirements/run.txt --reinstall-package shoal-moe -e .
+	@touch $@
 
 # PyTorch goes through pip, which honours a site's choice of a build without CUDA.
 .venv/test: .venv/run requirements/test.txt
-	$(INSTALL) -r requirements/test.txt
+	$(INSTALL) --quiet -r requirements/test.txt
 	.venv/bin/pip install --quiet -c requirements/test.txt -r requirements/torch.txt
 	touch $@

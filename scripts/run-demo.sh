@@ -10,6 +10,6 @@ rm -f .shoal/cluster.json
     done
     printf '\n> Tell me about the sea.\n'
     shoal chat --url "$url" "Tell me about the sea."
-    printf '\nThat was a toy model. The dashboard is at %s, and the chat at %s/chat. Ctrl-C stops the cluster.\n' "$url" "$url"
+    printf '\nThat was a toy model. Open one of the links above, or stop the cluster with Ctrl-C.\n'
 ) &
 exec shoal up --port "$1"

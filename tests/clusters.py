@@ -16,6 +16,7 @@ import psutil
 import tomli_w
 
 from shoal.api.request import parse_request
+from shoal.cli.resuming import KEY_NAME
 from shoal.config.ports import PAGE_PORTS
 from shoal.deploy.local import SHOAL, ProcessGroup, wait_for_status
 from shoal.model.format import Model
@@ -25,6 +26,7 @@ from shoal.process.supervisor import MODULES
 from shoal.wire.tls import client_context
 
 PATIENCE_S = 120  # Only ends a test that would hang. Nothing is timed against it.
+KEYLESS = {"api_keys": False, "local_only": True}
 
 
 class Reply(NamedTuple):
@@ -164,10 +166,16 @@ def sharing_pages(ports):
 
 
 class Cluster:
-    """`coordinators` and `workers` are the entries of cluster.json."""
+    """`coordinators` and `workers` are the entries of cluster.json.
 
-    def __init__(self, folder, *options, **settings):
+    It needs no keys, and takes any device. With `private`, it is as `shoal up` is by default.
+    """
+
+    def __init__(self, folder, *options, private=False, **settings):
         self.folder = folder
+        if not private:
+            is_guarded = settings.keys() & {"listen", "front_url", "api_keys"}
+            settings = ({"private": False} if is_guarded else KEYLESS) | settings
         options = [str(option) for option in options]
         if "--port" not in options:
             options += ["--port", "0"]
@@ -223,6 +231,10 @@ class Cluster:
         group.start()
         self._restarted.append(group)
         part["pgid"] = group.pgid
+
+    @property
+    def key(self):
+        return (self.folder / KEY_NAME).read_text()
 
     def expected(self, body):
         return reference_reply(self.model_dir, body)

@@ -100,7 +100,9 @@ async def measure(kind, cluster):
 async def main(kinds):
     for kind in kinds:
         with tempfile.TemporaryDirectory() as folder:
-            cluster = LoopbackCluster(Path(folder), Wishes(0, 3, settings={"drain_s": 60}), lambda _: None)
+            cluster = LoopbackCluster(
+                Path(folder), Wishes(0, 3, settings={"drain_s": 60, "api_keys": False}), lambda _: None
+            )
             try:
                 await cluster.start()
                 slices = set(Path(folder).glob("workers/*/slices/*"))

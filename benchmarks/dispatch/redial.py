@@ -150,7 +150,7 @@ async def main(folder, devices):
     write_private(folder / "cert.pem", make_certificate("c0", ["127.0.0.1"], authority, key))
     os.environ["SSL_CERT_FILE"] = str(folder / "ca.pem")
     settings = {"tls": True, "ca_file": str(folder / "ca.pem"), "cert_file": str(folder / "cert.pem")}
-    settings |= {"cores": 2, "dispatchers": 1, "lease_s": LEASE_S}
+    settings |= {"cores": 2, "dispatchers": 1, "lease_s": LEASE_S, "api_keys": False}
     cluster = LoopbackCluster(folder, Wishes(port=0, workers=0, settings=settings), lambda news: None)
     try:
         await cluster.start()

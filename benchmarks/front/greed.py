@@ -139,7 +139,18 @@ async def play(url: str, supervisor: psutil.Process, origin_port: int, slice_has
 def main(folder: Path) -> bool:
     model = make_toy(folder / "toy", layers=1, experts=64, top_k=2, hidden=512, intermediate=1024)
     largest = max(model.manifest.slices[0], key=lambda info: info.size_bytes)
-    options = "--dir", folder, "--model", folder / "toy", "--port", 0, "--workers", 2
+    options = (
+        "--dir",
+        folder,
+        "--model",
+        folder / "toy",
+        "--port",
+        0,
+        "--workers",
+        2,
+        "--set",
+        "api_keys=false",
+    )
     with subprocess.Popen([sys.executable, "-m", "shoal", "up", *map(str, options)]) as up:
         try:
             while up.poll() is None and not (folder / "cluster.json").exists():

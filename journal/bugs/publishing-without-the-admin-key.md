@@ -17,6 +17,8 @@ It opens chats, but not publishing or any other operator's route. Its request eq
 Keys have since become [the default](callers-behind-proxies.md). That change first deleted the refusal of forwarded requests too, which opened
 `shoal up` behind any tunnel. The refusal is back as `local_only`, which `shoal up` sets, so no coordinator has to guess that it is private.
 
+From 0.4, [`shoal up` has a key](../key-of-shoal-up.md), which closes this.
+
 **Test.** `tests/cluster/test_guards.py` takes the routes from the running roles, so a new one fails it until it is given a class.
 
 **Cost.** Two defaults changed, and the changelog has the steps. 0.2.0's command needs `--admin-key` for this release's `shoal up`.

@@ -69,6 +69,20 @@ def test_an_attestation_is_good_for_one_cluster_and_one_key(device):
             greet(venue, credentials)
 
 
+def test_a_private_cluster_admits_only_who_proves_its_key_for_this_connection(device):
+    venue, owners = HERE._replace(cluster_key="ours"), Credentials("2" * 64)
+    owners.cluster_key = "ours"
+    answer, challenge = greet(venue, owners)
+    overheard = owners.sign(HERE.url, challenge)
+    assert answer(overheard) and b"ours" not in messages.encode(overheard)
+    for device.cluster_key in None, "theirs":
+        answer, challenge = greet(venue, device)
+        signature = device.sign(HERE.url, challenge)
+        for each in signature, messages.Signature(signature.ed25519, admission=overheard.admission):
+            with pytest.raises(TurnedAway, match="private"):
+                answer(each)
+
+
 def test_a_secret_admits_nobody():
     hello = b'{"type":"hello","protocol":1,"secret":"%s","budget_bytes":1}' % (b"1" * 64)
     with pytest.raises(TurnedAway, match="upgrade"):

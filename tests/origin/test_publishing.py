@@ -214,7 +214,7 @@ async def test_a_publish_without_the_admin_key_outlasts_a_restart_of_the_origin(
         is_allowed = request.headers.get("Authorization") == "Bearer its new key"
         return web.json_response({}, status=200 if is_allowed else 401)
 
-    monkeypatch.setattr("shoal.origin.local_key._connect", connect)
+    monkeypatch.setattr("shoal.wire.local_key._connect", connect)
     assert await publish_while_told(tmp_path, itertools.repeat((new, new)), take) == new
 
 

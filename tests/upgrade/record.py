@@ -113,6 +113,7 @@ def main(python, coordinators, first_port, out):
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         options = "--dir", name, "--port", "0", "--workers", "3", "--coordinators", coordinators
+        options += "--set", "api_keys=false"
         script = UP.format(first_port)
         with subprocess.Popen([python, "-c", script, "up", *options]) as up:
             try:

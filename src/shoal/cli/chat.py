@@ -17,6 +17,7 @@ from shoal.cli.numbers import Number
 from shoal.cli.remote import ca_option, call, check_one_login, open_session, pasted_key, url_option
 from shoal.client import DEFAULT_DEADLINE_S, MAX_DEADLINE_S, Attempt, Client, RequestFailed, SecondAnswer
 from shoal.terminal import printable, without_secrets
+from shoal.wire import local_key
 from shoal.wire.messages import Directory
 from shoal.worker.machine import get_json
 from shoal.worker.network import is_stranger, proxy_for, within_reach
@@ -37,7 +38,7 @@ NOT_UTF8 = "the text is not UTF-8. Convert it first, for example with iconv"
     show_envvar=True,
     type=pasted_key,
     metavar="KEY",
-    help="An API key, where one is needed.",
+    help="An API key. That of your own `shoal up` on this machine is found.",
 )
 @click.option("--system", help="A system prompt.")
 @click.option("--max-tokens", type=int, help="Longest reply.")
@@ -61,6 +62,8 @@ def command(
 ) -> None:
     """Answer PROMPT, or chat line by line until Ctrl-D. A reply survives the loss of its coordinator."""
     check_one_login(url, key)
+    if found_key := None if key else asyncio.run(local_key.ask_for(local_key.by_address(url))):
+        url, key = local_key.by_address(url), found_key
     directory = call("GET", f"{url}/v1/directory", ca, "coordinators")
     urls = [url, *_safe_fallbacks(url, directory["coordinators"])]
     messages = [{"role": "system", "content": _checked(system)}] if system else []
@@ -87,6 +90,8 @@ def command(
                     tell_failure()
 
         async def vet(other: str) -> None:
+            if found_key and await local_key.ask_for(other) != found_key:
+                raise ConnectionError("your cluster no longer runs there")
             if other != url and (ours := directory.get("cluster")):
                 its = await get_json(session, f"{other}/v1/directory", Directory)
                 if its.trial_dispatchers is not None:

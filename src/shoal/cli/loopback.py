@@ -16,6 +16,7 @@ import msgspec
 from shoal.cli.complaints import passing_on_complaints
 from shoal.cli.reaper import Reaper
 from shoal.cli.resuming import (
+    KEY_NAME,
     OWN_MARK,
     Choices,
     check_room_for_toy,
@@ -81,6 +82,7 @@ class LoopbackCluster:
         self._choices = self._choose()
         self._model = Model.open(self._choices.model_dir)
         self._model.manifest.check_servable()
+        self.key: str | None = None  # That of a private cluster.
         self.coordinators = self._plan_coordinators()
         self._worker_dirs = [folder / "workers" / str(index) for index in range(self._choices.workers)]
         self.workers = self._plan_workers([self._model])
@@ -243,6 +245,9 @@ class LoopbackCluster:
         secret = last_secret(plan, self._folder / "admin.key")
         write_private(self._folder / OWN_MARK, b"")
         write_private(self._folder / "admin.key", secret.admin_key)  # First: no other key fits a new secret.
+        if plan[0].private:
+            self.key = secret.cluster_key
+            write_private(self._folder / KEY_NAME, self.key)
         return [LocalCoordinator(settings, secret.text()) for settings in plan]
 
     def _make_room_beside(self, serving: str | None) -> None:
@@ -285,8 +290,7 @@ class LoopbackCluster:
 
     def _defaults(self) -> dict[str, Any]:
         defaults = {"drain_s": DRAIN_S, "engine_threads": self._threads()}
-        if not self._wishes.settings.keys() & {"listen", "front_url", "api_keys"}:  # These say who may call.
-            defaults |= {"api_keys": False, "local_only": True}
+        defaults["private"] = self._wishes.settings.get("api_keys") is not False
         if not self._is_toy() and "cores" not in self._wishes.settings:
             count = 2 if usable_cores() >= CORES_FOR_TWO * self._choices.coordinators else 1
             defaults |= {

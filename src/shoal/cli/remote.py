@@ -22,8 +22,9 @@ CALL_TIMEOUT_S = 30.0
 
 
 def coordinator_url(text: str) -> str:
-    """People also paste the base URL of OpenAI's clients, or the link to the join page."""
-    url = text.strip().rstrip("/").removesuffix("/v1").removesuffix("/join").replace(" ", "%20")
+    """People also paste the base URL of OpenAI's clients, or the link to a page."""
+    text = text.partition("#")[0]
+    url = re.sub("/(v1|join|chat)$", "", text.strip().rstrip("/")).replace(" ", "%20")
     try:
         parts = urlsplit(url)
         usable = parts.scheme in ("http", "https") and parts.hostname and parts.port != 0
@@ -33,6 +34,11 @@ def coordinator_url(text: str) -> str:
         shown = re.sub(r"(?s).*@", "***@", text)
         raise click.BadParameter(f"{shown!r} must be https:// or http://, a host and maybe a port")
     return url
+
+
+def linked_key(link: str) -> str | None:
+    """The links that `shoal up` prints carry its key."""
+    return pasted_key(link.partition("#key=")[2]) or None
 
 
 def check_one_login(url: str, key: str | None) -> None:

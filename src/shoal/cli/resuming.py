@@ -11,6 +11,7 @@ from shoal.deploy.copies import check_admin_key, latest_secret
 from shoal.errors import BadInput
 from shoal.model.format import MANIFEST_NAME, Model
 
+KEY_NAME = "cluster.key"
 OWN_MARK = ".made-by-shoal-up"  # Tells the files of a run that was cut short from the user's own.
 
 
@@ -67,7 +68,7 @@ def check_unused(folder: Path) -> None:
         raise BadInput(f"{folder} holds a deployment's secrets: use another --dir")
     if not (folder / OWN_MARK).exists():
         coordinators = [path for name in ("shoal.toml", "secret") for path in folder.glob(f"c[0-9]*/{name}")]
-        for path in (folder / "admin.key", folder / "cluster.json", *coordinators):
+        for path in (folder / "admin.key", folder / KEY_NAME, folder / "cluster.json", *coordinators):
             if path.exists():
                 raise BadInput(f"{path} would be overwritten: use another --dir")
 

@@ -57,6 +57,19 @@ def _find_drafter(source: str, folder: Path) -> Path:
     return found
 
 
+def _greeting(url: str, key: str | None) -> str:
+    ending, header = (f"#key={key}", f" -H 'Authorization: Bearer {key}'") if key else ("", "")
+    body = '{"messages": [{"role": "user", "content": "Hello"}]}'
+    lines = [
+        f"Shoal is up at {url}. Try `shoal chat --url {url}`. Ctrl-C stops it.",
+        f"  Chat:       {url}/chat{ending}",
+        f"  Dashboard:  {url}/{ending}",
+        f"  Lend:       {url}/join{ending}",
+        f"  API:        curl {url}/v1/chat/completions{header} -d '{body}'",
+    ]
+    return "\n".join([*lines, "Share these only with people who may see your chats."] if key else lines)
+
+
 async def _run(cluster: LoopbackCluster) -> None:
     task = asyncio.current_task()
     assert task is not None
@@ -64,8 +77,7 @@ async def _run(cluster: LoopbackCluster) -> None:
         asyncio.get_running_loop().add_signal_handler(number, task.cancel)
     try:
         await cluster.start()
-        url = cluster.coordinators[0].url
-        click.echo(f"Shoal is up at {url}. Try `shoal chat --url {url}`. Ctrl-C stops it.")
+        click.echo(_greeting(cluster.coordinators[0].url, cluster.key))
         await cluster.watch()
     finally:
         await cluster.stop()

@@ -14,7 +14,7 @@ from filelock import Timeout
 
 from shoal.cli.numbers import Number
 from shoal.cli.paths import folder_option
-from shoal.cli.remote import ca_option, coordinator_url, open_session
+from shoal.cli.remote import ca_option, coordinator_url, linked_key, open_session
 from shoal.cli.sizes import ByteSize
 from shoal.cli.worker_controls import CONTROLS
 from shoal.cores import usable_cores
@@ -29,7 +29,7 @@ from shoal.worker.console import CurrentStderr, harmless_output
 from shoal.worker.control import folder_lock
 from shoal.worker.cpu import lower_priority
 from shoal.worker.hours import Hours
-from shoal.worker.identity import Identity, load_identity
+from shoal.worker.identity import Identity, kept_cluster_key, load_identity
 from shoal.worker.lending import Lending, Terms, advice_to_move
 from shoal.worker.machine import get_json
 from shoal.worker.traffic import Caps
@@ -47,7 +47,8 @@ def _url(text: str) -> str:
         raise click.UsageError(
             f"{text!r} is no URL with https:// or http://, and none of {', '.join(CONTROLS)}"
         )
-    return coordinator_url(text)
+    coordinator_url(text)
+    return text
 
 
 def _hours(text: str) -> Hours:
@@ -78,7 +79,7 @@ def _remove_service(ctx: click.Context, param: click.Parameter, wanted: bool) ->
 
 def _own_command(ctx: click.Context) -> list[str]:
     """As it was parsed, since a service has another working folder and environment."""
-    words = [sys.executable, "-P", "-m", "shoal", "worker", *ctx.params["urls"]]
+    words = [sys.executable, "-P", "-m", "shoal", "worker", *map(coordinator_url, ctx.params["urls"])]
     for option in ctx.command.params:
         value = ctx.params.get(option.name or "")
         if option.name not in ("urls", "install_service") and value is not None and value is not False:
@@ -159,6 +160,8 @@ def command(
 ) -> None:
     """Lend this device to the cluster at URL. Ctrl-C settles its credit, then stops it.
 
+    For a `shoal up` on another machine, URL is the link that it printed. Its key is kept.
+
     \b
     For a worker that is running:
       shoal worker status
@@ -170,7 +173,7 @@ def command(
     usual_cores = math.ceil(usable_cores() * cpu_share / 100) if cpu_share else max(1, usable_cores() // 2)
     compute = choose_backend(device, cores or usual_cores, budget)
     terms = Terms(
-        urls=list(urls),
+        urls=list(map(coordinator_url, urls)),
         folder=folder,
         budget_bytes=fit_budget(budget, None if memory_only else folder / "slices", for_gpu=for_gpu),
         for_gpu=for_gpu,
@@ -184,6 +187,7 @@ def command(
         cpu_percent=cpu_share,
         on_battery=on_battery,
         ca=ca,
+        cluster_key=kept_cluster_key(folder, next(filter(None, map(linked_key, urls)), None)),
     )
     if install_service:
         client_context(ca)  # A bad file is refused before an earlier service is replaced.

@@ -218,6 +218,7 @@ async def main(
         fronts=lambda: [each.url for each in role.map.coordinators] if role.map else [],
         cluster=role.secrets.cluster_name + trial,
         banned_devices=lambda: role.bans.devices,
+        cluster_key=role.cluster_key,
     )
     dispatcher = Dispatcher(
         writer,

@@ -15,7 +15,7 @@ from shoal.cluster.stores import spare_bytes
 from shoal.ingress.forwarding import Forwarding
 from shoal.ingress.port import IDLE_CONNECTION_S, PublicPort
 from shoal.ingress.sites import Sites
-from shoal.origin import expiry, local_key
+from shoal.origin import expiry
 from shoal.origin.library_writer import LibraryWriter
 from shoal.origin.replicator import Replicator
 from shoal.origin.slice_routes import CORS, FILE, THROUGHPUT, send_file, send_to_stranger
@@ -23,6 +23,7 @@ from shoal.origin.throughput import Throughput
 from shoal.origin.uploads import Uploads, require_key
 from shoal.process.metrics import metrics_page
 from shoal.process.role import Role
+from shoal.wire import local_key
 
 PEER_TIMEOUT = aiohttp.ClientTimeout(sock_connect=2, sock_read=5)
 SHUTDOWN_S = 0.5  # Transfers resume elsewhere.
@@ -96,7 +97,7 @@ async def main(role: Role) -> None:
         public = _file_server(role, replicator.is_slice, port.pace)
         public.add_subapp("/publish", uploads.app)
         public[THROUGHPUT] = _reported_throughput(role)
-        if role.settings.on_loopback and not role.settings.api_keys:
+        if role.settings.on_loopback and (role.settings.private or not role.settings.api_keys):
             await stack.enter_async_context(local_key.offering(uploads.local_key, role.settings.publish_url))
         runner = await _set_up(public, stack)
         listening = port.listening(runner, role.public_socket(), role.public_tls, role.x25519_tls)

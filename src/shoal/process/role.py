@@ -112,6 +112,10 @@ class Role:
         fronts = self.settings.count("front")
         return SharedCounts(siblings.borrowed().counts, self.index, fronts, self.secret("counts"))
 
+    @property
+    def cluster_key(self) -> str | None:
+        return self.secrets.cluster_key if self.settings.private else None
+
     def secret(self, purpose: str) -> bytes:
         """The same on every coordinator. A rotation changes it, but for `secrets.LASTING_PURPOSES`."""
         return self.secrets.derive(purpose)

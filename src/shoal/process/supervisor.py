@@ -10,7 +10,7 @@ import signal
 import socket
 import sys
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Awaitable, Iterable, Iterator
 from importlib.util import find_spec
 from pathlib import Path
 from typing import IO
@@ -29,6 +29,7 @@ from shoal.process.siblings import Siblings
 from shoal.store.replicas.mongod import find_mongod
 from shoal.store.sqlite_file import holds_turn
 from shoal.watchdog import pulse_to_systemd
+from shoal.wire import local_key
 
 log = logging.getLogger(__name__)
 
@@ -173,8 +174,17 @@ def supervise(config: Path, bootstrap: bool) -> None:
             library.unmark(version)
         tidy_embedded(settings)
         with certificates.copied(settings) as (for_roles, copies):
-            asyncio.run(_run(config.absolute(), settings, handover.pack(for_roles, secret), copies))
+            running = _run(config.absolute(), settings, handover.pack(for_roles, secret), copies)
+            asyncio.run(_offering_key(settings, secret, running))
         tidy_embedded(settings)
+
+
+async def _offering_key(settings: Settings, secret: secrets.Secrets, running: Awaitable[None]) -> None:
+    """The supervisor offers it, since it holds the fronts' port while any role restarts."""
+    async with contextlib.AsyncExitStack() as offers:
+        if settings.private and settings.count("front"):
+            await offers.enter_async_context(local_key.offering(secret.cluster_key, settings.local_url))
+        await running
 
 
 async def _run(config: Path, settings: Settings, briefing: bytes, copies: list[certificates.Copy]) -> None:

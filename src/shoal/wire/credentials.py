@@ -25,6 +25,7 @@ class Credentials:
         self._key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(private_key))
         self.public_key = self._key.public_key().public_bytes_raw().hex()
         self.attestation: Attestation | None = None
+        self.cluster_key: str | None = None
 
     @property
     def id(self) -> str:
@@ -40,7 +41,8 @@ class Credentials:
 
     def sign(self, url: str, challenge: Challenge, relay: str = "") -> Signature:
         """It covers what was dialled, so a cluster that passes on another's challenge gains nothing."""
-        return Signature(self._key.sign(_statement(url, relay, challenge)).hex(), relay)
+        signed = self._key.sign(_statement(url, relay, challenge)).hex()
+        return Signature(signed, relay, _admission(self.cluster_key, signed) if self.cluster_key else None)
 
     def ask_for_key(self, url: str, device: str, nonce: str) -> KeyRequest:
         """`url` must be the volunteer's own choice. Send it there alone: whoever has it can get the key."""
@@ -64,6 +66,10 @@ def is_signed(public_key: str, url: str, challenge: Challenge, signature: Signat
     return _holds(public_key, signature.ed25519, _statement(url, signature.relay, challenge))
 
 
+def has_cluster_key(cluster_key: str, signature: Signature) -> bool:
+    return hmac.compare_digest(signature.admission or "", _admission(cluster_key, signature.ed25519))
+
+
 def site_of(url: str) -> str:
     """A URL's scheme, host and port, as a browser spells them."""
     return str(URL(url).origin())
@@ -82,6 +88,11 @@ def seal_attestation(cluster_secret: bytes, device: str, public_key: str) -> Att
     return Attestation(
         device, hmac.digest(cluster_secret, f"deed\n{device}\n{public_key}".encode(), "sha256").hex()
     )
+
+
+def _admission(cluster_key: str, signed: str) -> str:
+    """It is good for one signature, and so for one device on one connection."""
+    return hmac.digest(cluster_key.encode(), signed.encode(), "sha256").hex()
 
 
 def _statement(url: str, relay: str, challenge: Challenge) -> bytes:

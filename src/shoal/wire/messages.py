@@ -55,6 +55,7 @@ class Signature(Control):
 
     ed25519: Signed
     relay: str = ""  # The front that the device dialled, if it did not dial the dispatcher.
+    admission: Hash | None = None  # For a private cluster: it shows that the device has its key.
 
 
 class Heartbeat(Control):

@@ -15,6 +15,7 @@ from shoal.wire.credentials import Credentials, id_of_secret
 from shoal.wire.messages import Hash
 
 FILE_NAME = "identity.json"
+CLUSTER_KEY_NAME = "cluster.key"
 MAX_FILE_BYTES = 4096
 
 
@@ -60,6 +61,14 @@ def changing_identity(folder: Path) -> Iterator[None]:
     make_folder(folder)
     with FileLock(folder / "identity.lock"):
         yield
+
+
+def kept_cluster_key(folder: Path, given: str | None) -> str | None:
+    """A private cluster's key is kept, so that a service needs none in its command, which others can see."""
+    path = folder / CLUSTER_KEY_NAME
+    if given:
+        write_private(path, given)
+    return path.read_text(errors="replace").strip() if path.exists() else None
 
 
 def load_identity(folder: Path) -> Identity:

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
+from shoal.wire import local_key
 from shoal.worker import control
 from shoal.worker.attestation import fetch_attestation
 from shoal.worker.backend import Compute
@@ -60,6 +61,7 @@ class Terms:
     cpu_percent: float | None = None  # Of all cores together.
     on_battery: bool = False
     ca: Path | None = None
+    cluster_key: str | None = None  # For a private cluster that is not its owner's own, on this machine.
 
 
 def advice_to_move(terms: Terms) -> str:
@@ -278,7 +280,14 @@ class Lending:
     async def _on_answer(self, url: str) -> None:
         self._memory.fronts = self._machine.fronts or self._memory.fronts
         self._memory.cluster = self._machine.cluster
+        await self._find_cluster_key()
         await self._enrol(url)
+
+    async def _find_cluster_key(self) -> None:
+        """It asks each time, since the key may have been replaced. Only proofs of it leave this process."""
+        found = [await local_key.ask_for(local_key.by_address(url)) for url in self._terms.urls]
+        known = [*found, self._credentials.cluster_key, self._terms.cluster_key]
+        self._credentials.cluster_key = next(filter(None, known), None)
 
     async def _enrol(self, url: str) -> None:
         """It asks each time, since the cluster may be a new one. Without the store, it keeps the last."""

@@ -11,7 +11,14 @@ from shoal.errors import BadInput
 from shoal.version import __version__
 from shoal.wire import messages
 from shoal.wire.connection import Connection
-from shoal.wire.credentials import attestation_name, device_id, id_of_secret, is_signed, seal_attestation
+from shoal.wire.credentials import (
+    attestation_name,
+    device_id,
+    has_cluster_key,
+    id_of_secret,
+    is_signed,
+    seal_attestation,
+)
 
 BANNED_RETRY_S = 10.0
 
@@ -37,6 +44,11 @@ def rebound(device: str) -> TurnedAway:
     return TurnedAway(device, "banned", messages.Refusal(reason, BANNED_RETRY_S))
 
 
+def keyless(device: str) -> TurnedAway:
+    reason = "this cluster is private. Use the link that `shoal up` printed, which has its key"
+    return TurnedAway(device, "without the key", messages.Refusal(reason, BANNED_RETRY_S))
+
+
 class Venue(NamedTuple):
     """What a device's proof of identity is good for."""
 
@@ -45,6 +57,7 @@ class Venue(NamedTuple):
     fronts: Callable[[], Collection[str]] = tuple  # The URLs of those that may relay to it.
     cluster: str = ""  # Its name, which stays for as long as its tickets are honoured.
     banned_devices: Callable[[], Collection[str]] = tuple
+    cluster_key: str | None = None  # Of a private cluster. Only devices that have it are admitted.
 
 
 class Greeting(msgspec.Struct):
@@ -71,7 +84,10 @@ class Handshake:
             raise BadInput("the connection is relayed by a front that is not this cluster's")
         if not is_signed(self._hello.key, self._venue.url, self._challenge, signature):
             raise BadInput(f"the signature is not this key's, for this challenge, at {self._venue.url}")
-        if (device := device_id(self._hello.key, self._hello.attestation)) in self._venue.banned_devices():
+        device = device_id(self._hello.key, self._hello.attestation)
+        if self._venue.cluster_key and not has_cluster_key(self._venue.cluster_key, signature):
+            raise keyless(device)
+        if device in self._venue.banned_devices():
             raise banned(device, self._hello)
         if attestation_name(device, self._hello.key) in self._venue.banned_devices():
             raise rebound(device)

@@ -77,7 +77,7 @@ class _Stored(msgspec.Struct, omit_defaults=True):
         return VolunteerAccount(self.account.name, **limits, owner=self.owner) if limits else None
 
 
-# Whoever needs no key. No account can be created under this name.
+# Whoever needs no key, or has a private cluster's. No account can be created under this name.
 ANONYMOUS = Account("(anonymous)", chats=0, requests_per_minute=0)
 
 
@@ -111,10 +111,17 @@ def _describe(stored: _Stored, terms: ShareTerms | None) -> dict[str, object]:
 
 
 class Accounts:
-    def __init__(self, store: Store, needs_keys: bool, secret: bytes, bans: Callable[[], Bans]) -> None:
+    def __init__(
+        self,
+        store: Store,
+        needs_keys: bool,
+        secret: bytes,
+        bans: Callable[[], Bans],
+        cluster_key: str | None = None,
+    ) -> None:
         self._store, self._bans = store, bans
         self._terms: Cache[ShareTerms | None] = Cache(1.0, is_strict=True)
-        self._needs_keys = needs_keys
+        self._needs_keys, self._cluster_key = needs_keys, cluster_key
         self._secret = secret
         self._by_key: Cache[Account | None] = Cache(
             KEY_TRUSTED_S, MAX_CACHED_KEYS, ahead_s=KEY_TRUSTED_S / 2, is_strict=True
@@ -122,10 +129,10 @@ class Accounts:
 
     def may_know(self, key: str) -> bool:
         """False if `authenticate` would surely refuse it."""
-        return self._is_placeholder(key) or self._sealed_name(key) is not None
+        return self._is_anonymous(key) or self._sealed_name(key) is not None
 
     async def authenticate(self, key: str) -> Account:
-        if self._is_placeholder(key):
+        if self._is_anonymous(key):
             return ANONYMOUS
         name = self._sealed_name(key)
         # Each caller has its own patience, though it may join a look-up that began long ago.
@@ -205,8 +212,10 @@ class Accounts:
             return key
         raise ApiError(409, "account_busy", "This identity has got a key meanwhile. Ask again.")
 
-    def _is_placeholder(self, key: str) -> bool:
+    def _is_anonymous(self, key: str) -> bool:
         """OpenAI's clients insist on some key, so where none is needed, any will do."""
+        if self._cluster_key:
+            return key.isascii() and hmac.compare_digest(key, self._cluster_key)
         return not self._needs_keys and not key.startswith(KEY_PREFIX)
 
     def _sealed_name(self, key: str) -> str | None:

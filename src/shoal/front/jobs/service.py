@@ -41,6 +41,7 @@ class Jobs:
         obstacle: Callable[[], str | None],
     ) -> None:
         self._accounts, self._requester = accounts, requester
+        self._needs_keys = role.settings.api_keys
         self.clock = clock = Clock(role.name)
         self.storage = storage = Storage(
             store, role.secrets.derive_all("jobs"), role.settings.dir, clock.earliest
@@ -85,7 +86,11 @@ class Jobs:
     async def _handle(self, handler: Handler, request: web.Request) -> web.StreamResponse:
         refuse_proxied(request)
         account = await authorize(request, self._accounts.authenticate)
-        if account is ANONYMOUS and handler in (self._files.list, self._batches.list):
+        if (
+            not self._needs_keys
+            and account is ANONYMOUS
+            and handler in (self._files.list, self._batches.list)
+        ):
             raise ApiError(401, "invalid_api_key", NO_LISTS)
         if handler in (self._files.create, self._batches.create):
             self._requester.count_request(account)

@@ -1,5 +1,6 @@
 // The live figures. What is fetched grows with slices and networks, never with devices.
 
+import "./linked-key.js";
 import { byId, count, element, getJson, showRows, sleep } from "./page.js";
 import { rankBy, refreshRankings } from "./rankings.js";
 import { colourBy, showSlices } from "./slice-map.js";

@@ -1,7 +1,8 @@
 // The chat page. Controls change the history, and every tab draws what the history then has.
 
 import { recall, remember } from "../join/settings.js";
-import { byId, sleep } from "../page.js";
+import { linkedKey } from "../linked-key.js";
+import { byId, OWN_URL, sleep } from "../page.js";
 import { learnFronts } from "./cluster.js";
 import { draftOf, dropDraft, keepDraft, ownDraft, sharedDraft, unsentChat } from "./drafts.js";
 import * as history from "./history.js";
@@ -156,6 +157,18 @@ function reconnect() {
   refresh();
 }
 
+/** Anybody can make a link, so its key never takes the place of one that works. */
+async function useLinkedKey() {
+  const [linked, own] = [linkedKey(), recall("key")];
+  if (!linked || linked === own) return false;
+  const isRefused = async (key) =>
+    (await fetch(`${OWN_URL}/v1/files/none`, { headers: { Authorization: `Bearer ${key}` } }).catch(() => null))?.status === 401;
+  if (own && (!(await isRefused(own)) || (await isRefused(linked)))) return false;
+  remember("key", linked);
+  byId("key-dialog").close();
+  return true;
+}
+
 async function copy(button, text) {
   const label = (button.dataset.label ??= button.textContent);
   try {
@@ -245,10 +258,12 @@ addEventListener("unhandledrejection", ({ reason }) => {
   byId("failure").textContent = `This browser can't keep the chat. Allow this site to store data, or free some space. (${reason})`;
 });
 addEventListener("hashchange", followAddress);
+addEventListener("hashchange", async () => (await useLinkedKey()) && reconnect());
 document.addEventListener("visibilitychange", refresh);
 history.changes.addEventListener("change", refresh);
 setInterval(collectOthers, COLLECT_EVERY_MS);
 
 const opened = followAddress();
+useLinkedKey().then((isNew) => isNew && opened.then(reconnect));
 learnFronts();
 navigator.serviceWorker?.register("chat-offline.js", { scope: "chat" }).catch(console.warn);

@@ -2,7 +2,7 @@
 
 const PATIENCE_MS = 3000;
 const MODULES = ["cluster", "drafts", "history", "literal", "main", "markdown", "replies", "view"].map((name) => `chat/${name}.js`);
-const PARTS = [...MODULES, "chat.css", "shoal.css", "logo.svg", "page.js", "join/settings.js", "vendor/markdown-it.js"];
+const PARTS = [...MODULES, "chat.css", "shoal.css", "logo.svg", "linked-key.js", "page.js", "join/settings.js", "vendor/markdown-it.js"];
 const FILES = ["chat", ...PARTS.map((part) => `web/${part}`)].map((path) => new URL(path, location).href);
 
 let isDown = false; // Since the page last began to load.

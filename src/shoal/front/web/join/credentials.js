@@ -15,7 +15,7 @@ const hashToId = async (bytes) =>
 export class IdTaken extends Error {}
 
 /** `secret` is there only for a device from protocol 1, which keeps the id that is its hash. */
-export async function openCredentials({ key, secret }) {
+export async function openCredentials({ key, secret }, clusterKey) {
   const privateKey = await crypto.subtle.importKey("pkcs8", fromHex(PKCS8_PREFIX + key), "Ed25519", true, ["sign"]);
   const { x } = await crypto.subtle.exportKey("jwk", privateKey);
   const publicKey = fromBase64(x.replaceAll("-", "+").replaceAll("_", "/"));
@@ -25,9 +25,17 @@ export async function openCredentials({ key, secret }) {
     id,
     key: toHex(publicKey),
     fetchAttestation: async () => (secret ? fetchAttestation(id, toHex(publicKey), secret) : undefined),
-    sign: async (url, relay, nonce) => ({ ed25519: await sign("shoal device", nonce, url, relay), relay }),
+    async sign(url, relay, nonce) {
+      const ed25519 = await sign("shoal device", nonce, url, relay);
+      return { ed25519, relay, ...(clusterKey && { admission: await admission(clusterKey, ed25519) }) };
+    },
     askForKey: async (url, nonce) => ({ key: toHex(publicKey), nonce, ed25519: await sign("shoal api key", nonce, url, id) }),
   };
+}
+
+async function admission(clusterKey, signed) {
+  const key = await crypto.subtle.importKey("raw", encode(clusterKey), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
+  return toHex(new Uint8Array(await crypto.subtle.sign("HMAC", key, encode(signed))));
 }
 
 /** The secret goes only to this page's own coordinator, whose code holds it anyway. */

@@ -145,8 +145,8 @@ function tick() {
 }
 
 answer(self, {
-  async start({ identity, onlyClaims, ...introduction }) {
-    const credentials = await openCredentials(identity);
+  async start({ identity, clusterKey, onlyClaims, ...introduction }) {
+    const credentials = await openCredentials(identity, clusterKey);
     const unsettled = await loadUnsettled((device = credentials.id));
     volunteer = new Volunteer(credentials, introduction, {
       holdings,
