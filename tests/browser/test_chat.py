@@ -78,7 +78,7 @@ class Fronts:
         return web.json_response({})
 
     async def directory(self, request):
-        return web.json_response({"coordinators": self.urls})
+        return web.json_response({"coordinators": self.urls, "cluster": "ours"})
 
     async def allow(self, request, response):
         self.paths.append(request.path)

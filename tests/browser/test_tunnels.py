@@ -18,34 +18,35 @@ async def name_cluster(phone, url, cluster, coordinators, dispatchers=(), **rest
     await phone.route(f"{url}/v1/directory", lambda route: route.fulfill(json=directory, headers=headers))
 
 
-@pytest.mark.parametrize(("name", "is_trial"), [("other", False), ("", False), ("", True)])
+@pytest.mark.parametrize(("name", "is_trial"), [("other", False), ("", False), ("ours", True)])
 async def test_the_chat_page_fails_over_only_within_its_cluster(fronts, phone, name, is_trial):
     tunnel, listed = fronts.urls
-    await name_cluster(phone, tunnel, "ours", fronts.urls, unnamed=[listed] * is_trial)
-    await name_cluster(phone, listed, name, [listed], trial_dispatchers=[] if is_trial else None)
+    await name_cluster(phone, tunnel, "ours", fronts.urls)
+    await name_cluster(phone, listed, name, fronts.urls, trial_dispatchers=[] if is_trial else None)
     page = await fronts.open(phone)
     await phone.route(f"{tunnel}/v1/**", lambda route: route.abort())
     await fronts.say(page, "private", reply(text("yes")))
     await ends_with(page, "Trying again")
     assert not fronts.inputs
-    await name_cluster(phone, listed, name and "ours", fronts.urls)  # Without a name, it is back on 0.3.0.
+    await name_cluster(phone, listed, "ours", fronts.urls)
     await ends_with(page, "digest")
 
 
-async def test_a_tab_leaves_another_clusters_dispatcher(phone, script):
+@pytest.mark.parametrize("name", ["other", ""])
+async def test_a_tab_leaves_another_clusters_dispatcher(phone, script, name):
     script.cluster = "ours"
     await join(phone, script.url)
-    other = await script.welcome("other")
+    other = await script.welcome(name)
     await eventually(lambda: other.closed or other.heartbeats)
     assert not other.heartbeats
     ours = await script.welcome("ours")
     await eventually(lambda: ours.heartbeats)
 
 
-@pytest.mark.parametrize("name", ["other", ""])
-async def test_a_tab_does_not_follow_another_clusters_directory(phone, script, name):
+@pytest.mark.parametrize(("ours", "name"), [("ours", "other"), ("ours", ""), ("", "other"), ("", "")])
+async def test_a_tab_does_not_follow_another_clusters_directory(phone, script, ours, name):
     async with Script().serve() as other:
-        script.cluster, script.fronts = "ours", [other.url] * 1000  # It picks one at random.
+        script.cluster, script.fronts = ours, [other.url] * 1000  # It picks one at random.
         await name_cluster(phone, other.url, name, [other.url], [other.device_url])
         page, peer = await join(phone, script.url), await script.next_peer()
         await peer.hear(messages.Hello)

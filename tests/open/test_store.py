@@ -16,7 +16,6 @@ from tests.store.members import PATIENCE_S, founded, until
 from tests.store.test_gate import ALL, log, running, stopped
 from tests.store.test_mark import used_store
 from tests.store.test_upgraded import old_front_counts
-from tests.worker import test_tunnels
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 reads no mark, and only SQLite stops it")
@@ -107,8 +106,3 @@ async def test_a_front_of_0_2_1_that_wakes_runs_no_retry_however_many_come():
     await tally.close_old_fronts(store := MemoryStore(), ["asleep"])
     await store.put_if_absent("request/signed", b"0")  # Its first attempt, which then failed to count.
     assert not any([await old_front_confirms() for _ in range(20)])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it then looks like another cluster of 0.3.0")
-async def test_an_open_chat_fails_over_after_going_back_although_its_own_coordinator_has_left_the_list():
-    await test_tunnels.test_a_chat_fails_over_only_within_its_cluster({"coordinators": []}, False, True)

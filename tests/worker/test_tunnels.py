@@ -26,16 +26,6 @@ from tests.clusters import PATIENCE_S, working_dispatcher
 TUNNEL, LISTED = "http://127.0.0.1:9000", "http://127.0.0.1:8000"
 
 
-async def test_a_worker_leaves_its_own_machines_ports_alone_for_a_cluster_without_a_name(monkeypatch):
-    get_json = AsyncMock(return_value=Directory([], [LISTED]))
-    monkeypatch.setattr(machine, "get_json", get_json)
-    host = Machine([TUNNEL], Mock(), Mock(), compute, Uplink(None))
-    for choice in max, min, max:
-        monkeypatch.setattr(machine, "random", Mock(choice=choice))
-        await host.find_dispatchers()
-    assert {call.args[1] for call in get_json.await_args_list} == {f"{TUNNEL}/v1/directory"}
-
-
 async def test_a_worker_follows_a_listed_coordinator_only_while_that_is_its_clusters(monkeypatch):
     ours, enrol = Directory(["ws://ours"], [TUNNEL, LISTED], cluster="ours"), AsyncMock()
     other = Directory(["ws://other"], [LISTED], cluster="other")
@@ -52,7 +42,7 @@ async def test_a_worker_follows_a_listed_coordinator_only_while_that_is_its_clus
 
 
 async def test_a_worker_leaves_another_clusters_dispatcher_and_remembers_its_own_cluster(tmp_path):
-    names, stayed = ["other", "ours"], asyncio.Queue()
+    names, stayed = ["other", "", "ours"], asyncio.Queue()
 
     async def directory(request):
         urls = {"dispatchers": [f"ws://{request.host}/"], "coordinators": [f"http://{request.host}"]}
@@ -71,29 +61,29 @@ async def test_a_worker_leaves_another_clusters_dispatcher_and_remembers_its_own
         terms = Terms([f"http://127.0.0.1:{server.port}"], tmp_path, 10**6)
         lending = Lending(terms, identity, compute, session)
         run = asyncio.create_task(lending.run())
-        stays = [await stayed.get(), await stayed.get()]
+        stays = [await stayed.get() for _ in range(3)]
         lending.stop()
         await run
-    assert stays == [False, True]
+    assert stays == [False, False, True]
     assert load_memory(tmp_path, identity.id).cluster == "ours"
 
 
 @pytest.mark.parametrize(
-    ("its", "is_unnamed", "is_asked"),
+    ("ours", "its", "is_asked"),
     [
-        ({"cluster": "other"}, False, False),
-        ({"cluster": "ours"}, False, True),
-        ({"coordinators": []}, False, False),
-        ({"coordinators": []}, True, True),
-        ({}, False, True),  # It has gone back to 0.3.0, and lists the given URL.
-        ({"trial_dispatchers": []}, True, False),
+        ({"cluster": "ours"}, {"cluster": "other"}, False),
+        ({"cluster": "ours"}, {"cluster": "ours"}, True),
+        ({"cluster": "ours"}, {"coordinators": []}, False),
+        ({"cluster": "ours"}, {}, False),  # It lists the given URL, but so may another cluster.
+        ({"cluster": "ours"}, {"cluster": "ours", "trial_dispatchers": []}, False),
+        ({}, {}, False),
+        ({}, {"cluster": "other"}, False),
     ],
 )
-async def test_a_chat_fails_over_only_within_its_cluster(its, is_unnamed, is_asked):
+async def test_a_chat_fails_over_only_within_its_cluster(ours, its, is_asked):
     asked = []
 
     async def directory(request):
-        ours = {"cluster": "ours", "unnamed": urls[1:] * is_unnamed}
         about = ours if request.url.port == tunnel.port else its
         return web.json_response({"dispatchers": [], "coordinators": urls} | about)
 
@@ -152,10 +142,28 @@ async def test_an_earlier_release_on_loopback_is_not_taken_for_our_cluster(monke
     assert found == ["ws://ours"]
 
 
-async def test_a_worker_follows_a_coordinator_that_its_cluster_has_yet_to_upgrade(monkeypatch):
-    ours = Directory([], [LISTED], cluster="ours", unnamed=[LISTED])
-    monkeypatch.setattr(machine, "get_json", AsyncMock(side_effect=[ours, Directory(["ws://old"], [LISTED])]))
+@pytest.mark.parametrize(
+    "nameless", [Directory(["ws://ours"], [TUNNEL, LISTED]), Directory(["ws://127.0.0.1:8001"], [])]
+)
+async def test_a_worker_leaves_its_own_machines_ports_alone_for_a_cluster_without_a_name(
+    monkeypatch, nameless
+):
+    monkeypatch.setattr(machine, "get_json", get_json := AsyncMock(return_value=nameless))
+    host = Machine([TUNNEL], Mock(), Mock(), compute, Uplink(None))
+    for choice in max, min, max:
+        monkeypatch.setattr(machine, "random", Mock(choice=choice))
+        with pytest.raises(OSError, match="names no cluster"):
+            await host.find_dispatchers()
+    assert {call.args[1] for call in get_json.await_args_list} == {f"{TUNNEL}/v1/directory"}
+
+
+@pytest.mark.parametrize("its", ["", "other"])
+async def test_a_worker_that_remembers_no_name_trusts_no_remembered_port(monkeypatch, its):
+    answers = [OSError("the tunnel is down"), Directory(["ws://other"], [], cluster=its)]
+    monkeypatch.setattr(machine, "get_json", AsyncMock(side_effect=answers))
     monkeypatch.setattr(machine, "random", Mock(choice=Mock(side_effect=[TUNNEL, LISTED])))
     host = Machine([TUNNEL], Mock(), Mock(), compute, Uplink(None))
-    await host.find_dispatchers()
-    assert await host.find_dispatchers() == ["ws://old"]
+    host.earlier_fronts = [LISTED]
+    for cause in "tunnel", "another cluster":
+        with pytest.raises(OSError, match=cause):
+            await host.find_dispatchers()

@@ -92,13 +92,11 @@ def command(
         async def vet(other: str) -> None:
             if found_key and await local_key.ask_for(other) != found_key:
                 raise ConnectionError("your cluster no longer runs there")
-            if other != url and (ours := directory.get("cluster")):
+            if other != url:
                 its = await get_json(session, f"{other}/v1/directory", Directory)
                 if its.trial_dispatchers is not None:
                     raise ConnectionError("the trial of a restore answers there")
-                # One that has gone back to 0.3.0 since then lists the given URL as its cluster's.
-                unnamed = [*directory.get("unnamed", ()), *within_reach(url, its.coordinators)]
-                if is_stranger(other, its.cluster, ours, other in unnamed):
+                if is_stranger(other, its.cluster, directory.get("cluster", "")):
                     raise ConnectionError("another cluster answers there")
 
         explaining = [asyncio.create_task(each) for each in (_explain_silence(attempts), tell_long_waits())]

@@ -155,9 +155,8 @@ class Directory(msgspec.Struct, omit_defaults=True):
     dispatchers: list[str]
     coordinators: list[str]
     trial_dispatchers: list[str] | None = None  # In place of both, in the trial of a restore.
-    cluster: str = ""  # Its first name, which no rotation changes. 0.3.0 names none.
+    cluster: str = ""  # Its first name, which no rotation changes.
     renamed: str = ""  # Its name in welcomes, if a rotation has changed that.
-    unnamed: list[str] = []  # Those of `coordinators` whose release gives no `cluster`.
 
 
 class KeyRequest(msgspec.Struct):

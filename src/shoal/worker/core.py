@@ -164,7 +164,8 @@ class Worker:
         """Dials once, and again for as long as the assignment names this dispatcher."""
 
         def shuns(cluster: str) -> bool:
-            if is_other := is_stranger(url, cluster, self._cluster()):
+            ours = self._cluster()  # The trial of a restore has no name, but a path of its own.
+            if is_other := bool(ours) and is_stranger(url, cluster, ours):
                 self.trouble = f"another cluster answers at {url}"
             return is_other
 

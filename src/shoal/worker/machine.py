@@ -23,7 +23,7 @@ from shoal.worker.backend import Compute
 from shoal.worker.cpu import Paced
 from shoal.worker.downlink import Downlink
 from shoal.worker.host import NO_RESULT, Shelf
-from shoal.worker.network import is_on_loopback, is_stranger, proxy_for, within_reach
+from shoal.worker.network import is_on_loopback, is_stranger, proxy_for
 from shoal.worker.tunnel import Tunnel
 from shoal.worker.turns import Turns
 
@@ -137,7 +137,6 @@ class Uplink:
 
 class Machine:
     cluster = name_in_welcomes = ""  # As the last directory had them.
-    _unnamed: list[str] | None = None
 
     def __init__(
         self,
@@ -179,10 +178,10 @@ class Machine:
             raise
         if directory.trial_dispatchers is not None:
             return directory.trial_dispatchers
+        if not directory.cluster and any(map(is_on_loopback, directory.dispatchers + directory.coordinators)):
+            raise ConnectionError(f"{url} lists addresses on loopback, but names no cluster. Upgrade it")
         self.cluster, self.name_in_welcomes = directory.cluster, directory.renamed or directory.cluster
-        self._unnamed = directory.unnamed
-        listed = directory.coordinators if self.cluster else within_reach(url, directory.coordinators)
-        self.fronts = listed or self.fronts  # A restored map begins with none.
+        self.fronts = directory.coordinators or self.fronts  # A restored map begins with none.
         if self._enrol:
             await self._enrol(url)
         return directory.dispatchers
@@ -190,8 +189,7 @@ class Machine:
     async def _read_directory(self, url: str) -> Directory:
         directory = await get_json(self._session, f"{url}/v1/directory", Directory)
         is_given = url in (each.rstrip("/") for each in self._urls)
-        may_lack_name = self._unnamed is None or url in self._unnamed
-        if not is_given and is_stranger(url, directory.cluster, self.cluster, may_lack_name):
+        if not is_given and is_stranger(url, directory.cluster, self.cluster):
             raise ConnectionError(f"another cluster answers at {url}")
         return directory
 

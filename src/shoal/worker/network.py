@@ -42,10 +42,9 @@ def _as_url(proxy: str) -> str:
     return f"{scheme}://{quote(login, safe=':')}{at}{address}"
 
 
-def is_stranger(url: str, its_cluster: str, our_cluster: str, may_lack_name: bool = True) -> bool:
+def is_stranger(url: str, its_cluster: str, our_cluster: str) -> bool:
     """Seen through a tunnel, a cluster's loopback is another machine's, and ours may have another cluster."""
-    is_ours = its_cluster.startswith(our_cluster) or (may_lack_name and not its_cluster)
-    return is_on_loopback(url) and not is_ours
+    return is_on_loopback(url) and not (our_cluster and its_cluster.startswith(our_cluster))
 
 
 def within_reach(url: str, listed: list[str]) -> list[str]:

@@ -16,8 +16,8 @@ export const OWN_URL = new URL("..", import.meta.url).href.slice(0, -1);
 export const isOnLoopback = (url) => /^(127(\.\d+){3}|\[::1\]|(.*\.)?localhost)$/.test(new URL(url).hostname);
 
 /** Seen through a tunnel, a cluster's loopback is another machine's, and ours may have another cluster. */
-export const isStranger = (url, itsCluster, ourCluster, mayLackName = true) =>
-  url !== OWN_URL && isOnLoopback(url) && (!!itsCluster || !mayLackName) && !(itsCluster ?? "").startsWith(ourCluster ?? "");
+export const isStranger = (url, itsCluster, ourCluster) =>
+  url !== OWN_URL && isOnLoopback(url) && !(ourCluster && itsCluster?.startsWith(ourCluster));
 
 export async function getJson(url, options) {
   const full = url.startsWith("/") ? OWN_URL + url : url;

@@ -62,13 +62,10 @@ export async function* readLines(front, path, { method, headers, body, signal } 
 
 /** Before it gets the key or a message. */
 async function vet(front) {
-  const ours = recall("cluster");
-  if (!ours || front === OWN_URL) return;
-  const { cluster, coordinators, trial_dispatchers } = await getJson(`${front}/v1/directory`);
+  if (front === OWN_URL) return;
+  const { cluster, trial_dispatchers } = await getJson(`${front}/v1/directory`);
   if (trial_dispatchers) throw new Error(`The trial of a restore answers at ${front}.`);
-  // One that has gone back to 0.3.0 since then lists this page's address as its cluster's.
-  const mayLackName = withinReach(coordinators).includes(front) || recall("unnamed")?.includes(front);
-  if (isStranger(front, cluster, ours, mayLackName)) throw new Error(`Another cluster answers at ${front}.`);
+  if (isStranger(front, cluster, recall("cluster"))) throw new Error(`Another cluster answers at ${front}.`);
 }
 
 /** Gives each coordinator one try. If all fail, it throws the failure that says most. */
@@ -103,9 +100,8 @@ function withinReach(listed) {
 }
 
 export function learnFronts() {
-  ask("/v1/directory").then(({ coordinators, cluster, unnamed = [] }) => {
+  ask("/v1/directory").then(({ coordinators, cluster }) => {
     if (cluster) remember("cluster", cluster);
-    if (coordinators.length) remember("unnamed", cluster ? unnamed : coordinators);
     if (coordinators.length) remember("fronts", withinReach(coordinators)); // The trial of a restore names none.
   }, console.warn);
 }

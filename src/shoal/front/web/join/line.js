@@ -223,7 +223,8 @@ export class Line {
       case "challenge":
         return this.say("signature", await this.#sign(message.nonce));
       case "welcome":
-        if (isStranger(this.#url, message.cluster, this.#volunteer.nameInWelcomes)) {
+        // The trial of a restore has no name, but a path of its own.
+        if (this.#volunteer.nameInWelcomes && isStranger(this.#url, message.cluster, this.#volunteer.nameInWelcomes)) {
           [this.reached, this.metStranger] = [false, true];
           return this.close();
         }

@@ -36,7 +36,6 @@ export class Volunteer {
   isSparing = false; // Then it sends one claim, and the others only once that is settled.
   #firstClaimed;
   #cluster; // The name that no rotation changes.
-  #unnamed; // Its coordinators whose release gives no name.
   #lines = new Map(); // By URL. A closed one stays until it is redialled or given up.
   #nextCoordinator = inTurns();
   #nextDispatcher = inTurns();
@@ -139,11 +138,9 @@ export class Volunteer {
   async #lookAround() {
     try {
       const coordinator = this.#nextCoordinator([OWN_URL, ...this.#fronts]);
-      const { dispatchers, coordinators, cluster, renamed, unnamed = [] } = await getJson(`${coordinator}/v1/directory`);
-      if (isStranger(coordinator, cluster, this.#cluster, this.#unnamed?.includes(coordinator))) {
-        throw new Error(`another cluster answers at ${coordinator}`);
-      }
-      [this.#cluster, this.nameInWelcomes, this.#unnamed] = [cluster, renamed ?? cluster, unnamed];
+      const { dispatchers, coordinators, cluster, renamed } = await getJson(`${coordinator}/v1/directory`);
+      if (isStranger(coordinator, cluster, this.#cluster)) throw new Error(`another cluster answers at ${coordinator}`);
+      [this.#cluster, this.nameInWelcomes] = [cluster, renamed ?? cluster];
       if (coordinators.length) this.#fronts = coordinators; // The trial of a restore names none.
       this.#attestation = await this.#credentials.fetchAttestation().catch((error) => {
         if (error instanceof IdTaken || !this.#attestation) throw error;
