@@ -1,11 +1,17 @@
 """Ids are free, so a bar alone stops nobody who keeps taking new ones."""
 
+import asyncio
+from dataclasses import replace
+
 import pytest
 
 from shoal.dispatch.devices.health import Event
 from shoal.dispatch.planning.calls import BATCH, REPLY
+from shoal.ledger.balances import Balances
+from shoal.wire.market_messages import Grants
 from tests.promises.lies import add_to_sums, flip_bit
 from tests.promises.rig import Rig
+from tests.promises.station import RULES
 
 
 def test_a_chat_ends_though_a_liar_keeps_taking_new_ids():
@@ -89,8 +95,8 @@ def test_a_liars_neighbours_keep_earning_and_a_new_one_gets_real_work():
     assert all(rig.balances()[device.name] for device in (*phones, newcomer))
 
 
-def after_many_lies(rig, liar):
-    dispatcher = rig.station.dispatcher
+def after_many_lies(rig, liar, name="d0"):
+    dispatcher = rig.stations[name].dispatcher
     seen = dispatcher._lease_manager.devices[liar.id]
     seen.right_pieces = rig.rules.most_pieces_after_lies
     for _ in range(20):
@@ -131,3 +137,37 @@ def test_a_slow_holder_does_not_keep_those_on_probation_from_serving():
     alone.device.on(Event.UNFIT, rig.now)
     pool.arrange(rig.now, probation=probation)
     assert not pool.ranking.lacks_holders
+
+
+def tell_credit(rig):
+    """As the leader does."""
+    for station in rig.stations.values():
+        asked = {device for report in station.reports for device in report.on_probation}
+        station.reports.clear()
+        credited = asyncio.run(Balances(rig.store).totals(asked))
+        station.tell(station.market, Grants(0, [], credited=credited))
+
+
+@pytest.mark.parametrize("fault", ["a failover", "a restart"])
+def test_right_work_counts_at_a_dispatcher_that_never_saw_it_and_a_new_id_has_none(fault):
+    rig = Rig(dispatchers=2, rules=replace(RULES, most_pieces_after_lies=16))
+    rig.network = "shared"
+    veterans = rig.phones()
+    rig.warm_up()
+    rig.finish(rig.chat(max_tokens=40))
+    rig.run(2)
+    assert min(rig.balances().values()) >= 16
+    heir = "d1" if fault == "a failover" else "d0"
+    rig.restart("d0")
+    liar, newcomer = rig.device(), rig.device()
+    rig.warm_up()
+    pools = after_many_lies(rig, liar, heir)
+
+    def on_probation():
+        rig.run(2)
+        return {holder.device.id for pool in pools for holder in pool.on_probation}
+
+    assert on_probation() == {device.id for device in (*veterans, newcomer)}
+    tell_credit(rig)
+    assert on_probation() == {newcomer.id}
+    assert rig.stations[heir].dispatcher.metrics()["on_probation"] == 1

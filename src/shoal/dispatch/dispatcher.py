@@ -235,6 +235,7 @@ class Dispatcher:
             "strain": self._strain,
             "split_cells": sum(split.is_on for split in self._roles.splits.values()),
             "limp": self.limp.grade,
+            "on_probation": len(self._planner.on_probation()),
             "jammed_cells": len(self._jams.since),
             **{f"pieces_{fate}_total": float(pieces[fate]) for fate in fates},
             "reply_jobs_total": jobs.replies,

@@ -28,6 +28,7 @@ class Reports:
         self.market: Link | None = None  # Whichever last showed the newest epoch.
         self.led_at = -math.inf  # When it last reported to a market that can place devices.
         self._confirms_only = False
+        self._asked_at = -math.inf  # For the credit of the devices on probation.
         self._lease_manager, self._planner, self._rules = lease_manager, planner, rules
 
     @property
@@ -51,6 +52,9 @@ class Reports:
             self._confirms_only = grants.confirms_only
             for grant in grants.grants:
                 self._lease_manager.grant(grant, (self.epoch, grants.serial), now)
+            for name, pieces in grants.credited.items():
+                if device := self._lease_manager.devices.get(name):
+                    device.right_pieces = max(device.right_pieces, pieces)
 
     def notice(self, device: ConnectedDevice, now: float) -> None:
         answering, slow = (
@@ -91,11 +95,20 @@ class Reports:
                 draining_demand=draining_demand,
                 is_partial=bool(self._lease_manager.changed),
                 bars={device: (bars.left_s(device, now), bars.longest_s(device)) for device in barred},
+                on_probation=self._to_ask_about(now),
             )
             barred.clear()
             self.market.send(report)
             if not self._confirms_only:
                 self.led_at = now
+
+    def _to_ask_about(self, now: float) -> list[str]:
+        """They may have worked at another dispatcher, or before this one began. A standby asks too."""
+        if now < self._asked_at + self._rules.round_s:
+            return []
+        if devices := list(self._planner.on_probation()):
+            self._asked_at = now
+        return devices
 
     def _describe_some(self, devices: list[ConnectedDevice], now: float) -> list[DeviceReport]:
         """As many as one report may hold: those at work first, and then those that list the least."""

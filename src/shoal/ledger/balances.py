@@ -134,7 +134,7 @@ class BalanceView:
 
 
 class Balances:
-    """`page` and `of` show all that was acknowledged before the call. Rankings may be seconds old.
+    """`page`, `of` and `totals` show all that was acknowledged before the call. Rankings may be seconds old.
 
     Pages, devices and rankings take turns, with rests in between, so that together they use about
     `cpu_share` of a core. A turn answers many callers, and goes on if some of them leave.
@@ -161,6 +161,11 @@ class Balances:
     async def of(self, device: str) -> DeviceCredit:
         """A device that has done no work has a total of 0 and no days."""
         return await self._devices.ask(device, 1 / CALLERS_A_TURN)
+
+    async def totals(self, devices: set[str]) -> dict[str, int]:
+        """Credited pieces by device."""
+        async with self._turn() as view:
+            return await view.totals(devices)
 
     async def top(self, n: int) -> list[Volunteer]:
         await self._rankings.ask(None, share=0)

@@ -12,6 +12,7 @@ from shoal.market.catalogue import Offering
 from shoal.market.detour import PREFIX, Detour
 from shoal.market.far_market import FarMarket
 from shoal.market.market import Market
+from shoal.market.standings import Standings
 from shoal.model.format import Manifest, SliceInfo
 from shoal.model.picks import Picks
 from shoal.store.base import Store, StoreAway
@@ -56,6 +57,7 @@ class MarketService:
         self._epoch, self._security, self._may_decide = epoch, security, may_decide
         self._market = market_factory()
         self._far = FarMarket(self._market)
+        self.standings = Standings()
         self._beyond: set[str] = set()  # The dispatchers that report to the far market.
         self._idle_s: dict[str, float] = {}  # By side of a cut: since it served, or the cut was heard of.
         self._dialers: dict[tuple[str, str, int], Dialer] = {}
@@ -216,10 +218,11 @@ class MarketService:
             for name in self._beyond:
                 if confirmed := self._far.confirm_guests(name, self._cells):
                     self._links[name].send(Grants(STAND_IN_SERIAL, confirmed, confirms_only=not is_sure))
+        credited = self.standings.take_answers()
         for name, link in self._links.items():
-            if name in grants or self._told_sure[name] != is_sure:
+            if name in grants or name in credited or self._told_sure[name] != is_sure:
                 self._told_sure[name] = is_sure
-                link.send(Grants(self._serial, grants.get(name, []), confirms_only=not is_sure))
+                link.send(Grants(self._serial, grants.get(name, []), not is_sure, credited.get(name, {})))
 
     def _dial(self, addresses: set[tuple[str, str, int]]) -> None:
         for address in self._dialers.keys() - addresses:
@@ -263,6 +266,7 @@ class MarketService:
         known, began_s = len(self._market.roster.devices), time.thread_time()
         if self._links.get(name) is link:
             (self._far if name in self._beyond else self._market).report(name, report, now)
+            self.standings.ask(name, report.on_probation)
             collect_garbage(self._market)
         self._heard_s += time.thread_time() - began_s
         # Devices at work come first. Newcomers are not waited for, since strangers can make any number.

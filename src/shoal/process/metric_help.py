@@ -96,6 +96,7 @@ _OF_DISPATCHERS = {
     "strain": "From 0 to 1: how far this dispatcher saves work, at the cost of slower checks.",
     "split_cells": "This dispatcher's cells whose standbys take their proofs and prompts.",
     "limp": "0 if this dispatcher is well, and 1 or 2 if its machine keeps it from running.",
+    "on_probation": "Devices that get only trials here, after others near them have lied or dropped calls.",
     "jammed_cells": "Cells of this dispatcher whose replies are held up, though slices have holders.",
     "pieces_used_total": "Experts that devices computed rightly, and that fed a token.",
     "pieces_late_total": "Experts that were right and credited, but that another device answered first.",

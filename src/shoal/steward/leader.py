@@ -10,6 +10,7 @@ import msgspec
 
 from shoal.cluster.publication import read_choice, read_publication
 from shoal.cluster.state import MEMBERS_PREFIX, STATE_KEY, CoordinatorRecord, State, round_s
+from shoal.ledger.balances import Balances
 from shoal.ledger.folding import fold_forever
 from shoal.market.service import MarketService
 from shoal.model.format import Manifest
@@ -46,6 +47,7 @@ class Leader:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._market.run())
             tasks.create_task(self._market.answer_detours(self._store))
+            tasks.create_task(self._market.standings.run(Balances(self._store).totals))
             tasks.create_task(fold_forever(self._store))
             last = time.monotonic()
             while True:

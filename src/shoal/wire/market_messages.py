@@ -66,6 +66,8 @@ class Report(Message):
     is_partial: bool = False  # It had no room for some devices' news.
     # Bars since the last report, also of devices that have left: the seconds left, and the whole length.
     bars: dict[str, tuple[float, float]] = msgspec.field(default_factory=dict)
+    # About once a second: the devices that it has seen do too little right work, and gives only trials.
+    on_probation: list[str] = msgspec.field(default_factory=list)
 
 
 class Grant(msgspec.Struct, array_like=True):
@@ -84,6 +86,8 @@ class Grants(Message):
     grants: list[Grant]
     # Its sender is not sure to lead, so it gives no device new slices. A change is sent even without grants.
     confirms_only: bool = False
+    # The pieces that the ledger has for devices which were reported on probation.
+    credited: dict[str, int] = msgspec.field(default_factory=dict)
 
 
 FromMarket = Lead | Grants

@@ -52,6 +52,10 @@ class Planner:
         policy = self.policies.get(pool.key)
         return policy if policy and policy.pool is pool else None
 
+    def on_probation(self) -> set[str]:
+        """The devices that some pool has set aside."""
+        return {holder.device.id for policy in self.policies.values() for holder in policy.pool.on_probation}
+
     def place(self, policy: Policy, head: int, count: int, is_reply: bool) -> None:
         rows = policy.new_replies if is_reply else policy.new_prompts
         if count == 1:
