@@ -22,6 +22,8 @@ pytestmark = pytest.mark.cluster
 SMOKE = tomllib.loads((Path(__file__).parents[3] / "scenarios" / "smoke.toml").read_text())
 SAMPLES, AGREEING = 12, 10
 PATIENCE_S = 90
+# A device is charged for a compact proof by the experts' width, however quick it is.
+COMPACT = {"arithmetic": 2, "full_intermediate": 128}
 
 
 async def until_it_says(url, cause):
@@ -101,7 +103,8 @@ async def test_full_uplinks(tmp_path):
 
 
 @pytest.mark.alone  # Emulated devices that lack cores would be the limit themselves.
-async def test_a_busy_dispatcher(tmp_path):
+@pytest.mark.parametrize("proofs", [COMPACT, {"arithmetic": 1}], ids=["compact", "exact"])
+async def test_a_busy_dispatcher(tmp_path, proofs):
     quick = {"rtt_ms": [1, 2], "up_mbit": 100_000, "down_mbit": 100_000, "expert_ms": 0.001, "count": 64}
     many_picks = {
         "layers": 1,
@@ -110,7 +113,7 @@ async def test_a_busy_dispatcher(tmp_path):
         "hidden": 16,
         "intermediate": 16,
         "hot_share": 0.05,
-        "arithmetic": 1,  # Compact proofs are charged a fixed time, however quick a device is.
+        **proofs,
     }
     with emulated(tmp_path, quick, {"sessions": 100}, many_picks) as url:
         await until_it_says(url, r"^Dispatcher c0/dispatcher-\d is the limit")
