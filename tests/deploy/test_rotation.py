@@ -49,10 +49,11 @@ def test_it_lets_nobody_in_and_speaks_for_no_device(honour_tickets):
         Handshake(venue, SimpleNamespace()).on_frame(messages.encode(thief.hello(1, messages.Holdings([]))))
 
 
-def test_its_tickets_end_and_devices_are_told_to_forget_them():
+def test_its_tickets_prove_nothing_alone_and_devices_keep_them():
     second = FIRST.rotated()
     assert pays(second.for_tickets(), claim(second)) and not pays(second.for_tickets(), claim(FIRST))
-    assert second.cluster_name != FIRST.cluster_name
+    assert second.cluster_name == FIRST.cluster_name
+    assert replace(FIRST, name="from 0.3").rotated().cluster_name == "from 0.3"
 
 
 def test_tickets_that_the_operator_honours_end_while_the_dispatcher_runs(monkeypatch):

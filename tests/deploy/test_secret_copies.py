@@ -153,7 +153,7 @@ def test_commands_that_are_cut_short_at_any_write_can_be_run_again(tmp_path, mon
     [
         lambda text: new_secret(),
         lambda text: text[1:],
-        lambda text: text.replace('"name":"', '"name":"0'),
+        lambda text: text.replace('"honoured":1', '"honoured":1,"name":"0"'),
         lambda text: text.replace('"honoured":1', '"honoured":3'),
     ],
     ids=["foreign", "no longer JSON", "name", "honoured"],

@@ -13,6 +13,7 @@ from shoal.dispatch import credit_log
 from shoal.dispatch.credit_log import CreditLog, read_page
 from shoal.dispatch.unstored import Unstored
 from shoal.ledger.balances import Balances
+from shoal.ledger.records import is_unpaid
 from shoal.model.format import Model
 from shoal.wire.row_messages import Rows, Verdict
 from tests.clusters import PATIENCE_S, chat_body, working_dispatcher
@@ -70,6 +71,10 @@ def logged(paths):
     return [call for path in paths if path.exists() for call in read_page(path.read_bytes())]
 
 
+def credited(paths):
+    return [call for call in logged(paths) if not is_unpaid(call[1])]
+
+
 @pytest.mark.parametrize("has_receipts", [True, False])
 @pytest.mark.parametrize("is_rotated", [True, False])
 async def test_work_that_a_crash_left_unsettled_is_paid_once(rig, tmp_path, has_receipts, is_rotated):
@@ -109,7 +114,7 @@ async def test_a_disk_that_hangs_stops_no_chat_and_catches_up(rig, tmp_path, dis
 
         def has_all():
             log.on_saved(0)
-            return sum(call[3] for call in logged(log.paths)) == rig.devices[0].earned_pieces
+            return sum(call[3] for call in credited(log.paths)) == rig.devices[0].earned_pieces
 
         await play(rig, has_all)
 
@@ -127,7 +132,7 @@ async def test_a_page_is_reused_only_once_its_credit_is_saved(rig, tmp_path):
         for seed in range(4):
             await answer(rig, seed=seed)
             log.on_saved(saved)
-        assert sum(call[3] for call in logged(log.paths)) == rig.devices[0].earned_pieces
+        assert sum(call[3] for call in credited(log.paths)) == rig.devices[0].earned_pieces
         await play(rig, lambda: log.on_saved(dispatcher.sweeps) or not logged(log.paths))
 
 
@@ -137,7 +142,7 @@ async def test_a_liars_work_is_not_logged(rig, tmp_path):
     liar.lie = lambda _, sums, proofs: (bytes(len(sums)), bytes(len(proofs)))
     async with logging_to(tmp_path, rig) as log:
         await answer(rig)
-    assert liar.lies_told and {call[0] for call in logged(log.paths)} == {rig.devices[0].id}
+    assert liar.lies_told and {call[0] for call in credited(log.paths)} == {rig.devices[0].id}
 
 
 async def test_a_damaged_or_torn_page_gives_only_what_came_before(rig, tmp_path):

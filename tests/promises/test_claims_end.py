@@ -31,13 +31,16 @@ def stranded(rig):
 
 
 @pytest.mark.parametrize("honoured", [True, False])
-def test_work_that_a_crash_left_unsettled_outlasts_a_new_secret_only_if_tickets_are_honoured(honoured):
+def test_work_that_only_a_lost_disk_had_outlasts_a_new_secret_only_if_tickets_are_honoured(honoured):
     rig = Rig()
     device, old = stranded(rig), rig.ticket_secrets
     rig.ticket_secrets, rig.past_secrets = ([bytes(32), *old], []) if honoured else ([bytes(32)], old)
     rig.restart("d0")
     rig.run(6)
     assert device.earned_pieces > 0
+    if not honoured:
+        assert rig.station.barred_s(device) == 0
+        let_a_day_pass(rig)
     assert rig.balances()[device.name] == (device.earned_pieces if honoured else 0)
     assert (device.receipts.count, rig.station.barred_s(device)) == (0, 0)
 
@@ -51,6 +54,12 @@ def set_clock(rig, now_s):
     asyncio.run(update(rig.store, records.CLOCK, AsyncMock(return_value=clock)))
 
 
+def let_a_day_pass(rig):
+    set_clock(rig, 2 * records.CLAIM_WINDOW_S)
+    rig.restart("d0")
+    rig.run(6)
+
+
 @pytest.mark.parametrize("dated", [True, False])
 def test_an_old_claim_is_refused_though_its_keys_are_gone(monkeypatch, dated):
     if not dated:
@@ -61,9 +70,7 @@ def test_an_old_claim_is_refused_though_its_keys_are_gone(monkeypatch, dated):
     rig.restart("d0")
     rig.run(10)
     assert device.receipts.count
-    set_clock(rig, 2 * records.CLAIM_WINDOW_S)
-    rig.restart("d0")
-    rig.run(6)
+    let_a_day_pass(rig)
     assert (device.receipts.count, rig.station.barred_s(device)) == (0, 0)
 
 
@@ -93,6 +100,8 @@ def test_a_ticket_under_a_secret_that_has_ended_earns_nothing_and_bars_nobody():
     rig.ticket_secrets, rig.past_secrets = [bytes(32)], rig.ticket_secrets
     rig.restart("d0")
     rig.run(6)
+    assert rig.station.barred_s(device) == 0
+    let_a_day_pass(rig)
     assert (device.receipts.count, rig.station.barred_s(device), rig.balances()[device.name]) == (0, 0, 0)
 
 

@@ -127,7 +127,7 @@ async def test_a_rotation_leaves_the_directorys_name_alone(up):
     await asyncio.to_thread(subprocess.run, rotate, check=True)
     _, after = await directory()
     assert after.cluster == before.cluster
-    assert after.renamed not in ("", before.cluster)
+    assert after.renamed == before.renamed == ""
 
 
 async def test_an_earlier_release_on_loopback_is_not_taken_for_our_cluster(monkeypatch):

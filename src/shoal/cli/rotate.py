@@ -32,12 +32,12 @@ def admin_key(folder: Path) -> None:
 
 @command.command()
 @folder_argument
-# It saves the credit for work that was in flight, but whoever has the old secret can forge claims.
-# So use it only for a rotation that follows no theft (journal/replaced-secrets.md).
+# It also pays for calls that a crashed dispatcher had not recorded, but whoever has the old secret can forge
+# claims. So use it only for a rotation that follows a crash and no theft (journal/replaced-secrets.md).
 @click.option(
     "--honour-tickets",
     is_flag=True,
-    help="Pay claims under the old secret for two more days, to whoever has it. Not after a theft.",
+    help="For two more days, also pay claims that only the old secret vouches for. Not after a theft.",
 )
 def secret(folder: Path, honour_tickets: bool) -> None:
     """Replace all that lets a coordinator in, checks or vouches for a device, or seals an answer."""

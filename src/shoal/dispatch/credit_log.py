@@ -1,7 +1,8 @@
 """Checked work is on this dispatcher's disk before an engine may release a token that rests on it.
 
 The store gets credit only once a round. Were it lost in a crash, a device could claim it only with its
-receipt, and only under the same secret. A disk that is slow or fails stops no chat.
+receipt. The calls that are still unpaid are written too, though nothing waits for those: under a new secret
+only they can be claimed. A disk that is slow or fails stops no chat.
 
 There are two pages, which are overwritten in turn, each once the store has all that it holds. A page is a
 row of entries: a size, a checksum that goes on from the last, and some calls.
@@ -28,7 +29,7 @@ log = logging.getLogger(__name__)
 PAGE_PREFIX = "checked-credit"
 PAUSE_S = 0.04  # Between writes, which spares the disk.
 PATIENCE_S = 0.25  # After a slower write, no verdict waits until one is quick again.
-MOST_UNWRITTEN = 1000  # Lots of calls that wait for a disk that hangs.
+MOST_UNWRITTEN = 2000  # Lots of calls that wait for a disk that hangs.
 _HEAD = struct.Struct("<II")
 # The devices and runs new to the page. Then for each call: which of those, its first piece and its count.
 _Entry = tuple[list[tuple[str, bytes]], list[int], list[int], list[int]]
@@ -125,6 +126,7 @@ class CreditLog:
             is_idle = not self._page.size_bytes
             self._page, self._other, self._other_sweeps = self._other, self._page, self._dispatcher.sweeps + 1
             self._page.rewind()
+            lots += self._dispatcher.take_with_all_unpaid()
         return lambda: self._write(lots, is_idle)
 
     def _write(self, lots: list[Checked], was_idle: bool) -> None:

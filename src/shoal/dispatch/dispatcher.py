@@ -207,20 +207,29 @@ class Dispatcher:
         self._credit.checked = [] if on_checked else None
 
     def take_checked(self) -> list[Checked]:
-        """The calls that have earned credit since the last time."""
+        """The calls that have earned credit since the last time, and the new ones that have yet to."""
         self._credit.note_checked()
+        self._credit.list_unpaid(np.flatnonzero(self._credit.unlisted()))
         self._jobs.on_write()
         checked, self._credit.checked = self._credit.checked, []
         return checked or []
+
+    def take_with_all_unpaid(self) -> list[Checked]:
+        """For a new page of the log, since a call may wait for longer than the last page is kept."""
+        self._tables.calls.is_listed.fill(False)
+        return self.take_checked()
 
     def release_verdicts(self) -> None:
         """Those that rest on the calls that have been taken."""
         self._jobs.release_verdicts()
 
-    def tell_fates(self) -> None:
-        """Before stopping, so that devices need not claim what was checked here."""
-        for device in self._lease_manager.devices.values():
+    def hang_up(self) -> None:
+        """Before stopping. Devices hear their fates, and the ledger's writer gets all that they may claim."""
+        for device in list(self._lease_manager.devices.values()):
             self._credit.flush(device)
+            device.connection.close()
+        self._credit.record_judged()
+        self._credit.record_unpaid(self._tables.calls.taken)
 
     def barred_s(self, device_id: str, now: float) -> float:
         return self._lease_manager.bars.left_s(device_id, now)
@@ -296,7 +305,9 @@ class Dispatcher:
         now = yield
         self._jobs.close_checked(now)
         self._roles.prover.tell_terms()
-        if self._on_checked and (self._credit.checked or self._jobs.has_unwritten()):
+        if self._on_checked and (
+            self._credit.checked or self._jobs.has_unwritten() or self._credit.unlisted().any()
+        ):
             self._on_checked()
         now = yield
         self._roles.hand_over(now)

@@ -7,6 +7,7 @@ CALLS_OWED_TO_PROVE = 256  # A device can ask for new leases at will, and need n
 CALLS_GIVEN_UP = 4096
 FAILED_COMMITS = 60  # After so many, a device is told to keep its oldest calls and claim them later.
 HELD_CLAIMS = 1_000_000  # Past so many, a device is told at once that its claim is deferred.
+OLD_RUNS_A_DEVICE, OLD_RUNS_A_READ = 4, 32  # Of claims under a replaced secret, which the ledger must show.
 HASHES_A_REPORT = 250_000  # The market hears of further devices in the next.
 # A new leader hears of every device. It must go on leading while it takes in these reports.
 DEVICES_A_REPORT, DEVICES_IN_ALL_REPORTS = 2500, 12_000

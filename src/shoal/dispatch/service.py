@@ -184,7 +184,7 @@ class DispatcherService:
         with contextlib.suppress(StoreAway, TimeoutError):
             async with asyncio.timeout(2 * self._rules.round_s):
                 await self._dispatcher.commit()
-        self._dispatcher.tell_fates()
+        self._dispatcher.hang_up()
         unstored.keep(pages)
 
 
@@ -205,8 +205,8 @@ async def main(
     _kernels.use_huge_pages()
     expert.self_test()
     settings, rules = role.settings, rules or Rules()
-    honoured = role.secrets.derive_all("check")[1 : 1 + role.secrets.honoured]
-    earlier = [Keyring(secret, Library(settings.library_dir, secret).keys) for secret in honoured]
+    replaced = role.secrets.derive_all("check")[1:]
+    earlier = [Keyring(secret, Library(settings.library_dir, secret).keys) for secret in replaced]
     corrected_at = role.library.corrected_at()
     keyring = Keyring(role.secret("check"), role.library.keys, earlier)
     writer = CreditWriter(store := role.open_store())

@@ -158,7 +158,9 @@ class Calls(Table):
     run: Objects = column(object, None)
     first: Ints = column(np.int64)
     pieces: Ints = column(np.int32)
-    is_noted: Flags = column(bool)  # For the log of credit.
+    is_probe: Flags = column(bool)
+    is_listed: Flags = column(bool)  # The log of credit has it as unpaid.
+    is_noted: Flags = column(bool)  # And as paid.
 
     # What was predicted, and what it took. That is 0 once it has been learned from.
     tick_at: Floats = column(float)  # When the tick that sent it began.

@@ -294,7 +294,8 @@ class Balances:
                 folded = await self._read_folded(head, revision)
             batches = {}
             async for key, record in scan_all(self._store, records.BATCHES):
-                batches[key] = decode(record, CreditBatch)
+                batch = batches[key] = decode(record, CreditBatch)
+                batch.runs = {run: held for run, held in batch.runs.items() if not records.is_unpaid(run)}
                 await asyncio.sleep(0)
             recent, until = CreditBatch(), {}
             for day, its in by_day(batches, records.day_of(time.time())).items():

@@ -125,7 +125,8 @@ class Folder:
 
         async def count(run: bytes) -> None:
             pieces = united.runs.pop(run)
-            count_run(counts, run, pieces, await read_run(self._store, run), pieces)
+            if not records.is_unpaid(run):
+                count_run(counts, run, pieces, await read_run(self._store, run), pieces)
 
         await for_each(united.runs, count, LARGE_AT_ONCE)
         return Fold(keys, day, counts, united.labels)

@@ -34,6 +34,9 @@ CLAIM_WINDOW_S = 86_400
 RUN_S = 600
 UNDATED = 0xFFFFFFFF  # The stamp of a run begun before its writer first reached the store.
 REFUSALS = b"!"  # A run's id with this appended numbers the pieces that its dispatcher refused.
+UNPAID = (
+    b"?"  # With this, it has pieces that were asked for, and not paid at the time. They count for nothing.
+)
 
 Pieces = dict[str, Edges]  # By device.
 T = TypeVar("T")
@@ -186,6 +189,10 @@ def relabel(labels: dict[str, Label], device: str, label: Label) -> None:
 
 def new_run(stamp_s: int) -> bytes:
     return stamp_s.to_bytes(4) + secrets.token_bytes(12)
+
+
+def is_unpaid(run: bytes) -> bool:
+    return run[16:] == UNPAID
 
 
 def stamp_of(run: bytes) -> int:

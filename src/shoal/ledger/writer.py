@@ -3,11 +3,12 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 
 from shoal.ledger import intervals, records
+from shoal.ledger.asked import read_asked
 from shoal.ledger.dating import date_run
-from shoal.ledger.records import CreditBatch, Label, LedgerClock, decode, encode
+from shoal.ledger.records import CreditBatch, Label, LedgerClock, Pieces, decode, encode
 from shoal.store.base import Record, Store, StoreAway
 
 # A run's record grows with its holes. Were every other call one, it would still stay under 8 MB.
@@ -60,7 +61,8 @@ class CreditWriter:
             edges = self._batch.runs[run][device]
         except KeyError:
             self._batch.runs.setdefault(run, {})[device] = [first, first + pieces]
-            self._attach_label(device)
+            if not records.is_unpaid(run):
+                self._attach_label(device)
             self.date(run)
             return
         if edges[-1] == first:
@@ -112,6 +114,10 @@ class CreditWriter:
         self._changed = True
         for run in batch.runs:
             self.date(run)
+
+    async def read_asked(self, runs: Iterable[bytes]) -> dict[bytes, Pieces]:
+        """Of any writer's runs, as far as that has been committed."""
+        return await read_asked(self._store, runs)
 
     async def commit(self) -> Callable[[bytes], bool]:
         """Make all that was recorded durable. The result tells if a run's credit may be acknowledged.

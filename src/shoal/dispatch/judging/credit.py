@@ -2,6 +2,7 @@
 
 Only work that a chat asked for earns credit. A probe earns none, since a device can provoke probes at
 will. A right claim is paid once whatever became of its call, since the ledger keeps sets of pieces.
+It also gets the calls that end unpaid, so that their claims outlast the secret that signed their tickets.
 """
 
 from collections import Counter, defaultdict, deque
@@ -16,8 +17,10 @@ from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.tickets import verify_ticket
 from shoal.dispatch.judging.deferrals import Deferrals
 from shoal.dispatch.judging.keyring import Keyring
+from shoal.dispatch.judging.old_tickets import OldTickets
 from shoal.dispatch.planning.calls import CALL_IDS
-from shoal.dispatch.tables import Fate, Tables
+from shoal.dispatch.tables import Fate, Flags, Ints, Tables
+from shoal.ledger.records import UNPAID
 from shoal.ledger.writer import CreditWriter
 from shoal.wire.frames import HASH_BYTES, Claim
 from shoal.wire.messages import Refusal
@@ -31,7 +34,7 @@ Pending = defaultdict[tuple[ConnectedDevice, str, bytes], list[int]]
 
 
 class Checked(NamedTuple):
-    """Some calls that have earned credit, as columns."""
+    """Some calls, as columns. They have earned credit, unless their runs end in `UNPAID`."""
 
     devices: list[str]
     runs: list[bytes]
@@ -49,11 +52,12 @@ class Credit:
         on_lie: Callable[[ConnectedDevice, float], None],
         past_secrets: Sequence[bytes],
     ) -> None:
-        """Tickets under `past_secrets` earn nothing, but are no forgeries."""
+        """Tickets under `past_secrets` are no forgeries, but earn only what the ledger shows was asked."""
         self.pieces: Counter[str] = Counter()  # By fate.
         self._tables, self._writer, self._keyring, self._secrets = tables, writer, keyring, ticket_secrets
         self._on_lie, self._past_secrets = on_lie, past_secrets
         self._deferrals = Deferrals(lambda device, fate, ids: self.tell(device, fate, *ids))
+        self._old_tickets = OldTickets(writer.read_asked)
         self._recent: Pending = defaultdict(list)
         self._committing: deque[Pending] = deque()  # More than one only while the store is away.
         self._overfull = False
@@ -68,16 +72,39 @@ class Credit:
         has_earned = calls.taken & (calls.fate < Fate.PROBES) & (calls.unjudged_sums == 0)
         if len(new := np.flatnonzero(has_earned & ~calls.is_noted)):
             calls.is_noted[new] = True
-            devices = [device.id for device in self._tables.seats.device[calls.seat[new]].tolist()]
-            columns = calls.run, calls.first, calls.pieces
-            self.checked.append(Checked(devices, *(column[new].tolist() for column in columns)))
+            self.checked.append(self._describe(new))
+
+    def unlisted(self) -> Flags:
+        """The calls for chats of which the log has nothing."""
+        calls = self._tables.calls
+        return calls.taken & ~(calls.is_probe | calls.is_listed | calls.is_noted)
+
+    def list_unpaid(self, slots: Ints) -> None:
+        if self.checked is not None and len(slots):
+            self._tables.calls.is_listed[slots] = True
+            self.checked.append(self._describe(slots, UNPAID))
+
+    def record_unpaid(self, which: Flags) -> None:
+        """Gives the ledger these calls as asked for. Any of them may be paid as well."""
+        slots = np.flatnonzero(which & ~self._tables.calls.is_probe)
+        self.list_unpaid(slots)
+        for call in zip(*self._describe(slots, UNPAID), strict=True):
+            self._writer.credit(*call)
+
+    def _describe(self, slots: Ints, kind: bytes = b"") -> Checked:
+        calls = self._tables.calls
+        devices = [device.id for device in self._tables.seats.device[calls.seat[slots]].tolist()]
+        runs = [run + kind for run in calls.run[slots].tolist()]
+        return Checked(devices, runs, calls.first[slots].tolist(), calls.pieces[slots].tolist())
 
     def record_judged(self) -> None:
         """Gives the ledger the calls that have their fates, neighbours as one, and frees their slots."""
         self.note_checked()
         calls, self.sweeps = self._tables.calls, self.sweeps + 1
-        done = np.flatnonzero(calls.taken & (calls.fate != Fate.OWED) & (calls.unjudged_sums == 0))
-        calls.taken[done] = calls.is_noted[done] = False
+        is_done = calls.taken & (calls.fate != Fate.OWED) & (calls.unjudged_sums == 0)
+        self.record_unpaid(is_done & (calls.fate == Fate.SETTLED))
+        done = np.flatnonzero(is_done)
+        calls.taken[done] = calls.is_probe[done] = calls.is_listed[done] = calls.is_noted[done] = False
         done = done[calls.fate[done] != Fate.SETTLED]
         if not len(done):
             return
@@ -142,12 +169,20 @@ class Credit:
 
     def judge(self, device: ConnectedDevice, claim: Claim) -> bool:
         """A claim earns credit, and never feeds a token. Returns False if it is a lie."""
-        ticket = verify_ticket(self._secrets, device.id, claim)
-        if ticket is None:
-            self.tell(device, "claims_refused", claim.id)
-            return verify_ticket(self._past_secrets, device.id, claim) is not None
-        starts = range(0, len(claim.hashes), HASH_BYTES)
-        found = self._keyring.for_claim([claim.hashes[at : at + HASH_BYTES].hex() for at in starts])
+        current = verify_ticket(self._secrets[:1], device.id, claim)
+        if not (ticket := current or verify_ticket(self._secrets[1:], device.id, claim)):
+            ticket = verify_ticket(self._past_secrets, device.id, claim)
+            if ticket is None or self._old_tickets.have_ended:
+                self.tell(device, "claims_refused", claim.id)
+                return ticket is not None
+            if ticket.is_probe:
+                self.tell(device, "claims_probes", claim.id)
+                return True
+            if not self._old_tickets.is_true(device, ticket):
+                self._deferrals.hold(device, ticket.run, claim.id)
+                return True
+        hashes = [claim.hashes[at : at + HASH_BYTES].hex() for at in range(0, len(claim.hashes), HASH_BYTES)]
+        found = self._keyring.for_claim(hashes, is_old=current is None)
         if not found or self._overfull:
             self._writer.date(ticket.run)
             self._deferrals.hold(device, ticket.run, claim.id)
@@ -176,6 +211,7 @@ class Credit:
             self._acknowledge(self._committing.popleft(), may_acknowledge)
         self._deferrals.review(may_acknowledge, store_is_back=self._overfull)
         self._overfull = False
+        await self._old_tickets.on_commit()
 
     def flush(self, device: ConnectedDevice) -> None:
         if fates := device.take_fates():

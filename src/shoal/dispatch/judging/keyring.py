@@ -13,7 +13,7 @@ class Keyring:
     def __init__(
         self, secret: bytes, read: Callable[[str], bytes | None], earlier: Sequence["Keyring"] = ()
     ) -> None:
-        """`earlier` are under replaced secrets whose tickets are honoured. They serve claims alone."""
+        """`earlier` are under replaced secrets. They serve only claims whose tickets are as old."""
         self.name = hmac.digest(secret, b"name", "sha256")[:8]  # Equal where proofs give equal terms.
         self._read, self._earlier = read, earlier
         self._loaded: dict[str, tuple[Checker, SliceKeys]] = {}
@@ -27,9 +27,11 @@ class Keyring:
             self._loaded[slice_hash] = checker, checker.load_keys(stored)
         return self._loaded.get(slice_hash)
 
-    def for_claim(self, slice_hashes: Sequence[str]) -> tuple[Checker, tuple[SliceKeys, ...]] | None:
+    def for_claim(
+        self, slice_hashes: Sequence[str], is_old: bool
+    ) -> tuple[Checker, tuple[SliceKeys, ...]] | None:
         """A retired version's keys can't be made again under a new secret."""
-        for keyring in (self, *self._earlier):
+        for keyring in (self, *self._earlier) if is_old else (self,):
             known = [entry for entry in map(keyring.get, slice_hashes) if entry]
             if known and len(known) == len(slice_hashes):
                 return known[0][0], tuple(keys for _, keys in known)

@@ -82,7 +82,7 @@ class Caller:
                 least_s = self.lag.next_wait_s(now - tables.calls.sent_at.item(hedged.slot))
                 overdue_at = tables.calls.overdue_at[slot] = max(overdue_at, now + least_s)
         if is_probe:
-            tables.calls.overdue_at[slot] = inf
+            tables.calls.overdue_at[slot], tables.calls.is_probe[slot] = inf, True
         elif overdue_at < self.alarm_at:
             self.alarm_at = overdue_at
         device.connection.send(frames.pack_call(call_id, flags, ticket, holder.packed_ids, work, nonce))
