@@ -129,6 +129,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A job under an id that was bound already lost its version](a-resent-job-lost-its-version.md)
 - [A line that started again was charged for both runs](a-restarted-line-was-charged-twice.md)
 - [A restore onto a fresh lone machine ran overdue jobs](a-restore-ran-overdue-jobs.md)
+- [A job that ended late was gone at once](a-late-job-was-gone-at-once.md)
 - [A job failed for its deadline though another front had its answer](an-heirs-answer-missed-its-deadline.md)
 - [A running job's stream was silent where its account was overdrawn](an-overdraft-silenced-a-stream.md)
 - [Some ended jobs had no `Server-Timing`](ended-jobs-had-no-timing.md)
@@ -485,7 +486,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [After going back to 0.3.0, stored answers gave 500](going-back-gave-500-for-stored-calls.md)
 - [Release 0.2.0 served an upgraded store, and gave a second answer](release-0.2.0-served-an-upgraded-store.md)
 - [A plain `shoal up` could not go back to 0.2.1](up-could-not-go-back.md)
-- [An upgrade fails a running job with tools (partly open)](upgrade-failed-running-job.md)
+- [An upgrade fails a running job with tools](upgrade-failed-running-job.md)
 - [A job with a schema waited out a whole upgrade](a-job-waited-out-an-upgrade.md)
 - [An upgraded front kept jobs that it could not run](an-upgraded-front-kept-jobs-it-could-not-run.md)
 - [After a restore, going back to 0.3.0 ran a cancelled job](going-back-revived-what-a-restore-had-ended.md)

@@ -11,3 +11,5 @@ Found by an independent reading of the jobs' code, and confirmed by its test (mo
 **Test.** `test_a_restore_on_a_fresh_machine_runs_no_overdue_job`.
 
 **Cost.** The machine's clock is believed at a restore. A backup of an earlier release has no such note, so its jobs get the time that they had left.
+
+**Later.** The note went when a lone coordinator began to [ask its kernel](../lone-clock.md).

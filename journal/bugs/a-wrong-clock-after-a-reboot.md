@@ -16,6 +16,8 @@ Left open by [an earlier fix](lone-clock-ended-jobs.md), whose author (model-run
 
 **Cost.** After a long time without power, a job that can't run ends late by that time. One that can still runs and is charged, though after days its result may count as expired.
 
-**What remains.** A shorter gap is believed, or an ordinary reboot would break deadlines. So a clock that boots under five minutes ahead can end a job that much early. `tests/open/test_jobs.py` has that case. Its inputs are those of `test_a_job_keeps_its_deadline_through_a_short_reboot`, so no rule can pass both.
+**What remains.** A shorter gap is believed, or an ordinary reboot would break deadlines. So a clock that boots under five minutes ahead can end a job that much early. An open test had that case. Its inputs are those of `test_a_job_keeps_its_deadline_through_a_short_reboot`, so no rule can pass both.
 
 **An independent reading (model-run)** agrees for the clock and the uptime, which are the same in both tests. A third source, such as the kernel's word on whether its clock is synchronised, might tell some cases apart, and was not tried.
+
+**Later.** [That third source](../lone-clock.md) replaced the list of gaps.

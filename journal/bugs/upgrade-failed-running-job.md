@@ -1,4 +1,4 @@
-# An upgrade fails a running job with tools (partly open)
+# An upgrade fails a running job with tools
 
 Found by a review of the upgrade (model-run).
 
@@ -17,12 +17,12 @@ A true 410 is better than a second answer, so the change was undone.
 **Why no fix covers every such job.** 0.3.0 did not record how much of a reply it had shown. Its checkpoint lags, and a plain request under the same id leaves no mark on the job. So the store looks the same whether a client saw nothing or almost all, and only the very reply of 0.3.0 is sure to be no second answer.
 But the revision changed because some of those replies were wrong: they [broke their schemas](replies-broke-their-schemas.md), or [invented or dropped calls](calls-were-invented-or-dropped.md). Such a job can only get a wrong answer, a second answer or an error.
 
-**Fix, for the jobs whose reply is the same.** Every revision from 5 on keeps the model's own token wherever its grammar allows it. So the job runs once more without a grammar, and nothing is shown. If the whole reply is one that all those grammars allow, it is the very reply of the old release, and of the new one. Only then is it stored and streamed. Otherwise the job gets 410 as before.
+**The fix of 0.3.1, for the jobs whose reply is the same.** Every revision from 5 on keeps the model's own token wherever its grammar allows it. So the job runs once more without a grammar, and nothing is shown. If the whole reply is one that all those grammars allow, it is the very reply of the old release, and of the new one. Only then is it stored and streamed. Otherwise the job gets 410 as before.
 A stream goes on in the old release's pieces, since revision 5 held no comma back. No id is rebound, so none of the three ways above is open.
 
 ## Which jobs go on
 
-`model/text/unchanged.py` decides, and is narrow on purpose.
+In 0.3.1, `model/text/unchanged.py` decided, and was narrow on purpose.
 
 | | Goes on | Gets 410 |
 | --- | --- | --- |
@@ -40,4 +40,15 @@ On a real cluster with the toy model, six jobs that 0.3.0 had begun got the even
 
 **Cost.** Such a job computes its reply again from the start. One that then fails has paid for the tokens that were new.
 
-**Tests.** `tests/front/jobs/test_upgrades.py` and `tests/model/test_unchanged.py`. What remains is in `tests/open/test_jobs.py`.
+## The fix of 0.4
+
+All coordinators now stop for an upgrade, so the upgrade can look first. `front/jobs/unfinishable.py` names each open response whose id is bound under a revision that gave another reply, and the old release finishes those.
+It has only the store, and no model. The revisions since jobs began depend on the request alone, but for one rule of revision 6 about special tokens. So a begun job of 0.3.0 is named if its text has anything that looks like one.
+A job that no engine has taken is bound to no revision, and neither is a batch's line. Those just run.
+
+**That deleted the fix above:** 156 lines of rules that each new revision had to keep true, and a second way through admission. It had already let one second answer through.
+It would now serve only an operator who overrides the refusal, or restores an old backup with such a job. That job gets a true 410.
+
+**What it can't see.** A waiting job's schema is compiled for a model. If a later release refuses a schema that an earlier one took, the job fails with that 400.
+
+**Tests.** `tests/front/jobs/test_upgrades.py` checks that just the named jobs fail.

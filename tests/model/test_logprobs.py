@@ -9,7 +9,6 @@ import pytest
 from shoal.api.completion import Completion, Heading
 from shoal.api.request import parse_request
 from shoal.model.text.grammar import Vocabulary
-from shoal.model.text.legacy import is_split_anew
 from shoal.model.text.request import lowest_revision, resolve_batch
 from shoal.model.text.scores import score
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
@@ -76,7 +75,6 @@ def test_a_chat_lists_just_the_tokens_of_its_content(toy, body, text, content):
 def test_an_answer_keeps_the_list_of_the_revision_that_made_it(toy):
     vocabulary, request, resolved = prepare(toy, THINKS, AUTO | {"logprobs": True}, stop_tokens=[0])
     answer = answer_to(vocabulary, resolved, [*spelled(f"So{CALL} done"), 0])
-    assert is_split_anew(answer)
     listed = logprobs(request, msgspec.structs.replace(answer, revision=6), "content")
     assert "".join(each["token"] for each in listed) == f"So{CALL} done"
 

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from shoal.model.text.constraints import Constraint, Shape
 from shoal.model.text.dialect import BARE, FENCED, LISTED, NUMBERED, TAGGED, XML
 from shoal.model.text.facts import ValueRefused
-from shoal.model.text.legacy import is_split_anew
 from shoal.model.text.markup import Markup, Splitter
 from shoal.model.text.options import Options
 from shoal.model.text.parsing.parameters import parameter_kinds
@@ -96,12 +95,6 @@ def test_words_may_stand_between_calls_and_after_them(monkeypatch, dialect, choi
     script(monkeypatch, {f"{dialect.write([ONE], str)}\nAnd:\n{dialect.write([TWO], str)} Done. Bye": 60})
     assert reply(offering(dialect, choice)) == ("And: Done. Bye", [ONE, TWO])
     assert reply(offering(dialect, choice), [". B"]) == ("And: Done", [ONE, TWO])
-
-
-def test_earlier_revisions_split_words_after_a_call_otherwise(monkeypatch):
-    for words in "", " Done.":
-        script(monkeypatch, {f"So. {CALL}{words}": 60})
-        assert is_split_anew(generate(offering(TAGGED), 200).answer) == bool(words)
 
 
 @pytest.mark.parametrize("thought", ["<think>Hm.\n", "<think>I will use <tool_call> tags.\n"])
@@ -285,15 +278,6 @@ def test_the_rest_of_a_call_that_closes_its_thought_is_no_content(monkeypatch, d
 def test_arguments_may_come_before_the_name_under_a_response_format(monkeypatch):
     script(monkeypatch, {'<tool_call>[{"arguments": {"a": 1}, "name": "pay"}]': 60})
     assert reply(offering(LISTED, schema=closed(b=DOSE))) == ("", [ONE])
-
-
-@pytest.mark.parametrize("words", ["", "So. "])
-@pytest.mark.parametrize(
-    ("asked", "text"), [({"choice": "required"}, CALL), ({"schema": closed(b=DOSE)}, '{"b": 7}')]
-)
-def test_earlier_revisions_split_words_that_count_as_thinking_otherwise(monkeypatch, asked, text, words):
-    script(monkeypatch, {words + text: 60})
-    assert is_split_anew(generate(offering(TAGGED, **asked), 200).answer) == bool(words)
 
 
 def test_no_gap_comes_between_a_thought_and_the_answer(monkeypatch):

@@ -110,7 +110,7 @@ def _with_long_decimals(request: Request, body: bytes, revision: int) -> Request
         return request
     exact = _parse_as_sent(nested or decode_body(noted), request.kind).extras
     extras = replace(request.extras, schema=exact.schema, tools=exact.tools)
-    return replace(request, extras=extras, has_nested_decimals=bool(nested))
+    return replace(request, extras=extras)
 
 
 def _parse_as_sent(given: Json, kind: Kind) -> Request:

@@ -41,7 +41,8 @@ async def take(stream, count=None):
 
 async def sweep_after(rig, passed_s):
     await rig.store.delete(SWEPT)
-    await Storage(rig.store, [], now=lambda: time.time() + passed_s).sweep(time.time() + passed_s)
+    secrets = rig.roles[0].secrets.derive_all("jobs")
+    await Storage(rig.store, secrets, now=lambda: time.time() + passed_s).sweep(time.time() + passed_s)
 
 
 def line(custom_id, text="hello", **more):

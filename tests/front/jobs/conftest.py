@@ -1,6 +1,13 @@
 import pytest
 
+from shoal.front.jobs import clock
 from tests.front.jobs.clients import sdk
+
+
+@pytest.fixture(autouse=True)
+def unsynchronised(monkeypatch):
+    """Tests move the time, which this machine's kernel must not vouch for."""
+    monkeypatch.setattr(clock, "is_synchronised", lambda: False)
 
 
 @pytest.fixture

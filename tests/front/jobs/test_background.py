@@ -11,7 +11,7 @@ from openai.types.responses import Response, ResponseStreamEvent
 from pydantic import TypeAdapter
 
 from shoal.client import EARLY_HEADER
-from shoal.front.jobs import responses, runner
+from shoal.front.jobs import runner
 from shoal.front.jobs.objects import BROKEN_OFF_NUMBER
 from shoal.front.jobs.records import ResponseJob
 from shoal.front.jobs.responses import KEPT_S
@@ -164,12 +164,11 @@ async def test_a_clock_that_jumps_ahead_deletes_nothing(rig, here):
     assert await here.responses.retrieve(done.id) == done
 
 
-async def test_the_id_of_a_job_that_has_expired_makes_a_new_one(here, monkeypatch):
+async def test_the_id_of_a_job_that_has_expired_makes_a_new_one(rig, here):
     named = {"extra_headers": {"Idempotency-Key": "one"}}
-    monkeypatch.setattr(responses, "KEPT_S", 1)
-    await here.responses.create(**job(), **named)
-    await asyncio.sleep(1)
-    monkeypatch.undo()
+    await once(here.responses.retrieve, (await here.responses.create(**job(), **named)).id, "incomplete")
+    await sweep_after(rig, KEPT_S + 1)
+    assert not await stored(rig)
     await once(here.responses.retrieve, (await here.responses.create(**job(), **named)).id, "incomplete")
 
 

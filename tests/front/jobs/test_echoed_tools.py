@@ -4,8 +4,10 @@ import json
 
 from shoal.wire.chat_messages import Token
 from tests.front.jobs.clients import ended, job, take
-from tests.front.jobs.test_upgrades import CALL, TOOLS
+from tests.front.jobs.test_upgrades import TOOLS
 from tests.model.grammars import spelled
+
+CALL = '<tool_call>\n{"name": "f", "arguments": {"a": 1, "b": 2}}\n</tool_call>'
 
 
 async def test_a_jobs_stream_shows_its_stored_call_if_a_flat_tool_has_a_namespace(rig, here):

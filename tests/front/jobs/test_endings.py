@@ -2,15 +2,11 @@
 
 import asyncio
 
-import msgspec
 import openai
 import pytest
 
-from shoal.front.jobs.records import BatchJob, ResponseJob
 from shoal.front.jobs.storage import HEADS, PARTS, Storage
 from shoal.store import endings
-from shoal.store.mark import Mark, Witness
-from tests.clusters import PATIENCE_S
 from tests.front.jobs.clients import ended, job, jsonl, line, once, submit, sweep_after
 from tests.store.fakes import MemoryStore
 
@@ -98,27 +94,3 @@ async def test_a_stalled_post_does_not_bring_a_deleted_job_back(rig, here, there
     await there.responses.delete(id)
     await sweep_after(rig, 3 * 86_400)
     assert not await rig.store.real.scan(HEADS)
-
-
-async def test_what_a_restore_ended_again_stays_ended_for_a_release_that_ignores_marks(rig, here):
-    batch = await submit(here, jsonl([line("a")]))
-    batch = await once(here.batches.retrieve, batch.id, "completed")
-    rig.script(automatic=False)
-    id = (await here.responses.create(**job())).id
-    backup = await rig.store.real.scan(HEADS)
-    await here.files.delete(batch.output_file_id)
-    await here.responses.cancel(id)
-    await restore(rig, backup)
-    await Witness(rig.roles[0].settings.dir).save(Mark("restored", begun=1))
-
-    async def without_marks(kind, keys):
-        [(key, record)] = await rig.store.real.scan(HEADS + keys)
-        value = msgspec.msgpack.encode(msgspec.msgpack.decode(record.value) | {"marks": []})
-        return rig.fronts[0]._jobs.storage._open_head(kind, key.removeprefix(HEADS), value)
-
-    async with asyncio.timeout(PATIENCE_S):
-        while (await without_marks(BatchJob, "batch/")).results:
-            await asyncio.sleep(0.05)
-        while not (final := (await without_marks(ResponseJob, "response/")).final):
-            await asyncio.sleep(0.05)
-    assert b'"cancelled"' in final

@@ -2,11 +2,10 @@
 
 import msgspec
 
-from shoal.front.jobs.gaps import NONE_UNTIL_NEXT_SWEEP
 from shoal.front.jobs.records import Envelope
-from shoal.front.jobs.storage import GAPS, HEADS, PARTS, TICKETS
+from shoal.front.jobs.storage import HEADS, PARTS
 from shoal.store.backup import Copied
-from shoal.store.base import Record, Store, first_revision, scan_large
+from shoal.store.base import Store, scan_large
 
 
 async def reconcile(store: Store, copied: Copied) -> None:
@@ -34,5 +33,3 @@ async def reconcile(store: Store, copied: Copied) -> None:
                 copied.write(key, head)
                 async for part, record in scan_large(store, own):
                     copied.write(part, record)
-    if copied.revisions(TICKETS):  # The time until a restore is no jump of a clock.
-        copied.write(GAPS, Record(msgspec.msgpack.encode(NONE_UNTIL_NEXT_SWEEP), first_revision()))

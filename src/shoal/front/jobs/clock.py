@@ -1,7 +1,12 @@
-"""The time by all coordinators' clocks, so that one wrong clock ends and deletes nothing."""
+"""The time by all coordinators' clocks, so that one wrong clock ends and deletes nothing.
+
+A lone coordinator believes its clock while the kernel calls it synchronised. Otherwise it counts uptime.
+"""
 
 import asyncio
+import ctypes
 import statistics
+import sys
 import time
 from pathlib import Path
 
@@ -11,6 +16,14 @@ from shoal.front.jobs.records import Job, Ticket, Uptime
 KEPT_S = 3600.0  # How long a silent coordinator's clock still counts.
 SET_BACK_S, JITTER_S = 3.0, 1.0
 FIT_TICKS, MOST_TICKS = 3, 30  # A front that has heard no other coordinator by then is alone.
+
+_TIMEX_BYTES, _TIME_ERROR = 512, 5  # More than a `struct timex` has anywhere, and the state "unsynchronised".
+_adjtimex = ctypes.CDLL(None)["ntp_adjtime" if sys.platform == "darwin" else "adjtimex"]
+
+
+def is_synchronised() -> bool:
+    """With no mode set, the call only reads. Setting the clock by hand ends this state."""
+    return bool(0 <= _adjtimex(ctypes.create_string_buffer(_TIMEX_BYTES)) < _TIME_ERROR)
 
 
 def _boot() -> str:
@@ -31,6 +44,7 @@ class Clock:
         self._others: dict[str, tuple[float, float]] = {}  # Each one's last reading, and when it came.
         self._doubted: dict[str, tuple[float, float]] = {}  # The same, of one that seems set back.
         self._ticks = self._fit_ticks = 0
+        self._began_s = time.monotonic()
 
     def hear(self, front: str, its_s: float) -> None:
         """News that was held up, as by a pause, shows an earlier time. Only a clock keeps showing it."""
@@ -64,25 +78,35 @@ class Clock:
         return statistics.median_low(self._readings())
 
     def uptime_in(self, wait_s: float) -> Uptime:
-        return Uptime(f"{self._boot} {self._own}", time.monotonic() + wait_s)
+        return Uptime(self._own_boot, time.monotonic() + wait_s, self.is_believed)
 
     @property
     def is_alone(self) -> bool:
         return len(self._readings()) == 1
 
-    def left_alone_s(self, due: Uptime | None) -> float | None:
-        """A lone coordinator has no other's clock to check its own by, but it has its machine's uptime."""
-        is_known = due and self._boot and due.boot == self.uptime_in(0).boot and self.is_alone
-        return due.at_s - time.monotonic() if due and is_known else None
+    @property
+    def is_believed(self) -> bool:
+        return not self.is_alone or is_synchronised()
 
-    def most_left_s(self, job: Job | Ticket) -> float:
-        """A lone clock that is ahead looks like time without power, so the uptime must agree with it."""
-        left_s, span_s, now = job.ends_s - self.earliest(), job.ends_s - job.created_s, self.uptime_in(0)
-        if not self.is_alone:
-            return left_s
-        if job.due and job.due.boot == now.boot and job.due.at_s - now.at_s <= span_s:
-            return max(left_s, job.due.at_s - now.at_s)
-        return max(left_s, span_s - now.at_s)  # The job may have come just before this boot.
+    def is_of_this_boot(self, due: Uptime | None) -> bool:
+        return bool(due and self._boot and due.boot == self._own_boot)
+
+    def left_s(self, job: Job | Ticket) -> float:
+        """Never too little. A lone clock counts only if it is believed now, and was when the job came."""
+        by_clock_s, due, now_s = job.ends_s - self.earliest(), job.due, time.monotonic()
+        if not self.is_alone or (is_synchronised() and (not due or due.was_clock_believed)):
+            return by_clock_s
+        if due and self.is_of_this_boot(due):
+            return due.at_s - now_s
+        span_s = job.ends_s - job.created_s
+        if due and due.boot == self._own_boot and due.at_s - now_s <= span_s:  # Boots have no names here.
+            return max(by_clock_s, due.at_s - now_s)
+        # It may have come just before this process began, even on a machine that has long been up.
+        return max(by_clock_s, span_s - (now_s - self._began_s))
+
+    @property
+    def _own_boot(self) -> str:
+        return f"{self._boot} {self._own}"
 
     def _readings(self) -> list[float]:
         ages = [(its_s, time.monotonic() - heard_s) for its_s, heard_s in self._others.values()]

@@ -222,9 +222,13 @@ class Files:
         self._uploads = Counter[str]()
 
     async def find(self, account: str, id: str) -> File:
-        if (file := await self._stored(account, id)).expires_s <= self._storage.now():
+        if self._has_expired(file := await self._stored(account, id)):
             raise not_found("file")
         return file
+
+    def _has_expired(self, file: File) -> bool:
+        """Results stay for as long as their batch does."""
+        return file.purpose == "batch" and file.expires_s <= self._storage.now()
 
     async def _stored(self, account: str, id: str) -> File:
         file = await self._storage.find(File, key_of("file", account, id))
@@ -279,9 +283,7 @@ class Files:
         for batch in await self._storage.heads(BatchJob, keys_of("batch", account.name)):
             files += objects.result_files(batch).values()
         purpose = request.query.get("purpose")
-        shown = [
-            file for file in files if file.expires_s > self._storage.now() and purpose in (None, file.purpose)
-        ]
+        shown = [file for file in files if not self._has_expired(file) and purpose in (None, file.purpose)]
         return json_response(
             objects.page([*map(objects.file_object, shown)], request.query, objects.MAX_PAGE)
         )
@@ -316,7 +318,7 @@ class Files:
         except ApiError as error:
             if error.code != "storage_full":
                 raise
-        sure_s = await self._storage.next_sweep_s() if self._clock.is_alone else self._storage.now()
+        sure_s = self._storage.now() if self._clock.is_believed else await self._storage.next_sweep_s()
         hidden = []
         for file in await self._storage.heads(File, keys_of("file", account)):
             if file.expires_s <= sure_s:

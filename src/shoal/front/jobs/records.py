@@ -1,12 +1,14 @@
 """What the store keeps of jobs and files. No I/O."""
 
 import hashlib
+import math
 import secrets
 from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
+from shoal.client import MAX_DEADLINE_S
 from shoal.model.text.transcript import ChoiceAnswer
 
 JOB_BYTES = 64 << 10
@@ -20,7 +22,7 @@ class Name(NamedTuple):
 
     key: str
     nonce: str
-    expires_s: int
+    expires_s: int  # From then on, sweeps ask its head whether it is still kept.
 
     @classmethod
     def new(cls, key: str, expires_s: float) -> "Name":
@@ -45,6 +47,7 @@ class Uptime(NamedTuple):
 
     boot: str  # It means nothing after another.
     at_s: float
+    was_clock_believed: bool = True  # When this time was set. Releases before 0.4 did not ask.
 
 
 class Ticket(msgspec.Struct, frozen=True, gc=False):
@@ -101,14 +104,29 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
         """A job that has not ended."""
         return False
 
+    @property
+    def is_gravestone(self) -> bool:
+        return not self.name.expires_s
+
+    @property
+    def kept_until_s(self) -> float:
+        return self.name.expires_s
+
 
 class Job(Head, frozen=True, kw_only=True):
     ends_s: float  # Nothing more is computed from then on, so that it has ended by its deadline.
     due: Uptime | None = None  # The same time, at the machine that accepted it.
+    ended_s: float | None = None  # A response of a release before 0.4 has none.
 
     @property
     def weight(self) -> int:
         return 1
+
+    @property
+    def kept_until_s(self) -> float:
+        """Its name allows for the longest deadline. A job that ended later than that is kept for longer."""
+        late_s = int(self.ended_s or 0) - int(self.created_s) - int(MAX_DEADLINE_S)
+        return math.inf if self.is_open else self.name.expires_s + max(late_s, 0)
 
 
 class ResponseJob(Job, frozen=True, kw_only=True):
@@ -195,7 +213,6 @@ class BatchJob(Job, frozen=True, kw_only=True):
     failed: int = 0  # With `completed`, as many as `done` has bits. At the end, as many as there are lines.
     results: dict[str, Content] = {}  # "output" and "error", unless empty or deleted.
     cancelling_s: float | None = None
-    ended_s: float | None = None
     has_expired: bool = False  # Its time ran out while some line had no result.
 
     @property

@@ -28,7 +28,9 @@ log = logging.getLogger(__name__)
 TICK_S = 1.0
 GATHER_S = 0.02  # Changes are told together.
 RETRY_S = 5.0
-DOUBT_S = 60.0  # How long a lone clock's doubt lasts at once. Another coordinator may come and settle it.
+RECOUNT_S = (
+    10.0  # Of the time that a job has left. A clock may come to be believed, or its machine may sleep.
+)
 WRITES_AT_ONCE = 16  # Thousands of jobs may start or end together, and requests need the store too.
 HEADLESS_S = 60.0  # A ticket is stored first. For so long, its head may yet come.
 # That have not ended. An account may have as many as it leaves free.
@@ -65,6 +67,7 @@ class Runner:
         self._progress = weakref.WeakValueDictionary[Name, Progress]()
         self._coming: dict[Name, Ticket] = {}  # Those that this front is storing.
         self._will_tell = self._has_stopped = False
+        storage.recall = self.recall
 
     def progress(self, name: Name) -> Progress:
         return self._progress.setdefault(name, Progress())
@@ -77,28 +80,27 @@ class Runner:
 
     async def left_s(self, job: Job | Ticket) -> float:
         """Ask again once that has passed."""
-        if (left_s := self._steadily_left_s(job)) is not None:
-            return left_s
-        if (left_s := job.ends_s - self.clock.earliest()) > 0:
-            return left_s
-        await self.clock.is_sure.wait()
-        if not self.clock.is_alone:
-            return job.ends_s - self.clock.earliest()
-        try:
-            doubted_s = (await self._storage.gaps()).length_since_s(job.created_s)
-        except ApiError:
-            return min(self.clock.most_left_s(job), RETRY_S)
-        return min(job.ends_s + doubted_s - self.clock.earliest(), self.clock.most_left_s(job), DOUBT_S)
+        is_timed_here = self._due_s(job) is not None or self.clock.is_of_this_boot(job.due)
+        if job.ends_s <= self.clock.earliest() and not is_timed_here:
+            await self.clock.is_sure.wait()
+        return self._left_s(job)
+
+    async def until_overdue(self, job: Ticket) -> None:
+        while (left_s := await self.left_s(job)) > 0:
+            await asyncio.sleep(min(left_s, RECOUNT_S))
 
     def _may_run(self, ticket: Ticket) -> bool:
-        if (left_s := self._steadily_left_s(ticket)) is not None:
-            return left_s > 0
-        return self.clock.most_left_s(ticket) > 0 or not self.clock.is_sure.is_set()
+        return self._left_s(ticket) > 0 or not self.clock.is_sure.is_set()
 
-    def _steadily_left_s(self, job: Job | Ticket) -> float | None:
-        if (progress := self._progress.get(job.name)) and progress.due_s is not None:
-            return progress.due_s - time.monotonic()
-        return self.clock.left_alone_s(job.due)
+    def _left_s(self, job: Job | Ticket) -> float:
+        """Only a lone clock's word on the time that its machine slept beats this process's own count."""
+        if (due_s := self._due_s(job)) is None:
+            return self.clock.left_s(job)
+        counted_s = due_s - time.monotonic()
+        return min(counted_s, self.clock.left_s(job)) if self.clock.is_alone else counted_s
+
+    def _due_s(self, job: Job | Ticket) -> float | None:
+        return progress.due_s if (progress := self._progress.get(job.name)) else None
 
     async def accept(self, kind: Kind, head: J, over: Name | None = None, version: str = "") -> J:
         """Returns the job that has its id, which is an earlier one if there is one."""

@@ -63,7 +63,7 @@ class Attempt:
         refusal: RequestError | None = None,
     ) -> None:
         self.account, self.request, self.body, self.is_batch = account, request, body, is_batch
-        self.is_job = is_job  # A background response, whose reply may be withheld until it is whole.
+        self.is_job = is_job  # A background response.
         self.request_id = request_id  # Without one, the front makes one from the nonce.
         self.nonce, self.trace = nonce or new_nonce(), trace
         self.deadline_s, self.ends_s = deadline_s, ends_s  # How long it was given, and when that is up.

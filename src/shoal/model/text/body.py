@@ -88,7 +88,6 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     has_prefix: bool  # DeepSeek's way to ask for what `extras.continues` does.
     has_chat_names: bool = False  # A response that names a parameter as a chat does.
     has_messages_read_anew: bool = False  # Releases before revision 4 passed over a part of them.
-    has_nested_decimals: bool = False  # Long ones, in a constant. Revisions before 8 rounded them.
     default_max_tokens: int = 0  # As in `Defaults`.
     echoed: Json = {}  # What a response repeats of its request. The answer does not depend on it.
     revision: int = 0

@@ -105,10 +105,6 @@ def _with_arguments_parsed(message: Message, text: Text) -> Message:
     return message | {"tool_calls": calls}
 
 
-def warns_of_numbers(extras: Extras) -> bool:
-    return _KEEP_NUMBERS in _about_schemas(extras)
-
-
 def _about_schemas(extras: Extras) -> list[str]:
     """A value that breaks its limits ends the reply, so the model is told them."""
     told, tools = [], extras.tools

@@ -31,6 +31,7 @@ THINKING_TOKENS = (
     32_768  # The least default length of a reply that may think. DeepSeek-R1 is measured with it.
 )
 _REVISION_OF_GRAMMARS = 8  # The last that changed how all schemas and tools are shown or enforced.
+REVISION_OF_SHIELD = 6  # Before it, a template could turn escaped text into a special token.
 _TAIL_TOKENS = 16  # Enough to hold a mark, spelled byte by byte, and the white space after it.
 
 
@@ -140,20 +141,27 @@ def choices(batch: list[Resolved], n: int, seed: int) -> list[Resolved]:
     return [resolved._replace(seed=each) for resolved in batch for each in seeds]
 
 
-def lowest_revision(request: Request, text: Text) -> int:
-    """The first that gives this request the answer that it gets now. Its id is bound under that one."""
+def revision_of_tools(request: Request) -> int:
+    """The last that changed what its tools or its schema come to, with any model. 0 if it has neither."""
     extras = request.extras
     if extras.tools and extras.may_call:  # Earlier revisions could go on where the model ended after words.
         might_go_on = request.temperature > 0 if extras.tools.is_required else extras.schema is not None
         if might_go_on:
             return 9
-    if request.has_nested_decimals:
-        return 8
     has_tools = request.offers_tools or request.has_used_tools or "tool_choice" in request.given
-    if has_tools or extras.schema is not None:
-        return _REVISION_OF_GRAMMARS
+    return _REVISION_OF_GRAMMARS if has_tools or extras.schema is not None else 0
+
+
+def lowest_revision(request: Request, text: Text) -> int:
+    """The first that gives this request the answer that it gets now. Its id is bound under that one.
+
+    `front.jobs.unfinishable` must foresee every rule of a later revision than 5, without the model.
+    """
+    if revision := revision_of_tools(request):
+        return revision
+    extras = request.extras
     if text.may_escape_shield(request.messages, extras.variables or {}):
-        return 6
+        return REVISION_OF_SHIELD
     if request.has_clusters_length or extras.verbosity or _thinking_tokens(request, text) is not None:
         return 5
     if extras.continues and dialect_of(text.chat_template) is NUMBERED:

@@ -69,18 +69,6 @@ class Sampler:
             return True
         return self._follower.is_ready(list(tokens[start:last]), max(position - start, 0))
 
-    def would_keep(self, reply: list[int]) -> bool:
-        """Whether its grammar would step in nowhere, if the model drew these tokens. May wait."""
-        for at, token in enumerate(reply):
-            before = reply[:at]
-            if (allowed := self._follower.allowed_after(before)) is None or not allowed[token]:
-                return False
-            try:
-                self._facts.check(before, token, token in self._end_tokens)
-            except ValueRefused:
-                return False
-        return True
-
     def ends(self, token: int, position: int) -> bool:
         return position >= self._reply_start and token in self._end_tokens
 
