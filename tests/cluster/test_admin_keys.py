@@ -1,13 +1,16 @@
-"""Admin keys that 0.2.1 made, at a coordinator whose folder knows of no other."""
+"""Admin keys that 0.2.1 made, of which nothing tells which is the latest."""
 
+import os
 from pathlib import Path
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 
 from shoal.cluster import admin_keys
 from shoal.cluster.admin_keys import PREFIX, notes_of
-from shoal.config.secrets import keep
+from shoal.config.secrets import keep, refuse_outdated
+from shoal.errors import BadInput
+from shoal.store.mark import Mark, Witness
 from tests.deploy.test_secret_copies import FIRST, as_of_0_2_1
 from tests.store.fakes import MemoryStore
 
@@ -19,35 +22,41 @@ async def is_replaced(store, secrets):
 
 
 async def serve(store, secrets):
-    for name, value in notes_of(secrets):
-        await store.put_if_absent(PREFIX + name, value.encode())
+    for name in notes_of(secrets):
+        await store.put_if_absent(PREFIX + name, b"")
 
 
 @pytest.mark.parametrize("rotation", ["with_new_admin_key", "rotated"])
-@pytest.mark.parametrize("latest_is_first", [True, False])
-async def test_a_key_from_between_two_rotations_stays_replaced(rotation, latest_is_first):
-    between = as_of_0_2_1(getattr(FIRST, rotation)())
-    latest = as_of_0_2_1(between.with_new_admin_key())
-    first, second = (latest, between) if latest_is_first else (between, latest)
-    await serve(store := MemoryStore(), first)
-    assert not await is_replaced(store, first)
-    await serve(store, second)
-    assert all([await is_replaced(store, each) for each in (FIRST, between, latest)])
-    assert not await is_replaced(store, latest.with_new_admin_key())
+@pytest.mark.parametrize("served", [[], [0], [1], [0, 1], [1, 0]])
+async def test_none_works_until_the_next_rotation(rotation, served):
+    stolen = as_of_0_2_1(getattr(FIRST, rotation)())
+    both, store = [stolen, as_of_0_2_1(stolen.with_new_admin_key())], MemoryStore()
+    for index in served:
+        await serve(store, both[index])
+    assert all([await is_replaced(store, each) for each in both])
+    await serve(store, latest := both[1].with_new_admin_key())
+    assert [await is_replaced(store, each) for each in (FIRST, *both, latest)] == [True, True, True, False]
 
 
-@pytest.mark.parametrize("order", [list, reversed])
-async def test_a_key_of_a_replaced_secret_is_no_rival(order):
-    store, earlier = MemoryStore(), as_of_0_2_1(FIRST.with_new_admin_key())
-    for each in order(both := (earlier, as_of_0_2_1(earlier.rotated()))):
-        await serve(store, each)
-    assert [await is_replaced(store, each) for each in both] == [True, False]
+async def start(folder, secrets):
+    refuse_outdated(Mock(dir=folder), secrets)
+    await Witness(folder).save(Mark(os.urandom(8).hex()))  # It has served.
 
 
-@pytest.mark.parametrize("first_seen", [0, 1, None])
-async def test_the_next_rotation_replaces_them_all(first_seen):
-    store, earlier = MemoryStore(), [as_of_0_2_1(FIRST.with_new_admin_key()) for _ in range(2)]
-    if first_seen is not None:
-        assert not await is_replaced(store, earlier[first_seen])
-    await serve(store, latest := earlier[1].with_new_admin_key())
-    assert [await is_replaced(store, each) for each in (*earlier, latest)] == [True, True, False]
+@pytest.mark.parametrize("is_rotated_first", [False, True])
+async def test_a_folder_that_knew_one_takes_the_secret_that_has_had_another(tmp_path, is_rotated_first):
+    """It missed a rotation by 0.2.1, or went back to that release and rotated there."""
+    known, other = (as_of_0_2_1(FIRST.with_new_admin_key()) for _ in range(2))
+    latest = other.with_new_admin_key()
+    for secrets in known, *[other] * (not is_rotated_first), latest, latest:
+        await start(tmp_path, secrets)
+    for outdated in FIRST, known, other, known.with_new_admin_key():
+        with pytest.raises(BadInput, match="missed a rotation"):
+            await start(tmp_path, outdated)
+
+
+async def test_no_detour_by_one_brings_back_a_key_that_the_folder_saw_replaced(tmp_path):
+    await start(tmp_path, FIRST.with_new_admin_key())
+    await start(tmp_path, as_of_0_2_1(FIRST.with_new_admin_key()))
+    with pytest.raises(BadInput, match="missed a rotation"):
+        await start(tmp_path, FIRST)

@@ -9,8 +9,6 @@ import pytest
 from shoal.store import election, mark, tally
 from shoal.store.replicas import gate
 from shoal.store.replicas.replica_set import OwnMember
-from tests.cluster.test_admin_keys import is_replaced, serve
-from tests.deploy.test_secret_copies import FIRST, as_of_0_2_1
 from tests.store.fakes import MemoryStore
 from tests.store.members import PATIENCE_S, founded, until
 from tests.store.test_gate import ALL, log, running, stopped
@@ -68,27 +66,6 @@ def test_a_dropped_member_is_not_awaited_beside_an_empty_disk(outdated):
     reports = stopped(a=log(1, 1), b=gate.Disk())
     reports["a"].config, reports["a"].seat, reports["a"].dropped = gate.Config("1", 3, ["a", "b"]), "a", ["c"]
     assert gate.left_behind(outdated, reports, {name: name for name in ALL}) == ["c"]
-
-
-def keys_of_two_rotations_by_0_2_1():
-    stolen = as_of_0_2_1(FIRST.with_new_admin_key())
-    return stolen, as_of_0_2_1(stolen.with_new_admin_key())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.1 stores nothing of a rotation")
-async def test_a_replaced_admin_key_is_refused_at_the_first_coordinator_that_is_upgraded():
-    stolen, _ = keys_of_two_rotations_by_0_2_1()
-    await serve(store := MemoryStore(), stolen)
-    assert await is_replaced(store, stolen)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing orders two keys of 0.2.1")
-@pytest.mark.parametrize("order", [list, reversed])
-async def test_the_later_of_two_admin_keys_from_0_2_1_goes_on_working(order):
-    store, both = MemoryStore(), keys_of_two_rotations_by_0_2_1()
-    for each in order(both):
-        await serve(store, each)
-    assert [await is_replaced(store, each) for each in both] == [True, False]
 
 
 @pytest.mark.xfail(
