@@ -64,7 +64,7 @@ gives it to any store that it serves. So an older backup does not open the way f
 | The key of a half-done restore | It advises a restore, and this release would have to tell the two apart everywhere |
 | **A mark that it can't decode** | Chosen. Serving, forcing and restoring all read the mark first. The price is a traceback in place of a sentence |
 
-`benchmarks/cluster/downgrade.py` plays this with 0.2.1 itself, and passed on SQLite and on three MongoDB members. With a mark that it could read, 0.2.1 gave the retry a second answer there.
+A benchmark, since replaced, played this with 0.2.1 itself, and passed on SQLite and on three MongoDB members. With a mark that it could read, 0.2.1 gave the retry a second answer there.
 Releases before 0.2.1 read no mark, so this does not stop them.
 
 That review also read the new order for other ways to a second answer, and found none. A look-up reads only what a majority has, so it shows no binding that can be rolled back.

@@ -1,108 +1,240 @@
-"""An upgrade of three coordinators and their running workers, by the steps in docs/upgrading.md.
+"""An upgrade from a real earlier release, by the steps in docs/upgrading.md.
 
-    python -m benchmarks.cluster.upgrade OLD_PYTHON
+    python -m benchmarks.cluster.upgrade OLD_PYTHON sqlite|members|uri outage|intruders
 
-OLD_PYTHON has the earlier release installed, and `mongod` is on the PATH. The hosts are loopback addresses,
-with TLS and keys, and signals stand in for systemd. Three clients ask for replies of 8 tokens all the time,
-and retry as `shoal chat` does. Every reply is compared with the reference. The figures are on that page.
+OLD_PYTHON has that release installed, and `mongod` is on the PATH. The hosts are loopback addresses, and
+signals stand in for systemd. The workers are never upgraded. The cluster has no keys, so that even an empty
+store lets a request in.
+
+`outage` times the upgrade, without the installation, while a client asks for replies and checks each.
+
+`intruders` kills the upgrade after each of its steps. Each time, the old release is started in every folder,
+and one more old coordinator, which was stopped with SIGSTOP while it served, is woken. Each is sent a used
+id with other content, and new ids. No id may get two answers. It ends by going back, as the manual says.
 """
 
 import asyncio
+import contextlib
 import itertools
+import os
+import shutil
+import signal
+import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 
-from shoal.client import Client
+import aiohttp
+import pymongo
+
+from shoal.config.ports import reserve_ports
 from shoal.deploy.local import SHOAL, ProcessGroup
-from shoal.version import __version__
-from tests.cluster.sites import HOSTS, Site, shoal
-from tests.clusters import Reply, chat_body, readiness_when, reference_reply
+from shoal.wire.tls import client_context
+from tests.clusters import Reply, chat_body, reference_reply, status_when
+from tests.upgrade.killed import STEPS
 
-WORKERS, SEEDS, SETTLE_S = 4, 16, 15.0
-
-
-async def chat_forever(client: Client, first: int, expected: list[Reply], ends_s: list[float]) -> None:
-    for seed in itertools.cycle(range(SEEDS)):
-        done = await client.complete(chat_body(seed), first=first)
-        assert done.receipt and (done.version, done.text, done.receipt.logits_digest) == expected[seed]
-        ends_s.append(time.monotonic())
-        await asyncio.sleep(0.05)
+WORKERS, TRIES_S, PATIENCE_S = 2, 15.0, 180.0
+HOSTS = {"sqlite": 1, "members": 3, "uri": 1}
 
 
-async def play(site: Site, old: list[str], groups: list[ProcessGroup]) -> None:
-    def run(program: list[str], name: str, *words: object) -> ProcessGroup:
-        groups.append(ProcessGroup([*program, *map(str, words)], site.root / f"{name}.log"))
-        groups[-1].start()
-        return groups[-1]
+class Story:
+    def __init__(self, root: Path, old_python: str, kind: str, sleepers: int, stack: contextlib.ExitStack):
+        self._root, self._kind, self._stack, self._old = root, kind, stack, [old_python, "-m", "shoal"]
+        self._port, self._ca = reserve_ports(16), root / "site" / "ca.pem"
+        hosts = [f"127.0.0.{2 + index}" for index in range(HOSTS[kind] + sleepers)]
+        settings = ["cores=2", 'dir="data"', "drain_s=1", "api_keys=false"]
+        settings += [f"port={self._port}", f"first_port={self._port + 1}"]
+        if kind == "uri":
+            settings.append(f'store_uri="{self._start_own_mongod()}"')
+        _run(self._old, "init", root / "site", *hosts, *(f"--set={each}" for each in settings))
+        self._urls = [f"https://{host}:{self._port}" for host in hosts]
+        self._configs = sorted(root.glob("site/*/shoal.toml"))
+        self._upgrade = "store", "upgrade", "--config", self._configs[0]
+        self._running: list[ProcessGroup] = []
+        self._answers: dict[str, Reply] = {}
+        self._ids = (f"id-{number}" for number in itertools.count())
 
-    def worker(program: list[str], index: int) -> ProcessGroup:
-        options = "--budget", "1GB", "--dir", site.root / f"w{index}", "--ca", site.ca, "--on-battery"
-        return run(program, f"w{index}", "worker", site.url, *options)
+    def _start_own_mongod(self) -> str:
+        (folder := self._root / "mongo").mkdir()
+        port = reserve_ports(1)
+        options = f"--port {port} --bind_ip 127.0.0.1 --replSet r --wiredTigerCacheSizeGB 0.25 --nounixsocket"
+        self._start(["mongod"], "mongod", "--dbpath", folder, *options.split())
+        members = [{"_id": 0, "host": f"127.0.0.1:{port}"}]
+        with pymongo.MongoClient("127.0.0.1", port, directConnection=True) as client:
+            client.admin.command("replSetInitiate", {"_id": "r", "members": members})
+        return f"mongodb://127.0.0.1:{port}/first?replicaSet=r"
 
-    def report(step: str, since_s: float) -> None:
-        waits_s = [
-            max(b - a for a, b in itertools.pairwise([*ends_s, time.monotonic()]) if b > since_s)
-            for ends_s in clients
+    def _start(self, program: Sequence[str], name: str, *words: object) -> ProcessGroup:
+        (group := ProcessGroup([*program, *map(str, words)], self._root / f"{name}.log")).start()
+        self._stack.callback(group.kill)
+        return group
+
+    async def _replace_all(self, program: Sequence[str] = (), *words: str) -> None:
+        await asyncio.gather(*(each.stop(PATIENCE_S) for each in self._running))
+        configs = self._configs[: HOSTS[self._kind]] if program else []
+        self._running = [self._start(program, each.parent.name, *words, "--config", each) for each in configs]
+
+    async def found(self) -> list[ProcessGroup]:
+        """Returns the coordinators beyond those that the store needs."""
+        await self._replace_all(self._old, "coordinator", "--bootstrap")
+        more = [
+            self._start(self._old, "sleeper", "coordinator", "--bootstrap", "--config", each)
+            for each in self._configs[HOSTS[self._kind] :]
         ]
-        print(f"{step:24} {time.monotonic() - since_s:4.0f} s; longest without a reply {max(waits_s):5.2f} s")
+        await status_when(
+            self._urls[0],
+            lambda now: sum(each["live"] for each in now["coordinators"]) == len(self._urls),
+            watched=self._running + more,
+            ca=self._ca,
+        )
+        _run(self._old, "model", "toy", toy := self._root / "toy")
+        key = self._ca.with_name("admin.key").read_text()
+        _run(
+            self._old, "model", "publish", toy, "--url", self._urls[0], "--ca", self._ca, SHOAL_ADMIN_KEY=key
+        )
+        for index in range(WORKERS):
+            options = "--budget", "1GB", "--dir", self._root / f"w{index}", "--ca", self._ca
+            self._start(self._old, f"w{index}", "worker", self._urls[0], *options)
+        for url in self._urls:
+            await self._until_answered(url, next(self._ids))
+        return more
 
-    site.init(*HOSTS)
-    urls = [f"https://{host}:{site.port}" for host in HOSTS]
-    starts = [(config.parent.name, "coordinator", "--config", config) for config in site.configs]
-    coordinators = [run(old, *start, "--bootstrap") for start in starts]
-    await site.status_when(lambda status: sum(each["live"] for each in status["coordinators"]) == len(HOSTS))
-    site.admin("model", "publish", site.root / "toy")
-    workers = [worker(old, index) for index in range(WORKERS)]
-    key = site.admin("keys", "create", "ada", "--requests-per-minute", 0)
-    kept = await site.chat(key, chat_body(None), "kept")
-    expected = [reference_reply(site.root / "toy", chat_body(seed)) for seed in range(SEEDS)]
-    clients = [[time.monotonic()] for _ in urls]
+    async def _ask(self, url: str, request_id: str, seed: int = 0) -> int | str:
+        """Returns the status. Every answer must be the reference's, and the id's only one."""
+        headers = {"Idempotency-Key": request_id, "X-Deadline-Seconds": "4"}
+        connector, timeout = aiohttp.TCPConnector(ssl=client_context(self._ca)), aiohttp.ClientTimeout(6)
+        try:
+            async with aiohttp.ClientSession(url, connector=connector, timeout=timeout) as session:
+                response = await session.post("/v1/chat/completions", json=chat_body(seed), headers=headers)
+                answer = await response.json()
+        except (aiohttp.ClientError, TimeoutError):
+            return "no connection"
+        if response.status == 200:
+            text, digest = answer["choices"][0]["message"]["content"], answer["shoal"]["logits_digest"]
+            reply = Reply(answer["system_fingerprint"], text, digest)
+            assert reply == reference_reply(self._root / "toy", chat_body(seed))
+            assert self._answers.setdefault(request_id, reply) == reply, f"{url} gave a second answer"
+        return response.status
 
-    async with site.session() as session, asyncio.TaskGroup() as tasks:
-        client = Client(session, urls, key)
-        chats = [
-            tasks.create_task(chat_forever(client, at, expected, each)) for at, each in enumerate(clients)
-        ]
-        began_s = time.monotonic()
-        await asyncio.sleep(SETTLE_S)
-        report("before", began_s)
-        earned = await site.credits()
-        for coordinator, start, url in zip(coordinators, starts, urls, strict=True):
+    async def _until_answered(self, url: str, request_id: str) -> None:
+        async with asyncio.timeout(PATIENCE_S):
+            while await self._ask(url, request_id) != 200:
+                await asyncio.sleep(0.1)
+
+    async def _assert_ids_hold(self, ids: list[str]) -> None:
+        await self._until_answered(self._urls[0], next(self._ids))
+        for each in ids:  # Other content first, since a retry would bind a lost id anew.
+            assert [await self._ask(self._urls[0], each, seed) for seed in (1, 0)] == [409, 200]
+
+    async def _try(self, urls: list[str]) -> dict[int | str, int]:
+        statuses, end_s = Counter[int | str](), time.monotonic() + TRIES_S
+        while time.monotonic() < end_s:
+            asks = [self._ask(url, *each) for url in urls for each in (("id-0", 1), (next(self._ids), 0))]
+            statuses.update((await asyncio.gather(*asks, asyncio.sleep(0.5)))[:-1])
+        return dict(statuses)
+
+    async def _run_upgrade(self, program: Sequence[str] = SHOAL, status: int = 0) -> None:
+        await self._replace_all(*((SHOAL, "coordinator") if self._kind == "members" else ()))
+        await asyncio.to_thread(_run, program, *self._upgrade, status=status)
+
+    async def _finish_upgrade(self) -> None:
+        await self._run_upgrade()
+        if not self._running:
+            await self._replace_all(SHOAL, "coordinator")
+
+    async def outage(self) -> None:
+        async def ask_forever() -> None:
+            while True:
+                await self._until_answered(self._urls[0], next(self._ids))
+                ends_s.append(time.monotonic())
+                await asyncio.sleep(0.1)
+
+        await self.found()
+        ends_s: list[float] = []
+        async with asyncio.TaskGroup() as tasks:
+            asking = tasks.create_task(ask_forever())
+            await asyncio.sleep(3)
             began_s = time.monotonic()
-            await coordinator.stop(600)
-            run(list(SHOAL), *start)
-            await asyncio.to_thread(shoal, "store", "status", "--config", start[-1], "--wait", 600)
-            await readiness_when(url, 200, site.ca)
-            await asyncio.sleep(SETTLE_S)
-            report(f"coordinator {start[0]}", began_s)
-        print("devices by release:", (await site.status_when(lambda _: True))["releases"])
-        began_s = time.monotonic()
-        for index, each in enumerate(workers):
-            each.check_running()
-            await each.stop()
-            worker(list(SHOAL), index)
-            await site.status_when(lambda now, index=index: now["releases"].get(__version__) == index + 1)
-        report("workers", began_s)
-        for chat in chats:
-            chat.cancel()
-    credits = await site.credits()
-    assert len(credits) == WORKERS and all(credits[device] >= earned[device] for device in earned)
-    assert await site.chat(key, chat_body(None), "kept") == kept
-    print(
-        f"{sum(map(len, clients)) - len(clients)} replies, all exact and none failed; ids and credit are kept"
+            await self._replace_all()
+            stopped_s = time.monotonic()
+            await self._finish_upgrade()
+            upgraded_s = time.monotonic()
+            await self._until_answered(self._urls[0], next(self._ids))
+            await asyncio.sleep(3)
+            asking.cancel()
+        await self._assert_ids_hold(list(self._answers))
+        longest_s = max(later - earlier for earlier, later in itertools.pairwise(ends_s))
+        print(f"stopping {stopped_s - began_s:.1f} s, upgrading {upgraded_s - stopped_s:.1f} s")
+        print(f"{longest_s:.1f} s without a reply; {len(self._answers)} ids, each with one exact answer")
+
+    async def intruders(self) -> None:
+        sleepers = await self.found()
+        if self._kind == "sqlite":  # It has one coordinator, and that holds the folder's lock.
+            self._running[0].signal(signal.SIGSTOP)
+            print("beside a sleeper:", _run(SHOAL, *self._upgrade, status=2))
+        for each in sleepers:
+            each.signal(signal.SIGSTOP)
+        early = list(self._answers)
+        for step in *STEPS, None:
+            if step:
+                await self._run_upgrade([sys.executable, "-m", "tests.upgrade.killed", step], -signal.SIGKILL)
+            else:
+                await self._finish_upgrade()
+                await self._assert_ids_hold(early)
+            for each in sleepers:
+                each.signal(signal.SIGCONT)
+                print(f"{step or 'serving'}: woken: {await self._try(self._urls[-1:])}")
+                each.signal(signal.SIGSTOP)
+            await self._replace_all(self._old, "coordinator", "--bootstrap")
+            statuses = await self._try(self._urls[: len(self._running)])
+            stopped = sum(not each.running for each in self._running)
+            print(f"{step or 'serving'}: started: {statuses}; {stopped} of {len(self._running)} stopped")
+        await self._replace_all(SHOAL, "coordinator")
+        await self._assert_ids_hold(list(self._answers))
+        print(f"{len(self._answers)} ids, each with one exact answer")
+        for each in sleepers:
+            each.kill()
+        await self._go_back()
+        await self._assert_ids_hold(early)
+        await self._finish_upgrade()
+        await self._assert_ids_hold(early)
+        print("The old release serves the backup, and that store upgrades again.")
+
+    async def _go_back(self) -> None:
+        await self._replace_all()
+        data = [each.with_name("data") for each in self._configs[: HOSTS[self._kind]]]
+        file = max(data[0].glob("before-upgrade.backup*"))
+        for folder, config in zip(data, self._configs, strict=False):
+            shutil.rmtree(folder / "owner.lock")
+            (folder / "upgraded").mkdir()
+            for path in folder.glob("store*"):
+                path.rename(folder / "upgraded" / path.name)
+            config.write_text(config.read_text().replace("/first?", "/second?"))
+        if self._kind == "members":
+            await self._replace_all(self._old, "store", "serve", "--bootstrap")
+            _run(self._old, "store", "status", "--wait", 120, "--config", self._configs[0])
+        _run(self._old, "store", "restore", file, "--yes", "--config", self._configs[0])
+        await self._replace_all(self._old, "coordinator")
+
+
+def _run(program: Sequence[str], *words: object, status: int = 0, **environment: str) -> str:
+    done = subprocess.run(
+        [*program, *map(str, words)], capture_output=True, text=True, env=os.environ | environment
     )
+    assert done.returncode == status, done
+    return (done.stdout + done.stderr).strip()
 
 
 if __name__ == "__main__":
-    started: list[ProcessGroup] = []
-    with tempfile.TemporaryDirectory() as scratch, Site(Path(scratch)) as site:
+    _, old_python, kind, story = sys.argv
+    with tempfile.TemporaryDirectory() as scratch, contextlib.ExitStack() as stack:
+        sleepers = int(story == "intruders" and kind != "sqlite")
         try:
-            asyncio.run(play(site, [sys.argv[1], "-m", "shoal"], started))
-        finally:
-            for group in started:
-                group.kill()
-            for log in sorted(site.root.glob("*.log")):
-                if crashes := log.read_text().count("Traceback"):
-                    print(f"{log.name} has {crashes} tracebacks")
+            asyncio.run(getattr(Story(Path(scratch), old_python, kind, sleepers, stack), story)())
+        except Exception:
+            for log in sorted(Path(scratch).glob("*.log")):
+                print(f"{log.name} ends:\n{log.read_text(errors='replace')[-1500:]}")
+            raise

@@ -3,27 +3,13 @@
 import contextlib
 import secrets
 
-import msgspec
 import pytest
 
-from shoal.store import election, mark, tally
+from shoal.store import mark
 from shoal.store.replicas import gate
 from shoal.store.replicas.replica_set import OwnMember
-from tests.store.fakes import MemoryStore
 from tests.store.members import PATIENCE_S, founded, until
 from tests.store.test_gate import ALL, log, running, stopped
-from tests.store.test_mark import used_store
-from tests.store.test_upgraded import old_front_counts
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 reads no mark, and only SQLite stops it")
-async def test_release_0_2_0_cannot_lead_an_upgraded_store(tmp_path):
-    store, _ = await used_store(tmp_path)
-    await election.outrank(store, 1)
-    old_seat, seat = msgspec.defstruct("Seat", [("epoch", int), ("name", str), ("candidate", str)]), None
-    with contextlib.suppress(msgspec.ValidationError):
-        seat = msgspec.json.decode(store.records[election.KEY].value, type=old_seat)
-    assert seat is None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="No mark says which store is live")
@@ -66,20 +52,3 @@ def test_a_dropped_member_is_not_awaited_beside_an_empty_disk(outdated):
     reports = stopped(a=log(1, 1), b=gate.Disk())
     reports["a"].config, reports["a"].seat, reports["a"].dropped = gate.Config("1", 3, ["a", "b"]), "a", ["c"]
     assert gate.left_behind(outdated, reports, {name: name for name in ALL}) == ["c"]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="0.2.1's writes fail only after they took effect"
-)
-async def test_a_front_of_0_2_1_that_wakes_runs_no_retry_however_many_come():
-    async def old_front_confirms():
-        """As 8a0946a does. It lists 16 attempts, notes that the id is retried, and then writes no more."""
-        record = await store.get("request/signed")
-        if int(record.value) > 16:
-            return True
-        await store.cas("request/signed", record.revision, b"%d" % (int(record.value) + 1))
-        return await old_front_counts(store, "asleep")
-
-    await tally.close_old_fronts(store := MemoryStore(), ["asleep"])
-    await store.put_if_absent("request/signed", b"0")  # Its first attempt, which then failed to count.
-    assert not any([await old_front_confirms() for _ in range(20)])

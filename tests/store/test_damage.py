@@ -77,17 +77,18 @@ async def test_after_a_crash_the_wal_gives_every_write_or_the_store_is_away(tmp_
             assert dict(await store.scan("")) == written
 
 
-async def test_an_earlier_releases_writes_are_no_damage_and_get_their_checksums_at_a_start(tmp_path):
+async def test_an_earlier_releases_writes_are_no_damage_and_get_their_checksums_at_the_upgrade(tmp_path):
     path = tmp_path / "store.sqlite"
     async with opened(path) as store:
         await fill(store)
+    sqlite_file.take_down_fence(path)
     with contextlib.closing(sqlite3.connect(path)) as earlier, earlier:
         earlier.execute("INSERT INTO records VALUES ('new', ?, 1)", [b"5000 more"])
         earlier.execute("UPDATE records SET value = ?, revision = 2 WHERE key = 'credit/total'", [b"2000"])
         earlier.execute("DELETE FROM records WHERE key LIKE 'request/%'")
+    sqlite_file.set_up_fence(path)
     async with opened(path) as store:
         assert await store.scan("") == [("credit/total", (b"2000", 2)), ("new", (b"5000 more", 1))]
-    sqlite_file.tidy(path)
     path.write_bytes(path.read_bytes().replace(b"5000 more", b"7000 more"))
     async with opened(path) as store:
         with pytest.raises(StoreAway, match="damaged"):
@@ -106,10 +107,12 @@ def test_starts_that_are_all_cut_short_still_get_every_checksum_filled_in(tmp_pa
 
     monkeypatch.setattr(checksums, "FILLED_AT_ONCE", 2)
     store_without_checksums(path := tmp_path / "store.sqlite", 5)
+    sqlite_file.connect(path, fences=True).close()
     for filled in 2, 4, 5, 5:
         with contextlib.suppress(KeyboardInterrupt):
             sqlite_file.tidy(path, cut_short)
         with contextlib.closing(sqlite3.connect(path)) as db:
+            sqlite_file.read_any_format(db)
             checksums.verify_all(db)
             assert db.execute("SELECT count(*) FROM checksums").fetchall() == [(filled,)]
 

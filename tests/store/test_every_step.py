@@ -18,6 +18,7 @@ from shoal.deploy import replacing
 from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.steward.mark_sync import MarkSync
+from shoal.store.formats import TABLE
 from shoal.store.guard import Refused
 from shoal.store.mongo import MongoStore
 from tests.store.test_backup import lone_coordinator, shoal_store
@@ -126,9 +127,9 @@ class TestUnderStoreUri:
                 assert [*map(served, both)] == [None if step else [EARLY, LATE]] * 2
                 assert then == "undo" or shoal_store(*command, both[1]).exit_code == 0
             kept = [name for name in database.list_collection_names() if name.startswith("replaced")]
-            assert database[min(kept, default="records")].find_one(LATE)
+            assert database[min(kept, default=TABLE)].find_one(LATE)
             if then == "undo" and kept:
-                database[kept[0]].rename("records", dropTarget=True)
+                database[kept[0]].rename(TABLE, dropTarget=True)
             assert [*map(served, both)] == [[EARLY, LATE] if then == "undo" else [EARLY]] * 2
             if has_ended:
                 break

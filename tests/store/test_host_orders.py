@@ -175,7 +175,7 @@ def site(tmp_path, monkeypatch):
     site = Site(tmp_path / "site")
     monkeypatch.setattr("os.fsync", lambda _: None)
     monkeypatch.setattr(
-        "shoal.store.replicas.member.connect", lambda _: SqliteStore(site.folder / site.serving)
+        "shoal.store.replicas.member.connect", lambda *_: SqliteStore(site.folder / site.serving)
     )
     write_private(site.folder / "secret", "s" * 32)
     for host in HOSTS:

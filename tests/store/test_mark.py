@@ -63,6 +63,11 @@ class Coordinator:
         return self
 
 
+async def upgraded(store):
+    await mark.raise_format(store, "")
+    return store
+
+
 async def used_store(folder):
     store = MemoryStore()
     first = await Coordinator(folder, "a", store, bootstrap=True).serve()
@@ -126,7 +131,9 @@ async def test_a_store_from_before_marks_is_taken_once_and_its_copy_never_again(
     store = MemoryStore()
     await store.put_if_absent("account/ada", ACCOUNT)
     copy = MemoryStore(dict(store.records))
-    await Coordinator(tmp_path, "a", store).serve()
+    with pytest.raises(StoreAway, match="shoal store upgrade"):
+        await Coordinator(tmp_path, "a", store).serve()
+    await Coordinator(tmp_path, "a", await upgraded(store)).serve()
     assert await keys.suspended_accounts(store) == []
     with pytest.raises(StoreAway, match="not the one"):
         await Coordinator(tmp_path, "a", copy).serve()
@@ -201,8 +208,8 @@ async def test_a_backup_from_before_marks_takes_no_secret_from_a_store_that_bega
     await restore(restored := MemoryStore(), tmp_path / "backup", trial.witness.read())
     await Coordinator(tmp_path, "a", restored).serve()
 
-    upgraded = await Coordinator(tmp_path, "c", old).serve()
-    await restore(restored := MemoryStore(), tmp_path / "backup", upgraded.witness.read())
+    later = await Coordinator(tmp_path, "c", await upgraded(old)).serve()
+    await restore(restored := MemoryStore(), tmp_path / "backup", later.witness.read())
     with pytest.raises(StoreAway, match="another cluster's secret"):
         await Coordinator(tmp_path, "c", restored, secret="b").serve()
 

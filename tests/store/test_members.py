@@ -183,7 +183,7 @@ async def test_a_member_that_crashes_once_on_a_bad_block_copies_everything_befor
 
             written_at = await members.now()
             await until(has_them_on_disk)
-            table = (await records.database.command("collStats", "records"))["wiredTiger"]["uri"]
+            table = (await records.database.command("collStats", records.name))["wiredTiger"]["uri"]
             await members.stop("a")
             file = tmp_path / "a" / "data" / f"{table.rpartition(':')[2]}.wt"
             file.write_bytes(file.read_bytes().replace(values["id/5"][5000:5100], bytes(100)))

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from shoal.store import backup, mark
+from shoal.store.formats import TABLE
 from shoal.store.mark import Mark
 from shoal.store.replicas import gate
 from shoal.store.replicas.gate import Phase, Step
@@ -127,5 +128,5 @@ async def test_a_member_finds_the_mark_of_a_store_that_was_refused(tmp_path, dou
                 for _ in range(thousands):
                     await filler.update_many({}, {"$inc": {"n": 1}})
                 assert await own.last_written(mark.KEY) == mark.encode(replace(OLD, doubted=True))
-                await own._client[DATABASE]["records"].delete_one({"_id": mark.KEY})
+                await own._client[DATABASE][TABLE].delete_one({"_id": mark.KEY})
                 assert await own.last_written(mark.KEY) is None

@@ -19,6 +19,7 @@ from shoal.process.supervisor import own_folder
 from shoal.store import mark
 from shoal.store.backup import back_up
 from shoal.store.base import upsert
+from shoal.store.formats import TABLE
 from shoal.store.mongo import MongoStore
 from shoal.store.replicas.mongod import find_mongod
 from shoal.store.sqlite import SqliteStore
@@ -161,7 +162,7 @@ class TestUnderStoreUri:
         )
         done = shoal_store("restore", "--replace", file, *own_database(tmp_path, server, "old")[1])
         assert done.exit_code and "needs MongoDB 8" in done.output
-        assert not server["old"]["records"].count_documents({})
+        assert not server["old"][TABLE].count_documents({})
 
     def test_a_name_that_differs_from_another_only_in_case_is_refused(self, tmp_path, file, server):
         server["Taken"]["other"].insert_one({})

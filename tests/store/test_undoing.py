@@ -32,7 +32,7 @@ from shoal.store.sqlite import SqliteStore
 from tests.store.fakes import MemoryStore
 from tests.store.members import Members
 from tests.store.test_backup import lone_coordinator, put, put_in_file, shoal_store
-from tests.store.test_mark import Coordinator, used_store
+from tests.store.test_mark import Coordinator, upgraded, used_store
 from tests.store.test_replacing import answer_in, contents, crashed, file  # noqa: F401
 from tests.store.test_restores import restored_copy
 
@@ -228,7 +228,9 @@ async def test_a_folder_knows_a_foreign_backup_without_a_mark_though_its_store_i
         values = {records.HEAD: records.Head(host.encode()), STATE_KEY: state}
         return {key: Record(msgspec.msgpack.encode(value), 1) for key, value in values.items()}
 
-    coordinator = await Coordinator(tmp_path, "a", MemoryStore(ours := records_of("ours"))).serve()
+    coordinator = await Coordinator(
+        tmp_path, "a", await upgraded(MemoryStore(ours := records_of("ours")))
+    ).serve()
     if has_noted_its_ledger:
         await coordinator._mark_sync._note_ledger()
     else:
@@ -256,7 +258,7 @@ def test_a_restore_does_not_stage_a_rollout_whose_version_was_staged_once_before
     state = msgspec.structs.replace(FIRST_STATE, wanted="old")
     values = {STATE_KEY: state, key: Publication(True, picks)}
     store = MemoryStore({key: Record(msgspec.msgpack.encode(value), 1) for key, value in values.items()})
-    asyncio.run(Coordinator(tmp_path, "c", store).serve())
+    asyncio.run(Coordinator(tmp_path, "c", asyncio.run(upgraded(store))).serve())
     write_private(tmp_path / "secret", "a" * 32)
     asyncio.run(backup.back_up(store, tmp_path / "backup", records.PREFIX, records.HEAD))
     later = msgspec.structs.replace(state, wanted="new", map=msgspec.structs.replace(state.map, serial=9))

@@ -46,6 +46,7 @@ from shoal.model.format import Damaged, Model
 from shoal.model.toy import make_toy
 from shoal.origin.publishing import publish
 from shoal.store.replicas.mongod import find_mongod
+from shoal.upgrade.local import keep_earlier_settings, start_upgraded
 from shoal.worker.attestation import move_id
 from shoal.worker.identity import load_identity
 
@@ -70,6 +71,7 @@ class Wishes:
     workers: int | None = None
     model: str | None = None
     settings: dict[str, Any] = field(default_factory=dict)
+    fails_jobs: bool = False  # If an upgrade of the folder needs that.
 
 
 class LoopbackCluster:
@@ -93,10 +95,11 @@ class LoopbackCluster:
         """Returns when the workers have their slices, every front answers, and cluster.json is written."""
         self._index_file.unlink(missing_ok=True)
         self._say(f"Starting {len(self.coordinators)} coordinator(s), with logs in {self._folder}/c*/log")
-        for coordinator in self.coordinators:
-            coordinator.start() if self._resumed else coordinator.bootstrap()
-            self._reaper.watch(coordinator.pgid, turn=2)
         with passing_on_complaints([each.log for each in self.coordinators], self._say):
+            plan = [each.settings for each in self.coordinators]
+            await start_upgraded(
+                self._folder, plan, self._start_coordinators, self._say, self._wishes.fails_jobs
+            )
             status = await wait_until_ready(self.coordinators)
         self._save_choices(model_is_published=False)
         is_own = status["wanted"] == self._model.version and not status["staged"]
@@ -123,6 +126,11 @@ class LoopbackCluster:
                 f"Version {status['wanted']} does not serve yet: {status['rollout_wait']}".removesuffix(": ")
             )
         self._write_index()
+
+    def _start_coordinators(self) -> None:
+        for coordinator in self.coordinators:
+            coordinator.start() if self._resumed else coordinator.bootstrap()
+            self._reaper.watch(coordinator.pgid, turn=2)
 
     async def watch(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -248,6 +256,7 @@ class LoopbackCluster:
         if plan[0].private:
             self.key = secret.cluster_key
             write_private(self._folder / KEY_NAME, self.key)
+        keep_earlier_settings(plan)
         return [LocalCoordinator(settings, secret.text()) for settings in plan]
 
     def _make_room_beside(self, serving: str | None) -> None:

@@ -26,7 +26,7 @@ COMMANDS = {
     "offenders": "List devices whose wrong results are in the ledger.",
     "ban": "Ban devices or addresses, or blank a public name.",
     "rotate": "Replace the admin key, the secret or the certificates.",
-    "store": "Repair, back up or restore the store.",
+    "store": "Repair, upgrade, back up or restore the store.",
     "bench": "Play a scenario against a real cluster.",
     "family": "Print a scenario that is drawn from a seed.",
     "dilate": "Print a scenario in a slower world, to see what CPU costs it.",

@@ -25,6 +25,7 @@ from shoal.process.supervisor import own_folder
 # It doubles a lone chat's speed with workers 15 ms away (journal/drafters.md). Here it takes the workers'
 # cores, and gained 3% (journal/drafts-under-load.md). Use it when the workers are elsewhere.
 @click.option("--drafter", help="A small dense model whose guesses speed replies up, named in the same way.")
+@click.option("--fail-jobs", is_flag=True, help="As for `shoal store upgrade`, on an older release's folder.")
 @click.option(
     "--set", "assignments", multiple=True, metavar="KEY=VALUE", help="A coordinator setting, in TOML."
 )
@@ -35,6 +36,7 @@ def command(
     workers: int | None,
     model: str | None,
     drafter: str | None,
+    fail_jobs: bool,
     assignments: tuple[str, ...],
 ) -> None:
     """Start a whole cluster on this machine, until Ctrl-C. Run again on the same folder, it resumes."""
@@ -42,7 +44,7 @@ def command(
     with own_folder(folder) as lock:
         if drafter:
             settings["drafter"] = str(_find_drafter(drafter, folder.absolute()))
-        wishes = Wishes(port, coordinators, workers, model, settings)
+        wishes = Wishes(port, coordinators, workers, model, settings, fail_jobs)
         cluster = LoopbackCluster(folder.absolute(), wishes, click.echo, [lock.fileno()])
         with contextlib.suppress(asyncio.CancelledError):
             asyncio.run(_run(cluster))

@@ -6,15 +6,16 @@ import logging
 import os
 import sqlite3
 from pathlib import Path
+from typing import TYPE_CHECKING
 
-from shoal.cluster import trials
+from shoal.cluster import folders, trials
 from shoal.cluster.state import MEMBERS_PREFIX, SAVED_NAME
 from shoal.config.secrets import derive, in_use
 from shoal.config.settings import GATE, MONGOD, Settings
 from shoal.durable import sync, write_private
 from shoal.errors import BadInput
-from shoal.store import election, forcing, mark, sqlite_file
-from shoal.store.base import Store, StoreAway
+from shoal.store import election, forcing, formats, mark, sqlite_file
+from shoal.store.base import Store, StoreAway, closing
 from shoal.store.guard import Expectation, Guarded
 from shoal.store.mark import Witness
 from shoal.store.replicas import founding, seat
@@ -23,6 +24,9 @@ from shoal.store.replicas.settings import MemberAddress, MemberSettings, TlsFile
 from shoal.store.sqlite import SqliteStore
 from shoal.store.tally import Tally
 from shoal.watchdog import ask_for_time
+
+if TYPE_CHECKING:
+    from shoal.store.mongo import MongoStore
 
 log = logging.getLogger(__name__)
 
@@ -34,13 +38,42 @@ BEATS = mark.KEY, election.KEY, MEMBERS_PREFIX
 
 
 def open_store(settings: Settings) -> Store:
-    if is_embedded(settings):
-        return SqliteStore(settings.dir / EMBEDDED_NAME, create=False)
+    return _open_embedded(settings) if is_embedded(settings) else open_mongo(settings)
+
+
+def open_own_or_shared(settings: Settings) -> Store:
+    """A member's embedded store is the live one until it has moved in."""
+    return _open_embedded(settings) if has_embedded(settings) else open_store(settings)
+
+
+def _open_embedded(settings: Settings) -> Store:
+    return SqliteStore(settings.dir / EMBEDDED_NAME, create=False)
+
+
+def open_mongo(settings: Settings, table: str = formats.TABLE) -> "MongoStore":
     # PyMongo is slow to import, and a lone coordinator never needs it.
     from shoal.store.mongo import MongoStore
     from shoal.store.replicas.member import connect
 
-    return MongoStore(settings.store_uri) if settings.store_uri else connect(member_settings(settings))
+    if settings.store_uri:
+        return MongoStore(settings.store_uri, table)
+    return connect(member_settings(settings), table)
+
+
+async def format_of_store(settings: Settings) -> int:
+    """An empty store has this release's, and so has one that this release is restoring."""
+    async with closing(open_own_or_shared(settings)) as store:
+        try:
+            is_new = not await store.scan("", limit=1) or await store.get(mark.RESTORING)
+            found = await mark.read(store)
+        except formats.Unfenced:
+            return formats.FIRST
+    return found.format if found else formats.FORMAT if is_new else formats.FIRST
+
+
+def is_of_earlier_release(settings: Settings) -> bool:
+    """Of the coordinator's folder. It may also have been copied, or have been restored into."""
+    return not (folders.is_current(settings.dir) or _is_new(settings))
 
 
 def open_guarded(settings: Settings, *, may_name: bool, process: str = "command") -> Store:
@@ -82,6 +115,11 @@ def spare_bytes(settings: Settings, folder: Path) -> int:
 
 def is_embedded(settings: Settings) -> bool:
     return not (settings.store_members or settings.store_uri)
+
+
+def has_embedded(settings: Settings) -> bool:
+    may_have = is_embedded(settings) or settings.count("store")
+    return bool(may_have) and sqlite_file.exists(settings.dir / EMBEDDED_NAME)
 
 
 def lacks_embedded(settings: Settings) -> bool:
@@ -174,7 +212,7 @@ def member_settings(settings: Settings) -> MemberSettings:
             name: MemberAddress(address.host, address.first_port + MONGOD, address.first_port + GATE)
             for name, address in settings.store_members.items()
         },
-        secret=derive(settings.secret_file, "store"),
+        secret=derive(settings.secret_file, formats.label("store")),
         tls=tls,
         embedded=settings.dir / EMBEDDED_NAME,
         cache_gb=settings.store_cache_gb,

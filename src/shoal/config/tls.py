@@ -10,11 +10,12 @@ from shoal import renewal
 from shoal.config.secrets import derive, read_private
 from shoal.config.settings import Settings
 from shoal.errors import BadInput
+from shoal.store.formats import label
 from shoal.wire.peers import Security
 
 
 def peer_security(settings: Settings) -> Security:
-    token = derive(settings.secret_file, "peers")
+    token = derive(settings.secret_file, label("peers"))
     if not settings.uses_tls:
         return Security(token)
     client = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)

@@ -133,13 +133,13 @@ async def _rename_records(uri: str) -> str | None:
         stack.push_async_callback((store := MongoStore(uri)).close)
         if not await store.scan("", limit=1):
             return None
-        if await _is_in_use(store):
+        if await is_in_use(store, QUIET_S):
             raise BadInput("the store at `store_uri` is in use: stop every coordinator and any other restore")
         await store.rename(name := _new_name())
     return f"the collection {name}"
 
 
-async def _is_in_use(store: Store) -> bool:
+async def is_in_use(store: Store, quiet_s: float) -> bool:
     """Every confirmed write raises a tally, whatever the steward does. Release 0.2.0 only renews its lead."""
 
     async def signs() -> list[object]:
@@ -147,7 +147,7 @@ async def _is_in_use(store: Store) -> bool:
         return [*records, *[each async for each in scan_all(store, tally.PREFIX)]]
 
     before = await signs()
-    for _ in range(round(QUIET_S / LOOK_S)):
+    for _ in range(round(quiet_s / LOOK_S)):
         await asyncio.sleep(LOOK_S)
         if await signs() != before:
             return True

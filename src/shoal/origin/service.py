@@ -23,6 +23,7 @@ from shoal.origin.throughput import Throughput
 from shoal.origin.uploads import Uploads, require_key
 from shoal.process.metrics import metrics_page
 from shoal.process.role import Role
+from shoal.store.formats import label
 from shoal.wire import local_key
 
 PEER_TIMEOUT = aiohttp.ClientTimeout(sock_connect=2, sock_read=5)
@@ -83,7 +84,7 @@ def _reported_throughput(role: Role) -> Throughput:
 
 
 async def main(role: Role) -> None:
-    peer_key = role.secret("files").hex()
+    peer_key = role.secret(label("files")).hex()
     async with contextlib.AsyncExitStack() as stack:
         session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=role.security.client_tls or True),

@@ -15,6 +15,7 @@ from importlib.util import find_spec
 from pathlib import Path
 from typing import IO
 
+from shoal.cluster import folders
 from shoal.cluster.library import Library
 from shoal.cluster.stores import EMBEDDED_NAME, open_store, take_bootstrap, tidy_embedded
 from shoal.config import secrets, tls
@@ -22,7 +23,7 @@ from shoal.config.ports import check_free
 from shoal.config.settings import Kind, Settings, load_settings
 from shoal.cores import check_pinnable
 from shoal.errors import BadInput
-from shoal.process import certificates, handover
+from shoal.process import certificates, format_check, handover
 from shoal.process.liveness import until_hung
 from shoal.process.logs import start_logging
 from shoal.process.siblings import Siblings
@@ -164,6 +165,7 @@ def supervise(config: Path, bootstrap: bool) -> None:
         start_logging(f"{settings.name}/supervisor", settings.log_level)
         _raise_file_limit()
         os.umask(0o077)  # The data includes the check keys and the answers.
+        format_check.refuse_other_format(settings)
         secrets.refuse_outdated(settings, secret)
         take_bootstrap(settings, bootstrap)
         # The disk may have changed while nothing ran, so the origin checks each version again.
@@ -192,15 +194,24 @@ async def _run(config: Path, settings: Settings, briefing: bytes, copies: list[c
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, asked_to_stop.set)
     siblings = Siblings(settings)
-    children = [
-        Child(config, settings, kind, index, briefing, siblings)
-        for kind in MODULES
-        for index in range(settings.count(kind))
-    ]
+    children: list[Child] = []
+
+    def start(kinds: Iterable[Kind]) -> None:
+        places = ((kind, index) for kind in kinds for index in range(settings.count(kind)))
+        children.extend(Child(config, settings, *place, briefing, siblings) for place in places)
+
+    async def start_all() -> None:
+        start(["store"])
+        await format_check.until_upgraded(settings)
+        start(kind for kind in MODULES if kind != "store")
+        log.info("started %d processes; the API is at %s", len(children), settings.url)
+
     pulse = asyncio.create_task(pulse_to_systemd())
     renewals = asyncio.create_task(certificates.follow_forever(copies))
-    log.info("started %d processes; the API is at %s", len(children), settings.url)
-    await asked_to_stop.wait()
+    async with asyncio.TaskGroup() as tasks:
+        starting = tasks.create_task(start_all())
+        await asked_to_stop.wait()
+        starting.cancel()
 
     async def stop(kinds: Iterable[Kind], grace_s: float) -> None:
         await asyncio.gather(*(child.stop(grace_s) for child in children if child.kind in kinds))
@@ -221,9 +232,10 @@ async def _run(config: Path, settings: Settings, briefing: bytes, copies: list[c
 @contextlib.contextmanager
 def own_folder(folder: Path) -> Iterator[IO[str]]:
     """Gives a lock that children can inherit. Those of an owner that was killed are waited for."""
+    folders.refuse_later(folder)
     try:
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        owner, lock = (folder / "owner.lock").open("a"), (folder / "lock").open("a")
+        owner, lock = folders.owner_lock(folder).open("a"), (folder / "lock").open("a")
     except OSError as error:
         raise BadInput(f"cannot use the folder {folder}: {error.strerror}") from None
     with owner, lock:

@@ -8,12 +8,13 @@ import shutil
 import sqlite3
 import tempfile
 from collections.abc import Awaitable, Callable, Iterable, Iterator
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from shoal.errors import BadInput
-from shoal.store import checksums, election, forcing, holds, keys, mark
+from shoal.store import checksums, election, forcing, formats, holds, keys, mark, sqlite_file
 from shoal.store.base import Fenced, Record, Store, StoreAway, prefix_end, scan_large
 from shoal.store.drafts import drafting
 from shoal.store.mark import RESTORING, Mark
@@ -81,6 +82,8 @@ async def back_up(
                 await reconcile(store, Copied(db, write))
             count = _count(db)
             db.execute("CREATE TABLE digest AS SELECT ? AS sha256", [_digest(db)])
+            if _format(db) != formats.FIRST:
+                sqlite_file.fence(db)
             db.commit()
     except (sqlite3.Error, OSError) as error:
         raise BadInput(f"cannot write {path}: {error}") from None
@@ -120,10 +123,11 @@ async def restore(
     later: Callable[[], dict[str, bytes]] = dict,
     trial: bool = False,
     ousted: Mark | None = None,
+    migrate: Callable[[Store, int], Awaitable[None]] | None = None,
 ) -> int:
     """`seen` is the last mark of the store that this one succeeds. `later` records replace the backup's.
 
-    `ousted` is the mark of a store that was set aside for this one.
+    `ousted` is the mark of a store that was set aside for this one. `migrate` gets an older backup's format.
     Each try begins an identity of its own, since an earlier one may have served before the store went back.
     """
     await _claim_empty(store, path)
@@ -151,7 +155,8 @@ async def restore(
         past = new.past | {start} if start else new.past
         yield {mark.KEY: mark.encode(msgspec.structs.replace(new, past=past))}
 
-    await _fill(store, batches, rewritten=(keys.PREFIX, election.KEY, mark.KEY))
+    finish = partial(migrate, store, format_of(path)) if migrate else None
+    await _fill(store, batches, (keys.PREFIX, election.KEY, mark.KEY), finish)
     return count_in(path)
 
 
@@ -172,6 +177,8 @@ def verify(path: Path) -> str:
             raise BadInput(f"{path} holds no records")
         if db.execute("SELECT 1 FROM records WHERE key = ?", [RESTORING]).fetchall():
             raise BadInput(f"{path} is of a store that held only part of a backup: use that earlier backup")
+        if _format(db) > formats.FORMAT:
+            raise BadInput(f"{path} is of a later release of Shoal: restore it with that release")
     return digest
 
 
@@ -180,6 +187,16 @@ def lost_writes(path: Path) -> int:
     confirmed = noted_count(path.resolve())  # First, since the store may be running.
     with _reading(path) as db:
         return max(0, confirmed - commit_count(db)) if has_table(db, "commits") else 0
+
+
+def format_of(path: Path) -> int:
+    with _reading(path) as db:
+        return _format(db)
+
+
+def _format(db: sqlite3.Connection) -> int:
+    marks = db.execute("SELECT value FROM records WHERE key = ?", [mark.KEY]).fetchall()
+    return mark.decode(marks[0][0]).format if marks else formats.FIRST
 
 
 def _digest(db: sqlite3.Connection) -> str:
@@ -205,9 +222,10 @@ def _reading(path: Path) -> Iterator[sqlite3.Connection]:
                 folder = stack.enter_context(tempfile.TemporaryDirectory())
                 shutil.copy(wal, folder)
                 file = Path(shutil.copy(file, folder))
-            yield stack.enter_context(
-                contextlib.closing(_connect(file, "mode=ro" if has_wal else "mode=ro&immutable=1"))
-            )
+            db = _connect(file, "mode=ro" if has_wal else "mode=ro&immutable=1")
+            stack.callback(db.close)
+            sqlite_file.read_any_format(db)
+            yield db
     except (sqlite3.Error, OSError, UnicodeDecodeError) as error:
         raise BadInput(f"{path} is not a readable backup: {error}") from None
 
@@ -229,7 +247,10 @@ async def is_held(store: Store, path: Path) -> bool:
 
 
 async def _fill(
-    store: Store, batches: Callable[[], Iterable[Batch]], rewritten: tuple[str, ...] = ()
+    store: Store,
+    batches: Callable[[], Iterable[Batch]],
+    rewritten: tuple[str, ...] = (),
+    finish: Callable[[], Awaitable[None]] | None = None,
 ) -> None:
     """What an earlier try wrote stays, but for keys that begin with one of `rewritten`.
 
@@ -258,6 +279,9 @@ async def _fill(
     for some in batches():
         if not all(await asyncio.gather(*map(store.get, some))):
             raise StoreAway(_LOST)
+    if finish:
+        claim = await renewed_claim(claim)
+        await finish()
     await _end(await renewed_claim(claim), store)
 
 

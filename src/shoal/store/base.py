@@ -4,9 +4,10 @@ All but `scan` and `peek` are linearizable. A write is acknowledged once it is o
 After about 7 s a call raises `StoreAway`, and a write may then have happened, or happen later.
 """
 
+import contextlib
 import secrets
 from collections.abc import AsyncIterator, Callable
-from typing import NamedTuple, Protocol, runtime_checkable
+from typing import NamedTuple, Protocol, TypeVar, runtime_checkable
 
 from shoal.errors import BadInput
 
@@ -57,6 +58,17 @@ class Fenced(Protocol):
 
     async def delete_if(self, key: str, revision: int) -> bool:
         """It may say False although an attempt that timed out has deleted it."""
+
+
+S = TypeVar("S", bound=Store)
+
+
+@contextlib.asynccontextmanager
+async def closing(store: S) -> AsyncIterator[S]:
+    try:
+        yield store
+    finally:
+        await store.close()
 
 
 async def scan_all(

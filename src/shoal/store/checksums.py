@@ -11,13 +11,14 @@ from collections.abc import Callable
 import msgspec
 
 from shoal.store.base import Record
+from shoal.store.formats import TABLE
 
 FILLED_AT_ONCE = 10_000
-SCHEMA = """
+SCHEMA = f"""
 CREATE TABLE IF NOT EXISTS checksums (key TEXT PRIMARY KEY, checksum INTEGER) WITHOUT ROWID;
-CREATE TRIGGER IF NOT EXISTS changed AFTER UPDATE ON records
+CREATE TRIGGER IF NOT EXISTS changed AFTER UPDATE ON {TABLE}
     BEGIN DELETE FROM checksums WHERE key = old.key; END;
-CREATE TRIGGER IF NOT EXISTS deleted AFTER DELETE ON records
+CREATE TRIGGER IF NOT EXISTS deleted AFTER DELETE ON {TABLE}
     BEGIN DELETE FROM checksums WHERE key = old.key; END;
 """
 
@@ -49,17 +50,17 @@ def verify_all(db: sqlite3.Connection) -> None:
 
 def fill_in(db: sqlite3.Connection, on_progress: Callable[[], None]) -> None:
     """It can take minutes, so each page of keys is a commit, and an interrupted start keeps its work."""
-    [(is_short,)] = db.execute("SELECT (SELECT count(*) FROM records) > (SELECT count(*) FROM checksums)")
+    [(is_short,)] = db.execute(f"SELECT (SELECT count(*) FROM {TABLE}) > (SELECT count(*) FROM checksums)")
     if not is_short:
         return
     db.create_function("checksum_of", 3, _checksum)
-    page = "SELECT max(key) FROM (SELECT key FROM records WHERE key > ? ORDER BY key LIMIT ?)"
+    page = f"SELECT max(key) FROM (SELECT key FROM {TABLE} WHERE key > ? ORDER BY key LIMIT ?)"
     after = ""
     while last := db.execute(page, (after, FILLED_AT_ONCE)).fetchall()[0][0]:
         if not isinstance(last, str) or last <= after:
             raise Damaged(last)
         filled = db.execute(
-            "INSERT INTO checksums SELECT key, checksum_of(key, value, revision) FROM records "
+            f"INSERT INTO checksums SELECT key, checksum_of(key, value, revision) FROM {TABLE} AS records "
             "WHERE key > ? AND key <= ? AND NOT EXISTS (SELECT 1 FROM checksums WHERE key = records.key)",
             (after, last),
         )

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from shoal.store import lineage, mark
+from shoal.store import formats, lineage, mark
 from shoal.store.base import Record, Store, StoreAway
 from shoal.store.mark import RESTORING, Mark, Witness
 from shoal.store.tally import Tally
@@ -173,8 +173,9 @@ class Guarded:
             raise Refused("the store holds only part of a backup: run `shoal store restore` again")
         if is_forced:
             raise Refused("the store is away until its forced start has suspended the keys")
-        if (found := found or await self._name(seen, may_found)) is None:
-            return
+        found = found or await self._name(seen, may_found)
+        if found.format != formats.FORMAT:
+            raise Refused(formats.refusal(found.format))
         if seen and found.is_trial_to(seen):
             raise Refused(
                 f"the store is a trial's, and {expected.witness.path} names a live one. "
@@ -242,7 +243,7 @@ class Guarded:
     async def _lacking(self) -> set[str]:
         return await self._expected.tally.lacking() if self._expected.tally else set()
 
-    async def _name(self, seen: Mark | None, may_found: bool) -> Mark | None:
+    async def _name(self, seen: Mark | None, may_found: bool) -> Mark:
         """A store without a mark is empty, or from before release 0.2.1."""
         store, is_new = self._store, self._expected.is_new()
         is_empty = not await store.scan("", limit=1)
@@ -253,14 +254,11 @@ class Guarded:
                 "the store is empty. Check the settings, restore a backup, "
                 "or make a new store with `shoal coordinator --bootstrap`"
             )
-        if seen and not is_empty:
-            raise self._another()
-        if not self._may_name:
-            return None
-        first = Mark(mark.new_id(), founded=is_empty, secret=self._expected.secret())
-        if is_empty and may_found:
+        if not is_empty:
+            raise self._another() if seen else Refused(formats.refusal(formats.FIRST))
+        first = Mark(mark.new_id(), founded=True, secret=self._expected.secret())
+        if may_found:
             first = replace(mark.successor(first.id, seen), founded=True, secret=first.secret)
-        first = replace(first, is_upgraded=is_empty)
         return mark.decode((await store.put_if_absent(mark.KEY, mark.encode(first))).value)
 
     def _another(self) -> NotTheLatest:

@@ -26,8 +26,10 @@ from pymongo.read_concern import ReadConcern
 
 from shoal.errors import BadInput
 from shoal.renewal import load_certificate
+from shoal.store import mark, mongo_fence
 from shoal.store.base import Record, StoreAway, check_size, first_revision, prefix_end
 from shoal.store.dials import Dials
+from shoal.store.formats import TABLE, Unfenced
 from shoal.store.turns import Turns
 
 PATIENCE_S = 7.0
@@ -100,8 +102,9 @@ class MongoStore:
     is dead. So reads that queue share one command, and so do inserts: a crowd costs a few such waits.
     """
 
-    def __init__(self, uri: str, **options: Any) -> None:
+    def __init__(self, uri: str, table: str = TABLE, **options: Any) -> None:
         _check_database(uri)
+        self._table = table
         self._uri, self._options, self._dials = uri, options, Dials()
         self._leaving: asyncio.Task[None] | None = None  # Closes the client before this one.
         self._connect()
@@ -131,7 +134,7 @@ class MongoStore:
             raise BadInput(f"the store's URI or TLS files are unusable: {error}") from None
         follow_certificate(self._client, options)
         database = self._client.get_default_database("shoal")
-        self._records = database.get_collection("records", read_concern=ReadConcern("majority"))
+        self._records = database.get_collection(self._table, read_concern=ReadConcern("majority"))
         self._latest = self._records.with_options(read_concern=ReadConcern("linearizable"))
         self._barriers = database["barriers"]
 
@@ -144,6 +147,8 @@ class MongoStore:
     async def put_if_absent(self, key: str, value: bytes) -> Record:
         check_size(key, value)
         attempts = itertools.count()
+        if key in (mark.KEY, mark.RESTORING):  # One of these is every store's first record.
+            await self._alone(lambda: mongo_fence.set_view(self._records.database))
 
         async def attempt() -> Record:
             if next(attempts) and self.before_retry:
@@ -179,7 +184,12 @@ class MongoStore:
 
     async def scan(self, prefix: str, after: str = "", limit: int = 1000) -> list[tuple[str, Record]]:
         keys = {"$gte": prefix, "$gt": after, "$lt": prefix_end(prefix)}
-        return await self._alone(lambda: self._find(keys, limit)) if limit else []
+        found = await self._alone(lambda: self._find(keys, limit)) if limit else []
+        if found or prefix or after or not limit or self._table != TABLE:
+            return found
+        if await self.has_first_table():
+            raise Unfenced  # It only looks empty.
+        return await self._alone(lambda: self._find(keys, limit))  # An upgrade may have come between.
 
     async def delete(self, key: str) -> None:
         async def attempt() -> None:
@@ -227,6 +237,15 @@ class MongoStore:
                 await self._records.rename(name)
 
         await self._alone(attempt)
+
+    async def has_first_table(self) -> bool:
+        return await self._alone(lambda: mongo_fence.has_first_table(self._records.database))
+
+    async def set_up_fence(self) -> None:
+        await self._alone(lambda: mongo_fence.set_up(self._records.database))
+
+    async def take_down_fence(self) -> None:
+        await self._alone(lambda: mongo_fence.take_down(self._records.database))
 
     async def close(self) -> None:
         await asyncio.gather(_close(self._client), *filter(None, [self._leaving]))

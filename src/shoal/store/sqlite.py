@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 from shoal.patience import patience
 from shoal.store import checksums, sqlite_file
 from shoal.store.base import Record, StoreAway, check_size, first_revision, prefix_end
+from shoal.store.formats import TABLE
 from shoal.store.turns import Turns
 from shoal.threads import WatchedThreads
 
@@ -19,7 +20,7 @@ TURN_POLL_S = 0.002
 CROWD_PAUSE_S = 0.005  # Before a commit that has several writes, so that the next has more.
 BATCH_CALLS, BATCH_BYTES = 128, 1 << 20
 # The first key comes from the index, and the second from the row that it points to.
-_SCAN = "SELECT key, (SELECT key FROM records WHERE rowid = hit.rowid), value, revision FROM records AS hit"
+_SCAN = f"SELECT key, (SELECT key FROM {TABLE} WHERE rowid = hit.rowid), value, revision FROM {TABLE} AS hit"
 
 T = TypeVar("T")
 Work = Callable[[sqlite3.Connection], Any]
@@ -52,7 +53,7 @@ class SqliteStore:
             record = _get(db, key)
             if record is None:
                 record = Record(value, first_revision())
-                db.execute("INSERT INTO records VALUES (?, ?, ?)", (key, *record))
+                db.execute(f"INSERT INTO {TABLE} VALUES (?, ?, ?)", (key, *record))
                 checksums.write(db, key, record)
             return record
 
@@ -62,7 +63,7 @@ class SqliteStore:
         check_size(key, value)
 
         def swap(db: sqlite3.Connection) -> bool:
-            update = "UPDATE records SET value = ?, revision = revision + 1 WHERE key = ? AND revision = ?"
+            update = f"UPDATE {TABLE} SET value = ?, revision = revision + 1 WHERE key = ? AND revision = ?"
             if swapped := db.execute(update, (value, key, revision)).rowcount == 1:
                 checksums.write(db, key, Record(value, revision + 1))
             return swapped
@@ -85,7 +86,7 @@ class SqliteStore:
         return await self._read(page) if limit else []
 
     async def delete(self, key: str) -> None:
-        await self._write(lambda db: db.execute("DELETE FROM records WHERE key = ?", (key,)).rowcount)
+        await self._write(lambda db: db.execute(f"DELETE FROM {TABLE} WHERE key = ?", (key,)).rowcount)
 
     async def close(self) -> None:
         if self._connection is not None:
@@ -154,6 +155,6 @@ class SqliteStore:
 
 
 def _get(db: sqlite3.Connection, key: str) -> Record | None:
-    rows = db.execute("SELECT value, revision FROM records WHERE key = ?", (key,)).fetchall()
+    rows = db.execute(f"SELECT value, revision FROM {TABLE} WHERE key = ?", (key,)).fetchall()
     checksums.verify(db, [(key, Record(*row)) for row in rows], "key = ?", key)
     return Record(*rows[0]) if rows else None

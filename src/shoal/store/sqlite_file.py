@@ -17,22 +17,15 @@ from filelock import FileLock
 
 from shoal.durable import free_name, sync
 from shoal.store import checksums, summed
+from shoal.store.formats import FENCE, FIRST_TABLE, TABLE, Unfenced
 
+_VIEW = f'CREATE VIEW IF NOT EXISTS {FIRST_TABLE} AS SELECT * FROM "{FENCE}"'  # There is no such table.
+_RENAME = f"ALTER TABLE {FIRST_TABLE} RENAME TO {TABLE}"
 _SCHEMA = f"""
-BEGIN IMMEDIATE;
-CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value BLOB, revision INTEGER);
+CREATE TABLE IF NOT EXISTS {TABLE} (key TEXT PRIMARY KEY, value BLOB, revision INTEGER);
 {checksums.SCHEMA}
 CREATE TABLE IF NOT EXISTS commits AS SELECT 0 AS count;
-COMMIT;
-"""
-# Releases before 0.2.1 read no mark, and would bind a signed id anew. They alone beat without checksums.
-_AGAINST_OLD_RELEASES = """
-CREATE TRIGGER IF NOT EXISTS too_old BEFORE INSERT ON records
-WHEN new.key GLOB 'request/*'
-    AND (SELECT count(*) FROM records WHERE key GLOB 'cluster/member/*')
-        > (SELECT count(*) FROM checksums WHERE key GLOB 'cluster/member/*')
-    AND (SELECT instr(CAST(value AS TEXT), '"is_upgraded":true') FROM records WHERE key = 'mark')
-BEGIN SELECT RAISE(ABORT, 'this store needs release 0.3.0 or later'); END
+{_VIEW};
 """
 
 
@@ -67,7 +60,9 @@ def holds_turn(path: Path, pid: int) -> bool:
     return False
 
 
-def connect(path: Path, timeout_s: float = 5.0, *, create: bool = False) -> sqlite3.Connection:
+def connect(
+    path: Path, timeout_s: float = 5.0, *, create: bool = False, fences: bool = False
+) -> sqlite3.Connection:
     path.parent.mkdir(parents=True, exist_ok=True)
     folder = os.open(path.parent, os.O_RDONLY)
     with contextlib.ExitStack() as always, contextlib.ExitStack() as on_failure:
@@ -86,16 +81,51 @@ def connect(path: Path, timeout_s: float = 5.0, *, create: bool = False) -> sqli
         db.execute("PRAGMA journal_mode = WAL")
         db.execute("PRAGMA synchronous = FULL")
         db.execute("PRAGMA fullfsync = ON")  # On macOS, a plain fsync stops at the drive's cache.
-        if not has_table(db, "commits"):
-            with contextlib.nullcontext() if is_new else turn(path, timeout_s):
-                db.executescript(_SCHEMA)
-        if (lost := acknowledged - commit_count(db)) > 0:
+        if (lost := acknowledged - (commit_count(db) if has_table(db, "commits") else 0)) > 0:
             raise sqlite3.DatabaseError(
                 f"it has gone back in time, by {lost} writes. To go on without them, move {path.name}* "
                 f"to another folder, and give that {path.name} to `shoal store restore`"
             )
+        if (is_unfenced := _is_unfenced(db)) and not fences:
+            raise Unfenced
+        if is_unfenced or not has_table(db, "commits"):
+            renaming = f"DROP TRIGGER IF EXISTS too_old; {_RENAME};" if is_unfenced else ""
+            with contextlib.nullcontext() if is_new else turn(path, timeout_s):
+                db.executescript(f"BEGIN IMMEDIATE; {renaming} {_SCHEMA} COMMIT;")
         on_failure.pop_all()
     return db
+
+
+def set_up_fence(path: Path) -> None:
+    connect(path, fences=True).close()
+    tidy(path)
+
+
+def take_down_fence(path: Path) -> None:
+    with contextlib.suppress(Unfenced), contextlib.closing(connect(path)) as db, turn(path, 5.0):
+        db.executescript(
+            f"BEGIN IMMEDIATE; DROP VIEW {FIRST_TABLE}; ALTER TABLE {TABLE} RENAME TO {FIRST_TABLE}; COMMIT;"
+        )
+
+
+def fence(backup: sqlite3.Connection) -> None:
+    backup.execute(_RENAME)
+    backup.execute(_VIEW)
+
+
+def table_of(db: sqlite3.Connection) -> str:
+    return TABLE if has_table(db, TABLE) else FIRST_TABLE
+
+
+def read_any_format(db: sqlite3.Connection) -> None:
+    """For this connection alone, `records` then shows the records, and not the fence."""
+    if has_table(db, TABLE):
+        db.execute("PRAGMA temp_store = MEMORY")
+        db.execute(f"CREATE TEMP VIEW {FIRST_TABLE} AS SELECT * FROM main.{TABLE}")
+
+
+def _is_unfenced(db: sqlite3.Connection) -> bool:
+    return has_table(db, FIRST_TABLE) and not has_table(db, TABLE)
 
 
 def has_table(db: sqlite3.Connection, name: str) -> bool:
@@ -118,7 +148,6 @@ def tidy(path: Path, on_progress: Callable[[], None] = lambda: None) -> None:
     """While no role runs. Afterwards every record has its checksum, and the main file alone holds all."""
     with contextlib.closing(connect(path)) as db, turn(path, 5.0):
         checksums.fill_in(db, on_progress)
-        db.execute(_AGAINST_OLD_RELEASES)
         db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
 

@@ -7,7 +7,6 @@ coordinator's folder. A store that lacks a write lacks all later ones, so its co
 import asyncio
 import contextlib
 import logging
-from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -15,14 +14,13 @@ import msgspec
 from shoal.disk import Disk
 from shoal.durable import write_whole
 from shoal.store import summed
-from shoal.store.base import Record, Store, scan_all, update
+from shoal.store.base import Record, Store, scan_all
 from shoal.store.turns import Turns
 
 log = logging.getLogger(__name__)
 
 PREFIX = "tally/"
 SUFFIX = ".tally"
-OLD_FRONT, CLOSED = "front-0", b" upgraded"  # Where a front of 0.2.1 counts; an ending that it can't read.
 SAVE_PATIENCE_S = 1.0  # A coordinator whose own disk hangs goes on, like one whose disk is full.
 
 
@@ -40,7 +38,7 @@ class Tally:
         self.beats = beats
         self._store, self._path = store, folder / (process.rpartition("/")[2] + SUFFIX)
         self._prefix = f"{PREFIX}{coordinator}/"
-        self._key = f"{self._prefix}of/{self._path.stem}"  # Not 0.2.1's key, which is closed one day.
+        self._key = f"{self._prefix}of/{self._path.stem}"
         self._record: Record | None = None
         self._last: Count | None = None
         self._turns: Turns[str, bool] = Turns(self._count, slots=1)
@@ -91,20 +89,8 @@ class Tally:
             self._is_saved = False
 
 
-async def close_old_fronts(store: Store, coordinators: Iterable[str]) -> None:
-    """No front of 0.2.1 confirms a write after this, not even one that slept and still trusts the store.
-
-    Release 0.3.0 cannot run under these names any more either.
-    """
-    for name in coordinators:
-        key = f"{PREFIX}{name}/{OLD_FRONT}"
-        record = await store.get(key) or await store.put_if_absent(key, b"0" + CLOSED)
-        if not record.value.endswith(CLOSED):
-            await update(store, key, lambda count: count.removesuffix(CLOSED) + CLOSED)
-
-
 def _number(record: Record) -> int:
-    return int(record.value.removesuffix(CLOSED))
+    return int(record.value.removesuffix(b" upgraded"))  # Release 0.3.1 ended some counts so.
 
 
 def _read(path: Path) -> Count | None:

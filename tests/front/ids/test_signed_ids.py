@@ -6,12 +6,10 @@ from shoal.api.request import parse_request
 from shoal.front.ids.answers import ANSWER_KEPT_S
 from shoal.front.ids.sealing import Sealing
 from shoal.front.ids.signed import SignedId, new_nonce
-from shoal.front.requests import versions
-from shoal.store import mark
 from tests.front.accounts.test_keys import bearer
 from tests.front.engines.test_upgrades import add_old_coordinator
 from tests.front.ids.test_request_ids import essence, sweep_after
-from tests.front.scripted import Rig, chat, until
+from tests.front.scripted import Rig, chat
 
 
 async def answered(rig: Rig, body: dict, **headers: str) -> tuple[str, dict]:
@@ -71,31 +69,6 @@ async def assert_stored(rig: Rig) -> None:
 async def test_beside_a_front_that_reads_no_signature_the_store_has_the_binding(rig: Rig):
     await add_old_coordinator(rig, 3)
     await assert_stored(rig)
-
-
-@pytest.mark.parametrize("has_mark", [False, True])
-async def test_so_it_has_for_as_long_as_the_old_release_could_serve_again(rig: Rig, monkeypatch, has_mark):
-    monkeypatch.setattr(versions, "WATCH_S", 0.05)
-    monkeypatch.setattr(mark, "UPGRADE_BEATS", 2)
-    store, old = rig.store.real, b'{"id": "of 0.2.1", "beats": {"c0": 9, "c1": 9}}'
-
-    async def beat(*names: str) -> None:
-        await store.put_if_absent(mark.KEY, old)
-        for name in names:
-            assert await mark.beat(store, name, mark.decode(old), "")
-
-    await store.delete(mark.KEY)
-    if has_mark:
-        await beat("c0", "c1")
-    rig.store.calls.clear()
-    for front in rig.fronts:
-        front._versions._is_store_upgraded = False
-    await until(lambda: rig.fronts[0]._versions.may_sign or rig.store.calls.count("get") >= 4)
-    await assert_stored(rig)
-
-    await beat("c0", "c0")
-    await until(lambda: rig.fronts[0]._versions.may_sign)
-    assert SignedId.read((await rig.ask(chat()))[1]["shoal"]["request_id"])
 
 
 async def test_a_request_without_an_id_needs_no_store_to_begin(rig: Rig):

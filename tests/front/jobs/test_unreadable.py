@@ -7,6 +7,7 @@ import pytest
 
 from shoal.front.accounts.keys import Account
 from shoal.front.jobs.storage import HEADS, PARTS, TICKETS, Storage
+from shoal.store.formats import TABLE
 from tests.front.jobs.clients import ended, job, jsonl, line, once, sdk, submit, sweep_after
 from tests.front.jobs.test_passing_states import order, set_clocks
 from tests.front.scripted import chat, until
@@ -54,7 +55,7 @@ async def test_a_sweep_goes_past_a_damaged_record(rig, here, prefix):
     damage_first(rig, prefix)
     await sweep_after(rig, 9 * 86_400)
     with contextlib.closing(sqlite3.connect(rig.folder / "store.db")) as db:
-        left = [key for (key,) in db.execute("SELECT key FROM records WHERE key LIKE 'jobs/%'")]
+        left = [key for (key,) in db.execute(f"SELECT key FROM {TABLE} WHERE key LIKE 'jobs/%'")]
     assert len({key.rpartition("/")[2] for key in left}) == 1
 
 

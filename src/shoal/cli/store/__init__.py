@@ -2,7 +2,7 @@
 
 import click
 
-from shoal.cli.store import accounts, backups, forcing, members, restoring
+from shoal.cli.store import accounts, backups, forcing, members, restoring, upgrading
 
 
 @click.group(
@@ -18,7 +18,8 @@ from shoal.cli.store import accounts, backups, forcing, members, restoring
         members.status,
         restoring.restore,
         restoring.set_aside,
+        upgrading.upgrade,
     ],
 )
 def command() -> None:
-    """Repair, back up or restore the store."""
+    """Repair, upgrade, back up or restore the store."""

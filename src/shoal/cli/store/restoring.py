@@ -29,6 +29,8 @@ from shoal.ledger import records
 from shoal.process.supervisor import own_folder
 from shoal.store import backup, endings, mark, sqlite_file
 from shoal.store.base import Store
+from shoal.store.formats import FORMAT
+from shoal.upgrade.migrations import migrate
 
 REAL = "This restore is real: it replaces the cluster's store, wherever that is."
 TRIAL = (
@@ -140,6 +142,7 @@ def restore(file: Path, config: Settings, trial: bool, replaces: bool, yes: bool
             "give the restore an empty `dir`, or the live one"
         )
     _check_secret(file, config)
+    migrated = partial(migrate, in_use(config.secret_file)) if backup.format_of(file) < FORMAT else None
     tell_of_lost_writes(file)
     click.echo(VOIDS.format(since="after the backup began"))
     click.echo(TRIAL if trial else REAL)
@@ -159,7 +162,7 @@ def restore(file: Path, config: Settings, trial: bool, replaces: bool, yes: bool
         return {}
 
     async def fill(store: Store) -> int:
-        count = await backup.restore(store, file, seen, without_hosts, later, trial, ousted)
+        count = await backup.restore(store, file, seen, without_hosts, later, trial, ousted, migrated)
         await endings.repeat(config.dir, store)
         return count
 

@@ -17,6 +17,7 @@ from shoal import renewal
 from shoal.errors import BadInput
 from shoal.store import forcing, mark
 from shoal.store.base import StoreAway
+from shoal.store.formats import TABLE
 from shoal.store.mongo import MongoStore, brief
 from shoal.store.replicas import founding, gate, seat
 from shoal.store.replicas.gate import Disk, GateReport, Phase, Reports, Step
@@ -55,15 +56,16 @@ USUAL_WAIT_S = 20.0  # Members never start at the same moment.
 T = TypeVar("T")
 
 
-def connect(settings: MemberSettings) -> MongoStore:
+def connect(settings: MemberSettings, table: str = TABLE) -> MongoStore:
     """A client of the replica set, for members and other coordinators alike."""
-    return _log_in(settings, username=USER, password=settings.password("clients"))
+    return _log_in(settings, table, username=USER, password=settings.password("clients"))
 
 
-def _log_in(settings: MemberSettings, **login: str) -> MongoStore:
+def _log_in(settings: MemberSettings, table: str, **login: str) -> MongoStore:
     hosts = ",".join(address.mongod for address in settings.members.values())
     return MongoStore(
         f"mongodb://{hosts}/{DATABASE}?replicaSet={REPLICA_SET}&authMechanism=SCRAM-SHA-256",
+        table,
         **login,
         **settings.tls_options(),
     )
@@ -407,7 +409,7 @@ class Member:
     async def _own_client(self) -> AsyncIterator[MongoStore]:
         """It needs no user, so it works before the store is open."""
         password = self._settings.password("members")
-        store = _log_in(self._settings, username="__system", password=password, authSource="local")
+        store = _log_in(self._settings, TABLE, username="__system", password=password, authSource="local")
         try:
             yield store
         finally:

@@ -8,6 +8,7 @@ from bson import Timestamp
 from pymongo.errors import OperationFailure
 
 from shoal.errors import BadInput
+from shoal.store.formats import FIRST_TABLE, TABLE
 from shoal.store.mongo import FORCED_TAG, Document, follow_certificate
 from shoal.store.replicas.gate import Config, Disk, Plan
 from shoal.store.replicas.settings import DATABASE, REPLICA_SET, USER, MemberAddress, MemberSettings
@@ -96,7 +97,8 @@ class OwnMember(MongoAdmin):
 
     async def last_written(self, key: str, limit_s: float = COMMAND_S) -> bytes | None:
         """A record's value, if the log has it. Only the log is readable on a spare port."""
-        is_wanted = {"ns": f"{DATABASE}.records", "$or": [{"o._id": key}, {"o2._id": key}]}
+        tables = [f"{DATABASE}.{table}" for table in (FIRST_TABLE, TABLE)]
+        is_wanted = {"ns": {"$in": tables}, "$or": [{"o._id": key}, {"o2._id": key}]}
         keeps_value = {"o.diff": {"$exists": True}, "o.diff.u.value": {"$exists": False}}
         with pymongo.timeout(limit_s):
             entry = await self._oplog.find_one({**is_wanted, "$nor": [keeps_value]}, sort=[("$natural", -1)])

@@ -1,0 +1,45 @@
+"""No role runs in an earlier release's folder until the store has this release's format."""
+
+import asyncio
+import contextlib
+import logging
+
+from shoal.cluster import folders
+from shoal.cluster.stores import format_of_store, has_embedded, is_of_earlier_release
+from shoal.config.settings import Settings
+from shoal.errors import BadInput
+from shoal.store.base import StoreAway
+from shoal.store.formats import FORMAT, refusal
+
+log = logging.getLogger(__name__)
+
+LOOK_S = 0.25
+LOOKS_BETWEEN_LINES = 40
+
+
+def refuse_other_format(settings: Settings) -> None:
+    """Before a start changes anything. Members can't tell yet, since their store runs only once they do."""
+    is_earlier = is_of_earlier_release(settings)
+    if has_embedded(settings) or (settings.store_uri and is_earlier):
+        try:
+            if (found := asyncio.run(format_of_store(settings))) != FORMAT:
+                raise BadInput(refusal(found))
+        except StoreAway as error:
+            if is_earlier:
+                raise BadInput(f"cannot tell whether the store has been upgraded: {error}") from None
+    elif settings.store_members and is_earlier:
+        return
+    folders.make_current(settings.dir)
+
+
+async def until_upgraded(settings: Settings) -> None:
+    looks = 0
+    while settings.store_members and is_of_earlier_release(settings):
+        with contextlib.suppress(StoreAway):  # The member's own lines say why.
+            if (found := await format_of_store(settings)) == FORMAT:
+                folders.make_current(settings.dir)
+                return
+            if not looks % LOOKS_BETWEEN_LINES:
+                log.error("%s", refusal(found))
+            looks += 1
+        await asyncio.sleep(LOOK_S)

@@ -1,0 +1,1 @@
+"""Brings a store that an earlier release left to this release's format."""

@@ -1,0 +1,23 @@
+"""Every change to stored records, by the format that it leads to.
+
+A step gets the store while no coordinator runs, in an upgrade or in the restore of an older backup. It may
+be killed anywhere, and then all steps run again. A repeated restore first puts back what they deleted.
+"""
+
+from collections.abc import Awaitable, Callable
+
+from shoal.config.secrets import Secrets
+from shoal.store.base import Store
+from shoal.store.formats import FORMAT
+
+Step = Callable[[Store, Secrets], Awaitable[None]]
+
+MIGRATIONS: dict[int, list[Step]] = {
+    2: [],
+}
+
+
+async def migrate(secrets: Secrets, store: Store, found: int) -> None:
+    for later in range(found + 1, FORMAT + 1):
+        for step in MIGRATIONS[later]:
+            await step(store, secrets)

@@ -1,0 +1,137 @@
+"""The steps of an upgrade: look, fence, look again, back up, migrate, and name the new format.
+
+Until the backup is noted in the store, no record has changed, and a refusal takes the fence down again.
+From then on there is only the way forward, and that backup. A run that was killed is simply repeated.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from shoal.cluster import folders
+from shoal.cluster.stores import format_of_store, has_embedded, open_own_or_shared, secret_mark, spare_bytes
+from shoal.config.secrets import in_use
+from shoal.config.settings import Settings
+from shoal.deploy.replacing import is_in_use
+from shoal.durable import free_name
+from shoal.errors import BadInput
+from shoal.front.jobs import unfinishable
+from shoal.ledger import records
+from shoal.process.supervisor import own_folder
+from shoal.store import backup, formats, mark
+from shoal.store.base import Store, StoreAway, closing
+from shoal.store.formats import FORMAT
+from shoal.terminal import printable
+from shoal.upgrade.fences import fence_of
+from shoal.upgrade.migrations import migrate
+
+BEGUN = "upgrading"  # This record names the backup, while records may have either format.
+BACKUP_NAME = "before-upgrade.backup"
+QUIET_S = 2.0  # A steward writes twice a second. One that sleeps through this meets the fence.
+PATIENCE_S, LOOK_S = 120.0, 0.25  # For members to start.
+
+
+class Declined(BadInput):
+    """The store is left as the earlier release needs it."""
+
+
+@dataclass(frozen=True)
+class Upgrade:
+    settings: Settings
+    say: Callable[[str], None]
+    backup_file: Path | None = None
+    fails_jobs: bool = False
+
+    async def run(self) -> None:
+        settings = self.settings
+        folders.refuse_later(settings.dir)
+        # Members run meanwhile. Their passwords show that they are of this release.
+        is_alone = has_embedded(settings) or not settings.store_members
+        with own_folder(settings.dir) if is_alone else contextlib.nullcontext():
+            if (found := await self._format()) > FORMAT:
+                raise BadInput(formats.refusal(found))
+            async with closing(open_own_or_shared(settings)) as store:
+                if found == FORMAT or await _has_begun(store):
+                    await fence_of(settings).refuse_two_stores()
+                elif not await self._begin(store):
+                    found = FORMAT
+                if found < FORMAT:
+                    await migrate(in_use(settings.secret_file), store, found)
+                    await mark.raise_format(store, secret_mark(settings))
+                if begun := await store.get(BEGUN):
+                    self.say(f"The store is upgraded. To go back, you would need {begun.value.decode()}.")
+                    await store.delete(BEGUN)
+                else:
+                    self.say("The store has this release's format.")
+            if is_alone:
+                folders.make_current(settings.dir)
+
+    async def _format(self) -> int:
+        deadline_s = time.monotonic() + PATIENCE_S
+        while True:
+            try:
+                return await format_of_store(self.settings)
+            except StoreAway as error:
+                if has_embedded(self.settings) or not self.settings.store_members:
+                    raise
+                if time.monotonic() > deadline_s:
+                    raise StoreAway(f"{error}. Start every member under this release first") from error
+            await asyncio.sleep(LOOK_S)
+
+    async def _begin(self, store: Store) -> bool:
+        """False if the store is empty, and so needs only its fence."""
+        fence, folder = fence_of(self.settings), self.settings.dir
+        try:
+            await fence.look_before(self._check_unfenced)
+            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+            folders.fence(folder)  # First, since MongoDB looks empty to an old release in between.
+            await fence.set_up()
+            if not await store.scan("", limit=1):
+                return False
+            await self._check(store)
+            file = await self._back_up(store)
+        except (BadInput, OSError) as error:
+            if not await _has_begun(store):  # By a second run of this command.
+                await fence.take_down()
+                folders.unfence(folder)
+            raise Declined(f"{error}\nThe store is not upgraded, and the old release can use it.") from None
+        await store.put_if_absent(BEGUN, f"{file} on {self.settings.name}".encode(errors="replace"))
+        return True
+
+    async def _check_unfenced(self, store: Store) -> None:
+        if await is_in_use(store, QUIET_S):
+            raise BadInput("the store is in use: stop every coordinator of the old release")
+        if not self.fails_jobs:
+            await self._check(store)
+
+    async def _check(self, store: Store) -> None:
+        if await store.get(mark.RESTORING):
+            raise BadInput("the store holds only part of a backup: restore that first")
+        if (found := await mark.read(store)) and found.secret not in ("", secret_mark(self.settings)):
+            raise BadInput(f"the store was made under another secret than {self.settings.secret_file}")
+        if jobs := await unfinishable.find(store, in_use(self.settings.secret_file)):
+            self.say(
+                "These jobs will fail:" if self.fails_jobs else "Only the old release can finish these jobs:"
+            )
+            for job in jobs:
+                self.say(f"  {printable(str(job))}")
+            if not self.fails_jobs:
+                raise BadInput("let the old release finish those jobs or cancel them, or give --fail-jobs")
+
+    async def _back_up(self, store: Store) -> Path:
+        """A file from an earlier run may be older than the store, so it never counts."""
+        file = free_name((self.backup_file or self.settings.dir / BACKUP_NAME).absolute())
+        spare = spare_bytes(self.settings, file.parent)
+        count = await backup.back_up(store, file, records.PREFIX, records.HEAD, spare)
+        self.say(f"Wrote {count} records to {file}.")
+        return file
+
+
+async def _has_begun(store: Store) -> bool:
+    try:
+        return await store.get(BEGUN) is not None
+    except formats.Unfenced:
+        return False
