@@ -15,9 +15,10 @@ and open earlier requests.
 | --- | --- |
 | Honour only runs that began before the rotation | A run's date is the forger's to choose, and the ledger does not know which pieces a run issued |
 | Refuse old tickets | Honest devices would be barred for them, as forgers |
-| **Change the cluster's name with the secret** | Chosen. Devices already forget their receipts when it changes |
+| **Change the cluster's name with the secret** | Chosen until 0.4. Devices already forget their receipts when it changes |
 
-That loses the work that was in flight when the coordinators stopped. `--honour-tickets` keeps it, for a rotation that follows no theft.
+That lost the work that was in flight when the coordinators stopped. `--honour-tickets` kept it, for a rotation that followed no theft.
+Now [the ledger does know](unpaid-calls.md) which pieces were asked for, and the name stays.
 
 **The `bootstrap` file** had the same shape of fault: a leave that outlived its purpose. A task removed it once the store answered, so a
 coordinator that was stopped first, or that had no member, kept it. The supervisor now takes it before any role starts. The leave lives on only

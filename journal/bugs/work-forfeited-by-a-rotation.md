@@ -34,4 +34,6 @@ A fresh look at this page's limits (model-run) found that only an orderly stop w
 
 That is work which no dispatcher had checked at its stop or crash. [Checked work is on its disk](work-that-fed-a-token-went-unpaid.md). A dispatcher issues tickets without the store, so the last ones before a crash are
 recorded nowhere. A thief with that coordinator's folder can issue the same, so to pay the one is to pay the other, and the old secret must not earn. Recording each ticket before its call leaves
-would put the store on the token path. It is a [documented limit](../../docs/volunteering.md#limits-of-credit).
+would put the store on the token path.
+
+Since 0.4 dispatchers [record their unpaid calls](../unpaid-calls.md), off that path. Only those of a crash's last moment are left.

@@ -9,7 +9,7 @@ import aiohttp
 import pytest
 
 from shoal.deploy.local import SHOAL
-from shoal.dispatch.devices.tickets import Tickets, verify_ticket
+from shoal.dispatch.devices.tickets import Ticket, Tickets, verify_ticket
 from shoal.dispatch.judging import old_tickets
 from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.service import DispatcherService
@@ -127,15 +127,15 @@ def test_made_up_claims_cause_few_reads_and_crowd_no_true_one_out():
 
     async def read_asked(runs):
         reads.append(len(runs))
-        return {run: {"honest": [0, 8]} if run == b"true" else {} for run in runs}
+        return {run: {"honest": [0, 8]} if run.startswith(b"true") else {} for run in runs}
 
     tickets = old_tickets.OldTickets(read_asked)
     thieves, honest = [Mock(id=str(number)) for number in range(20)], Mock(id="honest")
     for commit in range(320):
         for thief in thieves:
             for number in range(10):
-                tickets.is_true(thief, Mock(run=f"{commit} {thief.id} {number}".encode(), first=0, pieces=1))
-        is_paid = tickets.is_true(honest, Mock(run=b"true", first=0, pieces=8))
+                tickets.is_true(thief, Ticket(f"{commit} {thief.id} {number}".encode(), 0, 1, False, b""))
+        is_paid = tickets.is_true(honest, Ticket(b"true", 0, 8, False, b""))
         asyncio.run(tickets.on_commit())
     assert is_paid and len(reads) < 25 and max(reads) <= 32
 
@@ -188,3 +188,29 @@ async def test_a_real_worker_is_paid_after_shoal_rotate_secret(up, end):
             await asyncio.sleep(0.2)
             async with session.get(f"{cluster.url}/v1/credits") as credits:
                 paid = sum((await credits.json()).get("credits", {}).values())
+
+
+def test_the_old_secret_buys_no_call_that_was_asked_under_the_new_one(monkeypatch):
+    """Or its thief could leave calls unanswered, and claim them with a result that it has at hand."""
+    monkeypatch.setattr(old_tickets, "LAST_COMMIT", 60)
+    rig = Rig()  # noqa: F811
+    rotate(rig)
+    thief = rig.device()
+    rig.warm_up()
+    thief.withholds, thief.claims = lambda wants: True, False
+    rig.chat()
+    rig.run(2)
+    rig.station.dispatcher.hang_up()
+    rig.station.commit()
+    thief.slots = []
+    rig.restart("d0")
+    rig.run(2)
+    receipts = list(thief.receipts.unclaimed)
+    assert receipts
+    thief.receipts.unclaimed.clear()
+    for each in receipts:
+        thief.receipts.forget(each)
+        thief.receipts.restore([forged(thief, each, *frames.INTERVAL.unpack_from(each.ticket)[:2])])
+    thief.claims = True
+    rig.run_until(lambda: not thief.receipts.count)
+    assert rig.balances() == {thief.name: 0}

@@ -34,9 +34,9 @@ CLAIM_WINDOW_S = 86_400
 RUN_S = 600
 UNDATED = 0xFFFFFFFF  # The stamp of a run begun before its writer first reached the store.
 REFUSALS = b"!"  # A run's id with this appended numbers the pieces that its dispatcher refused.
-UNPAID = (
-    b"?"  # With this, it has pieces that were asked for, and not paid at the time. They count for nothing.
-)
+# With this, and the name of their tickets' secret, it has pieces that were asked for and not yet paid.
+# Those count for nothing.
+UNPAID = b"?"
 
 Pieces = dict[str, Edges]  # By device.
 T = TypeVar("T")
@@ -192,7 +192,7 @@ def new_run(stamp_s: int) -> bytes:
 
 
 def is_unpaid(run: bytes) -> bool:
-    return run[16:] == UNPAID
+    return run[16:17] == UNPAID
 
 
 def stamp_of(run: bytes) -> int:

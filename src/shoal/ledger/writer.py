@@ -115,9 +115,9 @@ class CreditWriter:
         for run in batch.runs:
             self.date(run)
 
-    async def read_asked(self, runs: Iterable[bytes]) -> dict[bytes, Pieces]:
+    async def read_asked(self, unpaid_runs: Iterable[bytes]) -> dict[bytes, Pieces]:
         """Of any writer's runs, as far as that has been committed."""
-        return await read_asked(self._store, runs)
+        return await read_asked(self._store, unpaid_runs)
 
     async def commit(self) -> Callable[[bytes], bool]:
         """Make all that was recorded durable. The result tells if a run's credit may be acknowledged.

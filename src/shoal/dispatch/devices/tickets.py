@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from shoal.model.experts.work import HEADER
 from shoal.wire.frames import AUTHENTICATOR_BYTES, INTERVAL, Claim
 
+NAME_BYTES = 4
 _NONCE = bytes(12)
 _MAX_FIRST = 1 << 62  # The ledger stores the end of an interval in 64 bits.
 
@@ -20,6 +21,7 @@ class Ticket(NamedTuple):
     first: int
     pieces: int
     is_probe: bool  # Only the authenticator says so, and a device can't read that.
+    signer: bytes  # The name of its secret.
 
 
 class Tickets:
@@ -46,6 +48,11 @@ def _gmac(secret: bytes) -> AESGCM:
     return AESGCM(hmac.digest(secret, b"work", "sha256"))
 
 
+@cache
+def name_of(secret: bytes) -> bytes:
+    return hmac.digest(secret, b"name", "sha256")[:NAME_BYTES]
+
+
 def verify_ticket(secrets: Iterable[bytes], device: str, claim: Claim) -> Ticket | None:
     """None unless it was issued to this device, for this work, under one of these secrets."""
     run, first, pieces = INTERVAL.unpack_from(claim.ticket)
@@ -56,5 +63,5 @@ def verify_ticket(secrets: Iterable[bytes], device: str, claim: Claim) -> Ticket
         tickets = Tickets(secret, device, claim.hashes)
         for is_probe in (False, True):
             if hmac.compare_digest(claim.ticket, tickets.issue(run, first, pieces, claim.work, is_probe)):
-                return Ticket(run, first, pieces, is_probe)
+                return Ticket(run, first, pieces, is_probe, name_of(secret))
     return None

@@ -14,7 +14,7 @@ import numpy as np
 
 from shoal.dispatch import limits
 from shoal.dispatch.devices.device import ConnectedDevice
-from shoal.dispatch.devices.tickets import verify_ticket
+from shoal.dispatch.devices.tickets import name_of, verify_ticket
 from shoal.dispatch.judging.deferrals import Deferrals
 from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.judging.old_tickets import OldTickets
@@ -34,7 +34,7 @@ Pending = defaultdict[tuple[ConnectedDevice, str, bytes], list[int]]
 
 
 class Checked(NamedTuple):
-    """Some calls, as columns. They have earned credit, unless their runs end in `UNPAID`."""
+    """Some calls, as columns. They have earned credit, unless their runs have `UNPAID`."""
 
     devices: list[str]
     runs: list[bytes]
@@ -57,7 +57,7 @@ class Credit:
         self._tables, self._writer, self._keyring, self._secrets = tables, writer, keyring, ticket_secrets
         self._on_lie, self._past_secrets = on_lie, past_secrets
         self._deferrals = Deferrals(lambda device, fate, ids: self.tell(device, fate, *ids))
-        self._old_tickets = OldTickets(writer.read_asked)
+        self._signer, self._old_tickets = name_of(ticket_secrets[0]), OldTickets(writer.read_asked)
         self._recent: Pending = defaultdict(list)
         self._committing: deque[Pending] = deque()  # More than one only while the store is away.
         self._overfull = False
@@ -82,13 +82,13 @@ class Credit:
     def list_unpaid(self, slots: Ints) -> None:
         if self.checked is not None and len(slots):
             self._tables.calls.is_listed[slots] = True
-            self.checked.append(self._describe(slots, UNPAID))
+            self.checked.append(self._describe(slots, UNPAID + self._signer))
 
     def record_unpaid(self, which: Flags) -> None:
         """Gives the ledger these calls as asked for. Any of them may be paid as well."""
         slots = np.flatnonzero(which & ~self._tables.calls.is_probe)
         self.list_unpaid(slots)
-        for call in zip(*self._describe(slots, UNPAID), strict=True):
+        for call in zip(*self._describe(slots, UNPAID + self._signer), strict=True):
             self._writer.credit(*call)
 
     def _describe(self, slots: Ints, kind: bytes = b"") -> Checked:
@@ -169,8 +169,7 @@ class Credit:
 
     def judge(self, device: ConnectedDevice, claim: Claim) -> bool:
         """A claim earns credit, and never feeds a token. Returns False if it is a lie."""
-        current = verify_ticket(self._secrets[:1], device.id, claim)
-        if not (ticket := current or verify_ticket(self._secrets[1:], device.id, claim)):
+        if not (ticket := verify_ticket(self._secrets, device.id, claim)):
             ticket = verify_ticket(self._past_secrets, device.id, claim)
             if ticket is None or self._old_tickets.have_ended:
                 self.tell(device, "claims_refused", claim.id)
@@ -182,7 +181,7 @@ class Credit:
                 self._deferrals.hold(device, ticket.run, claim.id)
                 return True
         hashes = [claim.hashes[at : at + HASH_BYTES].hex() for at in range(0, len(claim.hashes), HASH_BYTES)]
-        found = self._keyring.for_claim(hashes, is_old=current is None)
+        found = self._keyring.for_claim(hashes, is_old=ticket.signer != self._signer)
         if not found or self._overfull:
             self._writer.date(ticket.run)
             self._deferrals.hold(device, ticket.run, claim.id)

@@ -37,11 +37,12 @@ class OldTickets:
 
     def is_true(self, device: ConnectedDevice, ticket: Ticket) -> bool:
         """If not, it may be after a later commit."""
-        known = self._asked.get((device.id, ticket.run), [])
+        run = ticket.run + records.UNPAID + ticket.signer  # Or it could claim calls of a later secret.
+        known = self._asked.get((device.id, run), [])
         if not intervals.size_beyond([ticket.first, ticket.first + ticket.pieces], known):
             return True
         if len(runs := self._wanted.setdefault(device, set())) < limits.OLD_RUNS_A_DEVICE:
-            runs.add(ticket.run)
+            runs.add(run)
         return False
 
     async def on_commit(self) -> None:
