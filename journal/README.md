@@ -46,6 +46,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [Quicker checks and prompts](quick-checks.md)
 - [Replies first](replies-first.md)
 - [Longer batches of proofs for a strained dispatcher](strained-batches.md)
+- [Where a device's right work is counted](standing.md)
 - [Narrow slices on slow phones](narrow-slices.md)
 - [The cost of a row at real width](rows-at-real-width.md)
 - [A row's bookkeeping in small kernels](row-kernels.md)
@@ -137,6 +138,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [Restores, rotation and growth](operators.md)
 - [The operator says what a restore is](declared-restores.md)
 - [What a replaced secret can still do](replaced-secrets.md)
+- [Paying unchecked work after a new secret](unpaid-calls.md)
 - [Copies of a secret don't vote](copies-of-a-secret.md)
 - [The key of `shoal up`](key-of-shoal-up.md)
 - [Upgrading a fleet that nobody can order about](upgrades.md)

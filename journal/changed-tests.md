@@ -448,3 +448,16 @@ It then read each later change as it came, from `dfbbf3c3` on. Tests that left `
 | The case `upgrade_fails_running_job_with_tools` | Its copy wants six jobs to have the old release's events, text and digest | Stricter for responses. **It lost its batch** |
 
 One test of `tests/store/test_trials.py` builds a machine by hand, and now gives it its order of lookups. Its assertions are unchanged. Nobody else has read that line.
+
+## 0.4.0: old tickets, and two tests put back
+
+Nobody else has read these changes.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| `test_audit_notices`: every guard in place | One test, among the other cluster tests, replaces the one on free cores and the one that left deadlines out. Fronts and clients note when they were kept from running. A miss passes only if pauses took 0.2 s of the 0.3 s by which its error is sent early | The same on free cores, and stricter on crowded ones. With a front or a client stopped for 0.8 s in each second, five attempts missed, and pauses explained each. With the guard taken out, the misses are unexplained |
+| `test_bottlenecks`: a busy dispatcher | It runs with compact proofs too. Emulated devices are charged for those by the experts' width, which is 128 there, so that they are not the limit. Half of the proofs were compact in one run | Stricter. With a width of 2,048 it also passed here, at 85 to 90% busy, so its one failure was not seen again |
+| `test_claims_end`: two tickets under a replaced secret | They let a day pass before the claims must have ended, since a coordinator may yet bring their record | Later. They still earn nothing, and bar nobody |
+| `test_rotation`; `test_tunnels`: the directory's name | A rotation keeps the cluster's name, where they demanded a new one | Turned round on purpose, since [devices must keep their receipts](unpaid-calls.md). `test_old_tickets` holds the old secret to minting nothing |
+| `test_secret_copies`: a wrong name | It adds a name, as a rotated file has none to change | Yes |
+| `test_credit_log` | Three sums leave out the calls that are listed as unpaid | Yes |

@@ -1,0 +1,33 @@
+# Paying unchecked work after a new secret
+
+**The problem.** Only its signature proved a ticket, and whoever has the old secret can sign. So a rotation [ended all tickets](replaced-secrets.md), and forfeited every call that was in flight or not yet claimed.
+`--honour-tickets` saved those, but paid a thief too.
+
+**The choice.** The cluster records what it asked for, and pays a claim under a replaced secret only for those pieces of that device.
+
+- Each write of the [log of checked work](bugs/work-that-fed-a-token-went-unpaid.md) also lists the calls that are new and still unpaid. A new page lists them all again. They are read from the table of calls with a few masks, so sending a call does no more than before.
+- A call that ends unpaid goes to the ledger, as do all that are open at a stop, and those in a crashed dispatcher's log. They are intervals of a run with a suffix, so they are folded, backed up and forgotten like any others, and count for nothing.
+- A claim can come to any dispatcher. That one reads the run, and defers the claim meanwhile. It never refuses one for being absent, since the coordinator with the log may start later. The claim ends with its day.
+- A rotation no longer renames the cluster, so devices keep their receipts, with no change to workers.
+
+Paying once needs nothing new, as credit is a union of intervals. Probes are never listed.
+
+**What a thief can do.** The record has no hash of the work. So with the old secret, a device can claim its own unpaid calls from before the rotation with other work of the same size. It gets no more than chats asked of it, and could have forged that before the rotation too.
+For the same reason the old check keys may judge such a claim, if its version has retired. Made-up claims cause one read in 32 s at each dispatcher, and write nothing.
+
+**A wrong first version.** The record did not say which secret had signed a call. So a thief could go on leaving new calls unanswered, and claim them with old tickets and a result that it had at hand. A test earned 12 pieces in that way. The suffix now names the secret.
+
+**What is left.** A dispatcher that is killed has not written the calls of its last 40 ms and one sync. If the secret is replaced before their devices claim them, they go unpaid, unless the operator passes `--honour-tickets`. So do the unclaimed calls of 0.3.1, which recorded none.
+An orderly stop leaves nothing out. None of these options was built:
+
+| Option | Why not |
+| --- | --- |
+| Append each ticket before its call leaves, unsynced, or keep counts in a mapped file | Either blocks the event loop on a disk that hangs, and so stops chats. Neither outlasts a loss of power |
+| Keep them in `/dev/shm` | It ends with the container or the power, which are the usual crashes, and every killed cluster would leave memory behind |
+| Record each device's count ahead of time | A thief could claim the part that was never asked for |
+| Sign again with a key that each write renews | A thief with a copy of the crashed coordinator's folder could mint without limit |
+| Put every device's count in every batch | It is simpler, but adds an entry for each device to every commit, and closes no gap |
+
+**Cost.** If the latest secret is lost, its tickets look forged, so a device that claims one is barred for a minute. The new name used to prevent that.
+
+**Tests.** `tests/dispatch/test_old_tickets.py`. One rotates a real cluster after a stop and after a kill.
