@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import itertools
 import shutil
 import signal
+import time
 
 import openai
 import pytest
@@ -71,6 +73,17 @@ async def check_batch(client, model_dir, id):
         assert got == reference_reply(model_dir, sent["body"])
 
 
+async def follow_to_end(client, id, events):
+    while "response" not in events[-1]:
+        try:
+            async for event in await client.responses.retrieve(
+                id, stream=True, starting_after=len(events) - 1
+            ):
+                events.append(event.to_dict(warnings=False))
+        except openai.APIError as error:
+            assert error.body["status"] == 503
+
+
 async def test_jobs_outlive_the_coordinator_that_accepted_them(up):
     cluster = up("--coordinators", 3, "--workers", 3, cores=2, away_s=600)
     for seed, fault in enumerate([signal.SIGSTOP, signal.SIGKILL]):
@@ -84,14 +97,7 @@ async def test_jobs_outlive_the_coordinator_that_accepted_them(up):
                 batch = await submit(victim, jsonl(LINES))
                 cluster.signal(cluster.coordinators[seed], fault)
                 assert (await other.responses.retrieve(id)).status in ("queued", "in_progress")
-            while "response" not in events[-1]:
-                try:
-                    async for event in await other.responses.retrieve(
-                        id, stream=True, starting_after=len(events) - 1
-                    ):
-                        events.append(event.to_dict(warnings=False))
-                except openai.APIError as error:
-                    assert error.body["status"] == 503
+            await follow_to_end(other, id, events)
             done = await check_job(other, cluster.model_dir, id, seed)
             await check_job(other, cluster.model_dir, unwatched.id, 9)
             await check_batch(other, cluster.model_dir, batch.id)
@@ -104,6 +110,41 @@ async def test_jobs_outlive_the_coordinator_that_accepted_them(up):
             assert await take(await victim.responses.retrieve(id, stream=True)) == events
             await check_batch(victim, cluster.model_dir, batch.id)
             assert await victim.responses.retrieve(id) == done
+
+
+async def test_jobs_outlive_a_fault_amid_flowing_tokens(up):
+    """No worker is paused. A round whose job has ended before the fault is checked, and repeated."""
+    cluster = up("--coordinators", 3, "--workers", 3, cores=2, away_s=600)
+    seeds = itertools.count(100)
+    for number, fault in enumerate([signal.SIGSTOP, signal.SIGKILL]):
+        coordinator, was_amid = cluster.coordinators[number], False
+        async with sdk(cluster.urls[number]) as victim, sdk(cluster.urls[2]) as other:
+            victim, other = patient(victim), patient(other)
+            await take(await victim.responses.create(**job(PROMPT), stream=True))
+            while not was_amid:
+                long, (seed, other_seed) = job(PROMPT, max_output_tokens=TOKENS), (next(seeds), next(seeds))
+                batch = await submit(victim, jsonl(LINES))
+                unwatched = await victim.responses.create(**long, extra_body={"seed": other_seed})
+                async with await victim.responses.create(
+                    **long, stream=True, extra_body={"seed": seed}
+                ) as stream:
+                    events = await take(stream, 30)
+                    cluster.signal(coordinator, fault)
+                id, struck_s = events[0]["response"]["id"], time.time()
+                await follow_to_end(other, id, events)
+                done = await check_job(other, cluster.model_dir, id, seed)
+                await check_job(other, cluster.model_dir, unwatched.id, other_seed)
+                await check_batch(other, cluster.model_dir, batch.id)
+                assert "".join(event.get("delta", "") for event in events) == done.output_text
+                was_amid = done.completed_at > struck_s
+
+                if fault == signal.SIGSTOP:
+                    cluster.signal(coordinator, signal.SIGCONT)
+                else:
+                    cluster.restart(coordinator)
+                assert await take(await victim.responses.retrieve(id, stream=True)) == events
+                await check_batch(victim, cluster.model_dir, batch.id)
+                assert await victim.responses.retrieve(id) == done
 
 
 @pytest.mark.parametrize("hosts", [1, 3], ids=["SQLite", "MongoDB"])
