@@ -82,7 +82,7 @@ async def steward(settings: Settings, name: str, tasks: asyncio.TaskGroup) -> No
     while True:
         with contextlib.suppress(StoreAway):
             await overwrite(store, f"{KEY}/{name}", name.encode().ljust(BEAT_BYTES))
-            await mark_sync.read([f"{KEY}/state", bans.KEY], b"")
+            await mark_sync.read([f"{KEY}/state", bans.KEY])
             done.append(("heartbeats", time.monotonic()))
         await cadence.rest(STEWARDS_ROUND_S)
 

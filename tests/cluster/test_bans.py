@@ -4,14 +4,12 @@ import asyncio
 import json
 from ipaddress import ip_address
 from pathlib import Path
-from unittest.mock import Mock
 
 import aiohttp
 import pytest
 
 from shoal.cluster.bans import Bans
 from shoal.errors import BadInput
-from shoal.steward.service import Steward
 from shoal.version import __version__
 from tests.cluster.sites import shoal
 from tests.clusters import PATIENCE_S, Cluster, chat, chat_body, eventually, status_when
@@ -38,16 +36,6 @@ def test_a_range_covers_its_addresses_and_no_others():
     for subject, holds in ("a" * 23, True), ("example.org", True), ("203.0.113.1", False):
         with pytest.raises(BadInput):
             bans.with_ban(subject, holds)
-
-
-def test_bans_that_could_not_be_saved_are_saved_once_they_can_be(tmp_path):
-    steward = Steward.__new__(Steward)
-    steward._hub, steward._bans, steward._bans_are_saved = Mock(), b"", True
-    steward._saved_bans = tmp_path / "away" / "bans"
-    steward._adopt_bans(b"{}")
-    steward._saved_bans.parent.mkdir(exist_ok=True)
-    steward._adopt_bans(b"{}")
-    assert steward._saved_bans.read_bytes() == b"{}"
 
 
 async def ban(cluster, *words):

@@ -133,7 +133,6 @@ async def test_a_stopped_stores_file_is_whole_and_serves_later_only_by_a_restore
     snapshot = shutil.copy(store, site.root / "snapshot")
     await site.start()
     site.admin("ban", "add", "192.0.2.7")
-    await eventually(lambda: (saved := store.with_name("bans")).exists() and "192.0.2.7" in saved.read_text())
     await site.stop()
 
     def remove_store():

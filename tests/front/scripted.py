@@ -332,6 +332,7 @@ class Rig:
             uncovered=[],
             confirmed_at=-math.inf,
             bans=Bans(),
+            have_copied=lambda stamp, everywhere: asyncio.sleep(0, False),
             cluster_key=None,
             library=SimpleNamespace(model=self.library.__getitem__),
             secret=lambda purpose: secrets.derive(settings.secret_file, purpose),

@@ -17,7 +17,7 @@ class Steward:
         self.hear, self.told = {}, {"view": [], "state": []}
         monkeypatch.setattr(hub, "StewardLink", self._dial)
         settings = SimpleNamespace(name="a", store_members=self.addresses)
-        self.hub = hub.Hub(SimpleNamespace(settings=settings, security=None), None, None)
+        self.hub = hub.Hub(SimpleNamespace(settings=settings, security=None), None, None, None)
         for audience, told in self.told.items():
             self.hub._receive(type("Link", (), {"send": staticmethod(told.append)})(), Follow(audience))
 

@@ -6,6 +6,9 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from shoal.cluster import admin_keys
+from shoal.cluster.endings import effects
+from shoal.cluster.endings.entries import Deleted, Entry
+from shoal.cluster.endings.folder import Folder
 from shoal.config.secrets import Secrets
 from shoal.config.settings import load_settings
 from shoal.durable import write_private
@@ -13,12 +16,13 @@ from shoal.front.accounts.attestations import Attestations
 from shoal.front.jobs.records import Name
 from shoal.front.jobs.storage import Storage
 from shoal.ledger import attestations
-from shoal.store import endings, mark
+from shoal.store import mark
 from shoal.store.backup import back_up
 from shoal.store.base import Record
 from shoal.wire.credentials import id_of_secret
 from tests.clusters import eventually
 from tests.store.fakes import MemoryStore
+from tests.store.logs import endings_in
 from tests.store.test_backed_up_jobs import stored
 from tests.store.test_backup import lone_coordinator, shoal_store
 from tests.store.test_mark import Coordinator, every_call_is_checked, used_store  # noqa: F401
@@ -32,7 +36,7 @@ async def test_a_deleted_file_stays_deleted(tmp_path):
     store, _ = await used_store(tmp_path)
     store.records |= stored("gone", b"", "0") | (kept := stored("kept", b"", "0"))
     restored = await restored_copy(store, tmp_path)
-    await Storage(store, [b""], tmp_path / "a").delete_for_good(Name("gone", "of-gone", 1))
+    await Storage(store, [b""], endings_in(store, tmp_path / "a")).delete_for_good(Name("gone", "of-gone", 1))
     await Coordinator(tmp_path, "a", restored).serve()
     assert {key for key in restored.records if key.startswith("jobs/")} == kept.keys()
 
@@ -41,7 +45,9 @@ async def test_a_moved_id_stays_with_its_key(tmp_path, monkeypatch):
     store, _ = await used_store(tmp_path)
     restored, device = await restored_copy(store, tmp_path), id_of_secret(secret := b"a" * 64)
     monkeypatch.setattr("shoal.front.accounts.attestations.read_body", AsyncMock(return_value=secret))
-    routes = Attestations(store, Mock(of=AsyncMock(return_value=Mock(total=1))), b"", tmp_path / "a")
+    routes = Attestations(
+        store, Mock(of=AsyncMock(return_value=Mock(total=1))), b"", endings_in(store, tmp_path / "a")
+    )
     await routes._move(Mock(match_info={"device": device, "key": "bb" * 32}))
     await Coordinator(tmp_path, "a", restored).serve()
     assert await attestations.bind(restored, device, "a thief's") == "bb" * 32
@@ -60,10 +66,10 @@ async def test_new_terms_in_another_store_revive_no_ended_key(tmp_path):
     store, key = await store_with_a_key(tmp_path)
     restored = await restored_copy(store, tmp_path)
     await accounts(store).set_terms(None)
-    await Coordinator(tmp_path, "a", store).serve()
+    await Coordinator(tmp_path, "a", store).copy()
     on_detour = await Coordinator(tmp_path, "a", detour := MemoryStore(), bootstrap=True).serve()
     await accounts(detour).set_terms(TERMS)
-    await on_detour.serve()
+    await on_detour.copy()
     await mark.set_back(restored, "in its place", on_detour.witness.read())
     assert not await works_after_a_restore(key, tmp_path, restored)
 
@@ -101,10 +107,10 @@ async def test_deletes_that_the_backup_already_has_cost_no_scan_each(tmp_path, m
         if index % 100 in (1, 2):
             records[f"part/{index:04}/text"] = Record(b"private", 1)
         if index % 2:
-            await endings.note(tmp_path, endings.Deleted(f"head/{index}", b"", f"part/{index:04}/"))
+            Folder(tmp_path).append([Entry(Deleted(f"head/{index}", b"", f"part/{index:04}/"), 1, index)])
     store = MemoryStore(records)
     store.scan = AsyncMock(wraps=store.scan)
-    await endings.repeat(tmp_path, store)
+    await effects.repeat(tmp_path, store)
     assert [key for key, record in records.items() if record.value] == [
         f"part/{index:04}/text" for index in range(2, 1000, 100)
     ]

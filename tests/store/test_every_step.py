@@ -36,7 +36,7 @@ def served(config, *new):
         store = stores.open_guarded(settings, may_name=True)
         try:
             sync = MarkSync(store, settings, 0)
-            while not await sync.vouches(b""):
+            while not await sync.vouches():
                 pass
             await sync.beat()
             for key in new:

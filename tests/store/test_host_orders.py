@@ -114,7 +114,7 @@ class Site:
         try:
             with contextlib.suppress(StoreAway):
                 sync = MarkSync(store, settings, 0)
-                while not await sync.vouches(b""):
+                while not await sync.vouches():
                     pass
                 await sync.beat()
                 return bool(await store.put_if_absent(key, b"confirmed"))

@@ -10,6 +10,7 @@ from shoal.ledger import attestations
 from shoal.store import keys, mark
 from shoal.wire.credentials import attestation_name
 from tests.store.fakes import MemoryStore
+from tests.store.logs import endings_in
 from tests.store.test_mark import ACCOUNT, Killed, killed_after, used_store
 
 
@@ -32,10 +33,10 @@ async def test_a_rebind_that_is_killed_at_any_step_still_bans_the_old_key_when_r
     store, device, thief, owner = MemoryStore(), "device", "aa" * 32, "bb" * 32
     await attestations.bind(store, device, thief)
     async for left in stores_left_by_kills(
-        store, lambda each: rebinding.rebind(tmp_path, each, device, owner)
+        store, lambda each: rebinding.rebind(endings_in(each, tmp_path), each, device, owner)
     ):
         for _ in range(runs_again):
-            await rebinding.rebind(tmp_path, left, device, owner)
+            await rebinding.rebind(endings_in(left, tmp_path), left, device, owner)
         assert await attestations.key_of(left, device) == owner
         assert bans.read_bans(left.records[bans.KEY].value).devices == {attestation_name(device, thief)}
 

@@ -46,7 +46,7 @@ def start(tmp_path, monkeypatch, clock):
         await guarded.get("id")
         if not is_command:
             witness = mark_sync.MarkSync(guarded, settings, 0)
-            while not await witness.vouches(b""):
+            while not await witness.vouches():
                 pass
             await witness.beat()
         return guarded

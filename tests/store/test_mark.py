@@ -3,16 +3,19 @@
 import contextlib
 import itertools
 import os
+import time
 from dataclasses import replace
 
 import msgspec
 import pytest
 
 from shoal.cluster import bans
+from shoal.cluster.endings.entries import Listed
 from shoal.cluster.stores import secret_mark
 from shoal.config.settings import parse_settings
 from shoal.durable import write_private
 from shoal.steward import mark_sync
+from shoal.steward.copier import Copier
 from shoal.store import election, forcing, guard, keys, mark
 from shoal.store.backup import NotEmpty, back_up, restore
 from shoal.store.base import StoreAway, upsert
@@ -21,6 +24,7 @@ from shoal.store.replicas.moving_in import move_in
 from shoal.store.sqlite import SqliteStore
 from shoal.store.tally import Tally
 from tests.store.fakes import MemoryStore
+from tests.store.logs import endings_in
 
 ACCOUNT = b'{"key_hash": "good"}'
 
@@ -55,11 +59,20 @@ class Coordinator:
         )
         self.store = Guarded(store, expected, may_name=True)
         self._mark_sync = mark_sync.MarkSync(self.store, settings, epoch)
+        self.copier = Copier(self.store, settings.dir, lambda: self._mark_sync.greeted)
 
-    async def serve(self, saved_bans=b""):
-        while not await self._mark_sync.vouches(saved_bans):
+    async def serve(self):
+        while not await self._mark_sync.vouches():
             pass
         await self._mark_sync.beat()
+        return self
+
+    async def copy(self):
+        """All that a steward does with the log of endings once it has started."""
+        await self.serve()
+        await self.copier.copy(0)
+        assert await self.copier.compare(time.time())
+        await self.copier.copy(0)
         return self
 
 
@@ -145,7 +158,9 @@ async def test_a_restored_store_succeeds_the_old_one_and_gets_its_later_bans_and
     await back_up(store, tmp_path / "backup", "credit/", "credit/head")
     restored = MemoryStore()
     await restore(restored, tmp_path / "backup")
-    await Coordinator(tmp_path, "a", restored, epoch=7).serve(b'{"networks": ["192.0.2.2/32"]}')
+    endings = endings_in(store, tmp_path / "a")
+    await endings.save(await endings.enforce(Listed("networks", "192.0.2.2/32", True)))
+    await Coordinator(tmp_path, "a", restored, epoch=7).serve()
     assert bans.read_bans(restored.records[bans.KEY].value).networks == {"192.0.2.1/32", "192.0.2.2/32"}
     assert msgspec.json.decode(restored.records[election.KEY].value)["epoch"] > 7
     with pytest.raises(StoreAway, match="gone back in time"):

@@ -1,25 +1,35 @@
-"""Bans, rebinds and ends of volunteers' keys reach the folders, from which a restore gets them."""
+"""Bans, rebinds, revocations and deletes reach the folders, from which a restore gets them."""
 
 import asyncio
 import contextlib
+import itertools
+import threading
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 from aiohttp import ClientResponseError, test_utils, web
 
-from shoal.cluster import bans, orders, rebinding
-from shoal.cluster.state import MEMBERS_PREFIX, overwrite
+from shoal.cluster import bans, rebinding
+from shoal.cluster.endings.entries import Deleted, Listed
+from shoal.cluster.endings.folder import Folder
+from shoal.cluster.endings.writer import Endings
+from shoal.cluster.state import Ask
 from shoal.front.accounts.admin import AdminRoutes
 from shoal.front.accounts.keys import Accounts
 from shoal.front.accounts.shares import ShareTerms
 from shoal.front.errors import ApiError
 from shoal.ledger import attestations
-from shoal.steward.service import Steward
+from shoal.process.steward_link import StewardLink
+from shoal.steward.copier import Copier
+from shoal.steward.hub import Hub
+from shoal.steward.service import saved_bans
 from shoal.store import guard, keys
 from shoal.store.base import StoreAway
 from tests.store.fakes import MemoryStore
+from tests.store.logs import endings_in
 from tests.store.test_mark import Coordinator
-from tests.store.test_restores import restored_copy
+from tests.store.test_restores import accounts, restored_copy
 
 TERMS = ShareTerms(credit=1)
 OWNER = "bb" * 32
@@ -30,8 +40,10 @@ def every_call_is_checked(monkeypatch):
     monkeypatch.setattr(guard, "TRUSTED_S", 0)
 
 
-def accounts(store):
-    return Accounts(store, True, bytes(32), bans.Bans)
+@pytest.fixture
+def patient(monkeypatch):
+    for name in "steward.hub.COPY_PATIENCE_S", "process.steward_link.ANSWER_TIMEOUT_S", "disk.PATIENCE_S":
+        monkeypatch.setattr(f"shoal.{name}", 3600)
 
 
 async def store_with_a_key(folder):
@@ -40,15 +52,15 @@ async def store_with_a_key(folder):
     return store, await accounts(store).give_volunteer("d", await accounts(store).nonce("d"), 1, {})
 
 
-async def call_front(folder, store, method, path, body=None):
-    app = web.Application()
-    app.add_routes(AdminRoutes(store, accounts(store), None, lambda: "admin", folder).routes())
+async def call_front(endings, store, method, path, body=None):
+    app, its = web.Application(), Accounts(store, True, bytes(32), bans.Bans, endings)
+    app.add_routes(AdminRoutes(store, its, None, lambda: "admin", Path("/nowhere")).routes())
     async with test_utils.TestClient(test_utils.TestServer(app), raise_for_status=True) as client:
         await client.request(method, path, json=body, headers={"Authorization": "Bearer admin"})
 
 
-async def ban(folder, store):
-    await call_front(folder, store, "POST", "/v1/bans", {"subject": "192.0.2.1"})
+async def ban(endings, store):
+    await call_front(endings, store, "POST", "/v1/bans", {"subject": "192.0.2.1"})
 
 
 async def is_banned(store):
@@ -65,8 +77,7 @@ async def has_no_terms(store):
 
 
 async def restore_with(folder, name, restored):
-    saved = folder / name / "bans"
-    await Coordinator(folder, name, restored).serve(saved.read_bytes() if saved.exists() else b"")
+    await Coordinator(folder, name, restored).serve()
 
 
 async def works_after_a_restore(key, folder, restored):
@@ -77,68 +88,117 @@ async def works_after_a_restore(key, folder, restored):
     return False
 
 
-async def steward_of(folder, name, store, pause_s):
-    async def beat(state):
-        await overwrite(store, MEMBERS_PREFIX + name, b"")
-        await asyncio.sleep(pause_s)
+async def hubs_of(folder, store, names):
+    """Their stewards copy only when asked. Returns a link to the first, as its roles have."""
 
-    coordinator, steward = await Coordinator(folder, name, store).serve(), Steward.__new__(Steward)
-    steward._store, steward._mark_sync = coordinator.store, coordinator._mark_sync
-    steward._heartbeat, steward._hub = Mock(beat=beat), Mock()
-    steward._state, steward._store_answers, steward._bans_are_saved = None, True, True
-    steward._saved_bans, steward._bans = folder / name / "bans", b""
-    await beat(None)
-    return steward
+    def link_to(name, follows):
+        class Wire:
+            def send(self, message):
+                hubs[name]._receive(self, message) if isinstance(message, Ask) else link._receive(
+                    self, message
+                )
+
+        link = StewardLink.__new__(StewardLink)
+        link._ids, link._asked, link._dialer = itertools.count(), {}, Mock(link=Wire())
+        hubs[name]._followers[link._dialer.link] = follows
+        return link
+
+    hubs = {}
+    for name in names:
+        hubs[name] = Hub(None, None, None, (await Coordinator(folder, name, store).copy()).copier.copy)
+    hubs[names[0]]._peers = {name: link_to(name, "state") for name in names[1:]}
+    return link_to(names[0], "view")
+
+
+async def is_revoked(store):
+    await keys.reinstate(store, await keys.suspended_accounts(store))
+    return all(each["revoked"] for each in await accounts(store).describe_all())
 
 
 each_order = pytest.mark.parametrize(
     ("order", "holds"),
     [
         (ban, is_banned),
-        (lambda *where: rebinding.rebind(*where, "device", OWNER), is_rebound),
+        (lambda endings, store: rebinding.rebind(endings, store, "device", OWNER), is_rebound),
         (lambda *where: call_front(*where, "DELETE", "/v1/volunteer-terms"), has_no_terms),
+        (lambda *where: call_front(*where, "DELETE", "/v1/accounts/device-d/key"), is_revoked),
     ],
 )
 
 
-@pytest.mark.parametrize("kept", ["a", "b"])
+@pytest.mark.parametrize("kept", "abc")
 @each_order
-async def test_an_order_from_just_before_a_kill_outlasts_a_restore(tmp_path, monkeypatch, order, holds, kept):
-    monkeypatch.setattr(orders, "PATIENCE_S", 3600)
+async def test_an_order_from_just_before_a_kill_outlasts_a_restore(tmp_path, patient, order, holds, kept):
     store, _ = await store_with_a_key(tmp_path)
     await attestations.bind(store, "device", "aa" * 32)
-    stewards = [await steward_of(tmp_path, "a", store, 0.05), await steward_of(tmp_path, "b", store, 0.3)]
-    restored = await restored_copy(store, tmp_path)
-    visits = [asyncio.create_task(each._visit_store()) for each in stewards]
-    await order(tmp_path / "a", store)
-    for steward, visit in zip(stewards, visits, strict=True):
-        steward._follow_store = Mock(side_effect=StoreAway)  # A kill leaves no time for a last visit.
-        visit.cancel()
-    await asyncio.wait(visits)
+    link, restored = await hubs_of(tmp_path, store, "abc"), await restored_copy(store, tmp_path)
+    await order(Endings(store, tmp_path / "a", link.have_copied), store)
     await restore_with(tmp_path, kept, restored)
     assert await holds(restored)
 
 
-@pytest.mark.parametrize("store_goes_away", [False, True])
-async def test_an_order_succeeds_although_no_steward_saves_it(tmp_path, monkeypatch, store_goes_away):
-    monkeypatch.setattr(orders, "PATIENCE_S", 0.2)
-    await (store := MemoryStore()).put_if_absent(MEMBERS_PREFIX + "dead", b"")
-    if store_goes_away:
-        monkeypatch.setattr(store, "scan", Mock(side_effect=StoreAway))
-    await ban(tmp_path, store)
-    assert await is_banned(store)
+@pytest.mark.parametrize("hung", ["", "a", "b"])
+async def test_a_delete_is_confirmed_once_two_folders_have_it(tmp_path, monkeypatch, patient, hung):
+    def append(folder, entries):
+        if folder.path.parent.name == hung:
+            mended.wait()
+        real(folder, entries)
+
+    store, _ = await store_with_a_key(tmp_path)
+    link, mended, real = await hubs_of(tmp_path, store, "abc"), threading.Event(), Folder.append
+    monkeypatch.setattr(Folder, "append", append)
+    try:
+        await Endings(store, tmp_path / "a", link.have_copied).add(act := Deleted("key", b"", "part"), 10**10)
+        assert sum(act in {each.act for each in Folder(tmp_path / name).read()} for name in "abc") >= 2
+    finally:
+        mended.set()
+
+
+async def test_a_delete_that_no_disk_takes_gets_an_answer_and_is_not_confirmed(tmp_path, monkeypatch):
+    store, _ = await store_with_a_key(tmp_path)
+    monkeypatch.setattr("shoal.disk.PATIENCE_S", 0.05)
+    link, mended = await hubs_of(tmp_path, store, "ab"), threading.Event()
+    monkeypatch.setattr("os.fsync", lambda _: mended.wait())
+    endings = Endings(store, tmp_path / "a", link.have_copied)
+    try:
+        for _ in range(2):
+            with pytest.raises(StoreAway, match="does not answer"):
+                await endings.add(Deleted("key", b"", "part"), 10**10)
+    finally:
+        mended.set()
+
+
+async def test_an_order_succeeds_although_no_steward_saves_it(tmp_path, monkeypatch):
+    monkeypatch.setattr("shoal.steward.hub.COPY_PATIENCE_S", 0.05)
+    store, _ = await store_with_a_key(tmp_path)
+    link = await hubs_of(tmp_path, store, "ab")
+    monkeypatch.setattr(Copier, "_try", lambda *_, **__: asyncio.Event().wait())
+    await ban(Endings(store, tmp_path / "a", link.have_copied), store)
+    assert await is_banned(store) and bans.read_bans(saved_bans(tmp_path / "a")).networks
+
+
+async def test_bans_that_could_not_be_saved_are_saved_once_they_can_be(tmp_path):
+    store, _ = await store_with_a_key(tmp_path)
+    first = await Coordinator(tmp_path, "a", store).copy()
+    (in_the_way := Folder(tmp_path / "a").path).touch()
+    for index in range(100):  # Several pages.
+        entry = await endings_in(store).enforce(Listed("blanked", str(index), True))
+        assert not await first.copier.copy(entry.stamp)
+    in_the_way.unlink()
+    assert await first.copier.copy(entry.stamp)
+    assert len(bans.read_bans(saved_bans(tmp_path / "a")).blanked) == 100
 
 
 async def test_a_steward_that_sees_new_terms_late_ends_no_keys_of_theirs(tmp_path):
     store, _ = await store_with_a_key(tmp_path)
     await accounts(store).set_terms(None)
     for name in "ab":
-        await (await Coordinator(tmp_path, name, store).serve()).serve()
+        await Coordinator(tmp_path, name, store).copy()
     await accounts(store).set_terms(TERMS)
-    await Coordinator(tmp_path, "b", store).serve()
+    await Coordinator(tmp_path, "b", store).copy()
     key = await accounts(store).give_volunteer("d", await accounts(store).nonce("d"), 1, {})
     restored = await restored_copy(store, tmp_path)
-    await Coordinator(tmp_path, "a", store).serve()
+    await Coordinator(tmp_path, "a", store).copy()
     assert await works_after_a_restore(key, tmp_path, restored)
 
 
@@ -147,7 +207,7 @@ async def test_an_order_outlasts_a_restore_although_every_steward_was_down(tmp_p
     store, _ = await store_with_a_key(tmp_path)
     await attestations.bind(store, "device", "aa" * 32)
     restored = await restored_copy(store, tmp_path)
-    await order(tmp_path / "a", store)
+    await order(endings_in(store, tmp_path / "a"), store)
     await restore_with(tmp_path, "a", restored)
     assert await holds(restored)
 
@@ -158,15 +218,16 @@ async def test_an_order_that_its_folder_cannot_save_holds_but_is_not_confirmed(t
     await attestations.bind(store, "device", "aa" * 32)
     (no_folder := tmp_path / "file").touch()
     with pytest.raises((StoreAway, ClientResponseError)):
-        await order(no_folder, store)
+        await order(endings_in(store, no_folder), store)
     assert await holds(store)
 
 
-async def test_a_ban_that_another_coordinator_lifted_does_not_return_from_its_note(tmp_path):
+@pytest.mark.parametrize("order", ["ab", "ba"])
+async def test_a_lifted_ban_does_not_return_from_a_folder_that_missed_the_lift(tmp_path, order):
     store, _ = await store_with_a_key(tmp_path)
     restored = await restored_copy(store, tmp_path)
-    await ban(tmp_path / "a", store)
-    await call_front(tmp_path / "b", store, "DELETE", "/v1/bans", {"subject": "192.0.2.1"})
-    await (await steward_of(tmp_path, "a", store, 0))._follow_store()
-    await restore_with(tmp_path, "a", restored)
+    await ban(endings_in(store, tmp_path / "a"), store)
+    await call_front(endings_in(store, tmp_path / "b"), store, "DELETE", "/v1/bans", {"subject": "192.0.2.1"})
+    for name in order:
+        await restore_with(tmp_path, name, restored)
     assert not await is_banned(restored)

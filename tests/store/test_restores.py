@@ -5,12 +5,13 @@ import contextlib
 import shutil
 import time
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock, patch
+from unittest.mock import patch
 
 import msgspec
 import pytest
 
 from shoal.cluster import bans, rebinding
+from shoal.cluster.endings.entries import Listed
 from shoal.cluster.library import Library
 from shoal.cluster.publication import WANTED_KEY
 from shoal.cluster.state import STATE_KEY, State, read_saved, without_hosts
@@ -22,12 +23,13 @@ from shoal.origin.library_writer import LibraryWriter
 from shoal.origin.replicator import Replicator
 from shoal.steward.planner import FIRST_STATE
 from shoal.steward.saved_state import SavedState
-from shoal.steward.service import Steward
+from shoal.steward.service import Steward, saved_bans
 from shoal.store import election, guard, keys, mark
 from shoal.store.backup import back_up, restore, verify
 from shoal.store.base import StoreAway, upsert
 from shoal.store.sqlite import SqliteStore
 from tests.store.fakes import Hold, MemoryStore
+from tests.store.logs import endings_in
 from tests.store.test_backup import lone_coordinator, put, shoal_store
 from tests.store.test_mark import Coordinator, used_store
 
@@ -35,6 +37,10 @@ from tests.store.test_mark import Coordinator, used_store
 @pytest.fixture(autouse=True)
 def every_call_is_checked(monkeypatch):
     monkeypatch.setattr(guard, "TRUSTED_S", 0)
+
+
+def accounts(store, folder=None):
+    return Accounts(store, True, bytes(32), bans.Bans, endings_in(store, folder))
 
 
 async def is_served(coordinator):
@@ -60,8 +66,8 @@ async def test_a_restore_does_not_give_a_rebound_id_back_to_its_thief(tmp_path):
     device, thief, owner = "device", "aa" * 32, "bb" * 32
     await attestations.bind(store, device, thief)
     restored = await restored_copy(store, tmp_path)
-    await rebinding.rebind(tmp_path, store, device, owner)
-    await Coordinator(tmp_path, "a", restored).serve((await store.get(bans.KEY)).value)
+    await rebinding.rebind(endings_in(store, tmp_path / "a"), store, device, owner)
+    await Coordinator(tmp_path, "a", restored).serve()
     assert await attestations.key_of(restored, device) == owner
 
 
@@ -72,11 +78,12 @@ async def test_of_two_rebinds_of_an_id_the_later_one_holds_after_a_restore(tmp_p
     await attestations.bind(store, device, owner)
     copies, lists = [], []
     for key in thief, owner:
-        await rebinding.rebind(tmp_path, store, device, key)
+        await rebinding.rebind(endings_in(store), store, device, key)
+        await Coordinator(tmp_path, key[0], store).copy()
         copies.append(await restored_copy(store, tmp_path / key))
         lists.append((await store.get(bans.KEY)).value)
     restored = copies[not folder_is_later]
-    await Coordinator(tmp_path, "a", restored).serve(lists[folder_is_later])
+    await Coordinator(tmp_path, (thief, owner)[folder_is_later][0], restored).serve()
     assert await attestations.key_of(restored, device) == owner
     assert bans.read_bans(restored.records[bans.KEY].value) == bans.read_bans(lists[1])
 
@@ -85,8 +92,8 @@ async def test_a_restore_does_not_offer_volunteers_keys_that_were_ended_since(tm
     store, first = await used_store(tmp_path)
     await store.put_if_absent(shares.KEY, terms := msgspec.json.encode(shares.ShareTerms(credit=1)))
     restored = await restored_copy(store, tmp_path)
-    await upsert(store, shares.KEY, lambda _: b"")  # As `shoal keys volunteers --off` does it.
-    await first.serve()
+    await accounts(store).set_terms(None)
+    await first.copy()
     await Coordinator(tmp_path, "a", restored).serve()
     assert (await restored.get(shares.KEY)).value == b""
     await upsert(restored, shares.KEY, lambda _: terms)
@@ -100,9 +107,6 @@ async def test_a_restore_does_not_offer_volunteers_keys_that_were_ended_since(tm
 async def test_a_restore_does_not_revive_volunteers_keys_that_were_ended_before_new_terms(
     tmp_path, backup_is_later, folder_saw_them_ended
 ):
-    def accounts(store):
-        return Accounts(store, True, bytes(32), bans.Bans)
-
     async def key_in(store):
         await accounts(store).set_terms(shares.ShareTerms(credit=1))
         return await accounts(store).give_volunteer("d", await accounts(store).nonce("d"), 1, {})
@@ -119,38 +123,38 @@ async def test_a_restore_does_not_revive_volunteers_keys_that_were_ended_before_
     key, restored = await key_in(store), await restored_copy(store, tmp_path)
     await accounts(store).set_terms(None)
     if folder_saw_them_ended:
-        await first.serve()
+        await first.copy()
     later_key = await key_in(store)
     if backup_is_later:
         key, restored = later_key, await restored_copy(store, tmp_path / "later")
-    await first.serve()
+    await first.copy()
     assert await works_after_a_restore(key, restored) == backup_is_later
     await Coordinator(tmp_path, "a", restored).serve()
     assert await works_after_a_restore(await key_in(restored), await restored_copy(restored, tmp_path / "2"))
 
 
 async def test_a_steward_saves_a_ban_from_just_before_its_stop(tmp_path, monkeypatch):
-    monkeypatch.setattr("shoal.steward.service.round_s", lambda state: 3600)
-    store, first = await used_store(tmp_path)
-    steward, visited = Steward.__new__(Steward), asyncio.Event()
-    steward._store, steward._mark_sync, steward._heartbeat = first.store, first._mark_sync, AsyncMock()
-    steward._hub = Mock(confirm=lambda at_s: visited.set())
-    steward._state, steward._store_answers, steward._bans_are_saved = None, True, True
-    steward._saved_bans, steward._bans = tmp_path / "bans", b""
-    visits = asyncio.create_task(steward._visit_store())
+    async def rest(_):
+        visited.set()
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr("shoal.steward.copier.cadence.rest", rest)
+    monkeypatch.setattr("shoal.steward.copier.LOOK_S", 3600)
+    (store, first), visited = await used_store(tmp_path), asyncio.Event()
+    visits = asyncio.create_task(first.copier.run())
     await visited.wait()
-    await store.put_if_absent(bans.KEY, listed := msgspec.json.encode(bans.Bans().with_blank("rude", True)))
+    await endings_in(store).enforce(Listed("blanked", "rude", True))
     visits.cancel()
     await asyncio.wait([visits])
-    assert steward._saved_bans.read_bytes() == listed
+    assert bans.read_bans(saved_bans(tmp_path / "a")).blanked == {"rude"}
 
 
 async def test_ended_terms_outlast_a_store_that_had_none(tmp_path):
     store, first = await used_store(tmp_path)
     await store.put_if_absent(shares.KEY, msgspec.json.encode(shares.ShareTerms(credit=1)))
     await back_up(store, tmp_path / "backup", "credit/", "credit/head")
-    await upsert(store, shares.KEY, lambda _: b"")
-    await first.serve()
+    await accounts(store).set_terms(None)
+    await first.copy()
     await Coordinator(tmp_path, "a", MemoryStore(), bootstrap=True).serve()
     await restore(restored := MemoryStore(), tmp_path / "backup", first.witness.read())
     await Coordinator(tmp_path, "a", restored).serve()

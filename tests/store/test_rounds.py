@@ -30,9 +30,9 @@ async def test_a_visit_that_finds_no_news_reads_in_one_batch(tmp_path):
         return [store.records.get(key) for key in keys]
 
     (store, coordinator), batches, turns = await used_store(tmp_path), [], Turns(read, 8)
-    known = await coordinator._mark_sync.read(KEYS, b"")
+    known = await coordinator._mark_sync.read(KEYS)
     store.get = lambda key: turns.ask(key, share=0)
-    assert await coordinator._mark_sync.read(KEYS, b"") == known == [store.records[KEYS[0]], None]
+    assert await coordinator._mark_sync.read(KEYS) == known == [store.records[KEYS[0]], None]
     assert len(batches) == 1
 
 
@@ -44,10 +44,10 @@ async def test_news_from_a_store_that_came_just_after_the_mark_was_read_is_not_b
         return effect()
 
     store, coordinator = await used_store(tmp_path)
-    await coordinator._mark_sync.read(KEYS, b"")
+    await coordinator._mark_sync.read(KEYS)
     store.network = swapping
     with pytest.raises(StoreAway, match="another store"):
-        await coordinator._mark_sync.read(KEYS, b"")
+        await coordinator._mark_sync.read(KEYS)
 
 
 def test_a_follower_peeks_at_renewals_but_takes_no_stale_peek_for_silence():

@@ -29,7 +29,7 @@ async def front(folder, is_trial):
 
     store, _ = await used_store(folder)
     store, app = await restored_copy(store, folder, is_trial), web.Application()
-    app.add_routes(AdminRoutes(store, accounts(store), None, lambda: ADMIN_KEY, folder).routes())
+    app.add_routes(AdminRoutes(store, accounts(store, folder), None, lambda: ADMIN_KEY, folder).routes())
     app.router.add_get("/v1/directory", directory)
     async with test_utils.TestServer(app) as server:
         yield store, server.port

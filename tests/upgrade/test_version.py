@@ -12,6 +12,7 @@ import msgspec
 import pytest
 
 from shoal.cluster import bans, state
+from shoal.cluster.endings import entries
 from shoal.config import secrets
 from shoal.front.accounts import keys as accounts
 from shoal.front.accounts import shares
@@ -36,6 +37,7 @@ FORMATS = {
     "ledger": [ledger],
     "cluster": [state.State, state.CoordinatorRecord, election, bans, secrets],
     "store": [mark, tally],
+    "endings": [entries],
     "device": [identity, memory],
     "model": [model_format.Manifest],
 }

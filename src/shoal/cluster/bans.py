@@ -1,9 +1,10 @@
 """Whom the operator has banned, and which names are blanked. Each steward tells its roles."""
 
 import re
+from collections.abc import Collection
 from functools import cached_property
 from ipaddress import ip_network
-from typing import Annotated, Self
+from typing import Annotated, Literal, Self, get_args
 
 import msgspec
 from msgspec.structs import replace
@@ -11,11 +12,13 @@ from msgspec.structs import replace
 from shoal.addresses import UNKNOWN, Address, Ambiguous
 from shoal.errors import BadInput
 from shoal.ledger.labels import likeness, tidy
+from shoal.store.base import Store
 from shoal.wire.messages import ID_CHARS, MAX_NAME_CHARS
 
 KEY = "cluster/bans"
 MAX_ENTRIES = 10_000  # Of each kind. Every steward reads them all, twice a second.
 
+ListName = Literal["devices", "networks", "blanked"]
 Subject = Annotated[str, msgspec.Meta(max_length=4 * MAX_NAME_CHARS)]
 
 
@@ -23,8 +26,19 @@ class Bans(msgspec.Struct, frozen=True, dict=True):
     devices: frozenset[str] = frozenset()
     networks: frozenset[str] = frozenset()
     blanked: frozenset[str] = frozenset()  # Devices, whatever they call themselves, and names.
-    # No bans: the attestations that replaced banned ones, each with a time that orders those of one id.
+    # No bans: the attestations that replaced banned ones, each with a stamp that orders those of one id.
     rebound: dict[str, int] = {}
+    stamps: dict[str, int] = {}  # Of each entry's last ban or lift: see `shoal.cluster.endings`.
+
+    @classmethod
+    def of(cls, entries: Collection[tuple[ListName, str]], rebound: dict[str, int]) -> Self:
+        devices, networks, blanked = (
+            frozenset(entry for on, entry in entries if on == name) for name in get_args(ListName)
+        )
+        return cls(devices, networks, blanked, rebound)
+
+    def entries(self) -> list[tuple[ListName, str]]:
+        return [(on, entry) for on in get_args(ListName) for entry in getattr(self, on)]
 
     def __or__(self, other: Self) -> Self:
         """Every ban of either, but for the attestation that was rebound last for each id."""
@@ -49,7 +63,7 @@ class Bans(msgspec.Struct, frozen=True, dict=True):
         return "" if is_blank else label
 
     def with_ban(self, subject: str, holds: bool) -> Self:
-        if _is_id(subject := subject.strip().lower()):
+        if is_id(subject := subject.strip().lower()):
             return self._with("devices", subject, holds)
         try:
             return self._with("networks", str(ip_network(subject, strict=False)), holds)
@@ -84,5 +98,10 @@ def read_bans(value: bytes) -> Bans:
     return msgspec.json.decode(value or b"{}", type=Bans)
 
 
-def _is_id(text: str) -> bool:
+async def read(store: Store) -> Bans:
+    record = await store.get(KEY)
+    return read_bans(record.value if record else b"")
+
+
+def is_id(text: str) -> bool:
     return bool(re.fullmatch(f"[0-9a-f]{{{ID_CHARS}}}", text))

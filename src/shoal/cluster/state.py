@@ -1,7 +1,6 @@
 """What coordinators tell each other through the store, and what they ask of a steward."""
 
 import contextlib
-import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Literal
@@ -16,7 +15,7 @@ from shoal.wire.peers import Message
 
 STATE_KEY = "cluster/state"
 TERMS_KEY = "volunteer-terms"  # Empty once the operator has ended them.
-# When volunteers' keys were last ended in their accounts. It sorts before those, so a backup reads it first.
+# The stamp of the last end of volunteers' keys. It sorts before their accounts, so a backup reads it first.
 KEYS_ENDED_KEY = "account-keys-ended"
 MEMBERS_PREFIX = "cluster/member/"
 MANY_COORDINATORS = 32  # From here on, their visits are much of the store's work.
@@ -147,9 +146,13 @@ class Metrics(Message):
     hindered: dict[str, str] = msgspec.field(default_factory=dict)  # The origin's, for the same.
 
 
+Question = Literal["status", "metrics", "copy", "copy everywhere"]
+
+
 class Ask(Message):
     id: int
-    what: Literal["status", "metrics"]
+    what: Question
+    stamp: int = 0  # Of the entry to copy from the log of endings. The answer is whether a folder has it.
 
 
 class Answer(Message):
@@ -170,11 +173,6 @@ def round_s(state: State | None) -> float:
     if not (state.map.serving or awaits_publish):
         return 0.1
     return 0.5 if len(state.members) < MANY_COORDINATORS else 1.0
-
-
-def later_time(time_s: bytes) -> bytes:
-    """For `KEYS_ENDED_KEY`, which must rise whatever the clock says."""
-    return b"%d" % max(int(time.time()), int(time_s or 0) + 1)
 
 
 async def overwrite(store: Store, key: str, value: bytes) -> bool:

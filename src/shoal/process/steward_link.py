@@ -3,8 +3,8 @@
 import asyncio
 import itertools
 from collections.abc import Callable
-from typing import Literal
 
+from shoal.cluster.endings.writer import wait_for_stewards
 from shoal.cluster.state import (
     Answer,
     Ask,
@@ -12,6 +12,7 @@ from shoal.cluster.state import (
     Confirmed,
     Follow,
     FromSteward,
+    Question,
     State,
     ToSteward,
     Uncovered,
@@ -50,11 +51,11 @@ class StewardLink:
         if self._dialer.link:
             self._dialer.link.send(message)
 
-    async def ask(self, what: Literal["status", "metrics"]) -> bytes | None:
+    async def ask(self, what: Question, stamp: int = 0) -> bytes | None:
         """JSON, or None if no answer comes."""
         if self._dialer.link is None:
             return None
-        question = Ask(next(self._ids), what)
+        question = Ask(next(self._ids), what, stamp)
         answer = self._asked[question.id] = asyncio.Future[bytes | None]()
         self.send(question)
         try:
@@ -64,6 +65,11 @@ class StewardLink:
             return None
         finally:
             del self._asked[question.id]
+
+    async def have_copied(self, stamp: int, everywhere: bool) -> bool:
+        """As `Endings` asks it."""
+        answer = await self.ask("copy everywhere" if everywhere else "copy", stamp)
+        return await wait_for_stewards(stamp, everywhere) if answer is None else answer == b"true"
 
     def close(self) -> None:
         self._dialer.close()

@@ -1,13 +1,15 @@
 """A steward's links: it feeds its own roles, and trades news with the other coordinators' stewards."""
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
+from shoal.cluster.endings.writer import COPY_PATIENCE_S
 from shoal.cluster.state import (
     Answer,
     Ask,
@@ -26,12 +28,18 @@ from shoal.process.steward_link import News, StewardLink
 from shoal.wire.peers import Link, serve
 
 METRICS_KEPT_S = 3.0
+COPIES = 2  # Of a user's act, before it is confirmed. So any one folder may be lost.
 
 
 class Hub:
     def __init__(
-        self, role: Role, on_rumour: Callable[[State], None], own_status: Callable[[], dict[str, Any] | None]
+        self,
+        role: Role,
+        on_rumour: Callable[[State], None],
+        own_status: Callable[[], dict[str, Any] | None],
+        copy: Callable[[int], Awaitable[bool]],
     ) -> None:
+        self._copy = copy
         self._role, self._on_rumour, self._own_status = role, on_rumour, own_status
         self._followers: dict[Link, str] = {}
         self._peers: dict[Address, StewardLink] = {}
@@ -145,10 +153,32 @@ class Hub:
         self._followers.pop(link, None)
         self._metrics.pop(link, None)
 
+    async def _copies(self, question: Ask, peers: list[StewardLink]) -> int:
+        """It waits for enough, or for all stewards that it reaches, but not long for one that is silent."""
+
+        async def has_copied(peer: StewardLink) -> bool:
+            return await peer.ask("copy", question.stamp) == b"true"
+
+        copies = 0
+        asked = [
+            asyncio.ensure_future(each) for each in (self._copy(question.stamp), *map(has_copied, peers))
+        ]
+        with contextlib.suppress(TimeoutError):
+            for answer in asyncio.as_completed(asked, timeout=COPY_PATIENCE_S):
+                copies += await answer
+                if copies == COPIES and question.what == "copy":
+                    break
+        for task in asked:
+            task.cancel()
+        return copies
+
     async def _answer(self, link: Link, question: Ask) -> None:
         answer = None
         if question.what == "metrics":
             answer = msgspec.json.encode(self.metrics())
+        elif question.what in ("copy", "copy everywhere"):
+            peers = list(self._peers.values()) if self._followers.get(link) == "view" else []
+            answer = msgspec.json.encode(await self._copies(question, peers) > 0)
         elif (status := self._own_status()) is not None:
             answer = msgspec.json.encode(status)
         elif self._leader and self._followers.get(link) == "view":  # A peer's question goes no further.

@@ -11,6 +11,8 @@ from typing import Any
 import msgspec
 
 from shoal.cluster import bans
+from shoal.cluster.endings.entries import Latest, ordered
+from shoal.cluster.endings.folder import Folder
 from shoal.cluster.state import (
     MEMBERS_PREFIX,
     STATE_KEY,
@@ -20,13 +22,13 @@ from shoal.cluster.state import (
     round_s,
 )
 from shoal.config.settings import load_settings
-from shoal.durable import write_whole
 from shoal.errors import BadInput
 from shoal.market.catalogue import Offering
 from shoal.market.market import Market
 from shoal.market.service import MarketService
 from shoal.market.stand_in import StandIn
 from shoal.process.role import Role
+from shoal.steward.copier import Copier
 from shoal.steward.heartbeat import CoordinatorHeartbeat
 from shoal.steward.hub import Hub
 from shoal.steward.leader import Leader
@@ -43,7 +45,6 @@ log = logging.getLogger(__name__)
 TICK_S = 0.1
 STAND_IN_AFTER_S = 2.0  # Time to reach the store or the leader, after a start.
 CUT_AFTER_S = 10.0  # The same while the store answers. A leader that had died would be replaced by then.
-LAST_VISIT_S = 2.0
 REACH_READ_EVERY_S = 3.0
 LEADERLESS_WARNING = "neither the store nor the leader answers, so devices keep what they have"
 CUT_WARNING = "a cut parts this coordinator from the leader, so the market is reached through the store"
@@ -56,18 +57,14 @@ class Steward:
         self._role, self._market_factory = role, market_factory
         self._store = role.open_store()
         self._election = Election(self._store, role.settings.name)
-        self._hub = Hub(role, self._hear_rumour, self._status)
+        self._saved, self._state = SavedState(role.settings.dir), read_saved(role.settings.dir)
+        self._mark_sync = MarkSync(self._store, role.settings, self._state.map.epoch if self._state else 0)
+        self._copier = Copier(self._store, role.settings.dir, lambda: self._mark_sync.greeted)
+        self._hub = Hub(role, self._hear_rumour, self._status, self._copier.copy)
         self._heartbeat = CoordinatorHeartbeat(role, self._store, self._hub)
         self._leader: Leader | None = None
         self._store_answers = False
-        self._saved, self._state = SavedState(role.settings.dir), read_saved(role.settings.dir)
-        self._saved_bans, self._bans = role.settings.dir / "bans", b""
-        self._bans_are_saved = True
-        with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
-            bans.read_bans(saved := self._saved_bans.read_bytes())
-            self._adopt_bans(saved)
-        epoch = self._state.map.epoch if self._state else 0
-        self._mark_sync = MarkSync(self._store, role.settings, epoch)
+        self._hub.announce_bans(saved_bans(role.settings.dir))
         role.report_metrics(self._metrics)
 
     async def run(self) -> None:
@@ -77,32 +74,28 @@ class Steward:
                 tasks.create_task(self._visit_store())
                 tasks.create_task(self._mark_sync.run())
                 tasks.create_task(self._save_state_forever())
+                tasks.create_task(self._copier.run())
                 tasks.create_task(self._spread_news())
                 tasks.create_task(self._lead_when_elected())
                 tasks.create_task(self._stand_in_when_leaderless())
                 tasks.create_task(self._read_leaders_reach())
 
     async def _visit_store(self) -> None:
-        try:
-            while True:
-                try:
-                    await self._heartbeat.beat(self._state)
-                    if not await self._follow_store():
-                        continue
-                except StoreAway as error:
-                    if self._store_answers:
-                        log.warning("the store is away, so the map stands still: %s", error)
-                    self._store_answers = False
-                await cadence.rest(round_s(self._state))
-        finally:  # So that the folder has every order from before a clean stop, for a restore.
-            with contextlib.suppress(StoreAway, TimeoutError):
-                async with asyncio.timeout(LAST_VISIT_S):
-                    await self._follow_store()
+        while True:
+            try:
+                await self._heartbeat.beat(self._state)
+                if not await self._follow_store():
+                    continue
+            except StoreAway as error:
+                if self._store_answers:
+                    log.warning("the store is away, so the map stands still: %s", error)
+                self._store_answers = False
+            await cadence.rest(round_s(self._state))
 
     async def _follow_store(self) -> bool:
         """False if the store was new to this folder, and must be read again."""
-        known, asked_at, orders = self._state, time.monotonic(), self._mark_sync.noted_orders()
-        if (records := await self._mark_sync.read([STATE_KEY, bans.KEY], self._bans)) is None:
+        known, asked_at = self._state, time.monotonic()
+        if (records := await self._mark_sync.read([STATE_KEY, bans.KEY])) is None:
             return False
         record, banned = records
         if not self._store_answers:
@@ -110,9 +103,7 @@ class Steward:
         self._store_answers = True
         if record and self._state is known:  # Otherwise something newer came during the read.
             self._adopt_stored(msgspec.msgpack.decode(record.value, type=State))
-        self._adopt_bans(banned.value if banned else b"")
-        if self._bans_are_saved:
-            self._mark_sync.forget_orders(orders)
+        self._hub.announce_bans(banned.value if banned else b"")
         self._announce()
         self._hub.confirm(asked_at)
         return True
@@ -137,14 +128,6 @@ class Steward:
                 await asyncio.sleep(TICK_S)
         finally:
             await self._saved.save(self._state)
-
-    def _adopt_bans(self, stored: bytes) -> None:
-        if stored != self._bans:
-            self._bans = stored
-            self._hub.announce_bans(stored)
-            self._bans_are_saved = _save(self._saved_bans, stored)
-        elif not self._bans_are_saved:
-            self._bans_are_saved = _save(self._saved_bans, stored, logging.DEBUG)
 
     def _announce(self) -> None:
         if self._state:
@@ -251,14 +234,9 @@ class Steward:
         }
 
 
-def _save(path: Path, value: bytes, level: int = logging.ERROR) -> bool:
+def saved_bans(folder: Path) -> bytes:
     """For a start while the store is away."""
-    try:
-        write_whole(path, value)
-    except OSError as error:
-        log.log(level, "cannot save %s: %s", path, error)
-        return False
-    return True
+    return msgspec.json.encode(ordered(bans.Bans(), Latest(Folder(folder).read_orders())))
 
 
 async def main(role: Role, market_factory: Callable[..., Market] = Market) -> None:

@@ -1,7 +1,8 @@
 """API keys in a store that has gone back in time.
 
 It cannot know which keys were revoked since, so all are suspended until an operator vouches for them.
-Revoking or rotating a key rewrites its record, which ends the suspension for good.
+Revoking or rotating a key rewrites its record, which ends the suspension for good. So does the entry that
+this left in the log of endings, if a coordinator's folder has it.
 """
 
 from collections.abc import Collection
@@ -10,8 +11,11 @@ import msgspec
 
 from shoal.errors import BadInput
 from shoal.store.base import Store, scan_all, update
+from shoal.store.sound import scan_sound
 
 PREFIX = "account/"
+VOLUNTEERS = "device-"  # Begins their accounts' names.
+ENDED = "ended"  # The hash of no key. Unlike a revoked one, it lets its volunteer ask again.
 _VALID, _SUSPENDED = "key_hash", "suspended_key_hash"
 _SETBACK = "suspended_in"  # The identity that the store got with the setback that suspended it.
 
@@ -19,6 +23,37 @@ _SETBACK = "suspended_in"  # The identity that the store got with the setback th
 def suspended(value: bytes, setback: str) -> bytes:
     """An account's record, with its key suspended."""
     return _move(value, _VALID, _SUSPENDED, {_SETBACK: setback})
+
+
+def revoked(name: str) -> bytes:
+    """The record of an account that has no key."""
+    return msgspec.json.encode({"account": {"name": name}, _VALID: None})
+
+
+def ended(value: bytes, stamp: int, by_operator: bool) -> bytes:
+    """An account's record, without a key from before that stamp.
+
+    Once the operator has changed a volunteer's account, no key that the volunteer asks for counts.
+    """
+    fields = _fields(value)
+    is_older = msgspec.convert(fields.get("since", 0), int) < stamp
+    is_volunteers = fields.get("credit") is not None
+    if by_operator and (is_older or is_volunteers):
+        return msgspec.json.encode(fields | {_VALID: None, _SUSPENDED: None, "credit": None})
+    if is_older and is_volunteers:
+        return msgspec.json.encode(
+            fields | {name: fields.get(name) and ENDED for name in (_VALID, _SUSPENDED)}
+        )
+    return value
+
+
+async def revoked_accounts(store: Store) -> list[str]:
+    accounts = {key: _fields(record.value) async for key, record in scan_sound(store, PREFIX)}
+    return [
+        key.removeprefix(PREFIX)
+        for key, fields in accounts.items()
+        if not (fields.get(_VALID) or fields.get(_SUSPENDED))
+    ]
 
 
 async def suspended_accounts(store: Store, setback: str | None = None) -> list[str]:

@@ -73,7 +73,7 @@ async def test_made_up_ids_are_few_and_pass_and_hold_up_no_id_that_has_earned(ri
     await move_id(rig.session, rig.urls[0], earner)
     await earn(rig, late.id, 5)
 
-    sweeper = attestations.Attestations(rig.store, Credits(rig.store), b"")
+    sweeper = attestations.Attestations(rig.store, Credits(rig.store), b"", None)
     await sweeper.sweep(time.time())
     assert len(await rig.store.scan(PREFIX)) == attestations.UNEARNED_AT_ONCE + 1
     await sweeper.sweep(time.time() + UNEARNED_KEPT_S)

@@ -298,7 +298,7 @@ async def test_a_key_in_use_waits_for_no_look_up_and_is_still_trusted_for_only_f
     clock, answers = Mock(), asyncio.Queue()
     monkeypatch.setattr("shoal.front.cache.time", clock)
     monkeypatch.setattr(Accounts, "_look_up", lambda *arguments: answers.get())
-    accounts, ada = Accounts(Mock(), True, b"secret", Mock()), Account("ada")
+    accounts, ada = Accounts(Mock(), True, b"secret", Mock(), Mock()), Account("ada")
     key = accounts._new_key("ada")
 
     async def ask_at(now_s: float) -> asyncio.Task:

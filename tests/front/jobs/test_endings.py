@@ -5,8 +5,8 @@ import asyncio
 import openai
 import pytest
 
+from shoal.cluster.endings import effects
 from shoal.front.jobs.storage import HEADS, PARTS, Storage
-from shoal.store import endings
 from tests.front.jobs.clients import ended, job, jsonl, line, once, submit, sweep_after
 from tests.store.fakes import MemoryStore
 
@@ -18,7 +18,7 @@ async def restore(rig, records):
         await rig.store.real.delete(key)
         await rig.store.real.put_if_absent(key, record.value)
     for role in rig.roles:
-        await endings.repeat(role.settings.dir, rig.store.real)
+        await effects.repeat(role.settings.dir, rig.store.real)
 
 
 async def test_a_cancelled_job_stays_cancelled_after_a_restore(rig, here, there):
@@ -65,7 +65,7 @@ async def test_a_batch_that_a_restore_reopens_still_reads_its_deleted_input(rig,
     restored = MemoryStore()
     for key, record in backup:
         await restored.put_if_absent(key, record.value)
-    await endings.repeat(rig.roles[0].settings.dir, restored)
+    await effects.repeat(rig.roles[0].settings.dir, restored)
     assert sum(bool(record.value) for _, record in await restored.scan(PARTS)) == 1
     await restore(rig, reversed(await restored.scan("jobs/")))
     assert (await once(there.batches.retrieve, batch.id, "completed")).request_counts.completed == 1

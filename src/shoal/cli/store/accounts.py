@@ -6,6 +6,8 @@ import click
 
 from shoal.cli.store.common import config_option, with_store
 from shoal.cluster import rebinding
+from shoal.cluster.endings import effects
+from shoal.cluster.endings.writer import Endings, wait_for_stewards
 from shoal.config.settings import Settings
 from shoal.errors import BadInput
 from shoal.store import keys, mark
@@ -19,8 +21,9 @@ from shoal.store.base import Store
 def reinstate(accounts: tuple[str, ...], everyone: bool, config: Settings) -> None:
     """Let the suspended keys of ACCOUNTS work again. With none, list the suspended ones.
 
-    Name only those whose keys were neither revoked nor rotated after the backup.
+    A key that this coordinator knows to be revoked or rotated is not suspended, but ended.
     """
+    with_store(config, lambda store: effects.repeat_keys(config.dir, store))
     names = with_store(config, _lately_suspended) if everyone else accounts
     if names:
         with_store(config, lambda store: keys.reinstate(store, names))
@@ -36,7 +39,11 @@ def rebind(device: str, key: str, config: Settings) -> None:
     """Give the id DEVICE, from release 0.1, to the public KEY. The device that is refused prints both."""
     if not re.fullmatch("[0-9a-f]{64}", key):
         raise BadInput("a key is 64 hexadecimal digits")
-    with_store(config, lambda store: rebinding.rebind(config.dir, store, device, key))
+
+    async def give(store: Store) -> None:
+        await rebinding.rebind(Endings(store, config.dir, wait_for_stewards), store, device, key)
+
+    with_store(config, give)
     click.echo(f"That key holds {device} now. Start its device again.")
 
 

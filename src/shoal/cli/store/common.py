@@ -21,7 +21,7 @@ VOIDS = """This can void two promises, for whatever was written {since}:
   Credited once:  acknowledged credit may be lost.
 Volunteers' terms go back too, unless they were ended. You may need `shoal model publish` again.
 Every API key is suspended: it may have been revoked.
-Later bans, deletes and moves of identities hold if a coordinator's folder still has them."""
+Later revocations, bans, lifts, cancels and deletes hold if a coordinator's folder still has them."""
 
 config_option = click.option(
     "--config",

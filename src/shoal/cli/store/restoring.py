@@ -12,6 +12,7 @@ from shoal.cli.store.accounts import tell_of_suspended_keys
 from shoal.cli.store.backups import tell_of_lost_writes
 from shoal.cli.store.common import VOIDS, backup_argument, config_option, run, with_store, yes_option
 from shoal.cluster import admin_keys, ledgers, trials
+from shoal.cluster.endings import effects
 from shoal.cluster.library import Library
 from shoal.cluster.state import STATE_KEY, published_since, read_saved, shares_a_host, without_hosts
 from shoal.cluster.stores import (
@@ -27,7 +28,7 @@ from shoal.deploy import replacing
 from shoal.errors import BadInput
 from shoal.ledger import records
 from shoal.process.supervisor import own_folder
-from shoal.store import backup, endings, mark, sqlite_file
+from shoal.store import backup, mark, sqlite_file
 from shoal.store.base import Store
 from shoal.store.formats import FORMAT
 from shoal.upgrade.migrations import migrate
@@ -163,7 +164,7 @@ def restore(file: Path, config: Settings, trial: bool, replaces: bool, yes: bool
 
     async def fill(store: Store) -> int:
         count = await backup.restore(store, file, seen, without_hosts, later, trial, ousted, migrated)
-        await endings.repeat(config.dir, store)
+        await effects.repeat(config.dir, store)
         return count
 
     if is_embedded(config):

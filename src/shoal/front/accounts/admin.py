@@ -9,17 +9,17 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
-from shoal.cluster import bans, orders, trials
+from shoal.cluster import bans, trials
 from shoal.cluster.admin_keys import REPLACED, is_replaced
-from shoal.cluster.bans import Bans, read_bans
-from shoal.cluster.state import KEYS_ENDED_KEY
+from shoal.cluster.bans import Bans
+from shoal.cluster.endings.entries import Listed
 from shoal.front.accounts.keys import Account, Accounts, Limits
 from shoal.front.accounts.shares import ShareTerms
 from shoal.front.accounts.usage import UNUSED, Usage
 from shoal.front.errors import ApiError
 from shoal.front.http import authorize, json_response, read_json
 from shoal.process.event_log import events
-from shoal.store.base import Store, upsert
+from shoal.store.base import Store
 
 log = logging.getLogger(__name__)
 
@@ -36,7 +36,7 @@ class AdminRoutes:
     ) -> None:
         """The key is asked for each time, since it may be rotated."""
         self._store, self._accounts, self._usage = store, accounts, usage
-        self._admin_key, self._folder = admin_key, folder
+        self._admin_key, self._folder, self._endings = admin_key, folder, accounts.endings
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -94,32 +94,26 @@ class AdminRoutes:
 
     async def _terms(self, request: web.Request) -> web.Response:
         await self._admit(request)
-        if is_order := request.method in ("POST", "DELETE"):
+        if request.method in ("POST", "DELETE"):
             terms = await read_json(request, ShareTerms) if request.method == "POST" else None
             await self._accounts.set_terms(terms)
-        response = json_response({"terms": await self._accounts.terms()})
-        if is_order:
-            ended = None if terms else await self._store.get(KEYS_ENDED_KEY)
-            order = orders.Order(keys_ended_s=int(ended.value)) if ended else None
-            await orders.save(self._folder, self._store, order)
-        return response
+        return json_response({"terms": await self._accounts.terms()})
 
     async def _list_bans(self, request: web.Request) -> web.Response:
         await self._admit(request)
-        record = await self._store.get(bans.KEY)
-        return json_response(read_bans(record.value if record else b""))
+        shown = msgspec.structs.asdict(await bans.read(self._store))
+        del shown["stamps"]
+        return json_response(shown)
 
     async def _change_bans(
         self, change: Callable[[Bans, str, bool], Bans], request: web.Request
     ) -> web.Response:
         await self._admit(request)
         subject, holds = (await read_json(request, _Named)).subject, request.method == "POST"
-        await upsert(
-            self._store, bans.KEY, lambda value: msgspec.json.encode(change(read_bans(value), subject, holds))
-        )
+        change(await bans.read(self._store), subject, holds)  # It refuses what the list cannot take.
+        [(on, entry)] = change(Bans(), subject, True).entries()
+        logged = await self._endings.enforce(Listed(on, entry, holds))
         order = f"{'ban' if change is Bans.with_ban else 'blank'} {'added' if holds else 'lifted'}"
         events.add(log, logging.WARNING, order, {"subject": subject}, of_stranger=False)
-        response = await self._list_bans(request)
-        added = orders.Order(change(Bans(), subject, True)) if holds else None
-        await orders.save(self._folder, self._store, added)
-        return response
+        await self._endings.save(logged)
+        return await self._list_bans(request)

@@ -7,17 +7,17 @@ They give any other key 409. GET gives 404 while no key holds the id.
 
 import re
 import time
-from pathlib import Path
 
 from aiohttp import web
 
 from shoal.allowance import Allowance
+from shoal.cluster.endings.entries import Taken
+from shoal.cluster.endings.writer import Endings
 from shoal.errors import BadInput
 from shoal.front.accounts.credits import Credits
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response, read_body
 from shoal.ledger import attestations
-from shoal.store import endings
 from shoal.store.base import Store
 from shoal.wire.credentials import id_of_secret, seal_attestation
 
@@ -28,11 +28,8 @@ UNEARNED_AT_ONCE, UNEARNED_PER_S = 64, 1 / 60
 
 
 class Attestations:
-    def __init__(
-        self, store: Store, credits: Credits, cluster_secret: bytes, folder: Path | None = None
-    ) -> None:
-        """Moves are noted in `folder`."""
-        self._folder = folder
+    def __init__(self, store: Store, credits: Credits, cluster_secret: bytes, endings: Endings) -> None:
+        self._endings = endings
         self._store, self._credits, self._cluster_secret = store, credits, cluster_secret
         self._unearned = Allowance(UNEARNED_AT_ONCE, UNEARNED_PER_S, time.monotonic())
 
@@ -65,8 +62,8 @@ class Attestations:
     async def _confirm(self, request: web.Request, device: str, holder: str) -> web.Response:
         """After a restore, whoever has the old secret could otherwise take the id's credit."""
         response = self._attestation(request, holder)
-        if self._folder and await self._has_earned(device, request):
-            await endings.note(self._folder, endings.Taken(attestations.PREFIX + device, holder.encode()))
+        if await self._has_earned(device, request):
+            await self._endings.add(Taken(attestations.PREFIX + device, holder.encode()))
         return response
 
     async def _has_earned(self, device: str, request: web.Request | None = None) -> bool:

@@ -14,13 +14,16 @@ import msgspec
 from msgspec import Meta
 
 from shoal.cluster.bans import Bans
-from shoal.cluster.state import KEYS_ENDED_KEY, later_time
+from shoal.cluster.endings.effects import note_keys_ended
+from shoal.cluster.endings.entries import KeyEnded, TermsEnded
+from shoal.cluster.endings.writer import Endings
 from shoal.front.accounts import shares
 from shoal.front.accounts.shares import Limit, ShareTerms, TokenLimit
 from shoal.front.cache import Cache
 from shoal.front.errors import ApiError
 from shoal.front.ids.records import patiently
 from shoal.store.base import Record, Store, scan_all, update, upsert
+from shoal.store.keys import ENDED
 
 KEY_PREFIX = "shoal_"
 KEY_TRUSTED_S = 5.0  # So a revoked key works on other fronts for at most this long.
@@ -29,7 +32,6 @@ MAX_TRIES = 5
 
 _NAME = r"[a-z0-9][a-z0-9.-]{0,47}"
 _KEY = re.compile(rf"(?P<body>{KEY_PREFIX}(?P<name>{_NAME})_[0-9a-f]{{48}})(?P<seal>[0-9a-f]{{16}})")
-_ENDED = "ended"  # The hash of no key. Unlike a revoked one, it lets its volunteer ask again.
 _SUSPENDED = (
     "The API key is suspended, since the store was restored and it may have been revoked. "
     "An operator can reinstate it with `shoal store reinstate`, or replace it."
@@ -69,6 +71,7 @@ class _Stored(msgspec.Struct, omit_defaults=True):
     suspended_key_hash: str | None = None  # After a restore: see `shoal.store.keys`.
     credit: int | None = None  # A volunteer's, when it got its key. Its limits follow the operator's terms.
     owner: str = ""  # Its device's at that time, in one spelling.
+    since: int = 0  # No entry in the log of endings up to this stamp is about its key.
 
     def under(self, terms: ShareTerms | None) -> Account | None:
         if self.credit is None:
@@ -93,8 +96,8 @@ def _read(record: Record) -> _Stored:
 def _with_volunteers_key_ended(value: bytes) -> bytes:
     stored = msgspec.json.decode(value, type=_Stored)
     if stored.credit is not None:
-        stored.key_hash = stored.key_hash and _ENDED
-        stored.suspended_key_hash = stored.suspended_key_hash and _ENDED
+        stored.key_hash = stored.key_hash and ENDED
+        stored.suspended_key_hash = stored.suspended_key_hash and ENDED
     # It may have fields of `shoal.store.keys` too.
     return msgspec.json.encode(msgspec.json.decode(value) | msgspec.to_builtins(stored))
 
@@ -106,7 +109,7 @@ def _nonce(record: Record | None) -> str:
 def _describe(stored: _Stored, terms: ShareTerms | None) -> dict[str, object]:
     account = stored.under(terms)
     suspension = {"suspended": True} if stored.suspended_key_hash else {}
-    is_revoked = stored.key_hash in (None, _ENDED) or not account
+    is_revoked = stored.key_hash in (None, ENDED) or not account
     return {**msgspec.structs.asdict(account or stored.account), "revoked": is_revoked, **suspension}
 
 
@@ -117,9 +120,10 @@ class Accounts:
         needs_keys: bool,
         secret: bytes,
         bans: Callable[[], Bans],
+        endings: Endings,
         cluster_key: str | None = None,
     ) -> None:
-        self._store, self._bans = store, bans
+        self._store, self._bans, self.endings = store, bans, endings
         self._terms: Cache[ShareTerms | None] = Cache(1.0, is_strict=True)
         self._needs_keys, self._cluster_key = needs_keys, cluster_key
         self._secret = secret
@@ -155,7 +159,8 @@ class Accounts:
 
     async def create(self, account: Account) -> str:
         key = self._new_key(account.name)
-        value = msgspec.json.encode(_Stored(account, _hash(key)))
+        since = await self.endings.last_stamp()
+        value = msgspec.json.encode(_Stored(account, _hash(key), since=since))
         record = await patiently(lambda: self._store.put_if_absent(f"account/{account.name}", value))
         if record.value != value:
             raise ApiError(409, "account_exists", f"The account '{account.name}' exists. Rotate its key.")
@@ -180,16 +185,23 @@ class Accounts:
     async def set_terms(self, terms: ShareTerms | None) -> None:
         """Without terms no volunteer's key works. Those keys end for good before there are new terms."""
         record = await patiently(lambda: self._store.get(shares.KEY))
+        ended = None
         if terms and not (record and record.value):
             async for key, _ in scan_all(self._store, f"account/{shares.ACCOUNT_PREFIX}"):
                 await update(self._store, key, _with_volunteers_key_ended)
-            if record:
-                await upsert(self._store, KEYS_ENDED_KEY, later_time)
-        await upsert(self._store, shares.KEY, lambda _: msgspec.json.encode(terms) if terms else b"")
-        if not terms:  # The next terms may be set in another store, which knows nothing of these.
-            await upsert(self._store, KEYS_ENDED_KEY, later_time)
+            if record:  # A backup may have read the accounts before that, and the terms after.
+                ended = await self.endings.append(TermsEnded())
+                await note_keys_ended(self._store, ended.stamp)
+        if terms:
+            await upsert(self._store, shares.KEY, lambda _: msgspec.json.encode(terms))
+        else:
+            ended = await self.endings.append(TermsEnded())
+            await upsert(self._store, shares.KEY, lambda _: b"")
+            await note_keys_ended(self._store, ended.stamp)
         self._terms.clear()
         self._by_key.clear()
+        if ended:
+            await self.endings.save(ended)
 
     async def nonce(self, device: str) -> str:
         """For a volunteer to sign. It changes with the key, so a signature is good once."""
@@ -203,13 +215,19 @@ class Accounts:
         record, key = await self._get(name), self._new_key(name)
         if record and not (_read(record).key_hash and _read(record).credit):
             raise ApiError(403, "key_withheld", "The operator has revoked, suspended or taken over this key.")
-        value = msgspec.json.encode(_Stored(Account(name, **limits), _hash(key), credit=credit, owner=owner))
-        if nonce == _nonce(record) and (
-            await self._store.cas(f"account/{name}", record.revision, value)
-            if record
-            else (await self._store.put_if_absent(f"account/{name}", value)).value == value
-        ):
-            return key
+        if nonce == _nonce(record):
+            if record:
+                ended = await self.endings.append(KeyEnded(name, by_operator=False))
+                await self.endings.save(ended, everywhere=False)
+            since = await self.endings.last_stamp()
+            stored = _Stored(Account(name, **limits), _hash(key), credit=credit, owner=owner, since=since)
+            value = msgspec.json.encode(stored)
+            if (
+                await self._store.cas(f"account/{name}", record.revision, value)
+                if record
+                else (await self._store.put_if_absent(f"account/{name}", value)).value == value
+            ):
+                return key
         raise ApiError(409, "account_busy", "This identity has got a key meanwhile. Ask again.")
 
     def _is_anonymous(self, key: str) -> bool:
@@ -250,7 +268,7 @@ class Accounts:
 
     async def _look_up_name(self, name: str) -> Account | None:
         record = await self._store.get(f"account/{name}")
-        if record and ((stored := _read(record)).key_hash or stored.suspended_key_hash) not in (None, _ENDED):
+        if record and ((stored := _read(record)).key_hash or stored.suspended_key_hash) not in (None, ENDED):
             return await self._in_force(stored)
         return None
 
@@ -269,8 +287,10 @@ class Accounts:
             if (record := await self._get(name)) is None:
                 raise ApiError(404, "no_such_account", f"There is no account '{name}'.")
             account = msgspec.structs.replace(_read(record).account, **msgspec.to_builtins(limits))
-            value = msgspec.json.encode(_Stored(account, key_hash))
+            ended = await self.endings.append(KeyEnded(name))
+            value = msgspec.json.encode(_Stored(account, key_hash, since=ended.stamp))
             if await self._store.cas(f"account/{name}", record.revision, value):
                 self._by_key.clear()
+                await self.endings.save(ended)
                 return
         raise ApiError(409, "account_busy", f"Someone else is changing the account '{name}'.")

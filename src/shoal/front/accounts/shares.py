@@ -12,9 +12,10 @@ import msgspec
 from msgspec import Meta
 
 from shoal.cluster.state import TERMS_KEY
+from shoal.store.keys import VOLUNTEERS
 
 KEY = TERMS_KEY
-ACCOUNT_PREFIX = "device-"
+ACCOUNT_PREFIX = VOLUNTEERS
 PARTY = "(volunteers)"  # No account can have this name.
 MAX_LIMIT, MAX_TOKEN_LIMIT = 10**6, 10**9
 

@@ -6,6 +6,7 @@ from functools import partial
 
 from aiohttp import web
 
+from shoal.cluster.endings.writer import Endings
 from shoal.front.accounts.keys import ANONYMOUS, Account, Accounts
 from shoal.front.engines.gossip import Gossip
 from shoal.front.errors import ApiError
@@ -36,6 +37,7 @@ class Jobs:
         role: Role,
         store: Store,
         accounts: Accounts,
+        endings: Endings,
         gossip: Gossip,
         requester: Requester,
         obstacle: Callable[[], str | None],
@@ -43,9 +45,7 @@ class Jobs:
         self._accounts, self._requester = accounts, requester
         self._needs_keys = role.settings.api_keys
         self.clock = clock = Clock(role.name)
-        self.storage = storage = Storage(
-            store, role.secrets.derive_all("jobs"), role.settings.dir, clock.earliest
-        )
+        self.storage = storage = Storage(store, role.secrets.derive_all("jobs"), endings, clock.earliest)
         self.runner = runner = Runner(role.name, storage, clock, gossip.tell_of_jobs, obstacle)
         gossip.on_jobs = runner.hear
         room = Room(storage)

@@ -1,0 +1,156 @@
+"""Keeps this coordinator's copy of the log of endings, and gives a store the entries that it has lost."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+from shoal.cluster import bans
+from shoal.cluster.endings import pages
+from shoal.cluster.endings.entries import Entry, Latest, Page
+from shoal.cluster.endings.folder import DAY_S, Folder
+from shoal.disk import Disk
+from shoal.store import cadence, keys, mark
+from shoal.store.base import Store, StoreAway
+from shoal.store.turns import Turns
+
+log = logging.getLogger(__name__)
+
+LOOK_S = 0.5
+LAST_LOOK_S = 2.0
+RETRY_S = 10.0  # After a comparison that failed, since each reads the whole log.
+
+
+class Copier:
+    def __init__(self, store: Store, folder: Path, greeted: Callable[[], str]) -> None:
+        """`greeted` names the last store to which this folder's entries were applied."""
+        self._store, self._folder, self._greeted, self._disk = store, Folder(folder), greeted, Disk()
+        self._looks: Turns[bool, None] = Turns(self._look, slots=1)
+        self._followed: str | None = None  # The store that the next two are about.
+        self._first = 0  # The folder has every position from here,
+        self._last = Page()  # up to the end of this page.
+        self._failure = ""
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._compare_forever())
+            try:
+                while True:
+                    await self._try(is_urgent=False)
+                    await cadence.rest(LOOK_S)
+            finally:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(LAST_LOOK_S):
+                        await self._try(is_urgent=True)
+
+    async def copy(self, stamp: int) -> bool:
+        """Whether the folder now has the entry that was just appended with this stamp."""
+        await self._try(is_urgent=True)
+        return self._first <= stamp < self._last.end
+
+    async def _try(self, is_urgent: bool) -> None:
+        with contextlib.suppress(StoreAway, OSError):
+            await self._looks.ask(is_urgent, share=0)
+
+    async def _look(self, are_urgent: list[bool]) -> list[None]:
+        greeted = self._greeted()
+        head = pages.page_of(await (self._store.get if any(are_urgent) else self._store.peek)(pages.HEAD))
+        if greeted != self._followed:  # The comparison sees to all that is older.
+            self._followed, self._first, self._last = greeted, head.start, Page(head.start)
+        if head.start > self._last.start:
+            async for some in pages.since(self._store, self._last.start):
+                await self._copy([page for page in some.values() if page.start < head.start])
+        if head.start >= self._last.start and head.end > self._last.end:  # Otherwise the read was stale.
+            await self._copy([head])
+        return [None] * len(are_urgent)
+
+    async def _copy(self, some: list[Page]) -> None:
+        known = set(self._last.entries)
+        await self._append(entry for page in some for entry in page.entries if entry not in known)
+        self._last = some[-1] if some else self._last
+
+    async def _append(self, entries: Iterable[Entry]) -> None:
+        if new := list(entries):
+            try:
+                await self._disk.write(self._folder.append, new)
+                self._failure = ""
+            except OSError as error:
+                if self._failure != str(error):
+                    self._failure = str(error)
+                    log.error("cannot save the log of endings in %s: %s", self._folder.path, error)
+                raise
+
+    async def _compare_forever(self) -> None:
+        compared, due_s = "", 0.0
+        while True:
+            await asyncio.sleep(LOOK_S)
+            if (greeted := self._greeted()) == self._followed and greeted:
+                try:
+                    if (greeted != compared or time.monotonic() > due_s) and await self.compare(time.time()):
+                        compared, due_s = greeted, time.monotonic() + DAY_S
+                except (StoreAway, OSError):
+                    await asyncio.sleep(RETRY_S)
+
+    async def compare(self, now_s: float) -> bool:
+        """Gives each side what it lacks, and drops what neither needs. False if the store is not greeted."""
+        store, found = self._store, await mark.read(self._store)
+        if found is None or found.id != self._greeted():
+            return False
+        # These come before the log, which so has the entries of all that they show.
+        listed, revoked = await bans.read(store), await keys.revoked_accounts(store)
+        head = pages.page_of(await store.get(pages.HEAD))
+        latest, stored, lasting = Latest(), set[int](), dict[str, list[Entry]]()
+        own = await asyncio.to_thread(self._survey, latest)  # Both sets hold hashes, to save memory.
+        is_whole = True
+
+        async def take(entries: Iterable[Entry]) -> None:
+            nonlocal is_whole
+            lacking = []
+            for entry in entries:
+                latest.add(entry)
+                stored.add(hash(entry))
+                if hash(entry) not in own and not entry.is_spent(now_s) and latest.needs(entry):
+                    lacking.append(entry)
+            try:
+                await self._append(lacking)
+            except OSError:  # The store must still get what only this folder has.
+                is_whole = False
+
+        def is_lost(entry: Entry) -> bool:
+            is_needed = entry.counts_in(found.is_trial) and latest.needs(entry) and not entry.is_spent(now_s)
+            return is_needed and entry.stamp < head.next_stamp(found.begun) and hash(entry) not in stored
+
+        await take(head.entries)
+        async for some in pages.since(store, 0):
+            await take(entry for page in some.values() for entry in page.entries)
+            for key, page in some.items():
+                if its := [entry for entry in page.entries if not entry.until_s]:
+                    lasting[key] = its
+                if any(entry.is_spent(now_s) for entry in page.entries):
+                    await pages.thin(store, key, lambda entry: not entry.is_spent(now_s))
+        counted = Latest(entry for entry in latest if entry.counts_in(found.is_trial))
+        lost = itertools.chain(filter(is_lost, self._folder.read()), counted.unlogged(listed, revoked))
+        while lot := await asyncio.to_thread(lambda: list(itertools.islice(lost, pages.APPENDED_AT_ONCE))):
+            stored.update(map(hash, await pages.append(store, list(dict.fromkeys(lot)))))
+        for key, its in lasting.items():
+            if not all(map(latest.needs, its)):
+                await pages.thin(store, key, latest.needs)
+        if not is_whole:
+            raise OSError(self._failure)
+        if found.id == self._followed:
+            self._first = 0
+        steps = self._folder.adopt_old_files()
+        while await self._disk.write(lambda: next(steps, 0)):
+            pass
+        await self._disk.write(self._folder.compact, now_s)
+        return True
+
+    def _survey(self, latest: Latest) -> set[int]:
+        own = set()
+        for entry in self._folder.read():
+            own.add(hash(entry))
+            latest.add(entry)
+        return own
