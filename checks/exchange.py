@@ -102,7 +102,7 @@ def _note(attempt: Attempt, data: bytes) -> None:
         attempt.versions.append(event["system_fingerprint"])
     if usage := event.get("usage"):
         attempt.prompt_tokens = usage["prompt_tokens"]
-        attempt.cached_tokens = usage["prompt_tokens_details"]["cached_tokens"]
+        attempt.cached_tokens = usage["prompt_tokens_details"].get("cached_tokens", 0)
     choice = event["choices"][0]
     if text := text_of(choice):
         attempt.text += text

@@ -8,11 +8,13 @@ from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
+from shoal.front.charges import Cost, Prompt
 from shoal.front.ids.checkpoints import BYTES_PER_S, PERIOD_S, Checkpoints, ReplyProgress
 from shoal.front.ids.sealing import Seal
 from shoal.store.sqlite import SqliteStore
 
 REPLIES, TOKENS, VOCABULARY, WRITES = 1_700, 100, 50_000, 20
+COST = Cost(Prompt(1_800_000_000_000, 1000, 500), TOKENS)
 
 
 async def main(folder: Path) -> None:
@@ -21,7 +23,7 @@ async def main(folder: Path) -> None:
     replies = [random.choices(range(VOCABULARY), k=TOKENS - WRITES) for _ in range(REPLIES)]
     with ExitStack() as stack:
         for tokens in replies:
-            read = partial(ReplyProgress, tokens, random.randbytes(32), "c0/engine-0", "c1/engine-0")
+            read = partial(ReplyProgress, tokens, random.randbytes(32), "c0/engine-0", "c1/engine-0", COST)
             stack.enter_context(checkpoints.following(random.randbytes(32), Seal(random.randbytes(64)), read))
         began_s = time.process_time()
         for _ in range(WRITES):

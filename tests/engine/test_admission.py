@@ -295,15 +295,3 @@ def test_a_front_hears_how_far_a_prompt_is_read():
     reply = ask(fleet, LONG)
     fleet.run_until(lambda: reply.read_tokens or reply.done)
     assert 0 < reply.read_tokens < LONG
-
-
-@pytest.mark.parametrize("is_partly_read", [False, True])
-def test_only_the_first_attempt_is_told_to_pay_for_a_prompt(is_partly_read):
-    fleet = narrow_fleet()
-    fleet.rows_a_turn = 1
-    first = ask(fleet, LONG)
-    fleet.run_until(lambda: first.read_tokens if is_partly_read else first.pays)
-    first.stop_on(fleet.engine, fleet.now)
-    retry = fleet.start(Reply(first.prompt, first.max_tokens))
-    run_out(fleet, [retry])
-    assert first.pays and not retry.pays

@@ -163,17 +163,6 @@ def test_a_scored_prompts_cached_tokens_are_told():
     assert (first.cached_tokens, second.cached_tokens) == (0, 41)
 
 
-def test_of_several_attempts_one_is_to_pay_for_each_token():
-    fleet, attempts = Fleet(), [Recorded(Options()) for _ in range(3)]
-    fleet.start(attempts[0])
-    fleet.run_until(lambda: len(attempts[0].tokens) > 9)
-    fleet.start(attempts[1])
-    fleet.run_until(lambda: attempts[1].done)
-    fleet.start(attempts[2])
-    assert all(attempt.done for attempt in attempts)
-    assert sum(not token.is_repeat for attempt in attempts for token in attempt.heard) == 60
-
-
 def test_scores_that_another_chat_makes_are_passed_on_as_they_come():
     fleet, text = Fleet(), list(range(200)) * 2
     fleet.rows_a_turn = 16

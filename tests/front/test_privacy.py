@@ -11,6 +11,7 @@ import pytest
 from shoal.config.secrets import admin_key
 from shoal.front.ids import checkpoints
 from shoal.wire.bearer import bearer
+from tests.front.ids.test_answers import once_stored
 from tests.front.scripted import Rig, chat, events, text_of, until
 
 RELEASED = json.loads(Path(__file__).with_name("released_records.json").read_text())
@@ -57,7 +58,8 @@ async def test_a_damaged_answer_is_computed_again(rig: Rig):
     await rig.until_answers_kept(1)
     ((key, record),) = await rig.store.real.scan("answer/")
     await rig.store.real.cas(key, record.revision, record.value[:-1] + bytes([record.value[-1] ^ 1]))
-    assert await rig.ask(chat(), "id") == (200, first)
+    status, again = await rig.ask(chat(), "id")
+    assert status == 200 and once_stored(again) == (200, first)  # Its count of cached tokens is lost.
     assert rig.started.qsize() == 2
 
 

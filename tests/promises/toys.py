@@ -55,7 +55,6 @@ class Reply:
         self.clock, self.heard_at, self.waits_s, self.waited_s = clock, [], [], 0.0
         self.mirror, self.patience_s, self.options, self.retry_after_s = None, math.inf, b"", None
         self.party, self.owner, self.read_tokens = "", "", 0
-        self.pays = False  # For its prompt.
         self.revision, self.may_go_on, self.is_batch = REVISION, False, False
 
     @property
@@ -94,7 +93,6 @@ class Reply:
                 self.digest = message.digest
             case Started():
                 self.cached_tokens, self.read_tokens = message.cached_tokens, message.read_tokens
-                self.pays |= not message.is_shared
             case Queued():
                 self.waits_s.append(message.wait_s)
             case Waiting():

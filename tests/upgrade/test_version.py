@@ -14,6 +14,7 @@ import pytest
 from shoal.cluster import bans, state
 from shoal.cluster.endings import entries
 from shoal.config import secrets
+from shoal.front import charges
 from shoal.front.accounts import keys as accounts
 from shoal.front.accounts import shares
 from shoal.front.ids import answers, checkpoints, records, signed
@@ -33,7 +34,7 @@ FORMATS = {
     "protocol": [messages, frames, work],
     "requests": [records, signed, answers, checkpoints, transcript.ChoiceAnswer],
     "jobs": [jobs],
-    "accounts": [accounts, shares],
+    "accounts": [accounts, shares, charges],
     "ledger": [ledger],
     "cluster": [state.State, state.CoordinatorRecord, election, bans, secrets],
     "store": [mark, tally],

@@ -19,15 +19,16 @@ _TEXT_FIELDS = {"reasoning": "reasoning_content", "content": "content"}
 class TokenUsage(NamedTuple):
     prompt_tokens: int
     completion_tokens: int
-    cached_tokens: int
+    cached: Json  # The field `cached_tokens`, if that is known.
 
     @classmethod
     def of(cls, answers: list[ChoiceAnswer], n: int) -> "TokenUsage":
         """A prompt counts once, however many choices it has."""
+        cached = [answer.cached_tokens for answer in answers[::n]]
         return cls(
             sum(answer.prompt_tokens for answer in answers[::n]),
             sum(len(answer.pieces) - answer.echoed for answer in answers),
-            sum(answer.cached_tokens for answer in answers[::n]),
+            {} if None in cached else {"cached_tokens": sum(filter(None, cached))},
         )
 
 
@@ -150,7 +151,7 @@ class Completion:
             "prompt_tokens": usage.prompt_tokens,
             "completion_tokens": usage.completion_tokens,
             "total_tokens": usage.prompt_tokens + usage.completion_tokens,
-            "prompt_tokens_details": {"cached_tokens": usage.cached_tokens},
+            "prompt_tokens_details": usage.cached,
         }
 
     def _chunk(

@@ -154,7 +154,7 @@ class Response:
             "incomplete_details": {"reason": "max_output_tokens"} if was_cut else None,
             "usage": {
                 "input_tokens": usage.prompt_tokens,
-                "input_tokens_details": {"cached_tokens": usage.cached_tokens, "cache_write_tokens": 0},
+                "input_tokens_details": usage.cached | {"cache_write_tokens": 0},
                 "output_tokens": usage.completion_tokens,
                 "output_tokens_details": {"reasoning_tokens": self._reasoning_tokens},
                 "total_tokens": usage.prompt_tokens + usage.completion_tokens,

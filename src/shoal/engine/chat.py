@@ -117,8 +117,6 @@ class Chat:
         self.turn = Turn()
         self.new_tokens = 0  # Those that had no KV when it joined its queue, or was let in.
         self.cached_tokens = 0
-        self.is_paid = False  # Some attempt has been told to pay for its prompt.
-        self._payer: Recipient | None = None
         self.prefill_until = 0  # Passes before this position are the prompt's.
         self.feed_until = 0
         self.said_read = 0  # How far its listeners know it to be read.
@@ -162,10 +160,7 @@ class Chat:
             link.send(message(stream))
 
     def say_started(self, read_tokens: int = 0) -> None:
-        for each in self.listeners:
-            if not self.is_paid:
-                self.is_paid, self._payer = True, each
-            each.link.send(Started(each.stream, self.cached_tokens, each != self._payer, read_tokens))
+        self.say(lambda stream: Started(stream, self.cached_tokens, read_tokens))
 
     def say_progress(self) -> None:
         """So that a front can tell a slow prompt from one that stops its engines."""
@@ -181,13 +176,10 @@ class Chat:
 
     def tell(self) -> None:
         """Sends each listener the released tokens that it lacks."""
-        sequence = self.sequence
         picks, released = self.tape.picks, self.tape.released - self.tape.prompt_tokens
         for listener, has in self.listeners.items():
             for at in range(has, released):
-                is_repeat = at < sequence.told
-                listener.link.send(Token(listener.stream, *picks[at], is_repeat))
-                sequence.told = max(sequence.told, at + 1)
+                listener.link.send(Token(listener.stream, *picks[at]))
             self.listeners[listener] = max(has, released)
             if self.waiting_for:
                 listener.link.send(Waiting(listener.stream, self.waiting_for))

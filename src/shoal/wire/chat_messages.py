@@ -133,9 +133,7 @@ class Started(OfStream):
     """The chat is let in. This is repeated, with `read_tokens`, as it is read or its tokens are held."""
 
     cached_tokens: int
-    is_shared: bool = False  # Another attempt pays for the prompt.
     read_tokens: int = 0  # From the prompt's start. Those taken back since the last kept one count too.
-    taken_back: int = 0  # As in `Token`. Its caller may leave before the next one.
 
 
 class Token(OfStream):
@@ -144,8 +142,6 @@ class Token(OfStream):
     token: int
     digest: bytes  # The logits digest up to and including this token. Empty if another attempt brought it.
     scores: bytes = b""  # The sampler's log probabilities, if the request asks for them.
-    is_repeat: bool = False  # Another attempt has had it, and pays for it.
-    taken_back: int = 0  # Tokens that its constraint has had computed in vain, and that nobody has paid for.
 
 
 class Waiting(OfStream):
@@ -165,7 +161,6 @@ class Failed(OfStream):
     retry_after_s: float = 0.0  # If "busy", when it should be let in.
     is_engines_fault: bool = False  # If "grammar": it lost its parsers, or its sampler failed.
     refusal: str = ""  # If "grammar", because the model wrote a value that the schema refuses: the message.
-    taken_back: int = 0  # If "grammar": as in `Token`, with those that were still held.
 
 
 class GossipMessage(Message, tag="Bulletin"):

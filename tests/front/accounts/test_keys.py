@@ -11,12 +11,12 @@ from click.testing import CliRunner
 from shoal.cli.main import main
 from shoal.config.secrets import admin_key
 from shoal.front.accounts.keys import Account, Accounts
-from shoal.front.accounts.quotas import Bill, Quotas
+from shoal.front.accounts.quotas import Deposit, Quotas
 from shoal.front.errors import ApiError
 from shoal.front.ids import records
 from shoal.front.ids.signed import SignedId
 from shoal.front.requests.prompts import Prompts
-from shoal.wire.chat_messages import Failed, Started, Token
+from shoal.wire.chat_messages import Started
 from tests.front.scripted import PATIENCE_S, Rig, chat, until
 
 
@@ -206,47 +206,6 @@ async def test_only_the_retry_of_the_request_that_overdrew_passes_the_limit(rig:
     assert (await rig.ask({"prompt": [5] * 3000, "max_tokens": 2}, "overdrawing", **ada))[0] == 200
 
 
-async def test_an_attempt_pays_for_nothing_that_another_does(rig: Rig):
-    ada = await bearer(rig, "create", "ada")
-    rig.script(automatic=False, busy_for_s=1)
-    asking = asyncio.create_task(rig.ask({"prompt": [5] * 100, "max_tokens": 3}, **ada))
-    stream = await rig.next_stream()
-    number, word = stream.start.stream, stream.engine.words[0]
-    stream.link.send(Started(number, 0, is_shared=True))
-    for is_repeat in True, True, False:
-        stream.link.send(Token(number, word, stream.digest, is_repeat=is_repeat))
-    assert (await asking)[0] == 200
-    assert json.loads((await keys(rig, "list", "--json")).output)["accounts"][0]["tokens"] == 1
-
-
-async def test_a_key_pays_for_tokens_that_were_taken_back_though_its_reply_shows_none(rig: Rig):
-    ada = await bearer(rig, "create", "ada", "--tokens-per-minute", "100")
-    rig.script(automatic=False)
-    asking = asyncio.create_task(rig.ask({"prompt": [5], "max_tokens": 2}, **ada))
-    stream = await rig.next_stream()
-    for taken_back in 4000, 60:
-        stream.link.send(
-            Token(stream.start.stream, stream.engine.words[0], stream.digest, taken_back=taken_back)
-        )
-    assert (await asking)[1]["usage"]["total_tokens"] == 3
-    await rig.until_metric("open_requests", 0)
-    assert json.loads((await keys(rig, "list", "--json")).output)["accounts"][0]["tokens"] == 4063
-    rig.script(automatic=True)
-    assert (await rig.ask(chat(), **ada))[0] == 429
-
-
-async def test_a_key_pays_for_the_tokens_that_a_refused_reply_had_wasted(rig: Rig):
-    ada = await bearer(rig, "create", "ada")
-    rig.script(automatic=False)
-    asking = asyncio.create_task(rig.ask({"prompt": [5], "max_tokens": 2}, **ada))
-    stream = await rig.next_stream()
-    stream.link.send(Started(stream.start.stream, 0, read_tokens=9, taken_back=4000))
-    stream.link.send(Failed(stream.start.stream, "grammar", refusal="too large", taken_back=60))
-    assert (await asking)[0] == 422
-    await rig.until_metric("open_requests", 0)
-    assert json.loads((await keys(rig, "list", "--json")).output)["accounts"][0]["tokens"] == 4061
-
-
 async def test_a_request_that_joins_a_keys_look_up_gets_all_of_its_own_wait(rig: Rig, monkeypatch):
     key = await bearer(rig, "create", "ada")
     monkeypatch.setattr(records, "STORE_PATIENCE_S", 2.0)
@@ -282,14 +241,15 @@ async def test_a_prompt_that_stays_in_line_counts_in_full(rig: Rig, monkeypatch)
 async def test_a_batchs_cached_tokens_keep_no_other_request_out(monkeypatch):
     monkeypatch.setattr("shoal.front.accounts.quotas.CACHED_KNOWN_S", PATIENCE_S)
     quotas, ada = Quotas(), Account("ada", tokens_per_minute=100)
-    batch = Bill(ada, "batch")
+    batch = Deposit(quotas, ada, "batch")
     quotas.reserve(batch, 6000, time.monotonic(), prompts=2)
-    waiting = asyncio.create_task(quotas.until_sure(Bill(ada, "next")))
+    waiting = asyncio.create_task(quotas.until_sure(Deposit(quotas, ada, "next")))
     for _ in range(2):
         for _ in range(5):
             await asyncio.sleep(0)
         assert not waiting.done()
-        quotas.refund(batch, 2990)
+        batch.charge(10)
+        batch.release(3000)
     await waiting
     quotas.check_tokens(ada, time.monotonic())
 

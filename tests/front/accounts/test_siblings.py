@@ -8,7 +8,7 @@ import pytest
 
 from shoal.deploy.local import plan_coordinator
 from shoal.front.accounts.keys import Account
-from shoal.front.accounts.quotas import Bill, Quotas
+from shoal.front.accounts.quotas import Deposit, Quotas
 from shoal.front.errors import ApiError
 from shoal.front.status.totals import Totals
 from shoal.front.traffic import Traffic
@@ -48,19 +48,20 @@ def test_they_decide_as_one_front_would(fronts, seed):
     ada = Account("ada", chats=3, requests_per_minute=20, tokens_per_minute=540)
     for now_s in range(100, 2100):
         if attempts and rng.random() < 0.4:
-            front, bills = attempts.pop(rng.randrange(len(attempts)))
+            front, deposits = attempts.pop(rng.randrange(len(attempts)))
             used_tokens = rng.randrange(60)
-            for each, bill in zip((front, alone), bills, strict=True):
-                each.settle(bill, used_tokens, now_s)
-                each.leave(ada, bill.key)
+            for each, deposit in zip((front, alone), deposits, strict=True):
+                each.charge(ada, used_tokens, now_s)
+                each.give_back(deposit, now_s)
+                each.leave(ada, deposit.key)
             continue
         front, key = rng.choice(fronts), str(rng.randrange(6))
         refusal = verdict(alone.enter, ada, key, now_s)
         assert verdict(front.enter, ada, key, now_s) == refusal
         if not refusal:
-            attempts.append((front, bills := [Bill(ada, key), Bill(ada, key)]))
-            overdrawn = verdict(alone.reserve, bills[1], 30, now_s)
-            assert verdict(front.reserve, bills[0], 30, now_s) == overdrawn
+            attempts.append((front, deposits := [Deposit(front, ada, key), Deposit(alone, ada, key)]))
+            overdrawn = verdict(alone.reserve, deposits[1], 30, now_s)
+            assert verdict(front.reserve, deposits[0], 30, now_s) == overdrawn
             seen["overdrawn" if overdrawn else "passed"] += 1
         else:
             seen[refusal[0]] += 1

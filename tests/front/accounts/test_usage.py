@@ -1,16 +1,22 @@
 """An account's use is added once, whatever becomes of a write, and also while its front drains."""
 
 import asyncio
+import json
+import secrets
 
 import pytest
 
-from shoal.front.accounts import usage
+from shoal.front import charges
+from shoal.front.accounts import readings, usage, use_records
+from shoal.front.accounts.quotas import Deposit, Quotas
 from shoal.front.accounts.usage import Usage
+from shoal.front.charges import Meter, Tariff
 from shoal.front.ids import checkpoints
 from shoal.store.base import StoreAway
+from shoal.store.checksums import Damaged
 from tests.front.accounts.test_keys import bearer
 from tests.front.scripted import PATIENCE_S, FlakyStore, Rig, chat, until
-from tests.store.fakes import MemoryStore
+from tests.store.fakes import Hold, MemoryStore
 
 
 @pytest.fixture
@@ -18,6 +24,22 @@ def settings(monkeypatch):
     monkeypatch.setattr(usage, "WRITE_EVERY_S", 0.05)
     monkeypatch.setattr(checkpoints, "PERIOD_S", 0.05)
     return {"api_keys": True, "drain_s": 2 * PATIENCE_S}
+
+
+def add(front, requests=0, tokens=0, minute=1, name=None):
+    for _ in range(requests):
+        front.count_request("ada")
+    meter = Meter.new("ada")
+    meter.on_opened(0, Tariff(1))
+    meter.on_tokens(0, tokens)
+    front.follow(meter, minute, name or secrets.token_hex(8))
+    meter.on_ended(is_whole=True)
+
+
+def started(store, folder, index=0, count=1):
+    front = Usage(store, f"c0/front-{index}", folder)
+    front.inherit(index, count, lambda account: Deposit(Quotas(), account))
+    return front
 
 
 @pytest.mark.parametrize("has_landed", [False, True])
@@ -30,14 +52,16 @@ async def test_use_is_added_once_after_a_write_that_failed(tmp_path, monkeypatch
             await cas(*arguments)
         raise StoreAway
 
-    own.add("ada", requests=1, tokens=10)
+    add(own, tokens=1)
+    await own.write()  # So that there are records to replace.
+    add(own, requests=1, tokens=10)
     with monkeypatch.context() as outage:
         outage.setattr(store.real, "cas", fail)
         await own.write()
-    other.add("ada", requests=1, tokens=100)
+    add(other, requests=1, tokens=100)
     await other.write()
-    own.add("ada", tokens=1000)
-    assert await own.read_all() == {"ada": {"requests": 2, "tokens": 1110}}
+    add(own, tokens=1000)
+    assert await own.read_all() == {"ada": {"requests": 2, "tokens": 1111}}
     await store.real.close()
 
 
@@ -46,15 +70,15 @@ async def test_the_use_that_a_killed_front_left_is_added_once_by_its_next_proces
     store = MemoryStore()
     killed = Usage(store, "c0/front-0", tmp_path)
     writing = asyncio.create_task(killed.write_forever())
-    killed.add("ada", requests=1, tokens=10)
-    await until(lambda: list(tmp_path.glob("*.usage")))
+    add(killed, requests=1, tokens=10)
+    await until(lambda: list(tmp_path.glob("*.readings")))
     writing.cancel()
     await asyncio.wait([writing])
     if was_written:
         await killed.write()
     await Usage(store, "c0/front-1", tmp_path).write()
-    successor = Usage(store, "c0/front-0", tmp_path)
-    successor.add("ada", requests=1, tokens=100)
+    successor = started(store, tmp_path)
+    add(successor, requests=1, tokens=100)
     assert await successor.read_all() == {"ada": {"requests": 2, "tokens": 110}}
 
 
@@ -78,22 +102,104 @@ async def test_a_draining_front_goes_on_writing_use_and_checkpoints(rig: Rig):
 
 
 async def test_an_old_copy_of_a_fronts_file_adds_nothing_again(tmp_path):
-    front, file = Usage(store := MemoryStore(), "c0/front-0", tmp_path), tmp_path / "front-0.usage"
-    front.add("ada", requests=1)
+    front, file = Usage(store := MemoryStore(), "c0/front-0", tmp_path), tmp_path / "front-0.readings"
+    add(front, requests=1)
     while not file.exists():
         await front.save()
     old = file.read_bytes()
     await front.write()
-    front.add("ada", requests=1)
+    add(front, requests=1)
     await front.write()
     file.write_bytes(old)
-    assert (await Usage(store, "c0/front-0", tmp_path).read_all())["ada"]["requests"] == 2
+    assert (await started(store, tmp_path).read_all())["ada"]["requests"] == 2
 
 
 async def test_the_use_of_a_front_that_no_longer_runs_is_added_once(tmp_path):
     store = MemoryStore()
-    (tmp_path / "front-3.usage").write_text('{"ada": [[7, 1, 10]]}')
+    add(gone := started(store, tmp_path, 3, 4), requests=1, tokens=10)
+    await gone.save()
     for index in 0, 1, 1:
-        (front := Usage(store, f"c0/front-{index}", tmp_path)).adopt(index, 2)
-        await front.write()
+        await (front := started(store, tmp_path, index, 2)).save()
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["front-0.readings", "front-1.readings"]
     assert await front.read_all() == {"ada": {"requests": 1, "tokens": 10}}
+
+
+FIRST = 1 << 52
+
+
+@pytest.mark.parametrize(
+    ("last", "numbers", "new"),
+    [(None, [7], 1), (9, [9, 7], 1), (5, [9, 7], 2), (FIRST + 5, [FIRST + 1, FIRST + 9], 1)],
+)
+async def test_the_files_and_records_of_earlier_releases_are_added_once(tmp_path, last, numbers, new):
+    store, file = MemoryStore(), tmp_path / "front-3.usage"
+    stored = {"requests": 5, "tokens": 50} | ({"batch of c0/front-3": last} if last else {})
+    await store.put_if_absent("usage/ada", json.dumps(stored).encode())
+    for index in 0, 1, 1:
+        file.write_text(json.dumps({"ada": [[number, 1, 10] for number in numbers]}))
+        await (front := started(store, tmp_path, index, 2)).write()
+    add(front, requests=1, tokens=1000)
+    assert await front.read_all() == {"ada": {"requests": 6 + new, "tokens": 1050 + 10 * new}}
+    assert not file.exists()
+
+
+async def test_a_file_with_a_flipped_bit_loses_only_that_block(tmp_path):
+    blocks = [readings.block([charges.Reading("ada", 0, id, requests=1)]) for id in range(3)]
+    blocks[1] = blocks[1][:-2] + bytes([blocks[1][-2] ^ 4]) + blocks[1][-1:]
+    (tmp_path / "front-0.readings").write_bytes(b"".join(blocks) + bytes(20))
+    assert (await started(MemoryStore(), tmp_path).read_all())["ada"]["requests"] == 2
+
+
+async def test_a_damaged_page_holds_up_no_other(tmp_path):
+    async def network(call, key, effect):
+        if key.startswith("charges/000000001/") and is_damaged:
+            raise StoreAway from Damaged(key)
+        return effect()
+
+    front, is_damaged = started(MemoryStore(network=network), tmp_path), True
+    add(front, tokens=1, minute=1)
+    add(front, tokens=10, minute=2)
+    assert (await front.read_all())["ada"]["tokens"] == 10
+    is_damaged = False
+    assert (await front.read_all())["ada"]["tokens"] == 11
+
+
+async def test_old_pages_go_but_their_use_stays_and_no_jump_of_a_clock_takes_them_early(tmp_path):
+    front, now_s = started(store := MemoryStore(), tmp_path), 10 * use_records.PAGE_KEPT_S
+    add(front, tokens=10, minute=now_s // 60, name="late")
+    await front.write()
+    await use_records.sweep(store, now_s, 60)
+    await use_records.sweep(store, 100 * now_s, 60)
+    assert await store.scan(use_records.PAGES)
+    await use_records.sweep(store, now_s + use_records.PAGE_KEPT_S + 60, use_records.PAGE_KEPT_S)
+    assert not await store.scan(use_records.PAGES)
+    add(front, tokens=10, minute=now_s // 60, name="late")
+    assert (await front.read_all())["ada"]["tokens"] == 10
+
+
+def test_an_id_that_is_retried_after_its_answer_has_gone_pays_in_a_page_that_is_open():
+    day_s = charges.RETRIED_FOR_S
+    minutes = [charges.minute_of(600.5, 600.5 + age_s) for age_s in (-5, 0, day_s - 1, 9 * day_s + 5)]
+    assert minutes == [10, 10, 10, 10 + 9 * day_s // 60]
+
+
+async def test_all_of_an_accounts_requests_of_a_minute_take_two_writes(tmp_path):
+    front = started(store := FlakyStore(tmp_path / "store"), tmp_path)
+    for _ in range(1000):
+        add(front, tokens=5)
+    await front.write()
+    await front.write()
+    assert store.calls == ["peek", "put_if_absent"] * 2
+    await store.real.close()
+
+
+async def test_a_write_that_waits_for_another_takes_what_came_meanwhile(tmp_path):
+    front = started(store := MemoryStore(network=(hold := Hold("put", use_records.PAGES))), tmp_path)
+    add(front, tokens=1)
+    writes = asyncio.gather(front.write(), front.write())
+    await hold.reached.wait()
+    add(front, tokens=10)
+    add(front, tokens=100)
+    hold.released.set()
+    await writes
+    assert (await use_records.read_all(store))["ada"]["tokens"] == 111

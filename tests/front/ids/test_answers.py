@@ -28,6 +28,14 @@ def kept(rig: Rig, tmp_path, monkeypatch):
     return Answers(rig.store, tmp_path / "unsaved")
 
 
+def once_stored(reply):
+    """A reply that ended before the store had its answer said nothing of cached tokens."""
+    usage = reply["usage"]
+    assert usage["prompt_tokens_details"] == {}
+    details = {"cached_tokens": usage["prompt_tokens"] // 2}
+    return 200, reply | {"usage": usage | {"prompt_tokens_details": details}}
+
+
 async def stored_bytes(rig: Rig) -> int:
     return sum(len(record.value) for _, record in await rig.store.real.scan("answer/"))
 
@@ -69,7 +77,7 @@ async def test_a_chat_ends_while_the_store_is_away_and_the_next_process_saves_it
     successor.resume()
     await successor.finish_saving(PATIENCE_S)
     rig.serve(rig.models[1])
-    assert await rig.ask(chat(), "id", front=1) == (200, first)
+    assert await rig.ask(chat(), "id", front=1) == once_stored(first)
     assert not list(unsaved_dir.iterdir())
 
 
@@ -123,7 +131,7 @@ async def answer_as_its_front_is_lost(rig: Rig, monkeypatch):
 
 async def test_an_answer_outlives_a_front_that_dies_before_the_store_is_back(rig: Rig, monkeypatch):
     first, on_second_disk = await answer_as_its_front_is_lost(rig, monkeypatch)
-    assert await rig.ask(chat(), "id", front=1) == first
+    assert await rig.ask(chat(), "id", front=1) == once_stored(first[1])
     assert first[0] == 200 and len(on_second_disk) == 1 and not on_second_disk[0].exists()
 
 
@@ -133,7 +141,7 @@ async def test_so_does_an_answer_in_parts_which_go_one_at_a_time(rig: Rig, monke
     bequests, tell, at_once = rig.fronts[0]._gossip._bequests, rig.fronts[0]._gossip._tell, set()
     monkeypatch.setattr(rig.fronts[0]._gossip, "_tell", lambda news: (at_once.add(len(bequests)), tell(news)))
     first, on_second_disk = await answer_as_its_front_is_lost(rig, monkeypatch)
-    assert await rig.ask(chat(), "id", front=1) == first
+    assert await rig.ask(chat(), "id", front=1) == once_stored(first[1])
     assert len(on_second_disk) > 2 and max(at_once) == 1
 
 

@@ -5,10 +5,12 @@ import gc
 import time
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from shoal.front.cache import Cache
+from shoal.front.charges import Cost, Prompt
 from shoal.front.ids import checkpoints
 from shoal.front.ids.checkpoints import Checkpoints, ReplyProgress
 from shoal.front.ids.sealing import Seal
@@ -33,7 +35,7 @@ async def store(tmp_path):
 
 
 def progress(tokens):
-    return ReplyProgress(list(range(tokens)), b"digest", "engine", "mirror")
+    return ReplyProgress(list(range(tokens)), b"digest", "engine", "mirror", Cost(Prompt(1, 2, 3), tokens))
 
 
 async def find(front, key, seal=SEAL):
@@ -121,6 +123,18 @@ async def test_an_earlier_releases_checkpoint_without_a_digest_is_passed_over(st
     with front.following(b"key", SEAL, lambda: replace(progress(3), digest=b"")):
         pass
     assert await find(front, b"key") is None
+
+
+@pytest.mark.parametrize(("is_sealed", "more", "paid"), [(False, [], 3), (True, [], 3), (True, [7], 7)])
+async def test_an_earlier_releases_checkpoint_says_what_that_has_charged(store, is_sealed, more, paid):
+    """Of 0.1, of 0.2 to 0.3.0, and of 0.3.1."""
+    old = [[0, 1, 2], b"digest", "engine", "mirror", *more]
+    stored = SEAL.close(msgspec.msgpack.encode(old), b"key") if is_sealed else old
+    record = {"written_s": time.time(), "replies": {b"key": stored}}
+    await store.put_if_absent(checkpoints.PREFIX + "old", msgspec.msgpack.encode(record))
+    found = await find(Checkpoints(store, "c0"), b"key")
+    assert replace(found, cost=Cost()) == replace(progress(3), cost=Cost())
+    assert (found.cost | Cost(Prompt(1, 0, 100), 10)).price == 10 - paid
 
 
 async def test_a_front_that_restarts_keeps_what_it_had_recorded(store):

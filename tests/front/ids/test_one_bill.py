@@ -6,12 +6,14 @@ import pytest
 
 from shoal.front.accounts import quotas
 from shoal.front.accounts.keys import Account
+from shoal.front.accounts.quotas import Deposit, Quotas
+from shoal.front.accounts.usage import Usage
 from shoal.front.jobs import batch_runs
 from shoal.wire.chat_messages import Failed, Started
 from tests.front.accounts.test_keys import bearer
 from tests.front.jobs.clients import jsonl, line, once, results, sdk, submit
 from tests.front.jobs.test_one_id import charges  # noqa: F401
-from tests.front.scripted import Rig, chat, until
+from tests.front.scripted import PATIENCE_S, Rig, chat, until
 
 
 async def used_tokens(rig):
@@ -46,14 +48,14 @@ async def test_a_retry_from_a_checkpoint_does_not_pay_for_its_prompt_again(rig: 
     assert sum(charges) == 50 + 6
 
 
-async def test_an_attempt_that_was_told_to_pay_still_does_after_a_lost_link(rig: Rig, charges):  # noqa: F811
+async def test_an_attempt_pays_once_though_it_starts_again_after_a_lost_link(rig: Rig, charges):  # noqa: F811
     rig.script(automatic=False)
     async with await rig.post({"prompt": [5] * 100, "max_tokens": 6, "stream": True}) as response:
         first = await rig.next_stream()
         rig.script(busy_for_s=1)
         first.engine.restart()
         again = await rig.next_stream()
-        again.link.send(Started(again.start.stream, 50, is_shared=True))
+        again.link.send(Started(again.start.stream, 50))
         again.send()
         await response.read()
     assert sum(charges) == 50 + 6
@@ -92,7 +94,6 @@ async def test_tokens_are_in_an_accounts_use_before_their_reply_ends(rig):
         async for event in response.content:
             if b'"content":"' in event and b'"content":""' not in event:
                 break
-        await rig.fronts[0]._checkpoints.write()
         prompt = len(stream.start.prompt)
         assert await used_tokens(rig) == prompt - prompt // 2 + 2
         stream.send()
@@ -162,15 +163,15 @@ async def test_a_batch_costs_no_more_for_a_lost_front(rig, monkeypatch, charges)
 async def test_a_quick_retry_at_another_front_and_engine_pays_nothing_again(rig, charges, monkeypatch):  # noqa: F811
     monkeypatch.setattr(rig.fronts[0]._checkpoints, "write", lambda: asyncio.sleep(0, 0))  # None is due yet.
     body = {"prompt": [5] * 100, "max_tokens": 6}
+    ada = await bearer(rig, "create", "ada", "--tokens-per-minute", "1000")
     rig.script(automatic=False)
-    async with await rig.post(body | {"stream": True}, "id"):
+    async with await rig.post(body | {"stream": True}, "id", **ada):
         stream = await rig.next_stream()
     await rig.until_metric("open_requests", 0)
-    await until(lambda: rig.fronts[1]._checkpoints._heard)
     stream.engine.die()
     rig.script(automatic=True)
-    await rig.ask(body, "id", front=1)
-    assert sum(charges) == 50 + 6
+    await rig.ask(body, "id", front=1, **ada)
+    assert await used_tokens(rig) == sum(charges) == 50 + 6
 
 
 async def test_a_scored_retry_pays_for_no_token_again(rig, charges):  # noqa: F811
@@ -209,7 +210,6 @@ async def test_scored_tokens_are_in_an_accounts_use_before_their_reply_ends(rig)
     async with await rig.post({"prompt": [5] * 100, "max_tokens": 6, "logprobs": 0, "stream": True}, **ada):
         (await rig.next_stream()).send(2)
         await until(lambda: rig.fronts[0]._traffic.tokens == 2)
-        await rig.fronts[0]._checkpoints.write()
         assert await used_tokens(rig) == 50 + 2
 
 
@@ -229,7 +229,6 @@ async def test_a_prompt_is_in_its_accounts_use_only_once_it_has_started(rig):
 
 async def test_a_retry_neither_computes_nor_pays_for_a_choice_that_had_ended(rig, charges):  # noqa: F811
     body = {"prompt": [[5] * 100, [6] * 100], "max_tokens": 6, "seed": 1}
-    rig.fronts[1]._gossip.on_paid = lambda key, tokens: None
     rig.script(automatic=False)
     async with await rig.post(body | {"stream": True}, "id"):
         (await rig.next_stream()).send()
@@ -261,3 +260,53 @@ async def test_the_choices_of_a_prompt_pay_for_it_once(rig, charges):  # noqa: F
     _, reply = await rig.ask({"prompt": [[5] * 100, [6] * 100], "max_tokens": 6, "n": 3})
     usage = reply["usage"]
     assert sum(charges) == usage["total_tokens"] - usage["prompt_tokens_details"]["cached_tokens"] == 136
+
+
+async def test_a_front_that_is_killed_now_has_counted_every_token(rig, monkeypatch):
+    """Its next process has only its file. A retry at another front then finds no checkpoint."""
+    killed, body = rig.fronts[0], {"prompt": [5] * 100, "max_tokens": 6}
+    monkeypatch.setattr(killed._checkpoints, "write", lambda: asyncio.sleep(0, 0))
+    monkeypatch.setattr(killed._usage, "_write", lambda is_due: asyncio.sleep(0))
+    ada, folder = await bearer(rig, "create", "ada"), rig.roles[0].settings.dir
+    rig.script(automatic=False)
+    async with await rig.post(body | {"stream": True}, "id", **ada):
+        (await rig.next_stream()).send(2)
+        await until(lambda: killed._traffic.tokens == 2 and not killed._usage._unsaved)
+        async with killed._usage._saving:
+            successor = Usage(rig.store, "c0/front-0", folder)
+            successor.inherit(0, 1, lambda account: Deposit(Quotas(), account))
+    assert await successor.read_all() == {"ada": {"requests": 1, "tokens": 50 + 2}}
+    rig.script(automatic=True)
+    await rig.ask(body, "id", front=1, **ada)
+    assert await used_tokens(rig) == 50 + 6
+
+
+async def test_a_reply_counts_against_its_limit_while_it_streams(rig):
+    ada = await bearer(rig, "create", "ada", "--tokens-per-minute", "100")
+    rig.script(automatic=False)
+    async with await rig.post({"prompt": [5], "max_tokens": 1000, "stream": True}, **ada):
+        (await rig.next_stream()).send(500)
+        await until(lambda: rig.fronts[0]._traffic.tokens == 500)
+        rig.script(automatic=True)
+        assert (await rig.ask(chat(), **ada))[0] == 429
+
+
+async def test_lines_are_counted_though_the_front_that_stored_them_is_lost_with_its_disk(rig, monkeypatch):
+    lost, heir = (front._jobs.runner for front in rig.fronts)
+    monkeypatch.setattr(lost.roster, "is_mine", lambda ticket: True)
+    monkeypatch.setattr(heir.roster, "is_mine", lambda ticket: lost._has_stopped)
+    monkeypatch.setattr(rig.fronts[0]._usage, "_write", lambda is_due: asyncio.sleep(0))
+    monkeypatch.setattr(batch_runs, "SAVE_S", 0.01)
+    rig.script(automatic=False)
+    async with sdk(rig.urls[1], await rig.fronts[0]._accounts.create(Account("ada", chats=1))) as ada:
+        batch, stream = await submit(ada, jsonl([line("a"), line("b")])), await rig.next_stream()
+        stream.send()
+        async with asyncio.timeout(PATIENCE_S):
+            while not (await ada.batches.retrieve(batch.id)).request_counts.completed:
+                await asyncio.sleep(0.01)
+        await lost.stop("it was killed")
+        rig.script(automatic=True)
+        ended = await once(ada.batches.retrieve, batch.id, "completed")
+        shown = [each["response"]["body"]["usage"] for each in await results(ada, ended.output_file_id)]
+    prices = [usage["total_tokens"] - usage["prompt_tokens_details"]["cached_tokens"] for usage in shown]
+    assert len(prices) == 2 and await used_tokens(rig) == sum(prices)

@@ -8,6 +8,7 @@ from shoal.front.ids.sealing import Sealing
 from shoal.front.ids.signed import SignedId, new_nonce
 from tests.front.accounts.test_keys import bearer
 from tests.front.engines.test_upgrades import add_old_coordinator
+from tests.front.ids.test_answers import once_stored
 from tests.front.ids.test_request_ids import essence, sweep_after
 from tests.front.scripted import Rig, chat
 
@@ -77,7 +78,9 @@ async def test_a_request_without_an_id_needs_no_store_to_begin(rig: Rig):
     rig.store.away = False
     await rig.until_answers_kept(1)
     rig.serve(rig.models[1])
-    assert await rig.ask(chat(), first["shoal"]["request_id"], front=1) == (status, first) == (200, first)
+    assert status == 200 and await rig.ask(chat(), first["shoal"]["request_id"], front=1) == once_stored(
+        first
+    )
 
 
 def test_a_signature_outlasts_a_rotation_of_the_secret():

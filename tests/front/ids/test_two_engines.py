@@ -1,100 +1,93 @@
-"""After a pause, two attempts under one id can run at two engines, and neither engine knows of the other."""
+"""After a pause, two attempts under one id can run at two engines, and neither engine knows of the other.
+
+Their fronts say nothing to each other either, so only the store can tell who pays.
+"""
 
 import asyncio
-import random
 
 import pytest
 
-from shoal.front.engines import gossip
-from shoal.front.ids import answers, checkpoints, paid
-from shoal.front.ids.paid import Paid, Refunds, without
+from shoal.front.engines.gossip import Gossip
+from shoal.front.ids import answers
 from shoal.wire.chat_messages import Started
+from tests.front.accounts.test_keys import bearer
+from tests.front.ids.test_one_bill import used_tokens
 from tests.front.jobs.test_one_id import charges  # noqa: F401
 from tests.front.scripted import Rig, until
 
 BODY = {"prompt": [5] * 100, "max_tokens": 6}
 
 
-async def two_attempts(rig: Rig):
+@pytest.fixture
+async def ada(rig, monkeypatch):
+    monkeypatch.setattr(Gossip, "_tell", lambda self, news: None)
+    return await bearer(rig, "create", "ada", "--tokens-per-minute", "1000")
+
+
+async def two_attempts(rig: Rig, key):
     """Each waits in an engine's line."""
     rig.script(automatic=False, busy_for_s=1)
     attempts = []
     for front in 0, 1:
-        asking = asyncio.create_task(rig.ask(BODY, "id", front=front))
+        asking = asyncio.create_task(rig.ask(BODY, "id", front=front, **key))
         attempts.append((asking, await rig.next_stream()))
         await until(lambda: all(each.heading for one in rig.fronts for each in one._replies.open))
     return attempts
 
 
 async def run(rig: Rig, front: int, stream, cached_tokens: int, tokens: int) -> None:
+    await asyncio.sleep(0.002)  # Starts are told apart by the millisecond.
     stream.link.send(Started(stream.start.stream, cached_tokens))
     stream.send(tokens)
     await until(lambda: rig.fronts[front]._traffic.tokens == tokens)
 
 
-async def until_first_has_heard(rig: Rig) -> None:
-    """All that the second front has said so far, since its news arrives in order."""
-    last = rig.fronts[0]._checkpoints.paid(b"last")
-    rig.fronts[1]._gossip.tell_paid(b"last", Paid(1))
-    await until(lambda: last.tokens)
+async def test_attempts_at_fronts_that_stay_cut_apart_pay_once(rig, ada, charges):  # noqa: F811
+    """The limits are put right unasked."""
+    for front, (asking, stream) in enumerate(await two_attempts(rig, ada)):
+        await run(rig, front, stream, 50, 6)
+        await asking
+    await rig.until_metric("open_requests", 0)
+    await until(lambda: not any(front._usage._meters for front in rig.fronts))
+    assert sum(charges) == await used_tokens(rig) == 50 + 6
 
 
 @pytest.mark.parametrize("others_tokens", [1, 4, 6])
-async def test_attempts_at_two_engines_pay_for_each_token_once(rig, charges, monkeypatch, others_tokens):  # noqa: F811
-    monkeypatch.setattr(checkpoints, "HEARD_KEPT_S", -1.0)  # A reply may outlast that.
-    (asking, stream), (other, others_stream) = await two_attempts(rig)
+async def test_attempts_at_two_engines_pay_for_each_token_once(rig, ada, charges, others_tokens):  # noqa: F811
+    (asking, stream), (other, others_stream) = await two_attempts(rig, ada)
     await run(rig, 1, others_stream, 50, others_tokens)
     other.cancel()
     await until(lambda: not rig.fronts[1]._replies.open)
-    await until_first_has_heard(rig)
     await run(rig, 0, stream, 0, 6)
     assert (await asking)[0] == 200
     await rig.until_metric("open_requests", 0)
-    assert sum(charges) == 50 + 6
+    assert await used_tokens(rig) == sum(charges) == 50 + 6
 
 
-async def test_attempts_at_two_engines_show_the_payers_usage_while_the_store_is_away(rig, monkeypatch):
+async def test_a_woken_front_pays_for_nothing_that_a_retry_has_paid(rig, ada, charges):  # noqa: F811
+    (asking, stream), (other, others_stream) = await two_attempts(rig, ada)
+    async with rig.fronts[0]._usage._writing:
+        await run(rig, 0, stream, 50, 2)
+        await run(rig, 1, others_stream, 0, 6)
+        assert (await other)[0] == 200
+        await rig.fronts[1]._usage.write()
+    asking.cancel()
+    await rig.until_metric("open_requests", 0)
+    await rig.fronts[0]._usage.write()
+    assert await used_tokens(rig) == sum(charges) == 50 + 6
+
+
+async def test_attempts_that_end_while_the_store_is_away_show_one_usage(rig, ada, monkeypatch):
     monkeypatch.setattr(answers, "WAIT_S", 0.0)
-    (asking, stream), (other, others_stream) = await two_attempts(rig)
+    (asking, stream), (other, others_stream) = await two_attempts(rig, ada)
     rig.store.away = True
     await run(rig, 1, others_stream, 50, 6)
-    await until_first_has_heard(rig)
     await run(rig, 0, stream, 99, 6)
     status, reply = await asking
     assert (status, reply) == await other
-    assert reply["usage"]["prompt_tokens_details"]["cached_tokens"] == 50
-
-
-async def test_a_retry_gets_back_what_a_woken_front_pays_too(rig, charges, monkeypatch):  # noqa: F811
-    monkeypatch.setattr(gossip, "RETELL_S", 0.0)
-    (asking, stream), (other, others_stream) = await two_attempts(rig)
-    await run(rig, 0, stream, 50, 2)
-    await until(lambda: rig.fronts[1]._checkpoints._heard)
-    woken, lost = rig.fronts[0]._gossip, []
-    tell, woken.on_paid = woken._tell, lambda key, news: None
-    woken._tell = lambda news: lost.append(news) if news.paid and not lost else tell(news)
-    await run(rig, 1, others_stream, 0, 6)
-    assert (await other)[0] == 200
-    asking.cancel()
-    await until(lambda: lost and sum(charges) == 50 + 6)
-
-
-def test_spans_join_and_part_as_sets_do():
-    def tokens(spans):
-        return [at for span in spans for at in range(*span)]
-
-    draw = random.Random(0)
-    for _ in range(300):
-        own, others = Paid(), [tuple(sorted(draw.sample(range(30), 2))) for _ in range(6)]
-        own.add(Paid(spans=others[:3]))
-        assert tokens(without(own.spans, others[3:])) == sorted({*tokens(others[:3])} - {*tokens(others[3:])})
-
-
-def test_a_token_is_paid_back_once_and_only_for_the_latest_retries(monkeypatch):
-    monkeypatch.setattr(paid, "MAX_REFUNDABLE", 2)
-    refunds, amounts = Refunds(), []
-    for key in b"a", b"b", b"c":
-        refunds.expect(key, [(2, 9)], amounts.append)
-    for key in b"a", b"b", b"b":
-        refunds.hear(key, [(0, 5)])
-    assert amounts == [3]
+    assert reply["usage"]["prompt_tokens_details"] == {}
+    rig.store.away = False
+    await until(lambda: not any(front._answers._saving for front in rig.fronts))
+    later = [(await rig.ask(BODY, "id", front=front, **ada))[1]["usage"] for front in (0, 1)]
+    assert later[0] == later[1] and later[0]["prompt_tokens_details"]["cached_tokens"] in (50, 99)
+    assert await used_tokens(rig) == 50 + 6

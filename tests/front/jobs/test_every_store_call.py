@@ -1,7 +1,6 @@
 """Whatever befalls any one call to the store, a job and a batch get the calm run's results and charge."""
 
 import itertools
-from collections import Counter
 from functools import partial
 
 import pytest
@@ -96,16 +95,11 @@ async def test_a_fault_at_any_call_changes_no_result_and_no_charge(rig, monkeypa
     monkeypatch.setattr(records, "STORE_RETRY_S", 0.01)
     monkeypatch.setattr(runner, "TICK_S", 0.01)
     monkeypatch.setattr(files, "USE_KEPT_S", 0.0)  # So every run makes the same calls.
-    faults, charged = Faults(rig, monkeypatch), Counter()
-    for front in rig.fronts:
-        monkeypatch.setattr(
-            front._jobs._requester._quotas, "_count_use", lambda _, **use: charged.update(use)
-        )
+    faults = Faults(rig, monkeypatch)
     await until(lambda: all(any(p.is_fit for p in each.roster._peers.values()) for each in faults.runners))
 
     async def outcome(target):
         key = await rig.fronts[0]._accounts.create(Account(f"account-{target}"))
-        charged.clear()
         faults.count, faults.target, faults.kind = 0, target, kind
         async with sdk(rig.urls[0], key) as here, sdk(rig.urls[1], key) as there:
             fetch = await run(here, faults)
@@ -114,7 +108,9 @@ async def test_a_fault_at_any_call_changes_no_result_and_no_charge(rig, monkeypa
                 await faults.late.pop()()
             await faults.let_fronts_look()
             await faults.until_all_has_ended()
-            return first, await fetch(here), +charged
+            last = await fetch(here)
+            await rig.fronts[1]._usage.write()
+            return first, last, (await rig.fronts[0]._usage.read_all())[f"account-{target}"]
 
     calm = await outcome(0)
     assert calm[0][0] in ("completed", "incomplete") and calm[2]["tokens"] and faults.count > 10

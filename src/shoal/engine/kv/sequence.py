@@ -37,7 +37,6 @@ class Sequence:
         self.pages: list[SharedPage] = []
         self.cache = version.trunk.new_cache()  # The same pages, for the trunk.
         self.settled = 0  # How many tokens have their KV for good. The newest checked token never has.
-        self.told = 0  # How many of its reply's tokens have gone to some front.
         self.running = False
         self.is_batch = False  # Then its memory is the first to be taken.
         self.is_awaited = False  # Others wait for a prefix that it reads.

@@ -1,7 +1,6 @@
 """An engine's chats, from their start to their end: joining, resuming, refusing and stopping them."""
 
 import math
-from collections import OrderedDict
 from collections.abc import Callable, Collection, Mapping
 from typing import Literal
 
@@ -23,8 +22,6 @@ from shoal.model.text.options import Options
 from shoal.model.text.sampler import Pick
 from shoal.wire.chat_messages import Failed, Load, Mirror, Queued, Start, Started, Stop
 
-MAX_PAID_KEYS = 50_000
-
 
 class Chats:
     def __init__(
@@ -42,7 +39,6 @@ class Chats:
         self.pace = Pace(rules)
         self._rules, self._wake = rules, wake
         self._listening: dict[Recipient, Chat] = {}
-        self._paid = OrderedDict[bytes, None]()  # Keys of ended chats. One may leave no sequence behind.
         self._refusals = 0
         self._copied_work_tokens = 0
 
@@ -231,14 +227,12 @@ class Chats:
         picks += [Pick(token, request.digest) for token in request.reply[-1:]]
         sequence.tape.restore(picks, 0)
         self.pages.reuse(sequence, now)
-        chat = Chat(request, sequence)
-        chat.is_paid = request.key in self._paid
-        return chat
+        return Chat(request, sequence)
 
     def _join(self, chat: Chat, listener: Recipient, request: Start) -> None:
         self._listen(chat, listener, request)
         if chat.sequence.running:
-            listener.link.send(Started(listener.stream, chat.cached_tokens, is_shared=True))
+            listener.link.send(Started(listener.stream, chat.cached_tokens))
         else:
             listener.link.send(Queued(listener.stream, self.admission.wait_s(chat)))
         chat.tell()
@@ -265,10 +259,6 @@ class Chats:
     def _end(self, chat: Chat, now: float) -> None:
         del self.by_key[chat.request.key]
         self.interactive.discard(chat)
-        if chat.is_paid:
-            self._paid[chat.request.key] = None
-            if len(self._paid) > MAX_PAID_KEYS:
-                self._paid.popitem(last=False)
         for listener in chat.listeners:
             del self._listening[listener]
         self.output.stop(chat)

@@ -15,7 +15,8 @@ from shoal.cluster.bans import Bans
 from shoal.cluster.endings.entries import Listed
 from shoal.front.accounts.keys import Account, Accounts, Limits
 from shoal.front.accounts.shares import ShareTerms
-from shoal.front.accounts.usage import UNUSED, Usage
+from shoal.front.accounts.usage import Usage
+from shoal.front.accounts.use_records import UNUSED
 from shoal.front.errors import ApiError
 from shoal.front.http import authorize, json_response, read_json
 from shoal.process.event_log import events

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from shoal.allowance import Allowance
 from shoal.front import errors
-from shoal.front.accounts.keys import ANONYMOUS, Account
+from shoal.front.accounts.keys import Account
 from shoal.front.accounts.shares import party_of
 from shoal.front.errors import ApiError
 from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
@@ -114,23 +114,36 @@ def _number(key: str) -> int:
 
 
 @dataclass(eq=False)
-class Bill:
-    """What one attempt at a request has been charged so far."""
+class Deposit:
+    """An attempt's prompts, which count against its account's limit in full until an engine starts them.
 
+    It is also the `Limit` that the attempt's meter charges.
+    """
+
+    quotas: "Quotas"
     account: Account
-    key: str
-    tokens: int = 0
-    has_passed: bool = False  # Its account's limit of tokens, if that has one.
-    unstarted: int = 0  # Of its prompts. Each is charged in full, though it may be cached.
-    unstarted_tokens: int = 0  # Theirs. No checkpoint has them, so they are not yet in its account's use.
+    key: str = ""
     is_under_way: bool = False  # It rejoins a job that has started, so no limit holds it back.
-    is_counted: bool = True  # In its account's use. A batch counts a line only when it stores its result.
+    has_passed: bool = False  # Its account's limit of tokens, if that has one.
+    prompts: int = 0
+    tokens: int = 0
+
+    def charge(self, tokens: int) -> None:
+        self.quotas.charge(self.account, tokens, time.monotonic())
+
+    def release(self, prompt_tokens: int) -> None:
+        self.quotas.hold(
+            self, max(self.tokens - prompt_tokens, 0), max(self.prompts - 1, 0), time.monotonic()
+        )
+
+    def waives_scored_echo(self, cached_tokens: int) -> bool:
+        return self.quotas.waives_scored_echo(self.account, cached_tokens)
 
 
 class Quotas:
     def __init__(
         self,
-        count_use: Callable[..., None] = lambda account, **amounts: None,
+        count_use: Callable[[str], None] = lambda account: None,
         counts: SharedCounts | None = None,
     ) -> None:
         counts = counts or SharedCounts()
@@ -182,7 +195,7 @@ class Quotas:
             requests = _Debt(self._lasting, account, "requests", limit)
             requests.check(now_s, f"The account '{account.name}' may send {limit} requests a minute.")
             requests.add(1, now_s)
-        self.count(account, requests=1)
+        self._count_use(account.name)
 
     def _attempts(self, key: str) -> float:
         return self._held.total(f"attempts {_number(key)}")
@@ -286,73 +299,63 @@ class Quotas:
             refusal = f"The account '{account.name}' may use {limit} tokens a minute."
             self._tokens(account).check(now_s, refusal)
 
-    def check_bill(self, bill: Bill, now_s: float) -> None:
-        if not self._lets_pass(bill):
-            self.check_tokens(bill.account, now_s)
+    def check_deposit(self, deposit: Deposit, now_s: float) -> None:
+        if not self._lets_pass(deposit):
+            self.check_tokens(deposit.account, now_s)
 
-    def _lets_pass(self, bill: Bill) -> bool:
+    def _lets_pass(self, deposit: Deposit) -> bool:
         """A retry waits too, unless its request still runs, or was the last to be let in."""
-        if bill.is_under_way or not bill.account.tokens_per_minute or self._held.total(f"passed {bill.key}"):
+        if (
+            deposit.is_under_way
+            or not deposit.account.tokens_per_minute
+            or self._held.total(f"passed {deposit.key}")
+        ):
             return True
         times_s, numbers = (
-            self._lasting.values(f"last {each} {bill.account.name}") for each in ("at", "key")
+            self._lasting.values(f"last {each} {deposit.account.name}") for each in ("at", "key")
         )
-        return max(zip(times_s, numbers, strict=False), default=(0, 0))[1] == _number(bill.key)
+        return max(zip(times_s, numbers, strict=False), default=(0, 0))[1] == _number(deposit.key)
 
-    async def until_sure(self, bill: Bill) -> None:
+    async def until_sure(self, deposit: Deposit) -> None:
         """Waits a little if the account seems overdrawn, while engines have yet to say what was cached."""
-        if self._lets_pass(bill):
+        if self._lets_pass(deposit):
             return
-        tokens, until_s = self._tokens(bill.account), time.monotonic() + CACHED_KNOWN_S
+        tokens, until_s = self._tokens(deposit.account), time.monotonic() + CACHED_KNOWN_S
         while (now_s := time.monotonic()) < until_s and tokens.excess(now_s) > 0:
-            if not self._held.total(f"unstarted {bill.account.name}"):
+            if not self._held.total(f"unstarted {deposit.account.name}"):
                 break
             await asyncio.sleep(SURE_POLL_S)
 
-    def reserve(self, bill: Bill, prompt_tokens: int, now_s: float, prompts: int = 1) -> None:
+    def reserve(self, deposit: Deposit, prompt_tokens: int, now_s: float, prompts: int = 1) -> None:
         """Checks and charges in one step, or any number of prompts could pass the limit together."""
-        self.check_bill(bill, now_s)
-        self._change(bill, prompt_tokens, prompts, prompt_tokens, now_s)
-        if bill.account.tokens_per_minute:
-            self._held.add(f"passed {bill.key}", not bill.has_passed)
-            self._lasting.set(f"last key {bill.account.name}", _number(bill.key))
-            self._lasting.set(f"last at {bill.account.name}", now_s)
-            bill.has_passed = True
+        self.check_deposit(deposit, now_s)
+        self.hold(deposit, prompt_tokens, prompts, now_s)
+        if deposit.account.tokens_per_minute:
+            self._held.add(f"passed {deposit.key}", not deposit.has_passed)
+            self._lasting.set(f"last key {deposit.account.name}", _number(deposit.key))
+            self._lasting.set(f"last at {deposit.account.name}", now_s)
+            deposit.has_passed = True
 
-    def refund(self, bill: Bill, free_tokens: int, prompt_tokens: int = 0) -> None:
-        """As soon as its engine has said that so much of a prompt need not be read."""
-        unstarted = max(bill.unstarted - 1, 0), max(bill.unstarted_tokens - prompt_tokens, 0)
-        self._change(bill, max(bill.tokens - free_tokens, 0), *unstarted, time.monotonic())
+    def hold(self, deposit: Deposit, tokens: int, prompts: int, now_s: float) -> None:
+        """In place of what it held before."""
+        if tokens != deposit.tokens:
+            self.charge(deposit.account, tokens - deposit.tokens, now_s)
+        if deposit.account.tokens_per_minute:
+            self._held.add(f"unstarted {deposit.account.name}", prompts - deposit.prompts)
+        deposit.tokens, deposit.prompts = tokens, prompts
 
-    def pay_back(self, bill: Bill, tokens: int) -> None:
-        """Whether or not the bill is settled."""
-        self.charge(bill.account, -tokens, time.monotonic())
-        self.count_tokens(bill, -tokens)
+    def give_back(self, deposit: Deposit, now_s: float) -> None:
+        if deposit.has_passed:
+            self._held.add(f"passed {deposit.key}", -1)
+            deposit.has_passed = False
+        self.hold(deposit, 0, 0, now_s)
 
-    def waives_echo(self, account: Account, is_scored: bool, cached_tokens: int) -> bool:
+    def waives_scored_echo(self, account: Account, cached_tokens: int) -> bool:
         """The store keeps an echo for a day, though it takes no work. But scoring needs to repeat prompts."""
-        if not (is_scored and (limit := account.tokens_per_minute)):
-            return is_scored
+        if not (limit := account.tokens_per_minute):
+            return True
         fresh = Allowance(FREE_ECHO_MINUTES * limit, limit / 60, now_s := time.monotonic())
         return self._free_echoes.setdefault((account.name, limit), fresh).spend(cached_tokens, now_s)
-
-    def count_tokens(self, bill: Bill, tokens: int) -> None:
-        """In its account's use, and not against its limit."""
-        if bill.is_counted and tokens:
-            self.count(bill.account, tokens=tokens)
-
-    def settle(self, bill: Bill, used_tokens: int, now_s: float) -> None:
-        if bill.has_passed:
-            self._held.add(f"passed {bill.key}", -1)
-            bill.has_passed = False
-        self._change(bill, used_tokens, 0, 0, now_s)
-
-    def _change(self, bill: Bill, tokens: int, unstarted: int, unstarted_tokens: int, now_s: float) -> None:
-        self.charge(bill.account, tokens - bill.tokens, now_s)
-        self.count_tokens(bill, tokens - unstarted_tokens - (bill.tokens - bill.unstarted_tokens))
-        if bill.account.tokens_per_minute:
-            self._held.add(f"unstarted {bill.account.name}", unstarted - bill.unstarted)
-        bill.tokens, bill.unstarted, bill.unstarted_tokens = tokens, unstarted, unstarted_tokens
 
     def charge(self, account: Account, tokens: int, now_s: float) -> None:
         if account.tokens_per_minute:
@@ -360,7 +363,3 @@ class Quotas:
 
     def _tokens(self, account: Account) -> _Debt:
         return _Debt(self._lasting, account, "tokens", account.tokens_per_minute)
-
-    def count(self, account: Account, **amounts: int) -> None:
-        if account is not ANONYMOUS:
-            self._count_use(account.name, **amounts)

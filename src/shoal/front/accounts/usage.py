@@ -1,141 +1,196 @@
-"""What each account has used in all. A front adds its part every few seconds, from a file on its disk."""
+"""Carries a front's readings to its disk within a moment, and to the store every few seconds."""
 
 import asyncio
 import contextlib
+import hashlib
+import itertools
+import logging
 import time
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
-import msgspec
-
+from shoal.disk import Disk
 from shoal.durable import write_private
-from shoal.store.base import Store, StoreAway, scan_all, upsert
+from shoal.errors import BadInput
+from shoal.front.accounts import legacy, readings, use_records
+from shoal.front.accounts.keys import ANONYMOUS, Account
+from shoal.front.charges import Charge, Limit, Meter, Page, Reading, minute_of
+from shoal.store.base import Store, StoreAway
+from shoal.store.sound import damaged_key
 
-PREFIX = "usage/"
+log = logging.getLogger(__name__)
+
 WRITE_EVERY_S = 10.0
+# Between those rounds, for the attempts whose limits may have been charged for the same tokens.
+HURRIED_ROUNDS = 10
+RUNNING_EVERY = 3  # A running reply that the store has heard of is in only one of so many rounds.
 SAVE_PAUSE_S = 0.1  # Between writes to the disk, so a kill loses at most about this much.
 WRITES_AT_ONCE = 16
 LAST_SAVE_S = 2.0
-FIRST_ORDERED = 1 << 52  # Before 0.3.1, batches had random numbers below this.
-UNUSED = {"requests": 0, "tokens": 0}
-
-
-class _Batch(msgspec.Struct, array_like=True):
-    number: int
-    requests: int = 0
-    tokens: int = 0
+NAME_BYTES = 8  # Of a request, among its account's of one minute.
 
 
 class Usage:
     def __init__(self, store: Store, front: str, folder: Path) -> None:
-        self._store, self._mark = store, f"batch of {front}"
-        self._path = folder / f"{front.rpartition('/')[2]}.usage"
-        self._batches: dict[str, list[_Batch]] = {}  # By account, oldest first, until known to be added.
-        self._open: dict[str, _Batch] = {}  # The last of those, if no write has had it yet.
-        self._writing, self._has_changed = asyncio.Lock(), asyncio.Event()
-        self._adopted: list[Usage] = []
-        self._disk = ThreadPoolExecutor(1)  # Its own, since the disk may hang.
-        with contextlib.suppress(OSError, msgspec.DecodeError):
-            self._batches = msgspec.json.decode(self._path.read_bytes(), type=dict[str, list[_Batch]])
-        self._inherited = {batch.number for batches in self._batches.values() for batch in batches}
-        self._number = max([FIRST_ORDERED, *self._inherited])
+        self._store = store
+        self._coordinator, _, name = front.rpartition("/")
+        self._path, self._disk = folder / (name + readings.SUFFIX), Disk()
+        self._meters: dict[Meter, None] = {}  # Until the store has all of them.
+        self._counters: dict[str, Meter] = {}  # Of requests, by account, until a write takes them.
+        self._unsaved: set[Meter] = set()
+        self._is_outdated = (
+            False  # Its file has readings that the store has too, or a write to it has failed.
+        )
+        self._has_file = False  # One that ends with a whole block of this process's.
+        self._adopted: list[Path] = []  # Other files. Those of readings go once its own has all of theirs.
+        self._writing, self._saving = asyncio.Lock(), asyncio.Lock()
 
-    def adopt(self, index: int, count: int) -> None:
-        """Takes on this front's share of the files of fronts that the coordinator no longer runs."""
-        family = self._mark.removeprefix("batch of ").rpartition("-")[0]
-        for path in self._path.parent.glob("front-*.usage"):
+    def inherit(self, index: int, count: int, limit_of: Callable[[Account], Limit]) -> None:
+        """Takes on the file of its last process, and its share of those of fronts that no longer run."""
+        found: dict[int, Reading] = {}
+        for path in self._path.parent.glob("front-*"):
             other = path.stem.removeprefix("front-")
-            if other.isdecimal() and int(other) >= count and int(other) % count == index:
-                self._adopted.append(Usage(self._store, f"{family}-{other}", path.parent))
+            if not (other.isdecimal() and int(other) % count == index):
+                continue
+            try:
+                found |= readings.read(path) if path.suffix == readings.SUFFIX else {}
+            except OSError as error:
+                log.warning("cannot read the use in %s: %s", path, error)
+                continue
+            if path != self._path:
+                self._adopted.append(path)
+        for each in found.values():
+            meter = Meter(each, limit_of(Account(each.account, tokens_per_minute=each.limit)))
+            meter.has_ended = meter.is_contested = True
+            self._follow(meter, each.minute, each.request)
+        self._is_outdated = bool(self._adopted)
 
-    def add(self, account: str, requests: int = 0, tokens: int = 0) -> None:
-        if (batch := self._open.get(account)) is None:
-            self._number = max(self._number + 1, time.time_ns())
-            batch = self._open[account] = _Batch(self._number)
-            self._batches.setdefault(account, []).append(batch)
-        batch.requests += requests
-        batch.tokens += tokens
-        self._has_changed.set()
+    def follow(self, meter: Meter, minute: int, request: str) -> None:
+        self._follow(meter, minute, hashlib.blake2s(request.encode(), digest_size=NAME_BYTES).digest())
+
+    def _follow(self, meter: Meter, minute: int, request: bytes) -> None:
+        if meter.reading.account != ANONYMOUS.name:
+            self._meters[meter] = None
+            meter.bind(minute, request, self._unsaved)
+
+    def count_request(self, account: str) -> None:
+        if account not in self._counters:
+            self._counters[account] = self._ended(account, minute_of(now_s := time.time(), now_s), "")
+        self._counters[account].on_request()
+
+    def count_batch(self, account: str, created_s: float, name: str, tokens: int) -> None:
+        """Its lines have cost so much in all, by its record in the store."""
+        self._ended(account, minute_of(created_s, created_s), name).on_batch(tokens)
+
+    def _ended(self, account: str, minute: int, request: str) -> Meter:
+        meter = Meter.new(account)
+        meter.has_ended = True
+        self.follow(meter, minute, request)
+        return meter
 
     async def read_all(self) -> dict[str, dict[str, int]]:
         await self.write()
-        records = scan_all(self._store, PREFIX)
-        return {key.removeprefix(PREFIX): _totals(record.value) async for key, record in records}
+        return await use_records.read_all(self._store)
 
     async def write_forever(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._save_forever())
-            while True:
-                await asyncio.sleep(WRITE_EVERY_S)
-                await self.write()
+            for number in itertools.count(1):
+                for _ in range(HURRIED_ROUNDS):
+                    await asyncio.sleep(WRITE_EVERY_S / HURRIED_ROUNDS)
+                    await self._write(lambda meter: meter.is_urgent)
+                await self.write(with_running=not number % RUNNING_EVERY)
 
-    async def write(self) -> None:
-        async def write_each(accounts: Iterator[str]) -> None:
-            with contextlib.suppress(StoreAway):
-                for account in accounts:
-                    await self._write_batches(account)
-
-        async with self._writing:
-            accounts = iter(list(self._batches))
-            await asyncio.gather(*(write_each(accounts) for _ in range(WRITES_AT_ONCE)))
-            for other in self._adopted:
-                await other.write()
-                await other.save()
-            self._adopted = [other for other in self._adopted if other._batches]
+    async def write(self, with_running: bool = True) -> None:
+        await self._write(lambda meter: with_running or meter.is_due)
+        with contextlib.suppress(StoreAway):
+            for path in [each for each in self._adopted if each.suffix == legacy.SUFFIX]:
+                await legacy.add_file(self._store, self._coordinator, path)
+                await self._drop(path)
 
     async def save(self) -> None:
         """After the last write, so that the file holds just what the store lacks."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(LAST_SAVE_S):
-                await self._save_on_thread()
+                await self._save()
 
-    async def _write_batches(self, account: str) -> None:
-        self._open.pop(account, None)
-        batches = list(self._batches[account])
-        await upsert(self._store, PREFIX + account, partial(self._added, batches))
-        del self._batches[account][: len(batches)]
-        if not self._batches[account]:
-            del self._batches[account]
-        self._has_changed.set()
+    async def _write(self, is_due: Callable[[Meter], bool]) -> None:
+        async def write_each(accounts: Iterator[tuple[str, dict[int, list[Meter]]]]) -> None:
+            for account, minutes in accounts:
+                try:
+                    await self._write_account(account, minutes)
+                except StoreAway as failure:
+                    if not damaged_key(failure):
+                        return
 
-    def _added(self, batches: list[_Batch], value: bytes) -> bytes:
-        """A write that seemed to fail may have landed, so the record names each front's last batch."""
-        stored, numbers = _read(value), [batch.number for batch in batches]
-        new = (
-            batches[numbers.index(stored[self._mark]) + 1 :] if stored.get(self._mark) in numbers else batches
-        )
-        # An old file may hold batches from before that one. New ones count whatever the clock has done.
-        added = range(FIRST_ORDERED, stored.get(self._mark, 0))
-        new = [batch for batch in new if not (batch.number in self._inherited and batch.number in added)]
-        if not new:
-            return value
-        stored["requests"] += sum(batch.requests for batch in new)
-        stored["tokens"] += sum(batch.tokens for batch in new)
-        return msgspec.json.encode(stored | {self._mark: numbers[-1]})
+        async with self._writing:
+            due = defaultdict[str, dict[int, list[Meter]]](lambda: defaultdict(list))
+            for meter in self._meters:
+                if meter.has_news and is_due(meter):
+                    due[meter.reading.account][meter.reading.minute].append(meter)
+            accounts = iter(due.items())
+            await asyncio.gather(*(write_each(accounts) for _ in range(min(len(due), WRITES_AT_ONCE))))
+
+    async def _write_account(self, account: str, minutes: dict[int, list[Meter]]) -> None:
+        pages: dict[int, Page] = {}
+        answers: dict[Meter, Charge] = {}
+        taken = [meter for meters in minutes.values() for meter in meters]
+        for meter in taken:
+            meter.has_news = False
+        if self._counters.get(account) in taken:
+            del self._counters[account]
+        try:
+            for minute, meters in minutes.items():
+                try:
+                    own = [meter.reading for meter in meters]
+                    pages[minute], charges = await use_records.merge(self._store, account, minute, own)
+                    answers.update(zip(meters, charges, strict=True))
+                except StoreAway as failure:
+                    if not damaged_key(failure):  # A damaged page holds up only its own readings.
+                        raise
+                except BadInput as error:
+                    log.error("the account %r is not charged for some requests: %s", account, error)
+                    answers.update((meter, Charge()) for meter in meters)
+            await use_records.count(self._store, account, pages)
+        except BaseException:
+            answers.clear()
+            raise
+        finally:
+            for meter in taken:
+                self._settle(meter, answers.get(meter))
+
+    def _settle(self, meter: Meter, charge: Charge | None) -> None:
+        if charge is None:
+            meter.has_news = True
+            return
+        meter.on_stored(charge)
+        if meter.has_ended and not meter.has_news:
+            del self._meters[meter]
+            self._is_outdated = True
 
     async def _save_forever(self) -> None:
         while True:
-            await self._has_changed.wait()
-            self._has_changed.clear()
-            await self._save_on_thread()
+            if self._unsaved or self._is_outdated:
+                await self._save()
             await asyncio.sleep(SAVE_PAUSE_S)
 
-    async def _save_on_thread(self) -> None:
-        await asyncio.wrap_future(self._disk.submit(self._save, msgspec.json.encode(self._batches)))
+    async def _save(self) -> None:
+        async with self._saving:
+            is_whole = self._is_outdated or not self._has_file
+            data = readings.block(each.reading for each in (self._meters if is_whole else self._unsaved))
+            self._unsaved.clear()
+            self._is_outdated = self._has_file = False
+            try:
+                await self._disk.write(write_private if is_whole else readings.append, self._path, data)
+            except OSError:
+                self._is_outdated = True
+                return
+            self._has_file = True
+            for path in [each for each in self._adopted if each.suffix == readings.SUFFIX]:
+                await self._drop(path)
 
-    def _save(self, data: bytes) -> None:
-        try:
-            write_private(self._path, data)
-        except OSError:  # A file that stayed behind would have its batches added again.
-            with contextlib.suppress(OSError):
-                self._path.unlink()
-
-
-def _read(value: bytes) -> dict[str, int]:
-    return UNUSED | msgspec.json.decode(value or b"{}", type=dict[str, int])
-
-
-def _totals(value: bytes) -> dict[str, int]:
-    return {name: amount for name, amount in _read(value).items() if name in UNUSED}
+    async def _drop(self, path: Path) -> None:
+        with contextlib.suppress(OSError):
+            await self._disk.write(path.unlink, missing_ok=True)
+            self._adopted = [each for each in self._adopted if each != path]

@@ -9,20 +9,20 @@ import math
 import time
 from collections import deque
 from collections.abc import Callable, Container
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from shoal.chores import Chores
 from shoal.front import errors
+from shoal.front.charges import Meter
 from shoal.front.engines.gossip import Gossip
 from shoal.front.engines.homes import Marks
 from shoal.front.engines.links import STRANDED_S, Engines, RemoteEngine
 from shoal.front.engines.losses import Losses
 from shoal.front.engines.placement import Placement
 from shoal.front.ids.checkpoints import ReplyProgress
-from shoal.front.ids.paid import Paid, Spans, length, without
 from shoal.front.traffic import Traffic
 from shoal.model.text.fields import RequestError, TooLong
 from shoal.model.text.grammar import GrammarFailed
@@ -63,26 +63,6 @@ class _Stream:
     unread: deque[Token | Failed] | None = None  # Scored tokens, and their end.
 
 
-@dataclass(slots=True)
-class _Cost:
-    """What the fleet did for this attempt, and no other attempt pays for."""
-
-    cached_tokens: int | None = None  # Of the prompt. None until an engine has started it.
-    is_shared: bool = False  # Another attempt pays for the prompt.
-    is_cache_free: bool = True
-    # Of the reply. A scored prompt comes back before those, and is paid for as a prompt.
-    spans: Spans = field(default_factory=list)
-    taken_back: int = 0
-
-    def add_token(self, at: int) -> None:
-        start = self.spans.pop()[0] if self.spans and self.spans[-1][1] == at else at
-        self.spans.append((start, at + 1))
-
-    @property
-    def free_tokens(self) -> int:
-        return (self.cached_tokens or 0) if self.is_cache_free else 0
-
-
 class RemoteChat:
     """Plain tokens go from the engine's link to `on_piece` in one call chain, with no task in between."""
 
@@ -94,8 +74,8 @@ class RemoteChat:
         marks: Marks,
         transcript: Transcript,
         around: ChatSurroundings,
-        paid: Paid,
-        is_prompt_paid: bool = False,
+        meter: Meter,
+        index: int,
     ) -> None:
         self.start, self.transcript = start, transcript
         self.status = Status.UNPLACED
@@ -107,11 +87,8 @@ class RemoteChat:
         self.expected_wait_s: float | None = None  # From when it is queued until it starts.
         self.on_piece: OnPiece | None = None
         self.on_change: Callable[[], None] | None = None  # Hears whenever it waits for something else.
-        self.on_free: Callable[[int], None] | None = None  # Hears once how much of its prompt costs nothing.
-        self.on_overpaid: Callable[[int], None] | None = None  # May hear of such tokens long after its end.
-        self.waives_cached: Callable[[int], bool] | None = None  # Says once if so many are free.
-        self.is_prompt_free = False  # Another choice pays for it.
-        self._marks, self._around, self._paid = marks, around, paid
+        self._marks, self._around = marks, around
+        self._meter, self._index = meter, index  # Of its choice.
         self._least_tokens = least_tokens  # Of the reply, that an engine must have room for.
         self._digest, self._digested = progress.digest, len(self.tokens)  # It can go on only from there.
         self._last_digest = progress.digest  # The same, but also after its last token.
@@ -119,8 +96,7 @@ class RemoteChat:
         self._stream: _Stream | None = None  # None while it is unplaced, and once it has ended.
         self._failure: Exception | None = None  # Only once it has ended.
         self._changed: asyncio.Future[None] | None = None
-        self._losses, self._cost = Losses(), _Cost(is_shared=is_prompt_paid)
-        self._paid_tokens = max(progress.paid, transcript.dictated_tokens)
+        self._losses, self._has_started = Losses(), False
         for token in self.tokens:
             transcript.push(token, b"")
         self._end_if_complete()
@@ -134,14 +110,13 @@ class RemoteChat:
     async def has_started(self) -> bool:
         """Waits until an engine lets it in, or it fails before that."""
         await self._run_until(Status.RUNNING)
-        return self._cost.cached_tokens is not None or not self._failure
+        return self._has_started or not self._failure
 
     async def answer(self) -> ChoiceAnswer:
         await self._run_until(Status.ENDED)
         if self._failure:
             raise self._failure
-        payer = self._cost if self._paid.cached_tokens is None else self._paid
-        return self.transcript.answer(self._last_digest, payer.cached_tokens or 0)
+        return self.transcript.answer(self._last_digest, self._meter.cached_tokens(self._index))
 
     def fail(self, failure: Exception) -> None:
         if self.status is not Status.ENDED:
@@ -149,13 +124,6 @@ class RemoteChat:
             self._leave(Status.ENDED)
 
     def close(self) -> None:
-        """An attempt at another engine may have had the same tokens. The one that ends first pays."""
-        spans, gossip = without(self._cost.spans, self._paid.spans), self._around.gossip
-        self._cost.spans = spans
-        if spans:
-            gossip.tell_paid(self.start.key, Paid(len(self.tokens), spans))
-            if self._cost.is_shared and self.on_overpaid:
-                gossip.refunds.expect(self.start.key, spans, self.on_overpaid)
         self._leave(Status.ENDED)
         self._failure = self.on_piece = self.on_change = None  # All lead back to it.
 
@@ -248,25 +216,14 @@ class RemoteChat:
         self._on_taken(Status.QUEUED, now_s)
 
     def on_started(self, started: Started, now_s: float) -> None:
-        self._cost.taken_back += started.taken_back
         if started.read_tokens:
             self._on_progress(now_s)
             self._losses.on_progress(started.read_tokens)
             return
-        self.expected_wait_s, cost = None, self._cost
+        self.expected_wait_s, self._has_started = None, True
         self._on_taken(Status.RUNNING, now_s)
         self._losses.on_started()
-        if cost.cached_tokens is None:
-            cost.cached_tokens = started.cached_tokens
-            cost.is_shared |= started.is_shared or self._paid.cached_tokens is not None
-            if self.waives_cached and not cost.is_shared:
-                cost.is_cache_free = self.waives_cached(started.cached_tokens)
-            if self.on_free:
-                self.on_free(self._prompt_tokens if cost.is_shared else cost.free_tokens)
-        elif not self.tokens:  # After a move, the engine's cache also has what was read for this attempt.
-            cost.cached_tokens = min(cost.cached_tokens, started.cached_tokens)
-        paid = Paid(cached_tokens=None if cost.is_shared else cost.cached_tokens)
-        self._around.gossip.tell_paid(self.start.key, paid)
+        self._meter.on_started(self._index, started.cached_tokens, time.time())
 
     def on_token(self, token: Token, now_s: float) -> None:
         if self.waiting_for:
@@ -292,7 +249,6 @@ class RemoteChat:
         elif failure.cause == "grammar" and self._stream.unread:  # A stop string among them ends it first.
             self._stream.unread.append(failure)
         elif failure.cause == "grammar":
-            self._cost.taken_back += failure.taken_back
             refusal = failure.refusal
             self.fail(errors.value_refused(refusal) if refusal else RequestError(str(GrammarFailed())))
         elif failure.cause == "outgrown" and self._stream.most_tokens >= self.start.max_tokens:
@@ -353,10 +309,8 @@ class RemoteChat:
         (traffic.gaps if tokens else traffic.first_tokens).add(now_s - self.heard_s)
         traffic.tokens += 1
         self.heard_s = now_s
-        if not token.is_repeat and len(tokens) >= self._paid_tokens:
-            self._cost.add_token(len(tokens))
-        self._cost.taken_back += token.taken_back
         tokens.append(token.token)
+        self._meter.on_tokens(self._index, len(tokens))
         if len(tokens) == 1:
             self._tell_change()
         self._losses.on_token(self._size)
@@ -383,35 +337,15 @@ class RemoteChat:
     # What others read:
 
     def progress(self) -> ReplyProgress | None:
-        (engine, mirror), paid = self.placement.copies, max(len(self.tokens), self._paid_tokens)
+        (engine, mirror), cost = self.placement.copies, self._meter.reading.costs[self._index]
         if self._digested and self._can_resume:
-            return ReplyProgress(self.tokens[: self._digested], self._digest, engine, mirror, paid)
-        is_paid = self._cost.cached_tokens is not None or self._cost.is_shared
-        return ReplyProgress([], FIRST_DIGEST, engine, mirror, paid) if is_paid else None
-
-    @property
-    def new_tokens(self) -> int:
-        """Those that this attempt pays for."""
-        return length(self._cost.spans)
+            return ReplyProgress(self.tokens[: self._digested], self._digest, engine, mirror, cost)
+        return ReplyProgress([], FIRST_DIGEST, engine, mirror, cost) if cost.prompt else None
 
     def missing_slice(self, uncovered: Container[str]) -> str | None:
         """An engine that reaches less than another is believed only if the leader agrees."""
         is_doubted = self._stream and self._stream.engine.is_behind
         return None if is_doubted and self.waiting_for not in uncovered else self.waiting_for
-
-    @property
-    def used_tokens(self) -> int:
-        """What this attempt has cost the fleet."""
-        if self._cost.cached_tokens is None:
-            return 0
-        uncached = self._prompt_tokens - self._cost.free_tokens
-        read = 0 if self._cost.is_shared or self.is_prompt_free else max(uncached, 0)
-        written = min(self.new_tokens, self._size - self._cost.free_tokens)
-        return read + max(written, 0) + self._cost.taken_back
-
-    @property
-    def _prompt_tokens(self) -> int:
-        return len(self.start.prompt) + self.transcript.dictated_tokens
 
     @property
     def _size(self) -> int:

@@ -1,6 +1,6 @@
 """What fronts tell each other: where prompts went, what clients saw, which hung up, unsaved answers, jobs.
 
-Any engine passes it on. Losing any of it costs only time, an answer's second copy, or tokens paid twice.
+Any engine passes it on. Losing any of it costs only time, or an answer's second copy.
 """
 
 import asyncio
@@ -17,14 +17,12 @@ from shoal.front.engines.homes import Homes, Marks, Placed, previous_turn
 from shoal.front.engines.links import Engines
 from shoal.front.ids.answers import Heir
 from shoal.front.ids.orphans import Orphan, Orphans
-from shoal.front.ids.paid import Paid, Refunds
 from shoal.front.traffic import RecentTraffic
 from shoal.model.text.body import REVISION, Request
 from shoal.wire.chat_messages import GossipMessage
 
 GATHER_S = 0.05  # Less than a turn takes, so the next turn finds its engine through any front.
 WINDOW_KEPT_S = 3.0
-RETELL_S = 5.0  # A front that wakes from a pause has its links again by then.
 
 
 class _Bequest(msgspec.Struct):
@@ -43,7 +41,6 @@ class _News(msgspec.Struct, omit_defaults=True):
     bequest: _Bequest | None = None
     inherited: bytes = b""  # The id of a bequest that is safe with its heir.
     jobs: bytes = b""
-    paid: dict[bytes, Paid] = {}  # By the key of a chat whose prompt is paid for.
 
 
 def coordinator_of(front: str) -> str:
@@ -55,15 +52,12 @@ class Gossip:
         # The first front goes by its coordinator's name. Only so does 0.2.1 hear that it was upgraded.
         self._front, self._engines = front.removesuffix("/front-0"), engines
         self._homes, self._orphans = Homes(), Orphans()
-        self.refunds = Refunds()
         self._untold: list[Placed] = []
-        self._untold_paid: dict[bytes, Paid] = {}
         self._windows: dict[str, tuple[float, RecentTraffic]] = {}  # Each with its expiry.
         self._bequests: dict[bytes, asyncio.Event] = {}
         # It gets an answer, and what to call once that is safe.
         self.on_bequest: Callable[[bytes, Callable[[], None]], None] = lambda unsaved, confirm: None
         self.on_jobs: Callable[[bytes], None] = lambda news: None
-        self.on_paid: Callable[[bytes, Paid], None] = lambda key, paid: None
         engines.on_gossip = self._hear
 
     @property
@@ -124,19 +118,6 @@ class Gossip:
     def tell_of_jobs(self, news: bytes) -> None:
         self._tell(_News(self._front, jobs=news))
 
-    def tell_paid(self, key: bytes, paid: Paid) -> None:
-        """A retry may come long before the next checkpoint."""
-        self.on_paid(key, paid)
-        if not self._untold_paid:
-            asyncio.get_running_loop().call_soon(self._tell_payments)
-        self._untold_paid.setdefault(key, Paid()).add(paid)
-
-    def _tell_payments(self) -> None:
-        paid, self._untold_paid = self._untold_paid, {}
-        self._tell(_News(self._front, paid=paid))
-        if ended := {key: each for key, each in paid.items() if each.spans}:
-            asyncio.get_running_loop().call_later(RETELL_S, self._tell, _News(self._front, paid=ended))
-
     def _tell_places(self) -> None:
         placed, self._untold = self._untold, []
         self._tell(_News(self._front, placed))
@@ -146,8 +127,7 @@ class Gossip:
         if ranked := self._engines.ranked(self._front.encode()):
             news.revision, heir = REVISION, news.bequest and coordinator_of(news.bequest.heir)
             engine = next((each for each in ranked if each.coordinator == heir), ranked[0])
-            for each in ranked[:2] if news.paid else [engine]:  # That matters most when an engine is lost.
-                each.send(GossipMessage(msgspec.msgpack.encode(news)))
+            engine.send(GossipMessage(msgspec.msgpack.encode(news)))
 
     def _hear(self, data: bytes) -> None:
         news, now_s = msgspec.msgpack.decode(data, type=_News), time.monotonic()
@@ -155,9 +135,6 @@ class Gossip:
             return
         for placed in news.placed:
             self._homes.note(placed, now_s)
-        for key, paid in news.paid.items():
-            self.on_paid(key, paid)
-            self.refunds.hear(key, paid.spans)
         if news.orphaned:
             self._orphans.add(news.orphaned, now_s)
         if news.adopted:

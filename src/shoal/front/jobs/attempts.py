@@ -7,7 +7,7 @@ import weakref
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-from shoal.front.accounts.quotas import Bill
+from shoal.front.charges import Meter
 from shoal.front.errors import ApiError, Unreadable
 from shoal.front.http import as_api_error
 from shoal.front.requests.trace import Trace
@@ -48,7 +48,7 @@ class Progress:
         self.bound = asyncio.Event()  # An engine has taken some attempt, so its id is bound
         self.version = ""  # to this one.
         self.due_s: float | None = None  # By the monotonic clock, in the process that accepted it.
-        self.bills: list[Bill] = []  # Of a line's attempts that have ended.
+        self.meters: list[Meter] = []  # Of a line's attempts that have used something, and have ended.
         self.refusal = ""  # The last, until an engine takes it.
         self.listeners: set[asyncio.Event] = set()
         self.trace = Trace(TURN, time.monotonic())

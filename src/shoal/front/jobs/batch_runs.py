@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Callable, Container
 from functools import partial
 
 from shoal.api.response import format_of
-from shoal.front.accounts.quotas import Bill
+from shoal.front.charges import Meter
 from shoal.front.errors import ApiError, Unreadable
 from shoal.front.jobs import objects
 from shoal.front.jobs.attempts import STOPPED, Progress, outcome_name
@@ -98,11 +98,15 @@ class _Run:
         self._runs, self._storage, self._batch = runs, runs.storage, batch
         self._unsaved: dict[str, dict[int, bytes]] = {"output": {}, "error": {}}  # By the line's index.
         self._unsaved_bytes = 0
-        self._bills: dict[int, list[Bill]] = {}  # Of the lines whose results it has not stored.
+        self._meters: dict[
+            int, Meter
+        ] = {}  # Of the last attempts at the lines whose results it has not stored.
+        self._counted = 0  # Of the batch's tokens.
         self._gave_way: set[int] = set()  # They run after all others, and hold no memory until then.
         self._finishing = contextlib.ExitStack()  # While it has answers that the store lacks.
 
     async def to_its_end(self) -> BatchJob:
+        self._count()
         with self._finishing:
             stop = await self._compute()
             await self._save()
@@ -116,8 +120,8 @@ class _Run:
         return self._batch
 
     def refund_unstored(self) -> None:
-        for bills in self._bills.values():
-            self._runs.requester.settle_line(bills, is_stored=False)
+        for meter in self._meters.values():
+            meter.waive()
 
     async def _compute(self) -> ApiError | None:
         """Returns why it stopped, unless every line has a result."""
@@ -219,7 +223,10 @@ class _Run:
             trace.write("batch_line", STOPPED)
             raise
         finally:
-            self._bills.setdefault(index, []).extend(progress.bills)
+            for meter in progress.meters:
+                if earlier := self._meters.get(index):
+                    earlier.waive()
+                self._meters[index] = meter
         if isinstance(outcome, ApiError):
             file, status, body = "error", outcome.status, outcome.body()
         else:
@@ -262,11 +269,14 @@ class _Run:
             while indexes := [index for index in ready if not self._batch.is_done(index)]:
                 data = b"".join(unsaved[index] for index in indexes)
                 content = await persistently(partial(self._storage.put_parts, self._batch.name, data))
-                add = partial(BatchJob.with_results, which=which, indexes=indexes, content=content)
+                tokens = sum(self._meters[index].price for index in indexes if index in self._meters)
+                add = partial(
+                    BatchJob.with_results, which=which, indexes=indexes, content=content, tokens=tokens
+                )
                 await self._change(add)
                 if content.parts[0] in self._batch.results.get(which, Content()).parts:
                     for index in indexes:
-                        self._runs.requester.settle_line(self._bills.pop(index, []), is_stored=True)
+                        self._meters.pop(index, None)
             for index in ready:
                 del unsaved[index]
         if not any(self._unsaved.values()):
@@ -277,6 +287,13 @@ class _Run:
         if batch is None:
             raise not_found("batch")
         self._batch = batch
+        self._count()
+
+    def _count(self) -> None:
+        """Whichever front has stored those lines, since that one may have been killed."""
+        if (batch := self._batch).tokens > self._counted:
+            self._runs.requester.count_batch(batch.account, batch.created_s, batch.id, batch.tokens)
+            self._counted = batch.tokens
 
 
 def _free(slots: asyncio.Semaphore, _: object) -> None:

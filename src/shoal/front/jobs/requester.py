@@ -14,7 +14,8 @@ from shoal.api.request import parse_request
 from shoal.client import MAX_DEADLINE_S
 from shoal.front import errors
 from shoal.front.accounts.keys import Account, Accounts
-from shoal.front.accounts.quotas import Bill, Quotas
+from shoal.front.accounts.quotas import Quotas
+from shoal.front.accounts.usage import Usage
 from shoal.front.engines.chat import OnPiece
 from shoal.front.errors import ApiError
 from shoal.front.jobs.attempts import FINAL_CODES, Progress, Turns
@@ -84,9 +85,15 @@ def _attempt_of(job: ResponseJob, account: Account, trace: Trace) -> Attempt:
 
 class Requester:
     def __init__(
-        self, role: Role, accounts: Accounts, quotas: Quotas, admission: Admission, replies: Replies
+        self,
+        role: Role,
+        accounts: Accounts,
+        quotas: Quotas,
+        usage: Usage,
+        admission: Admission,
+        replies: Replies,
     ) -> None:
-        self.account, self.admission = accounts.named, admission
+        self.account, self.admission, self.count_batch = accounts.named, admission, usage.count_batch
         self._role, self._quotas, self._replies = role, quotas, replies
         self._spare: dict[Attempt, asyncio.Timeout] = {}
         self._recounts: set[Callable[[], None]] = set()
@@ -106,14 +113,6 @@ class Requester:
 
     def count_request(self, account: Account) -> None:
         self._quotas.count_request(account, time.monotonic())
-
-    def settle_line(self, bills: list[Bill], is_stored: bool) -> None:
-        """A line is paid for only at the front that stores its result, and only for its last attempt."""
-        for bill in bills:
-            if is_stored and bill is bills[-1]:
-                self._quotas.count(bill.account, tokens=bill.tokens)
-            else:
-                self._quotas.settle(bill, 0, time.monotonic())
 
     async def stored_reply(self, job: ResponseJob) -> Reply | None:
         try:
@@ -175,8 +174,8 @@ class Requester:
             raise errors.unavailable("its version is about to retire") from None
         finally:
             del self._spare[attempt]
-            if attempt.bill and attempt.bill.tokens:
-                progress.bills.append(attempt.bill)
+            if attempt.meter and attempt.meter.price:
+                progress.meters.append(attempt.meter)
 
     @contextlib.asynccontextmanager
     async def _while_key_lasts(self, name: str, progress: Progress) -> AsyncIterator[None]:

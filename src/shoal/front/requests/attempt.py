@@ -7,7 +7,7 @@ from collections.abc import Container
 from shoal.api.completion import Heading
 from shoal.front import errors
 from shoal.front.accounts.keys import Account
-from shoal.front.accounts.quotas import Bill
+from shoal.front.charges import Meter
 from shoal.front.engines.chat import OnPiece, RemoteChat, Status
 from shoal.front.errors import ApiError
 from shoal.front.ids.records import request_key
@@ -70,7 +70,7 @@ class Attempt:
         self.refusal = refusal  # Of its body, by this release. Then `request` is as earlier ones read it.
         self.heading: Heading | None = None  # Once its id is bound,
         self.weight = Weight(0, 0)  # and so is this.
-        self.bill: Bill | None = None  # Once it runs.
+        self.meter: Meter | None = None  # Once it runs.
         self.is_under_way = False  # An engine has started an earlier attempt at its job.
         self.is_replay = False  # Its answer was stored.
         self.version: str | None = None  # While it needs one, which must not retire.

@@ -1,0 +1,57 @@
+# The store decides who pays
+
+## The problem
+
+Six places decided who paid for a token: the engine's flags, a chat's `_Cost` with three callbacks, the fronts' gossip with its refunds, checkpoints, `_Choices` and `Bill`.
+Each knew a part, and each [fix](bugs/README.md) added one more message between them. Three bugs stayed, each with a failing test:
+
+- Two attempts whose fronts did not hear each other both paid: 112 tokens for 56.
+- A killed front forgot its last 2 s. [Counting each token at once](bugs/a-killed-front-forgot-tokens.md) had been tried and undone, since retries then paid again.
+- With the store away, two attempts could show different `cached_tokens`.
+
+The first two have one cause. Use was a sum of increments, so somebody had to know, at the moment of each token, whether another attempt had counted it. Fronts that are cut apart can't know that.
+
+## The design
+
+Every attempt at a request gets the same tokens in the same order. So a request's cost is a maximum, and a maximum can be merged late, twice and in any order.
+
+1. Each attempt has a **meter**. Its **reading** says, for each choice, how its prompt started and how many tokens it has had. Changed readings are appended to the front's file every 0.1 s.
+2. Every 10 s a front merges its readings into **pages** in the store. A page holds an account's requests whose ids were bound in one minute. All attempts know that minute, from the binding. For tokens the furthest counts, and for a prompt the earliest start.
+3. It then copies each page's sums into the account's **total**, which remembers the last state of each page that it has counted.
+
+Neither write adds anything when it is repeated. So a write whose outcome is unknown is simply made again, and so is all that an old or adopted file holds. The numbered batches are gone, with their rules for old files.
+A batch's lines have no ids of their own. The batch's record sums their price in the write that stores their results, and any front that runs the batch merges that sum as one request.
+
+**Limits** are kept at each coordinator, and can't wait for the store. A meter charges them in advance, at the start and every 16 tokens, for all that no checkpoint shows to be paid. A page records each reading's share, and the meter puts its limit right from that. Retries and broken-off attempts of limited accounts are written within a second.
+
+**Pages go after two days.** The sweep first closes that minute in the total, so a reading that comes later still is free, and never paid twice. An id that is retried after a day, when its answer has gone, moves to a new page and pays again.
+The sweep's own clock is in the store, and rises by at most 1.25 times the time that has passed. Otherwise one wrong clock would close the present minutes.
+
+**`cached_tokens`** is left out of a reply that ends before the store has its answer. There is no full fix: two engines' caches truly differ, and fronts without the store or each other can't agree.
+
+## Options that were not built
+
+These were reasoned through, not measured.
+
+| Option | Why not |
+| --- | --- |
+| A record for each request | One more write for each request, where there are one or two. Running replies would need 500 writes a second for 5,000 chats |
+| The attempt whose answer loses the write refunds | That was the first plan. It covers only attempts that finish. One that broke off and one that finished later never meet in a write, and a killed front can't tell its own answer from another's |
+| Only retries write a record, and first attempts look for it | Each must write and then read the other's, and both may see each other. And a first attempt's use is in the total before its position is in the store, so a retry pays twice if that disk is lost |
+| Open requests inside the account's record | One write, not two. But a late loser needs finished requests too, and a day of those does not fit in a record |
+| Pages alone, summed when use is read | `shoal keys list` would read two days of requests |
+| The dearest or the cheapest start pays for the prompt | With the dearest, a retry at a cold engine raises the price. With the cheapest, a client hangs up after the prefill, and its retry finds all cached |
+
+## What went wrong on the way
+
+- The first version chose its readings with a generator, made before it waited for the last write. Under load that crashed the front. The random histories missed it, since no front there writes twice at once. A test of faults at every store call found it.
+- Engines had not sent `taken_back` since constraints stopped taking tokens back. Fronts still added it up, and two tests still fed it to them. It is deleted.
+
+## What it costs
+
+- A lost disk loses what the store had not heard: up to 10 s of finished replies, and up to 30 s of running ones. A retry then pays for those tokens, once.
+- A limit may hold the same tokens twice for up to about 10 s, or 30 s if two attempts stream at once, or for as long as the store is away.
+- A request that hangs up before its id is bound counts against its limit only.
+- A retry that comes before any checkpoint shows its own engine's `cached_tokens`, though the account pays for the first reading of the prompt.
+- Which start was the earliest is judged by the fronts' clocks.
+- A page holds about 300,000 requests, which is 5,000 a second from one account (derived). Beyond that they are not charged, and the front logs an error.

@@ -1,0 +1,282 @@
+"""Who pays for a token. No I/O: `accounts/usage.py` keeps these records on a disk and in the store.
+
+All attempts at a request get the same tokens in the same order. So what it costs is no sum over its attempts,
+but the furthest that any of them came. Each has a `Meter`, whose `Reading` is merged into the `Page` that all
+of them share, and that page is counted in the account's `Total`. Both steps may be repeated, by any front and
+in any order, and change nothing the second time. journal/charges.md has the other designs.
+"""
+
+import secrets
+from typing import NamedTuple, Protocol
+
+import msgspec
+
+RETRIED_FOR_S = 86_400  # As long as answers are kept. A later attempt computes its reply again, and pays.
+ADVANCE_EVERY = 16  # A running reply counts against its account's limit in steps of so many tokens.
+
+
+class Prompt(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
+    """The earliest start counts, since a later one finds that one's work cached."""
+
+    started_ms: int
+    cached_tokens: int
+    price: int
+
+
+class Cost(msgspec.Struct, array_like=True, gc=False):
+    """Of one choice."""
+
+    prompt: Prompt | None = None
+    tokens: int = 0  # That engines have sent.
+    prepaid: int = (
+        0  # The first of those, if they repeat a scored prompt, or a release before 0.4 charged them.
+    )
+
+    @property
+    def price(self) -> int:
+        return (self.prompt.price if self.prompt else 0) + max(self.tokens - self.prepaid, 0)
+
+    def __or__(self, other: "Cost") -> "Cost":
+        prompt = min(self.prompt, other.prompt) if self.prompt and other.prompt else self.prompt
+        return Cost(prompt or other.prompt, max(self.tokens, other.tokens), max(self.prepaid, other.prepaid))
+
+
+class Reading(msgspec.Struct, array_like=True, gc=False):
+    """What one attempt has used so far."""
+
+    account: str
+    limit: int  # Its tokens a minute.
+    id: int
+    minute: int = 0  # Of its page.
+    request: bytes = b""
+    costs: dict[int, Cost] = {}  # By choice.
+    requests: int = 0  # In a reading that only counts those.
+    charged: int = 0  # Against the limit.
+
+
+class Charge(msgspec.Struct, array_like=True, gc=False):
+    """Of one request."""
+
+    costs: dict[int, Cost] = {}
+    shares: dict[int, int] = {}  # What each reading has added to its price. They sum to that.
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode_charge = msgspec.msgpack.Decoder(Charge).decode
+_NOTHING = Cost()
+
+
+class Page(msgspec.Struct):
+    """An account's requests of one minute."""
+
+    changes: int = 0
+    tokens: int = 0
+    requests: dict[int, int] = {}  # By reading.
+    charges: dict[bytes, msgspec.Raw] = {}  # Each a `Charge`, by request.
+
+    def merge(self, reading: Reading) -> Charge:
+        if reading.requests > self.requests.get(reading.id, 0):
+            self.requests[reading.id] = reading.requests
+            self.changes += 1
+        raw = self.charges.get(reading.request)
+        charge, added, is_new = _decode_charge(raw) if raw else Charge(), 0, False
+        for index, cost in reading.costs.items():
+            before = charge.costs.get(index, _NOTHING)
+            if (cost.prompt or cost.tokens) and (after := before | cost) != before:
+                charge.costs[index], is_new = after, True
+                added += after.price - before.price
+        if is_new:
+            charge.shares[reading.id] = charge.shares.get(reading.id, 0) + added
+            self.charges[reading.request] = msgspec.Raw(_encode(charge))
+            self.tokens += added
+            self.changes += 1
+        return charge
+
+
+class Total(msgspec.Struct):
+    """All that an account has used."""
+
+    requests: int = 0
+    tokens: int = 0
+    counted: dict[int, tuple[int, int, int]] = {}  # By minute: its page's changes, requests and tokens.
+    open_from: int = 0  # Earlier minutes' pages are gone, so nobody knows what they had. They gain no more.
+
+    def count(self, minute: int, page: Page) -> None:
+        changes, requests, tokens = self.counted.get(minute, (0, 0, 0))
+        if minute >= self.open_from and page.changes > changes:
+            now = self.counted[minute] = page.changes, sum(page.requests.values()), page.tokens
+            self.requests += now[1] - requests
+            self.tokens += now[2] - tokens
+
+    def close(self, minute: int, page: Page) -> None:
+        """Before that page is deleted."""
+        self.count(minute, page)
+        self.open_from = max(self.open_from, minute + 1)
+        self.counted = {each: state for each, state in self.counted.items() if each >= self.open_from}
+
+
+def minute_of(created_s: float, now_s: float) -> int:
+    """Where the attempts at a request meet, whose id was bound at `created_s`."""
+    days = max(now_s - created_s, 0) // RETRIED_FOR_S
+    return int(created_s + days * RETRIED_FOR_S) // 60
+
+
+class Tariff(NamedTuple):
+    """Of one choice's prompt."""
+
+    prompt_tokens: int
+    dictated_tokens: int = 0  # Those of them that come back as tokens, to be scored.
+    is_first: bool = True  # Of the choices that share it.
+    is_echoed: bool = False  # Then the store keeps it for a day, though it may take no work.
+    is_scored: bool = False  # Then each choice stores its own scores.
+
+
+class Limit(Protocol):
+    """An account's limit on tokens, as one attempt meets it."""
+
+    def charge(self, tokens: int) -> None:
+        """Fewer than none are paid back."""
+
+    def release(self, prompt_tokens: int) -> None:
+        """That prompt was held against it in full, until now."""
+
+    def waives_scored_echo(self, cached_tokens: int) -> bool: ...
+
+
+class Meter:
+    """Events of one attempt go in. Out come its reading, and charges against its account's limit.
+
+    The limit can't wait for the store. So it is charged in advance for all that no other attempt is known to
+    pay for, and is put right whenever the store has answered.
+    """
+
+    def __init__(self, reading: Reading, limit: Limit | None = None) -> None:
+        self.reading, self._limit = reading, limit
+        self.has_news = True  # For the store.
+        self.has_ended = self.was_stored = False
+        self.is_contested = False  # It is a retry, or may get one.
+        self._changed: set[Meter] | None = None
+        self._tariffs: dict[int, Tariff] = {}  # Of the choices that have yet to start.
+        self._discounted: set[int] = set()  # Those that it has priced itself, with their cached tokens free.
+        self._known: dict[int, Cost] = {}  # What is paid for, by the store's word or a checkpoint's.
+        self._share = 0  # Its own part of that.
+        self._advances: dict[int, int] = {}  # For the rest, by choice.
+
+    @classmethod
+    def new(cls, account: str, tokens_per_minute: int = 0, limit: Limit | None = None) -> "Meter":
+        return cls(Reading(account, tokens_per_minute, secrets.randbits(63)), limit)
+
+    def bind(self, minute: int, request: bytes, changed: set["Meter"]) -> None:
+        """Only now it has a page. It joins that set at each change."""
+        self.reading.minute, self.reading.request, self._changed = minute, request, changed
+        self._note_news()
+
+    def on_request(self) -> None:
+        self.reading.requests += 1
+        self._note_news()
+
+    def on_batch(self, tokens: int) -> None:
+        self.reading.costs[0] = Cost(tokens=tokens)
+        self._note_news()
+
+    def on_opened(self, index: int, tariff: Tariff, begun: Cost = _NOTHING) -> None:
+        """`begun` is from an earlier attempt's checkpoint. That one's front may never tell the store."""
+        self._tariffs[index] = tariff
+        self.reading.costs[index] = Cost(prepaid=tariff.dictated_tokens) | begun
+        if begun != _NOTHING:
+            self._known[index] = self._known.get(index, _NOTHING) | begun
+            self._note_news()
+
+    def on_started(self, index: int, cached_tokens: int, now_s: float) -> None:
+        """Again after a move, where the next engine's cache also has what was read for this attempt."""
+        cost, tariff = self.reading.costs[index], self._tariffs.pop(index, None)
+        if tariff and not cost.prompt:
+            cost.prompt = Prompt(int(now_s * 1000), cached_tokens, self._price(index, tariff, cached_tokens))
+        elif index in self._discounted and cost.prompt and not cost.tokens:
+            more = max(cost.prompt.cached_tokens - cached_tokens, 0)
+            cost.prompt = Prompt(
+                cost.prompt.started_ms, cost.prompt.cached_tokens - more, cost.prompt.price + more
+            )
+        self._advance(index)
+        self._note_news()
+        if tariff and tariff.is_first and self._limit:
+            self._limit.release(tariff.prompt_tokens)
+
+    def on_tokens(self, index: int, tokens: int) -> None:
+        """The choice has so many in all."""
+        cost = self.reading.costs[index]
+        if tokens > cost.tokens:
+            cost.tokens = tokens
+            self._note_news()
+            if not tokens % ADVANCE_EVERY:
+                self._advance(index)
+
+    def on_ended(self, is_whole: bool) -> None:
+        self.has_ended = True
+        self.is_contested |= not is_whole
+        self._put_right()
+        self._note_news()
+
+    def on_stored(self, charge: Charge) -> None:
+        self._known, self._share = charge.costs, charge.shares.get(self.reading.id, 0)
+        self.was_stored, charged = True, self.reading.charged
+        self._put_right()
+        if self.reading.charged != charged and self._changed is not None:
+            self._changed.add(self)
+
+    def waive(self) -> None:
+        """All so far was for a reply that nobody will see. Only before it is bound."""
+        self.reading.costs, self._tariffs, self._discounted, self._known = {}, {}, set(), {}
+        self._put_right()
+
+    @property
+    def is_due(self) -> bool:
+        """Otherwise it has only gained tokens since the store last heard of it."""
+        return self.has_ended or self.is_contested or not self.was_stored
+
+    @property
+    def is_urgent(self) -> bool:
+        """Its limit has been charged in advance, perhaps for what another attempt pays."""
+        is_advanced = self.is_contested and bool(self.reading.limit and self.reading.charged)
+        return is_advanced and (self.has_ended or not self.was_stored)
+
+    @property
+    def price(self) -> int:
+        return sum(cost.price for cost in self.reading.costs.values())
+
+    def cached_tokens(self, index: int) -> int:
+        """As the attempt that pays for the prompt found them, as far as is known."""
+        prompt = (self._known.get(index, _NOTHING) | self.reading.costs[index]).prompt
+        return prompt.cached_tokens if prompt else 0
+
+    def _price(self, index: int, tariff: Tariff, cached_tokens: int) -> int:
+        if not (tariff.is_first or (tariff.is_echoed and tariff.is_scored)):
+            return 0
+        if tariff.is_echoed and not (
+            tariff.is_scored and self._limit and self._limit.waives_scored_echo(cached_tokens)
+        ):
+            return tariff.prompt_tokens
+        self._discounted.add(index)
+        return tariff.prompt_tokens - cached_tokens
+
+    def _note_news(self) -> None:
+        self.has_news = True
+        if self._changed is not None:
+            self._changed.add(self)
+
+    def _unpaid(self, index: int) -> int:
+        cost, known = self.reading.costs[index], self._known.get(index)
+        return (known | cost).price - known.price if known else cost.price
+
+    def _advance(self, index: int) -> None:
+        before, self._advances[index] = self._advances.get(index, 0), self._unpaid(index)
+        self._charge(self._advances[index] - before)
+
+    def _put_right(self) -> None:
+        self._advances = {index: self._unpaid(index) for index in self.reading.costs}
+        self._charge(self._share + sum(self._advances.values()) - self.reading.charged)
+
+    def _charge(self, tokens: int) -> None:
+        self.reading.charged += tokens
+        if tokens and self._limit:
+            self._limit.charge(tokens)

@@ -1,0 +1,244 @@
+"""Each token is paid for once, over drawn histories of attempts, kills, old disks and a failing store.
+
+The meters, files and records are the real ones. What an account owes is worked out from the history alone.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import shutil
+import tempfile
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+from unittest import mock
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from shoal.front.accounts import use_records
+from shoal.front.accounts.usage import Usage
+from shoal.front.charges import Cost, Meter, Tariff
+from shoal.store.base import StoreAway
+from tests.store.fakes import MemoryStore
+
+PROMPT, FRONTS = 100, 3
+
+
+class Asked(NamedTuple):
+    account: str
+    minute: int
+    n: int = 1
+    is_echoed: bool = False
+    is_scored: bool = False
+
+    @property
+    def dictated(self):
+        return PROMPT - 1 if self.is_echoed and self.is_scored else 0
+
+    def price(self, choice, cached):
+        """Of its prompt, as the manual has it."""
+        if self.is_echoed and self.is_scored:
+            return PROMPT - cached
+        return 0 if choice else PROMPT if self.is_echoed else PROMPT - cached
+
+
+REQUESTS = [
+    Asked("ada", 1),
+    Asked("ada", 1, n=3),
+    Asked("ada", 2, n=2, is_echoed=True),
+    Asked("bob", 1, n=2, is_echoed=True, is_scored=True),
+]
+FRONT, WHICH = st.integers(0, FRONTS - 1), st.integers(0, 2)  # The second counts back from the latest.
+# What becomes of each next call to the store. After these, it is away or answers.
+FATES = st.lists(st.sampled_from(["answered"] * 3 + ["failed", "reply lost", "late"]), max_size=6)
+RUN = st.tuples(st.just("run"), WHICH, WHICH, st.integers(0, PROMPT), st.sampled_from([0, 1, 7, 40, 120]))
+BEGIN = st.tuples(st.just("begin"), FRONT, st.integers(0, len(REQUESTS) - 1), st.booleans())
+WRITE = st.tuples(st.just("write"), st.sets(FRONT, min_size=1), FATES, st.booleans())
+HARMLESS = [
+    *(BEGIN, BEGIN, RUN, RUN, RUN, WRITE, WRITE),
+    st.tuples(st.just("end"), WHICH),
+    st.tuples(st.just("store_lines"), st.sets(FRONT, min_size=1), st.integers(1, 9)),
+    st.tuples(st.just("kill"), FRONT, FATES),
+    st.tuples(st.just("land"), WHICH),
+]
+HARMFUL = [
+    st.tuples(st.just("lose"), FRONT, st.sampled_from(["last moment", "disk", "old disk", "torn"]), WHICH),
+    st.tuples(st.just("sweep"), st.integers(1, 3), FATES),
+]
+
+
+class Limit:
+    """Of all coordinators together."""
+
+    def __init__(self):
+        self.charged = 0
+
+    def charge(self, tokens):
+        self.charged += tokens
+
+    def release(self, prompt_tokens):
+        pass
+
+    def waives_scored_echo(self, cached_tokens):
+        return True
+
+
+@dataclass
+class Attempt:
+    front: int
+    asked: Asked
+    meter: Meter
+    tokens: dict = field(default_factory=dict)  # By the choices that have started.
+
+
+class World:
+    def __init__(self, folder):
+        self.folder, self.store, self.limit = folder, MemoryStore(), Limit()
+        self.fates, self.is_away, self.late = [], False, []
+        self.fronts = [self.start(index) for index in range(FRONTS)]
+        self.old_files = {index: [] for index in range(FRONTS)}
+        self.open, self.checkpoints, self.clock = [], {}, itertools.count(1)
+        self.prompts, self.furthest = {}, {}  # By request and choice: each start's price, and its tokens.
+        self.requests = self.batch_tokens = 0
+
+    async def network(self, call, key, effect):
+        await asyncio.sleep(0)  # So the calls of fronts that write together take turns.
+        fate = self.fates.pop() if self.fates else "failed" if self.is_away else "answered"
+        if fate == "answered":
+            return effect()
+        if fate == "reply lost":
+            effect()
+        if fate == "late":
+            self.late.append(effect)
+        raise StoreAway
+
+    def start(self, index):
+        front = Usage(self.store.client(self.network), f"c{index}/front-0", self.folder / str(index))
+        front.inherit(0, 1, lambda account: self.limit if account.tokens_per_minute else Limit())
+        return front
+
+    def pick(self, things, which):
+        return things[-1 - which % len(things)]
+
+    async def begin(self, front, request, finds_checkpoints):
+        asked = REQUESTS[request]
+        attempt = Attempt(front, asked, Meter.new(asked.account, 1000, self.limit))
+        for choice in range(asked.n):
+            tariff = Tariff(PROMPT, asked.dictated, not choice, asked.is_echoed, asked.is_scored)
+            begun = self.checkpoints.get((asked, choice)) if finds_checkpoints else None
+            attempt.meter.on_opened(choice, tariff, begun or Cost())
+        self.fronts[front].count_request(asked.account)
+        self.fronts[front].follow(attempt.meter, asked.minute, str(request))
+        self.open.append(attempt)
+        self.requests += 1
+
+    async def run(self, which, choice, cached, tokens):
+        if not self.open:
+            return
+        attempt = self.pick(self.open, which)
+        chat = asked, choice = attempt.asked, choice % attempt.asked.n
+        if choice not in attempt.tokens:
+            attempt.meter.on_started(choice, cached, next(self.clock))
+            self.prompts.setdefault(chat, []).append(asked.price(choice, cached))
+        had = attempt.tokens.get(choice, 0)
+        attempt.tokens[choice] = had + tokens
+        for count in range(had, had + tokens):
+            attempt.meter.on_tokens(choice, count + 1)
+        self.furthest[chat] = max(self.furthest.get(chat, 0), had + tokens - asked.dictated)
+        self.checkpoints[chat] = Cost() | attempt.meter.reading.costs[choice]
+
+    async def end(self, which):
+        if self.open:
+            self.open.remove(attempt := self.pick(self.open, which))
+            attempt.meter.on_ended(is_whole=bool(which))
+
+    async def store_lines(self, fronts, tokens):
+        self.batch_tokens += tokens
+        for index in fronts:
+            self.fronts[index].count_batch("bob", 180, "batch", self.batch_tokens)
+
+    async def write(self, fronts, fates, is_away):
+        self.fates, self.is_away = list(fates), is_away
+        await asyncio.gather(*(self.fronts[index].write() for index in sorted(fronts)))
+        self.fates, self.is_away = [], False
+
+    async def land(self, which):
+        if self.late:
+            self.late.pop(-1 - which % len(self.late))()
+
+    async def kill(self, front, fates):
+        """In the middle of a write to the store, but with all on its disk."""
+        await self.write({front}, fates, is_away=True)
+        await self.fronts[front].save()
+        self.old_files[front].append(self.file(front).read_bytes())
+        self.restart(front)
+
+    async def lose(self, front, what, which):
+        if what == "disk":
+            shutil.rmtree(self.file(front).parent, ignore_errors=True)
+        elif what != "last moment" and self.old_files[front]:
+            old = self.pick(self.old_files[front], which)
+            self.file(front).parent.mkdir(exist_ok=True)
+            self.file(front).write_bytes(old + old[: -1 - which] if what == "torn" else old)
+        self.restart(front)
+
+    async def sweep(self, minute, fates):
+        self.fates = list(fates)
+        with contextlib.suppress(StoreAway):
+            await use_records.sweep(
+                self.store.client(self.network), use_records.PAGE_KEPT_S + 60 * minute, 1e9
+            )
+        self.fates = []
+
+    def file(self, front):
+        return self.folder / str(front) / "front-0.readings"
+
+    def restart(self, front):
+        self.open = [each for each in self.open if each.front != front]
+        self.fronts[front] = self.start(front)
+
+    async def used(self):
+        accounts = (await use_records.read_all(self.store)).values()
+        return tuple(sum(each[what] for each in accounts) for what in ("requests", "tokens"))
+
+    def owed(self, which_start):
+        return sum(map(which_start, self.prompts.values())) + sum(self.furthest.values()) + self.batch_tokens
+
+    async def play(self, history):
+        """No step may charge more than one attempt could have cost."""
+        for step, *arguments in history:
+            await getattr(self, step)(*arguments)
+            requests, tokens = await self.used()
+            assert requests <= self.requests and tokens <= self.owed(max)
+        while self.open:
+            await self.end(0)
+        await self.write(range(FRONTS), [], is_away=False)
+        while self.late:
+            await self.land(0)
+
+
+def played(history):
+    async def play(world):
+        await world.play(history)
+        return await world.used()
+
+    with tempfile.TemporaryDirectory() as folder, mock.patch("os.fsync"):
+        world = World(Path(folder))
+        return world, *asyncio.run(play(world))
+
+
+@settings(max_examples=400, deadline=None, derandomize=True)
+@given(st.lists(st.one_of(HARMLESS), min_size=10, max_size=50))
+def test_use_and_limits_end_at_just_what_one_attempt_at_each_request_costs(history):
+    world, requests, tokens = played(history)
+    assert (requests, tokens) == (world.requests, world.owed(lambda prices: prices[0]))
+    assert world.limit.charged == tokens - world.batch_tokens
+    assert not any(front._meters for front in world.fronts)
+
+
+@settings(max_examples=400, deadline=None, derandomize=True)
+@given(st.lists(st.one_of(HARMLESS + HARMFUL), min_size=10, max_size=50))
+def test_lost_and_old_disks_and_swept_pages_charge_nothing_twice(history):
+    world, requests, tokens = played(history)
+    assert requests <= world.requests and 0 <= tokens <= world.owed(max)
