@@ -4,7 +4,8 @@ import json
 
 import pytest
 
-from shoal.api.request import parse_as_before, parse_request
+from shoal.api.legacy import parse_as_before
+from shoal.api.request import parse_request
 from shoal.model.text import limits
 from shoal.model.text.body import Defaults
 from shoal.model.text.fields import RequestError

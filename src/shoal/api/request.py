@@ -6,14 +6,13 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import replace
 
-from shoal.api.response_request import as_chat_body, as_sent, echoed, has_chat_names, heeded_before
+from shoal.api.response_request import as_chat_body, as_sent, echoed, has_chat_names
 from shoal.model.text.body import REVISION, Extras, Kind, Request, Tools, Verbosity, with_options
 from shoal.model.text.chat_types import (
     ResponseFormat,
     SentMessage,
     Tool,
     ToolChoice,
-    as_read_before_4,
     check_places,
     is_read_anew,
 )
@@ -36,7 +35,6 @@ _Penalty = Annotated[float, Meta(ge=-2, le=2)]
 _Logprobs = Annotated[int, Meta(ge=0, le=MAX_LOGPROBS)]
 _Stop = Annotated[str, Meta(min_length=1, max_length=MAX_STOP_CHARACTERS)]
 _TokenId = Annotated[str, Meta(pattern=r"\A[0-9]{1,7}\Z")]
-_IDLE_VALUES = {"n": 1, "frequency_penalty": 0, "presence_penalty": 0, "top_logprobs": 0, "echo": False}
 _OUR_VARIABLES = {"messages", "tools", "add_generation_prompt"}
 
 
@@ -94,13 +92,13 @@ _COMPLETION_TYPES: dict[str, Any] = {
 
 
 def parse_request(body: bytes, kind: Kind) -> Request:
-    request = _parse_as_sent(given := decode_body(body), kind)
+    request = parse_as_sent(given := decode_body(body), kind)
     if kind == "chat" and given.get("max_tokens") not in (None, request.max_tokens):
         raise RequestError("'max_tokens' and 'max_completion_tokens' differ: give only one", "max_tokens")
-    return _with_long_decimals(request, body, REVISION)
+    return with_long_decimals(request, body, REVISION)
 
 
-def _with_long_decimals(request: Request, body: bytes, revision: int) -> Request:
+def with_long_decimals(request: Request, body: bytes, revision: int) -> Request:
     """Revision 6 noted them in bounds, 7 in constants too, and 8 within those."""
     if revision < 6 or not (request.extras.schema or request.extras.may_call):
         return request
@@ -108,47 +106,30 @@ def _with_long_decimals(request: Request, body: bytes, revision: int) -> Request
     nested = with_exact_nested(noted) if revision >= 8 else None
     if noted == body and not nested:
         return request
-    exact = _parse_as_sent(nested or decode_body(noted), request.kind).extras
+    exact = parse_as_sent(nested or decode_body(noted), request.kind).extras
     extras = replace(request.extras, schema=exact.schema, tools=exact.tools)
     return replace(request, extras=extras)
 
 
-def _parse_as_sent(given: Json, kind: Kind) -> Request:
+def parse_as_sent(given: Json, kind: Kind) -> Request:
     if kind != "response":
-        return _parse(given, kind)
+        return parse_fields(given, kind)
     try:
         return replace(
-            _parse(as_chat_body(given), kind), has_chat_names=has_chat_names(given), echoed=echoed(given)
+            parse_fields(as_chat_body(given), kind),
+            has_chat_names=has_chat_names(given),
+            echoed=echoed(given),
         )
     except RequestError as error:
         raise as_sent(error, given) from None
 
 
-def parse_as_before(body: bytes, kind: Kind, revision: int = 0) -> Request:
-    """As this revision read it. Those before 4 passed over some keys that are now heeded or refused."""
-    if revision >= 4:
-        return _with_long_decimals(_parse_as_sent(decode_body(body), kind), body, revision)
-    given = sent = decode_body(body)
-    if kind == "response":
-        given = as_chat_body(sent := heeded_before(given, revision))
-    else:  # The first release took a value that asks for nothing in any type, such as `"n": 1.0`.
-        given |= {name: idle for name, idle in _IDLE_VALUES.items() if given.get(name) == idle}
-    if isinstance(messages := given.get("messages"), list):
-        continued = _continued_thought(given, kind)
-        given["messages"] = [
-            as_read_before_4(each, at == continued) if isinstance(each, dict) else each
-            for at, each in enumerate(messages)
-        ]
-    request = _parse(given, kind, is_strict=False)
-    return replace(request, has_prefix=False, has_chat_names=kind == "response" and has_chat_names(sent))
-
-
-def _continued_thought(fields: Json, kind: Kind) -> int | None:
+def continued_thought(fields: Json, kind: Kind) -> int | None:
     """The place of the only message without calls whose thought was read before revision 4."""
     return len(fields["messages"]) - 1 if kind == "chat" and fields.get("continue_final_message") else None
 
 
-def _parse(given: Json, kind: Kind, is_strict: bool = True) -> Request:
+def parse_fields(given: Json, kind: Kind, is_strict: bool = True) -> Request:
     given = given if kind == "completion" else with_plain_names(given)
     fields = check_fields(given, _COMPLETION_TYPES if kind == "completion" else _CHAT_TYPES)
     if is_strict:
@@ -157,7 +138,7 @@ def _parse(given: Json, kind: Kind, is_strict: bool = True) -> Request:
     if required not in fields:
         raise RequestError(f"'{required}' is required", required)
     stop, sent = fields.get("stop", []), fields.get("messages", [])
-    continued = _continued_thought(fields, kind)
+    continued = continued_thought(fields, kind)
     request = Request(
         kind=kind,
         model=fields.get("model"),

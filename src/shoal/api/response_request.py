@@ -9,8 +9,7 @@ from shoal.model.text.fields import Json, RequestError, check_nested, convert
 
 _STATELESS = "this server keeps no responses: send the whole conversation as 'input', with 'store' false"
 _REFUSED = ("messages", "n", "logprobs", "top_logprobs")
-_CHAT_NAMES = ("max_completion_tokens", "reasoning_effort")  # Heeded since revision 2.
-_ITEM_KEYS = ("type", "role", "content", "call_id", "name", "arguments", "namespace", "output")  # Before 4.
+CHAT_NAMES = ("max_completion_tokens", "reasoning_effort")  # Heeded since revision 2.
 _OWN_NAMES = {
     "messages": "input",
     "max_completion_tokens": "max_output_tokens",
@@ -98,20 +97,7 @@ def echoed(given: Json) -> Json:
 
 
 def has_chat_names(given: Json) -> bool:
-    return any(given.get(name) is not None for name in _CHAT_NAMES)
-
-
-def heeded_before(given: Json, revision: int) -> Json:
-    """What a release before revision 4 read of a body."""
-    if isinstance(items := given.get("input"), list):
-        items = convert("input", items, list[Json])
-        given = given | {"input": [{key: item[key] for key in _ITEM_KEYS if key in item} for item in items]}
-    if revision >= 2:
-        return given
-    body = {name: value for name, value in given.items() if name not in _CHAT_NAMES}
-    for name, key in (("reasoning", "effort"), ("text", "format")):
-        body[name] = {key: (convert(name, body.get(name), Json | None) or {}).get(key)}
-    return body | {"response_format": None} if body["text"]["format"] else body
+    return any(given.get(name) is not None for name in CHAT_NAMES)
 
 
 def as_sent(error: RequestError, given: Json) -> RequestError:

@@ -22,7 +22,7 @@ class Seal:
     """The same text always seals alike, so an unchanged checkpoint needs no new write."""
 
     def __init__(self, key: bytes) -> None:
-        self._cipher = AESSIV(key)
+        self.key, self._cipher = key, AESSIV(key)
 
     def close(self, plain: bytes, purpose: bytes) -> bytes:
         return self._cipher.encrypt(plain, [purpose])
@@ -53,6 +53,10 @@ def _seal(packed: bytes, secret: bytes) -> Seal:
     return Seal(hashlib.blake2b(packed, key=secret, person=b"seal").digest())
 
 
+def _seal_of_body(body: bytes, secret: bytes) -> Seal:
+    return Seal(hashlib.blake2b(hashlib.sha256(body).digest(), key=secret, person=b"body").digest())
+
+
 def _signature(account: str, signed: SignedId, request: Request, secret: bytes) -> bytes:
     packed = _pack(f"{signed.unsigned} {account}", request)
     return hashlib.blake2b(packed, key=secret, person=b"id", digest_size=SIGNATURE_BYTES).digest()
@@ -73,6 +77,15 @@ class Sealing:
         packed = _pack(key, request)
         matching = (secret for secret in self._content_secrets if _hash(packed, secret) == bound_hash)
         return next((_seal(packed, secret) for secret in matching), None)
+
+    def spare_key(self, key: str, body: bytes, seal: Seal) -> bytes:
+        """For the binding. It gives the seal to whoever has the canonical `body`, however that is parsed."""
+        return _seal_of_body(body, self._content_secrets[0]).close(seal.key, key.encode())
+
+    def seal_by_body(self, key: str, body: bytes, spare_key: bytes) -> Seal | None:
+        """None unless this is the body that was bound."""
+        opened = (_seal_of_body(body, each).open(spare_key, key.encode()) for each in self._content_secrets)
+        return next(map(Seal, filter(None, opened)), None)
 
     def sign(self, account: str, unsigned: SignedId, request: Request) -> SignedId:
         return unsigned._replace(signature=_signature(account, unsigned, request, self._content_secrets[0]))

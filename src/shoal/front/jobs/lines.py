@@ -3,8 +3,8 @@
 import codecs
 from typing import NamedTuple
 
+from shoal.api.canonical import raw_fields
 from shoal.front.errors import ApiError
-from shoal.front.requests.background import raw_fields
 from shoal.model.text.fields import MAX_BODY_BYTES, Json, RequestError, decode_body
 
 MAX_FILE_BYTES = 200 << 20

@@ -4,9 +4,8 @@ import contextlib
 
 import msgspec
 
+from shoal.api.canonical import raw_fields
 from shoal.model.text.fields import RequestError
-
-raw_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
 
 def without_background(body: bytes) -> bytes | None:

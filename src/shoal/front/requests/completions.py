@@ -9,7 +9,8 @@ from functools import partial
 
 from aiohttp import web
 
-from shoal.api.request import parse_as_before, parse_request
+from shoal.api.legacy import parse_as_before
+from shoal.api.request import parse_request
 from shoal.client import EARLY_HEADER
 from shoal.front import errors
 from shoal.front.accounts.keys import Account, Accounts

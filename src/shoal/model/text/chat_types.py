@@ -20,7 +20,6 @@ _NOTES = {
 }
 _THOUGHT_NAMES = ("reasoning_content", "reasoning", "reasoning_text", "thinking")
 _THOUGHT_COPIES = ("reasoning_details", "thinking_blocks")  # Gateways send these beside the thought's text.
-_KEYS_BEFORE_4 = {"role", "content", "tool_calls", "tool_call_id", "reasoning_content", "prefix"}
 
 
 class _Part(msgspec.Struct):
@@ -172,17 +171,6 @@ def _check_filled(part: Json, known: set[str]) -> None:
     """SDKs send back every field that a reply may have, mostly empty."""
     if not known.issuperset(part):
         check_nested("messages", {key: value for key, value in part.items() if value}, known)
-
-
-def as_read_before_4(sent: Json, is_continued: bool) -> Json:
-    """What releases before revision 4 read of a message. The first took no calls in any type."""
-    read = {key: value for key, value in sent.items() if key in _KEYS_BEFORE_4}
-    if not read.get("tool_calls") or read.get("role") == "tool":
-        read["tool_calls"] = None
-        if not is_continued:
-            read["reasoning_content"] = None
-    texts = ("tool_call_id", "reasoning_content")
-    return read | {key: None for key in texts if not isinstance(read.get(key), str)}
 
 
 def is_read_anew(sent: SentMessage, is_continued: bool) -> bool:
