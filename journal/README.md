@@ -142,6 +142,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [Paying unchecked work after a new secret](unpaid-calls.md)
 - [Copies of a secret don't vote](copies-of-a-secret.md)
 - [The key of `shoal up`](key-of-shoal-up.md)
+- [Defaults in place of warnings](defaults-for-warnings.md)
 - [Upgrading a fleet that nobody can order about](upgrades.md)
 - [A status that names the cause](bottleneck.md)
 - [Finding the bad device and the slow chat](seeing-the-fleet.md)

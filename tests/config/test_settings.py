@@ -138,3 +138,46 @@ def test_pinned_cores_go_to_dispatchers_and_then_to_engines_without_threads(tmp_
     assert load(tmp_path, text + "engine_threads = 2\n").pinned_core("engine", 0) is None
     with pytest.raises(BadInput, match="pinned_cores"):
         check_pinnable([100_000])
+
+
+def test_local_only_outlasts_the_comments_of_its_file(tmp_path):
+    config = LocalCoordinator(plan_cluster(tmp_path, [{"local_only": True}])[0], new_secret()).config
+    assert load(config.parent, re.sub("#.*", "", config.read_text())).local_only
+
+
+def test_the_comment_of_earlier_releases_keeps_its_guard(tmp_path):
+    stored = "# While this line is here, `local_only` is true by default.\n" + LEAST
+    assert load(tmp_path, stored).local_only
+    assert not load(tmp_path, stored + "local_only = false").local_only
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "db.example",
+        "127.0.0.1,10.0.0.2:27017/?replicaSet=a",
+        "127.0.0.1:tls=true@db.example/",
+        "[2001:db8::1]:27017",
+        "db.example/?tls=yes",  # The driver ignores it.
+        "db.example/?appName=tls=true",
+    ],
+)
+def test_a_store_elsewhere_is_not_reached_in_plain_text_by_default(tmp_path, rest):
+    with pytest.raises(BadInput, match="tls=true"):
+        load(tmp_path, LEAST + f'store_uri = "mongodb://{rest}"')
+
+
+@pytest.mark.parametrize(
+    "uri",
+    [
+        "mongodb://a:b@localhost:1,127.0.0.2,[::1]:3/shoal",
+        "mongodb://%2Ftmp%2Fmongodb.sock",
+        "mongodb+srv://db.example",
+        "mongodb://db.example/?replicaSet=a&tls=true",
+        "mongodb://db.example/?SSL=true",
+        "mongodb://db.example/?tlsCAFile=ca.pem",
+        "mongodb://db.example/?tls=false",
+    ],
+)
+def test_a_store_may_be_local_or_encrypted_or_plain_by_choice(tmp_path, uri):
+    assert load(tmp_path, LEAST + f'store_uri = "{uri}"').store_uri == uri

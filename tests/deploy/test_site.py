@@ -47,7 +47,7 @@ def test_a_third_host_gets_its_seat_when_an_interrupted_init_is_run_again(tmp_pa
     add_coordinators(tmp_path, ["a.example", "b.example"], {})
     before = contents(tmp_path)
     with pytest.raises(BadInput, match="not both"):
-        add_coordinators(tmp_path, ["c.example"], {"store_uri": "mongodb://other"})
+        add_coordinators(tmp_path, ["c.example"], {"store_uri": "mongodb://other/?tls=false"})
     assert contents(tmp_path) == before
     add_coordinators(tmp_path, ["c.example"], {})
     (tmp_path / "c2" / "shoal.toml").unlink()

@@ -61,7 +61,12 @@ def end_orphan(members):
 
 
 async def test_a_coordinator_that_is_no_member_finds_the_key_suspended_after_any_step(tmp_path, monkeypatch):
-    values = {"name": "z", "dir": "z", "secret_file": "secret", "store_uri": "mongodb://the-members"}
+    values = {
+        "name": "z",
+        "dir": "z",
+        "secret_file": "secret",
+        "store_uri": "mongodb://the-members/?tls=false",
+    }
     outsider = parse_settings(values, tmp_path)
     write_private(outsider.secret_file, "z" * 32)
     async with stopped_with_a_key(tmp_path) as (members, written):

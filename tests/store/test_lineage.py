@@ -22,7 +22,12 @@ SECOND = FIRST.rotated()
 
 
 def settings_of(name, folder):
-    values = {"name": name, "dir": name, "secret_file": f"{name}/secret", "store_uri": "mongodb://shared"}
+    values = {
+        "name": name,
+        "dir": name,
+        "secret_file": f"{name}/secret",
+        "store_uri": "mongodb://shared/?tls=false",
+    }
     return parse_settings(values, folder)
 
 

@@ -42,7 +42,7 @@ class Coordinator:
             "name": name,
             "dir": name,
             "secret_file": f"secret-{secret}",
-            "store_uri": f"mongodb://{host}",
+            "store_uri": f"mongodb://{host}/?tls=false",
         }
         settings = parse_settings(values, folder)
         settings.dir.mkdir(exist_ok=True)

@@ -230,7 +230,12 @@ async def test_no_client_takes_a_key_between_a_forced_start_and_its_members_word
     monkeypatch.setattr(Member, "_tell_of_forced_start", never)
     async with founded(tmp_path, "ab") as members:
         monkeypatch.setattr(stores, "open_store", lambda settings: connect(members.settings()))
-        values = {"name": "z", "dir": "z", "secret_file": "secret", "store_uri": "mongodb://the-members"}
+        values = {
+            "name": "z",
+            "dir": "z",
+            "secret_file": "secret",
+            "store_uri": "mongodb://the-members/?tls=false",
+        }
         outsider = parse_settings(values, tmp_path)
         write_private(outsider.secret_file, "z" * 32)
         async with members.store() as store:

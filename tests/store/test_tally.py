@@ -36,7 +36,7 @@ async def lose_the_last_write(store, front):
     store.records.update(snapshot)
 
 
-@pytest.mark.parametrize("shared", [{"store_uri": "mongodb://shared"}, MEMBERS])
+@pytest.mark.parametrize("shared", [{"store_uri": "mongodb://shared/?tls=false"}, MEMBERS])
 @pytest.mark.parametrize("trusted_s", [0, 3600])
 async def test_a_shared_store_that_has_lost_a_write_since_the_last_beat_is_refused(
     tmp_path, monkeypatch, trusted_s, shared

@@ -4,6 +4,8 @@ from pathlib import Path
 
 import click
 
+from shoal.cli.asking import is_typed
+from shoal.cli.numbers import Number
 from shoal.cli.paths import GivenPath
 from shoal.config.settings import STORE_MEMBERS, parse_assignments
 from shoal.deploy.deployment import add_coordinators, homes_in
@@ -19,11 +21,18 @@ def command(folder: Path, hosts: tuple[str, ...], assignments: tuple[str, ...]) 
     """Write the settings, secrets and certificates for a coordinator on each HOST.
 
     Write PRIVATE,PUBLIC for a host that other coordinators dial under another name than users do.
-    Run it again on the same DIR to add coordinators.
+    Run it again on the same DIR to add coordinators. Typed at a terminal, it asks for `origin_gbit`.
     """
     homes = homes_in(folder)
     before = list(homes.values())
-    coordinators = add_coordinators(folder, hosts, parse_assignments(assignments))
+    overrides = parse_assignments(assignments)
+    if "origin_gbit" not in overrides and is_typed():
+        question = "How many Gbit/s can each of these hosts send to devices? Downloads are paced by that"
+        overrides["origin_gbit"] = click.prompt(question, type=Number(0, 1e9, min_open=True), err=True)
+    coordinators = add_coordinators(folder, hosts, overrides)
+    if "origin_gbit" not in overrides:
+        assumed = f"{coordinators[0].origin_gbit:g} Gbit/s"
+        click.echo(f"Each host is taken to send {assumed}. If it can't, set `origin_gbit` in its shoal.toml.")
     if before and not before[0].store_members and coordinators[0].store_members:
         first = before[0]
         click.echo(f"Stop {first.name}, give it `mongod` and the new {min(homes) / 'shoal.toml'},")

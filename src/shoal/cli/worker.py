@@ -12,10 +12,12 @@ import aiohttp
 import click
 from filelock import Timeout
 
+from shoal.cli.asking import is_typed
 from shoal.cli.numbers import Number
 from shoal.cli.paths import folder_option
 from shoal.cli.remote import ca_option, coordinator_url, linked_key, open_session
 from shoal.cli.sizes import ByteSize
+from shoal.cli.traffic_cap import CAP, ask_for_cap, kept_cap_bytes
 from shoal.cli.worker_controls import CONTROLS
 from shoal.cores import usable_cores
 from shoal.errors import BadInput
@@ -29,14 +31,14 @@ from shoal.worker.console import CurrentStderr, harmless_output
 from shoal.worker.control import folder_lock
 from shoal.worker.cpu import lower_priority
 from shoal.worker.hours import Hours
-from shoal.worker.identity import Identity, kept_cluster_key, load_identity
+from shoal.worker.identity import FILE_NAME, Identity, await_identity, kept_cluster_key, load_identity
 from shoal.worker.lending import Lending, Terms, advice_to_move
 from shoal.worker.machine import get_json
+from shoal.worker.memory import has_run
 from shoal.worker.traffic import Caps
 
 BYTES_PER_MBIT = 125_000
 
-_cap = ByteSize(least_bytes=10_000)
 _megabits = Number(1e-6, 1e9)
 
 
@@ -77,21 +79,38 @@ def _remove_service(ctx: click.Context, param: click.Parameter, wanted: bool) ->
         ctx.exit()
 
 
-def _own_command(ctx: click.Context) -> list[str]:
+def _own_command(ctx: click.Context, identity: Identity) -> list[str]:
     """As it was parsed, since a service has another working folder and environment."""
     words = [sys.executable, "-P", "-m", "shoal", "worker", *map(coordinator_url, ctx.params["urls"])]
     for option in ctx.command.params:
         value = ctx.params.get(option.name or "")
-        if option.name not in ("urls", "install_service") and value is not None and value is not False:
+        if (
+            option.name not in ("urls", "install_service", "device_id")
+            and value is not None
+            and value is not False
+        ):
             value = value.absolute() if isinstance(value, Path) else value
             words.append(option.opts[0] if value is True else f"{option.opts[0]}={value}")
-    return words
+    return [*words, f"--identity={identity.id}"]
+
+
+def _find_identity(folder: Path, device_id: str | None, installs: bool) -> Identity:
+    """Where a service has had one, a new one would earn for nobody whom its volunteer knows."""
+    advice = "If it is gone for good, run `shoal worker --remove-service`, and begin again"
+    if not (device_id or login_service.uses(folder)):
+        return load_identity(folder)
+    if installs and not (folder / FILE_NAME).exists():
+        raise BadInput(f"the service's identity is not in {folder}: mount its drive. {advice}")
+    return await_identity(
+        folder, device_id, lambda cause: click.echo(f"Waiting for its identity: {cause}. {advice}.", err=True)
+    )
 
 
 @click.command("worker")
 @click.argument("urls", metavar="URL...", nargs=-1, required=True, type=_url)
 @click.option("--budget", type=ByteSize(), required=True, help="Most memory and disk for slices: 1GB.")
 @folder_option
+@click.option("--identity", "device_id", metavar="ID", help="Wait until the folder has it, and make none.")
 @click.option("--name", callback=_check_name, help="Shown beside this device's credit. It is kept.")
 @click.option("--owner", callback=_check_name, help="Devices of one owner add up. It is kept.")
 @click.option("--cores", type=click.IntRange(min=1), help="Cores to compute on.  [default: half]")
@@ -115,8 +134,8 @@ def _own_command(ctx: click.Context) -> list[str]:
 @click.option("--memory-only", is_flag=True, help="Keep no slice on disk. Each start downloads them again.")
 @click.option("--up-mbit", type=_megabits, help="Limit on results sent, in Mbit/s.")
 @click.option("--down-mbit", type=_megabits, help="Limit on downloads, in Mbit/s.")
-@click.option("--daily-traffic", type=_cap, help="Rest until midnight after this much, both ways: 20GB.")
-@click.option("--monthly-traffic", type=_cap, help="The same until next month: 500GB.")
+@click.option("--daily-traffic", type=CAP, help="Rest until midnight after this much, both ways: 20GB.")
+@click.option("--monthly-traffic", type=CAP, help="The same until next month: 500GB.")
 @click.option(
     "--month-starts",
     type=click.IntRange(1, 31),
@@ -141,6 +160,7 @@ def command(
     urls: tuple[str, ...],
     budget: int,
     folder: Path,
+    device_id: str | None,
     name: str | None,
     owner: str | None,
     cores: int | None,
@@ -169,9 +189,14 @@ def command(
       shoal worker resume
     """
     logging.basicConfig(level=logging.WARNING, format="%(message)s", stream=CurrentStderr())
-    identity, for_gpu = load_identity(folder), device == "cuda"
+    identity, for_gpu = _find_identity(folder, device_id, install_service), device == "cuda"
     usual_cores = math.ceil(usable_cores() * cpu_share / 100) if cpu_share else max(1, usable_cores() // 2)
     compute = choose_backend(device, cores or usual_cores, budget)
+    is_service = not install_service and (
+        device_id or login_service.uses(folder)
+    )  # Windows gives it a window.
+    if is_typed() and not (daily_traffic or monthly_traffic or is_service or has_run(folder)):
+        ask_for_cap(folder)
     terms = Terms(
         urls=list(map(coordinator_url, urls)),
         folder=folder,
@@ -182,7 +207,7 @@ def command(
         owner=owner,
         up_bytes_per_s=up_mbit and up_mbit * BYTES_PER_MBIT,
         down_bytes_per_s=down_mbit and down_mbit * BYTES_PER_MBIT,
-        caps=Caps(daily_traffic, monthly_traffic, month_starts),
+        caps=Caps(daily_traffic, monthly_traffic or kept_cap_bytes(folder), month_starts),
         hours=hours,
         cpu_percent=cpu_share,
         on_battery=on_battery,
@@ -191,7 +216,7 @@ def command(
     )
     if install_service:
         client_context(ca)  # A bad file is refused before an earlier service is replaced.
-        watch = login_service.install(_own_command(click.get_current_context()), folder.absolute())
+        watch = login_service.install(_own_command(click.get_current_context(), identity))
         click.echo(f"The service of device {identity.id} starts now, and at each login. To watch it: {watch}")
         if obstacle := _obstacle(terms, identity):
             raise click.ClickException(f"It lends nothing yet, and keeps trying: {obstacle}")

@@ -1,6 +1,8 @@
-"""What earlier releases left in a coordinator's `known-secrets`."""
+"""What earlier releases left in a coordinator's `known-secrets` and `shoal.toml`."""
 
 from collections.abc import Set
+
+_LOCAL_ONLY_LINE = "# While this line is here, `local_only` is true by default."
 
 
 def is_overtaken(lacked: Set[str], known: Set[str], first_unordered: str | None) -> bool:
@@ -11,3 +13,8 @@ def is_overtaken(lacked: Set[str], known: Set[str], first_unordered: str | None)
     """
     is_one_key = len(lacked) == 1 and min(lacked).startswith("admin-")
     return is_one_key and first_unordered is not None and first_unordered not in known
+
+
+def implied_settings(text: str) -> dict[str, bool]:
+    """Until 0.4, `shoal up` wrote a comment in place of a key that 0.2.1 would have refused."""
+    return {"local_only": True} if _LOCAL_ONLY_LINE in text.splitlines() else {}

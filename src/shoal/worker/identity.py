@@ -3,7 +3,8 @@
 import contextlib
 import json
 import secrets
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -17,6 +18,7 @@ from shoal.wire.messages import Hash
 FILE_NAME = "identity.json"
 CLUSTER_KEY_NAME = "cluster.key"
 MAX_FILE_BYTES = 4096
+LOOK_EVERY_S = 1.0
 
 
 class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -61,6 +63,26 @@ def changing_identity(folder: Path) -> Iterator[None]:
     make_folder(folder)
     with FileLock(folder / "identity.lock"):
         yield
+
+
+def await_identity(folder: Path, device: str | None, say: Callable[[str], None]) -> Identity:
+    """For a folder that has had one, but may be on a drive that is not mounted yet. It writes nothing there.
+
+    Without `device`, any will do.
+    """
+    said = ""
+    while True:
+        try:
+            identity = read_identity(folder / FILE_NAME)
+        except BadInput as error:
+            obstacle = str(error)
+        else:
+            if device in (None, identity.id):
+                return identity if identity.key else load_identity(folder)
+            obstacle = f"{folder} has the identity {identity.id}, not {device}"
+        if obstacle != said:
+            say(said := obstacle)
+        time.sleep(LOOK_EVERY_S)
 
 
 def kept_cluster_key(folder: Path, given: str | None) -> str | None:

@@ -6,6 +6,7 @@ import os
 import plistlib
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 from xml.sax.saxutils import escape
@@ -30,11 +31,12 @@ class Service(NamedTuple):
     stop: list[list[str]]  # These fail harmlessly if there is none.
     start: list[list[str]]
     how_to_watch: str
+    spell: Callable[[str], bytes]  # A whole word of the command, as the file has it.
 
 
-def install(command: list[str], folder: Path) -> str:
+def install(command: list[str]) -> str:
     """Replaces an earlier one, which comes back if that fails. Returns how to watch it."""
-    service = _service(command, folder)
+    service = _service(command)
     earlier = service.file.read_bytes() if service.file.exists() else None
     for step in service.stop:
         _run(step)
@@ -49,6 +51,15 @@ def install(command: list[str], folder: Path) -> str:
     return service.how_to_watch
 
 
+def uses(folder: Path) -> bool:
+    """Whether the installed service has that folder, which then has had an identity."""
+    service = _service([sys.executable])
+    try:
+        return service.spell(f"--dir={folder.absolute()}") in service.file.read_bytes()
+    except OSError:
+        return False
+
+
 def _put_back(service: Service, earlier: bytes | None) -> None:
     if earlier is None:
         service.file.unlink(missing_ok=True)
@@ -60,7 +71,7 @@ def _put_back(service: Service, earlier: bytes | None) -> None:
 
 
 def remove() -> None:
-    service = _service([sys.executable], Path())
+    service = _service([sys.executable])
     if not service.file.exists():
         raise BadInput("no worker is installed as a service for this user")
     *_, done = map(_run, service.stop)
@@ -80,17 +91,17 @@ def _run(step: list[str]) -> subprocess.CompletedProcess[str]:
         raise BadInput(f"this system has no `{step[0]}`, so start `shoal worker` another way") from None
 
 
-def _service(command: list[str], folder: Path) -> Service:
+def _service(command: list[str]) -> Service:
     kept = {name: os.environ[name] for name in (*PROXIES, *MEANINGS) if name in os.environ}
     trust = {
         name: os.pathsep.join(map(os.path.abspath, os.environ[name].split(os.pathsep)))
         for name in TRUST
         if os.environ.get(name)
     }
-    return {"darwin": launchd, "win32": scheduler}.get(sys.platform, systemd)(command, folder, kept | trust)
+    return {"darwin": launchd, "win32": scheduler}.get(sys.platform, systemd)(command, kept | trust)
 
 
-def systemd(command: list[str], folder: Path, environment: dict[str, str]) -> Service:
+def systemd(command: list[str], environment: dict[str, str]) -> Service:
     def quote(word: str) -> str:
         return json.dumps(word, ensure_ascii=False).replace("%", "%%")  # Both have C's escapes.
 
@@ -111,13 +122,13 @@ def systemd(command: list[str], folder: Path, environment: dict[str, str]) -> Se
     manage = ["systemctl", "--user"]
     start = [[*manage, "daemon-reload"], [*manage, "enable", "--now", NAME]]
     content = "".join(f"{line}\n" for line in lines).encode()
-    return Service(
-        file, content, [[*manage, "disable", "--now", NAME]], start, f"journalctl --user -u {NAME} -f"
-    )
+    stop, watch = [[*manage, "disable", "--now", NAME]], f"journalctl --user -u {NAME} -f"
+    return Service(file, content, stop, start, watch, lambda word: os.fsencode(quote(word)))
 
 
-def launchd(command: list[str], folder: Path, environment: dict[str, str]) -> Service:
-    file, log = Path.home() / "Library" / "LaunchAgents" / f"{NAME}.plist", str(folder / "log")
+def launchd(command: list[str], environment: dict[str, str]) -> Service:
+    file = Path.home() / "Library" / "LaunchAgents" / f"{NAME}.plist"
+    log = str(Path.home() / "Library" / "Logs" / f"{NAME}.log")  # The worker's own folder may be away.
     job = {
         "Label": NAME,
         "ProgramArguments": command,
@@ -132,10 +143,11 @@ def launchd(command: list[str], folder: Path, environment: dict[str, str]) -> Se
     domain = f"gui/{os.getuid()}"
     stop = [["launchctl", "bootout", f"{domain}/{NAME}"]]
     start = [["launchctl", "enable", f"{domain}/{NAME}"], ["launchctl", "bootstrap", domain, str(file)]]
-    return Service(file, plistlib.dumps(job), stop, start, command_line("tail", "-f", log))
+    watch = command_line("tail", "-f", log)
+    return Service(file, plistlib.dumps(job), stop, start, watch, lambda word: f">{escape(word)}<".encode())
 
 
-def scheduler(command: list[str], folder: Path, environment: dict[str, str]) -> Service:
+def scheduler(command: list[str], environment: dict[str, str]) -> Service:
     """A task has its user's own environment."""
     user = escape(getpass.getuser())
     task = f"""<?xml version="1.0" encoding="UTF-16"?>
@@ -157,4 +169,8 @@ def scheduler(command: list[str], folder: Path, environment: dict[str, str]) -> 
     file = Path(click.get_app_dir("shoal"), f"{NAME}.xml")
     stop = [["schtasks", "/End", "/TN", NAME], ["schtasks", "/Delete", "/F", "/TN", NAME]]
     start = [["schtasks", "/Create", "/F", "/TN", NAME, "/XML", str(file)], ["schtasks", "/Run", "/TN", NAME]]
-    return Service(file, task.encode("utf-16"), stop, start, "its own window")
+
+    def spell(word: str) -> bytes:
+        return f"{escape(subprocess.list2cmdline([word]))} ".encode("utf-16-le")
+
+    return Service(file, task.encode("utf-16"), stop, start, "its own window", spell)

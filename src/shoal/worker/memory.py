@@ -40,6 +40,10 @@ def load_memory(folder: Path, device: str) -> Memory:
     return memory
 
 
+def has_run(folder: Path) -> bool:
+    return _read(folder).day is not None
+
+
 def forget_labels(folder: Path) -> None:
     save_memory(replace(_read(folder), name=None, owner=None), folder)
 

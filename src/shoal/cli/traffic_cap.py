@@ -1,0 +1,38 @@
+"""The cap on a month's traffic that a volunteer chooses at a worker's first start."""
+
+from pathlib import Path
+
+import click
+
+from shoal.cli.sizes import ByteSize
+from shoal.durable import write_whole
+from shoal.errors import BadInput
+from shoal.texts import read_text
+
+FILE_NAME = "monthly-traffic.txt"
+SUGGESTED, NO_CAP = "50GB", "none"  # A browser's tab begins with the same.
+CAP = ByteSize(least_bytes=10_000)
+
+
+def ask_for_cap(folder: Path) -> None:
+    def checked(text: str) -> str:
+        _cap_bytes(text)
+        return text
+
+    if not (path := folder / FILE_NAME).exists():
+        click.echo("A fast device can send hundreds of GB a day. It rests once it reaches its cap.", err=True)
+        question = f"Most traffic a month, or `{NO_CAP}`"
+        write_whole(path, f"{click.prompt(question, SUGGESTED, value_proc=checked, err=True)}\n".encode())
+        click.echo(f"To change that, edit {path}, or give --monthly-traffic.", err=True)
+
+
+def kept_cap_bytes(folder: Path) -> int | None:
+    path = folder / FILE_NAME
+    try:
+        return _cap_bytes(read_text(path)) if path.exists() else None
+    except (click.BadParameter, UnicodeError) as error:
+        raise BadInput(f"{path} must hold a size or `{NO_CAP}`: {error}") from None
+
+
+def _cap_bytes(text: str) -> int | None:
+    return None if text.strip().lower() == NO_CAP else CAP.convert(text.strip(), None, None)
