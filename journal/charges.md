@@ -45,13 +45,14 @@ These were reasoned through, not measured.
 ## What went wrong on the way
 
 - The first version chose its readings with a generator, made before it waited for the last write. Under load that crashed the front. The random histories missed it, since no front there writes twice at once. A test of faults at every store call found it.
+- A reading has a page only once its id is bound. So a client that hung up during that write paid nothing, and its retry found the prompt cached. Now the front finishes that write, and charges.
 - Engines had not sent `taken_back` since constraints stopped taking tokens back. Fronts still added it up, and two tests still fed it to them. It is deleted.
 
 ## What it costs
 
 - A lost disk loses what the store had not heard: up to 10 s of finished replies, and up to 30 s of running ones. A retry then pays for those tokens, once.
 - A limit may hold the same tokens twice for up to about 10 s, or 30 s if two attempts stream at once, or for as long as the store is away.
-- A request that hangs up before its id is bound counts against its limit only.
+- A request that gets 503 because its id could not be bound counts against its limit only.
 - A retry that comes before any checkpoint shows its own engine's `cached_tokens`, though the account pays for the first reading of the prompt.
 - Which start was the earliest is judged by the fronts' clocks.
 - A page holds about 300,000 requests, which is 5,000 a second from one account (derived). Beyond that they are not charged, and the front logs an error.

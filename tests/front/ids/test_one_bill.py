@@ -9,6 +9,7 @@ from shoal.front.accounts.keys import Account
 from shoal.front.accounts.quotas import Deposit, Quotas
 from shoal.front.accounts.usage import Usage
 from shoal.front.jobs import batch_runs
+from shoal.front.requests.attempt import Step
 from shoal.wire.chat_messages import Failed, Started
 from tests.front.accounts.test_keys import bearer
 from tests.front.jobs.clients import jsonl, line, once, results, sdk, submit
@@ -310,3 +311,24 @@ async def test_lines_are_counted_though_the_front_that_stored_them_is_lost_with_
         shown = [each["response"]["body"]["usage"] for each in await results(ada, ended.output_file_id)]
     prices = [usage["total_tokens"] - usage["prompt_tokens_details"]["cached_tokens"] for usage in shown]
     assert len(prices) == 2 and await used_tokens(rig) == sum(prices)
+
+
+async def test_a_prompt_is_paid_for_though_its_client_left_before_its_id_was_bound(rig, monkeypatch):
+    """Otherwise the retry would find it cached, and nobody would pay."""
+    ada, body = await bearer(rig, "create", "ada"), {"prompt": [5] * 100, "max_tokens": 6}
+    records, may_bind = rig.fronts[0]._records, asyncio.Event()
+    monkeypatch.setattr(records, "_gather", may_bind.wait)
+    rig.script(automatic=False)
+    asking = asyncio.create_task(rig.ask(body, "id", **ada))
+    await until(lambda: any(each.step is Step.BINDING for each in rig.fronts[0]._replies.open))
+    asking.cancel()
+    await rig.until_metric("open_requests", 0)
+    await rig.next_stream()
+    rig.script(busy_for_s=1)
+    asking, stream = asyncio.create_task(rig.ask(body, "id", front=1, **ada)), await rig.next_stream()
+    stream.link.send(Started(stream.start.stream, 100))
+    stream.send()
+    assert (await asking)[0] == 200
+    may_bind.set()
+    await asyncio.gather(*rig.fronts[0]._replies._binding)
+    assert await used_tokens(rig) == 50 + 6
