@@ -8,7 +8,6 @@ import itertools
 import os
 import random
 
-from shoal.model.text.body import REVISION
 from shoal.model.text.tokenizer import Text
 from shoal.process.role import Role, run_role
 from shoal.wire.chat_messages import GossipMessage, Load, Start, Started, Stop, ToEngine, Token, Watch
@@ -46,7 +45,7 @@ async def main(role: Role) -> None:
                 front.send(message)
         elif isinstance(message, Watch):
             fronts.add(link)
-            link.send(Load(0, ROOM, [], revision=REVISION))
+            link.send(Load(0, ROOM, []))
 
     role.load_versions(load)
     await serve(role.settings.listen, role.peer_port, role.security, ToEngine, receive)

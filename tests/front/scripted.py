@@ -26,7 +26,7 @@ from shoal.front.requests.admission import CONFIRMING_REVISION
 from shoal.front.server import Front
 from shoal.ledger.writer import CreditWriter
 from shoal.model.format import Model
-from shoal.model.text.body import REVISION, Defaults
+from shoal.model.text.body import Defaults
 from shoal.model.text.options import Options
 from shoal.model.text.request import lowest_revision
 from shoal.model.text.scores import Scores
@@ -129,7 +129,7 @@ class ScriptedEngine:
 
     def report(self) -> None:
         usual = {"chats": 0, "room": self.room, "versions": [], "context": {"some version": 1}}
-        load = Load(**usual | {"revision": REVISION} | self.load)
+        load = Load(**usual | self.load)
         for link in self.links:
             link.send(load)
 
@@ -230,7 +230,6 @@ class Rig:
         await until(lambda: len(self._followers) == 2)
         self.serve(self.models[0])
         await self.until_metric("engines_reached", 3)
-        await until(lambda: all(front._versions.may_sign for front in self.fronts))
         await until(lambda: all(len(front._engines.remembered or ()) == 3 for front in self.fronts))
 
     async def close(self) -> None:
@@ -250,7 +249,6 @@ class Rig:
         cluster_map = ClusterMap(
             1, 1, "c0", fronts, self._processes, [], [], versions, serving.version, closing
         )
-        cluster_map.revisions = {front.name: REVISION for front in fronts}
         for role, follow in zip(self.roles, self._followers, strict=True):
             role.map = cluster_map
             follow(cluster_map)

@@ -12,7 +12,7 @@ from shoal.model.reference import Reference
 from shoal.model.text.body import Defaults
 from shoal.model.text.fields import RequestError
 from shoal.model.text.markup import Splitter
-from shoal.model.text.request import lowest_revision, resolve_batch, samples_as_before
+from shoal.model.text.request import lowest_revision, resolve_batch
 from tests.model.grammars import script
 from tests.model.test_heeded_values import ask  # noqa: F401
 from tests.model.test_tools import ALWAYS_THINKS, HELLO, JSON, THINKS, TURNS, toy  # noqa: F401
@@ -36,7 +36,6 @@ def test_a_thought_is_closed_at_its_budget(monkeypatch, ask, template, body, exp
     script(monkeypatch, {whole: 60, f"{expected}\n</think>{{}}": 30})
     assert Reference(vocabulary.model).generate(resolved).text == f"{expected}\n</think>{{}}"
     assert lowest_revision(request, vocabulary.text) == (8 if resolved.options.grammar else 5)
-    assert not samples_as_before(resolved.options, 4)
 
 
 @pytest.mark.parametrize("max_tokens", range(4, 12))

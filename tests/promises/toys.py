@@ -7,7 +7,6 @@ from pathlib import Path
 
 from shoal.model.experts.expert import Slice
 from shoal.model.reference import Reference
-from shoal.model.text.body import REVISION
 from shoal.model.toy import make_toy, vary_toy
 from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.wire.chat_messages import Failed, Queued, Start, Started, Stop, Token, Waiting
@@ -55,7 +54,7 @@ class Reply:
         self.clock, self.heard_at, self.waits_s, self.waited_s = clock, [], [], 0.0
         self.mirror, self.patience_s, self.options, self.retry_after_s = None, math.inf, b"", None
         self.party, self.owner, self.read_tokens = "", "", 0
-        self.revision, self.may_go_on, self.is_batch = REVISION, False, False
+        self.may_go_on, self.is_batch = False, False
 
     @property
     def done(self):
@@ -75,7 +74,6 @@ class Reply:
             self.waited_s,
             party=self.party,
             owner=self.owner,
-            revision=self.revision,
             may_go_on=self.may_go_on,
             is_batch=self.is_batch,
         )

@@ -184,12 +184,6 @@ def test_a_dead_coordinator_keeps_a_version_only_until_it_leaves_the_map():
     assert world.run(32).versions == ["v2"]
 
 
-def test_the_map_has_the_revisions_that_coordinators_say():
-    world = settled()
-    world.said["b"] = {"revision": 2}
-    assert world.run(0.5).revisions == {"b": 2}
-
-
 def test_one_long_round_does_not_skip_the_closing():
     rollout = Rollout()
     versions, _ = rollout.step(["v1", "v2"], "v2", "v2", copied=bool, carries=bool, busy=[], elapsed_s=60)

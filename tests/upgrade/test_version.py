@@ -23,7 +23,9 @@ from shoal.ledger import records as ledger
 from shoal.model import format as model_format
 from shoal.model.experts import work
 from shoal.model.text import transcript
+from shoal.model.text.body import REVISION
 from shoal.store import election, mark, tally
+from shoal.store.formats import FORMAT
 from shoal.version import __version__
 from shoal.wire import frames, messages
 from shoal.worker import identity, memory
@@ -92,6 +94,11 @@ def test_a_release_has_one_format(name):
     assert digest(FORMATS[name]) == recorded[name], (
         f"the format has changed, so raise the version {__version__}"
     )
+
+
+def test_a_format_has_one_revision_of_replies():
+    """Only the format keeps two releases apart, and together they could give an id two answers."""
+    assert {2: 9}[FORMAT] == REVISION
 
 
 def test_a_changed_field_changes_the_digest_and_a_renamed_class_does_not():

@@ -60,7 +60,7 @@ def as_admin(action: Callable[..., None]) -> Callable[..., None]:
 
 
 def _check_kind(is_trial: bool, url: str, ca: Path | None) -> None:
-    """A trial's settings may be a copy of a live coordinator's, and 0.3.0 ignores `?trial`."""
+    """A trial's settings may be a copy of a live coordinator's."""
     try:
         reaches_trial = _is_trial(url, ca)
     except click.ClickException:

@@ -22,12 +22,8 @@ from shoal.engine.remote.routes import Peer, Routes
 from shoal.engine.rules import TICK_S, Rules
 from shoal.engine.version import Version
 from shoal.engine.watchers import Watchers
-from shoal.model.text.body import REVISION
-from shoal.model.text.options import Options
-from shoal.model.text.request import samples_as_before
 from shoal.wire.chat_messages import (
     Changes,
-    Failed,
     GossipMessage,
     Load,
     Mirror,
@@ -67,7 +63,7 @@ class Engine:
         self.schedule, self.update = scheduler.schedule, scheduler.update
         self.ready, self.prefill_due_at = scheduler.ready, scheduler.prefill_due_at
         self._handlers: dict[type, Callable[[Link, Any, float], None]] = {
-            Start: self._on_start,
+            Start: self._chats.start,
             Stop: chats.stop,
             Mirror: chats.set_mirror,
             FirstCopy: chats.take_copy,
@@ -158,7 +154,6 @@ class Engine:
             idle_layer_s=self._gauge.row_s,
             fullness=self._routes.fullness(),
             dispatchers_busy=self._routes.busiest(),
-            revision=REVISION,
             lacking_layers=self._routes.lacking_layers(),
             unreached=[
                 version.id
@@ -194,14 +189,6 @@ class Engine:
     def _report(self) -> None:
         if self._watchers.watches:
             self._watchers.report(self.load())
-
-    def _on_start(self, link: Link, start: Start, now: float) -> None:
-        version, options = self._chats.versions.get(start.version), Options.unpack(start.options)
-        if not version or samples_as_before(options, start.revision):
-            self._chats.start(link, start, now)
-        else:
-            # An older front refuses a new chat that nobody takes only if they were busy. Otherwise it waits.
-            link.send(Failed(start.stream, "busy" if start.patience_s < math.inf else "version"))
 
     def _on_load(self, link: Link, load: Load, now: float) -> None:
         self._others[link] = load

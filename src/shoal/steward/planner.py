@@ -91,7 +91,6 @@ class Planner:
             versions=versions,
             serving=serving,
             closing=self._rollout.closing,
-            revisions={each.coordinator.name: each.revision for each in members if each.revision},
         )
         addresses = {name: member.address for name, member in roster.members.items()}
         is_staged = is_staged and wanted != serving

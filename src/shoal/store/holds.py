@@ -15,7 +15,7 @@ RENEW_S = 2.0
 
 @contextlib.asynccontextmanager
 async def holding(store: Store, key: str) -> AsyncIterator[None]:
-    """Only a request: a writer may have begun already, or be of a release before 0.2.1."""
+    """Only a request: a writer may have begun already."""
 
     async def renew() -> None:
         while True:

@@ -46,7 +46,6 @@ class Start(Message):
     patience_s: float = math.inf  # Refuse if it could not start within this. Infinite once it is accepted.
     waited_s: float = 0.0  # In line at an engine that was lost.
     party: str = ""  # Accounts of one party take their turns in line as one.
-    revision: int = 0  # The lowest that gives this reply. An engine of a lower one is not asked.
     may_go_on: bool = False  # The reply's own limit is higher than `max_tokens`, which is all that fits.
     is_batch: bool = False  # Nobody reads along. It gets only the capacity and the memory that others leave.
     owner: str = ""  # Within a party, the accounts of one owner take their turns as one.
@@ -90,7 +89,6 @@ class Load(Message):
     capacity_tokens_per_s: float = 0.0  # What the whole fleet can compute.
     layer_s: list[float] = msgspec.field(default_factory=list)  # A reply's row at each layer, lately.
     busy: float = 0.0  # The share of its processors' time that the engine uses.
-    slowdown: float = 0.0  # Unused.
     is_holding: bool = False  # Prompts wait for its budget.
     # For the status:
     lacks_memory: bool = False  # A chat waits for room in the KV cache.
@@ -98,10 +96,8 @@ class Load(Message):
     fullness: list[float] = msgspec.field(default_factory=list)  # Of each layer's uplinks.
     dispatchers_busy: dict[str, float] = msgspec.field(default_factory=dict)  # Only the busiest.
     # For evening out the engines:
-    decode_s: float = msgspec.field(default=0.0, name="stride_s")  # What a reply's pass has lately taken.
+    decode_s: float = 0.0  # What a reply's pass has lately taken.
     is_slow: bool = False  # That is clearly longer than at other engines.
-    share: float = 0.0  # Unused.
-    revision: int = 0  # Of what requests come to.
     lacking_layers: int = 0  # Those for which it reaches no dispatcher that has every slice.
     # The versions that need such a layer, while a dispatcher of it is unheard. Another engine may run them.
     unreached: list[str] = msgspec.field(default_factory=list)
@@ -117,10 +113,8 @@ class Changes(Message):
     fields: dict[int, Any]  # By their places in it.
 
     def applied_to(self, load: Load) -> Load:
-        """A later release may have more fields."""
         names = Load.__struct_fields__
-        known = {names[place]: value for place, value in self.fields.items() if place < len(names)}
-        return msgspec.structs.replace(load, **known)
+        return msgspec.structs.replace(load, **{names[place]: value for place, value in self.fields.items()})
 
 
 class Queued(OfStream):

@@ -43,8 +43,6 @@ class ClusterMap(Message):
     versions: list[str]  # Every version that is filling, serving or draining.
     serving: str | None  # The one that takes new requests.
     closing: tuple[str, ...] = ()  # Those that are about to retire, and take no retries.
-    # Of the coordinators that say theirs, if the leader is one of them.
-    revisions: dict[str, int] = msgspec.field(default_factory=dict)
 
 
 def cells_by_id(cells: Iterable[Cell]) -> dict[int, Cell]:

@@ -218,16 +218,6 @@ async def test_each_front_is_asked_in_turn_through_its_own_engine(rig: Rig, monk
     assert sent == ["c2", "c1", "c0"]
 
 
-async def test_a_front_of_0_2_1_hears_a_new_revision_under_the_name_that_it_knows(rig: Rig, monkeypatch):
-    engines, sent = rig.fronts[0]._engines, []
-    for engine in engines.reached:
-        monkeypatch.setattr(engine, "send", lambda message: sent.extend(msgspec.structs.astuple(message)))
-    for index in 0, 1:
-        gossip.Gossip(rig.roles[0].settings.process_name("front", index), engines).tell_of_jobs(b"")
-    heard = [(each["front"], each["revision"]) for each in map(msgspec.msgpack.decode, sent)]
-    assert heard == [("c0", gossip.REVISION), ("c0/front-1", gossip.REVISION)]
-
-
 async def test_a_reply_ends_though_the_other_front_never_confirms(rig: Rig, monkeypatch):
     monkeypatch.setattr(answers, "WAIT_S", 0.0)
     monkeypatch.setattr(Answers, "_write", lambda self, unsaved: asyncio.Event().wait())

@@ -9,8 +9,6 @@ import pytest
 from shoal.api.request import parse_request
 from shoal.front.requests import admission
 from shoal.model.text.body import Defaults
-from shoal.model.text.options import Options
-from shoal.model.text.request import samples_as_before
 from tests.front.scripted import Rig, chat
 
 TOOLS = [{"type": "function", "function": {"name": "f"}}]
@@ -96,10 +94,8 @@ async def test_an_id_is_computed_again_unless_a_later_revision_has_changed_it(
     rig: Rig, monkeypatch, more, revision, bound
 ):
     assert (await rig.ask(chat(**more), "new"))[0] == 200
-    start = (await rig.next_stream()).start
-    options = Options.unpack(start.options)
-    assert start.revision == revision
-    assert samples_as_before(options, bound) == (revision == 2 or "ignore_eos" in more)
+    ((_, record),) = await rig.store.real.scan("request/")
+    assert msgspec.msgpack.decode(record.value)["defaults"]["revision"] == revision
     with monkeypatch.context() as older:
         older.setattr(admission, "lowest_revision", lambda request, text: bound)
         await rig.ask(chat(**more), "old")
@@ -198,7 +194,7 @@ async def test_a_new_id_is_refused_such_a_body_and_stays_free(rig: Rig):
 
 
 @pytest.mark.parametrize("more", [{"max_completion_tokens": 6}, {"reasoning_effort": "none"}])
-async def test_a_response_that_an_old_front_would_read_otherwise_is_of_revision_2(rig: Rig, more):
+async def test_a_response_that_revision_1_read_otherwise_is_of_revision_2(rig: Rig, more):
     assert (await send(rig, RESPONSE | more))[0] == 200
     ((_, record),) = await rig.store.real.scan("request/")
     assert msgspec.msgpack.decode(record.value)["defaults"]["revision"] == 2

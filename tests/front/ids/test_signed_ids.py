@@ -7,9 +7,8 @@ from shoal.front.ids.answers import ANSWER_KEPT_S
 from shoal.front.ids.sealing import Sealing
 from shoal.front.ids.signed import SignedId, new_nonce
 from tests.front.accounts.test_keys import bearer
-from tests.front.engines.test_upgrades import add_old_coordinator
 from tests.front.ids.test_answers import once_stored
-from tests.front.ids.test_request_ids import essence, sweep_after
+from tests.front.ids.test_request_ids import sweep_after
 from tests.front.scripted import Rig, chat
 
 
@@ -59,17 +58,6 @@ async def test_its_retry_is_the_same_chat_of_the_same_account(rig: Rig):
             one, other = await rig.next_stream(), await rig.next_stream()
     assert (one.engine.name, one.start.key) == (other.engine.name, other.start.key)
     assert (await rig.ask(chat(), id, **bob))[0] == 409
-
-
-async def assert_stored(rig: Rig) -> None:
-    id, first = await answered(rig, chat())
-    assert not SignedId.read(id) and len(await rig.store.real.scan("request/")) == 1
-    assert essence((await rig.ask(chat(), id, front=1))[1]) == essence(first)
-
-
-async def test_beside_a_front_that_reads_no_signature_the_store_has_the_binding(rig: Rig):
-    await add_old_coordinator(rig, 3)
-    await assert_stored(rig)
 
 
 async def test_a_request_without_an_id_needs_no_store_to_begin(rig: Rig):

@@ -30,8 +30,6 @@ from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
 from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.wire.chat_messages import Failed, Mirror, Start, Started, Token
 
-RESTART_S = 5.0  # How long a chat that only one release can run waits for an engine of it.
-
 OnPiece = Callable[[str, Scored | None], None]
 
 
@@ -140,7 +138,7 @@ class RemoteChat:
             return
         wish = self._around.gossip.wish(self._marks)
         if (picked := self.placement.pick(self._length, wish)) is None:
-            self._refuse_if_hopeless(now_s)
+            self._refuse_if_hopeless()
             return
         engine, mirror = picked
         start = replace(self.start, stream=engine.new_stream())
@@ -157,7 +155,7 @@ class RemoteChat:
         self._around.gossip.place(self._marks, engine.name, start.mirror)
         engine.start(start, wish.new_tokens(engine), self)
 
-    def _refuse_if_hopeless(self, now_s: float) -> None:
+    def _refuse_if_hopeless(self) -> None:
         context = self._around.engines.possible_context(self.transcript.model)
         if context < self._length and len(self.tokens) >= self._least_tokens:
             raise self._outgrown()
@@ -165,9 +163,6 @@ class RemoteChat:
             raise TooLong(context, f"the prompt and its reply may need {self._length}")
         if self.placement.busy_for_s:
             raise errors.backlogged(min(self.placement.busy_for_s))
-        has_waited = now_s - max(self.heard_s, self._losses.last_s) > RESTART_S
-        if has_waited and self.placement.lacks_release(self._length):
-            raise errors.other_release("no engine of this release can be reached")
 
     def _leave(self, status: Status) -> None:
         if self._stream:

@@ -18,7 +18,7 @@ from shoal.front.engines.links import Engines
 from shoal.front.ids.answers import Heir
 from shoal.front.ids.orphans import Orphan, Orphans
 from shoal.front.traffic import RecentTraffic
-from shoal.model.text.body import REVISION, Request
+from shoal.model.text.body import Request
 from shoal.wire.chat_messages import GossipMessage
 
 GATHER_S = 0.05  # Less than a turn takes, so the next turn finds its engine through any front.
@@ -37,7 +37,6 @@ class _News(msgspec.Struct, omit_defaults=True):
     window: RecentTraffic | None = None
     orphaned: Orphan | None = None
     adopted: Orphan | None = None
-    revision: int | None = None
     bequest: _Bequest | None = None
     inherited: bytes = b""  # The id of a bequest that is safe with its heir.
     jobs: bytes = b""
@@ -49,8 +48,7 @@ def coordinator_of(front: str) -> str:
 
 class Gossip:
     def __init__(self, front: str, engines: Engines) -> None:
-        # The first front goes by its coordinator's name. Only so does 0.2.1 hear that it was upgraded.
-        self._front, self._engines = front.removesuffix("/front-0"), engines
+        self._front, self._engines = front, engines
         self._homes, self._orphans = Homes(), Orphans()
         self._untold: list[Placed] = []
         self._windows: dict[str, tuple[float, RecentTraffic]] = {}  # Each with its expiry.
@@ -125,7 +123,7 @@ class Gossip:
     def _tell(self, news: _News) -> None:
         """A bequest goes by its heir's own engine, so that no third coordinator's freeze can lose it."""
         if ranked := self._engines.ranked(self._front.encode()):
-            news.revision, heir = REVISION, news.bequest and coordinator_of(news.bequest.heir)
+            heir = news.bequest and coordinator_of(news.bequest.heir)
             engine = next((each for each in ranked if each.coordinator == heir), ranked[0])
             engine.send(GossipMessage(msgspec.msgpack.encode(news)))
 

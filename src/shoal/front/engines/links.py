@@ -4,7 +4,7 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from typing import Protocol
 
 from shoal.front.engines.choice import EngineLoad, rank
@@ -62,10 +62,6 @@ class RemoteEngine(EngineLoad):
 
     def fits(self, version: str, tokens: int) -> bool:
         return tokens <= self.contexts.get(version, math.inf)
-
-    def knows(self, revision: int) -> bool:
-        """An engine of a later release refuses by itself what it would answer otherwise."""
-        return revision <= self.load.revision
 
     def review(self, fewest_lacking: float, serving: str | None, now_s: float) -> None:
         lacking = self.load.lacking_layers if self.up else 0
@@ -208,15 +204,8 @@ class Engines:
     def reached(self) -> list[RemoteEngine]:
         return [engine for engine in self._engines.values() if engine.up]
 
-    def revisions(self, by_coordinator: Mapping[str, int], oldest: int) -> set[int]:
-        """As last reported. An engine that is away still counts, and one that was never heard may be old."""
-        reported = [(engine.load.revision, engine.coordinator) for engine in self._engines.values()]
-        return {said if said > 0 else by_coordinator.get(name, oldest) for said, name in reported}
-
-    def have_room(self, version: str, revision: int, tokens: int) -> bool:
-        return any(
-            each.room > 0 and each.knows(revision) and each.fits(version, tokens) for each in self.reached
-        )
+    def have_room(self, version: str, tokens: int) -> bool:
+        return any(each.room > 0 and each.fits(version, tokens) for each in self.reached)
 
     @property
     def obstacle(self) -> str | None:

@@ -2,7 +2,6 @@
 
 from shoal.front.engines.choice import Wish, choose, mirror_of
 from shoal.front.engines.links import Engines, RemoteEngine
-from shoal.model.text.body import REVISION
 from shoal.wire.chat_messages import Start
 
 
@@ -33,14 +32,6 @@ class Placement:
     def are_all_stranded(self, length: int) -> bool:
         return all(engine.is_stranded for engine in self._able(length))
 
-    def lacks_release(self, length: int) -> bool:
-        """Whether only engines of another release are left, which were not asked, or have refused."""
-        fitting = self._fitting(length)
-        return bool(fitting) and all(engine.load.revision != REVISION for engine in fitting)
-
     def _able(self, length: int) -> list[RemoteEngine]:
-        return [engine for engine in self._fitting(length) if engine.knows(self._start.revision)]
-
-    def _fitting(self, length: int) -> list[RemoteEngine]:
         ranked = self._engines.ranked(self._opening)
         return [engine for engine in ranked if engine.fits(self._start.version, length)]

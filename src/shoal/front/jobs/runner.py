@@ -185,8 +185,7 @@ class Runner:
     def hear(self, data: bytes) -> None:
         news = msgspec.msgpack.decode(data, type=News)
         self.roster.hear(news, time.monotonic())
-        if news.clock_s:
-            self.clock.hear(news.front, news.clock_s)
+        self.clock.hear(news.front, news.clock_s)
         for name, _ in news.changes:
             self._notice(name)
 

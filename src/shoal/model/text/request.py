@@ -182,12 +182,6 @@ def is_as_before(request: Request, text: Text, revision: int) -> bool:
     return lowest_revision(request, text) <= revision <= REVISION
 
 
-def samples_as_before(options: Options, revision: int) -> bool:
-    """Whether an engine here picks the tokens that one of this revision would, after the same prompt."""
-    lowest = _REVISION_OF_GRAMMARS if options.grammar else 5 if options.thinking_budget else 0
-    return lowest <= revision <= REVISION
-
-
 def _thinking_tokens(request: Request, text: Text) -> int | None:
     if request.extras.thinking_tokens is not None:
         return request.extras.thinking_tokens

@@ -10,7 +10,7 @@ OUT_OF_BOUNDS = "it takes too much time or memory"
 
 
 class Tokens(msgspec.Struct, array_like=True):
-    """As a map, a parser of 0.2.0 would read it, and pass over the revision."""
+    """An array, so that a parser of a release that has no revision here can't read it."""
 
     spellings: list[bytes]  # Empty for those that a reply does not show.
     ends: list[int]
