@@ -2,6 +2,7 @@ import hashlib
 import os
 import shutil
 
+from shoal.cluster.legacy import upgrade_seals
 from shoal.cluster.library import Library
 
 
@@ -33,6 +34,6 @@ def test_keys_under_the_first_releases_checksum_are_kept_with_their_age(tmp_path
     for name, keys in (("retired", b"keys"), ("damaged", b"kays")):
         (library.keys_dir / name).write_bytes(hashlib.sha256(b"keys").digest() + keys)
     os.utime(library.keys_dir / "retired", (1000, 1000))
-    library.upgrade_seals()
+    upgrade_seals(library)
     assert (library.keys("retired"), library.keys("damaged")) == (b"keys", None)
     assert (library.keys_dir / "retired").stat().st_mtime == 1000

@@ -33,6 +33,13 @@ def parse_as_before(body: bytes, kind: Kind, revision: int = 0) -> Request:
     return replace(request, has_prefix=False, has_chat_names=kind == "response" and has_chat_names(sent))
 
 
+def as_answered(request: Request, revision: int) -> Request:
+    """A response repeats its tools. Releases that noted no revision did so only if it could call one."""
+    if revision or request.extras.may_call:
+        return request
+    return replace(request, extras=replace(request.extras, tools=None))
+
+
 def _heeded_before(given: Json, revision: int) -> Json:
     """What a release before revision 4 read of a body."""
     if isinstance(items := given.get("input"), list):

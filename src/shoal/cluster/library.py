@@ -121,19 +121,6 @@ class Library:
         keys = stored[SEAL_BYTES:]
         return keys if self._seal(slice_hash, keys) == stored[:SEAL_BYTES] else None
 
-    def upgrade_seals(self) -> None:
-        """Once: 0.1.0 put a plain checksum before the keys."""
-        done = self.root / "sealed"
-        if done.exists():
-            return
-        for path in list(self.keys_dir.iterdir()):
-            with contextlib.suppress(OSError):
-                stored, stat = path.read_bytes(), path.stat()
-                if hashlib.sha256(stored[SEAL_BYTES:]).digest() == stored[:SEAL_BYTES]:
-                    self.save_keys(path.name, stored[SEAL_BYTES:])
-                    os.utime(path, (stat.st_atime, stat.st_mtime))  # When its slice retired.
-        done.touch()
-
     def ready_versions(self) -> list[str]:
         try:
             return sorted(path.name for path in self.ready.iterdir())

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import IO
 
 from shoal.cluster import folders
+from shoal.cluster.legacy import upgrade_seals
 from shoal.cluster.library import Library
 from shoal.cluster.stores import EMBEDDED_NAME, open_store, take_bootstrap, tidy_embedded
 from shoal.config import secrets, tls
@@ -171,7 +172,7 @@ def supervise(config: Path, bootstrap: bool) -> None:
         # The disk may have changed while nothing ran, so the origin checks each version again.
         first_check_secret = secret.unrotated().derive("check")
         library = Library(settings.library_dir, first_check_secret)
-        library.upgrade_seals()
+        upgrade_seals(library)
         for version in library.ready_versions():
             library.unmark(version)
         tidy_embedded(settings)

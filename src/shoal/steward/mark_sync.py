@@ -6,7 +6,7 @@ import logging
 from collections.abc import Collection
 from functools import partial
 
-from shoal.cluster import ledgers
+from shoal.cluster import legacy
 from shoal.cluster.endings import effects
 from shoal.cluster.stores import is_embedded, secret_mark
 from shoal.config.settings import Settings
@@ -88,7 +88,7 @@ class MarkSync:
                     await self.beat()
 
     async def _note_ledger(self) -> None:
-        seen, note = self._seen, partial(ledgers.note, self._settings.dir, self._store, self._disk)
+        seen, note = self._seen, partial(legacy.note_ledger, self._settings.dir, self._store, self._disk)
         if seen and seen.id != self._ledger_noted_for and await note():
             self._ledger_noted_for = seen.id
 

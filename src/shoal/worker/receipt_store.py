@@ -11,7 +11,7 @@ from itertools import chain
 from pathlib import Path
 
 from shoal.worker import pages
-from shoal.worker.old_receipts import migrate
+from shoal.worker.legacy import migrate
 from shoal.worker.receipt_log import ReceiptLog
 from shoal.worker.receipts import Receipt, Receipts
 

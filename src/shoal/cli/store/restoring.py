@@ -11,7 +11,7 @@ import msgspec
 from shoal.cli.store.accounts import tell_of_suspended_keys
 from shoal.cli.store.backups import tell_of_lost_writes
 from shoal.cli.store.common import VOIDS, backup_argument, config_option, run, with_store, yes_option
-from shoal.cluster import admin_keys, ledgers, trials
+from shoal.cluster import admin_keys, legacy, trials
 from shoal.cluster.endings import effects
 from shoal.cluster.library import Library
 from shoal.cluster.state import STATE_KEY, published_since, read_saved, shares_a_host, without_hosts
@@ -85,11 +85,11 @@ def _check_secret(file: Path, config: Settings) -> None:
 
 def _has_another_ledger(file: Path, config: Settings) -> bool:
     """For a backup without a mark. If no ledger tells, it must at least name one of these coordinators."""
-    own, known = backup.read(file, records.HEAD), ledgers.known(config.dir)
+    own, known = backup.read(file, records.HEAD), legacy.known_ledgers(config.dir)
     with contextlib.suppress(msgspec.DecodeError):
-        known.add(ledgers.name(run(replacing.read_present(config, records.HEAD)) or b""))
+        known.add(legacy.ledger_name(run(replacing.read_present(config, records.HEAD)) or b""))
     if own and known:
-        return ledgers.name(own) not in known
+        return legacy.ledger_name(own) not in known
     if (seen := mark.Witness(config.dir).read()) and seen.founded:
         return True  # That store has always had a mark.
     stored, saved = backup.read(file, STATE_KEY), read_saved(config.dir)

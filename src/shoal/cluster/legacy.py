@@ -1,0 +1,52 @@
+"""What it takes to use the backups and check keys of releases before 0.2.1."""
+
+import contextlib
+import hashlib
+import os
+from pathlib import Path
+
+import msgspec
+
+from shoal.cluster.library import SEAL_BYTES, Library
+from shoal.disk import Disk
+from shoal.durable import write_whole
+from shoal.ledger import records
+from shoal.store.base import Store
+
+LEDGERS_NOTE = "known-ledgers"
+
+
+def ledger_name(head: bytes) -> str:
+    """A backup from before 0.2.1 names no cluster, but each ledger begins with a random salt."""
+    return hashlib.sha256(msgspec.msgpack.decode(head, type=records.Head).salt).hexdigest()[:32]
+
+
+def known_ledgers(folder: Path) -> set[str]:
+    """A folder notes those that it has served, since a damaged store and a stopped member can't be asked."""
+    with contextlib.suppress(OSError):
+        return set((folder / LEDGERS_NOTE).read_text(errors="replace").split())
+    return set()
+
+
+async def note_ledger(folder: Path, store: Store, disk: Disk) -> bool:
+    """False if the store has no ledger yet, or the folder cannot save it."""
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        if head := await store.peek(records.HEAD):
+            names = "\n".join(sorted(known_ledgers(folder) | {ledger_name(head.value)}))
+            await disk.write(write_whole, folder / LEDGERS_NOTE, names.encode())
+            return True
+    return False
+
+
+def upgrade_seals(library: Library) -> None:
+    """Once: 0.1.0 put a plain checksum before the keys."""
+    done = library.root / "sealed"
+    if done.exists():
+        return
+    for path in list(library.keys_dir.iterdir()):
+        with contextlib.suppress(OSError):
+            stored, stat = path.read_bytes(), path.stat()
+            if hashlib.sha256(stored[SEAL_BYTES:]).digest() == stored[:SEAL_BYTES]:
+                library.save_keys(path.name, stored[SEAL_BYTES:])
+                os.utime(path, (stat.st_atime, stat.st_mtime))  # When its slice retired.
+    done.touch()
