@@ -100,6 +100,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [What a request and a token cost a front](front-cost.md)
 - [Replies that outlive their connection](jobs.md)
 - [When a lone coordinator believes its clock](lone-clock.md)
+- [Pausing jobs for an upgrade](pausing-jobs.md)
 - [A chat page for members](chat-page.md)
 
 ### Tools and schemas

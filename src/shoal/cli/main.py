@@ -22,6 +22,7 @@ COMMANDS = {
     "init": "Write the settings, secrets and certificates of a deployment.",
     "coordinator": "Run one coordinator of a deployment.",
     "keys": "Manage the accounts' API keys.",
+    "jobs": "Pause background responses and batches before an upgrade.",
     "devices": "List devices, with their addresses, speeds and offences.",
     "offenders": "List devices whose wrong results are in the ledger.",
     "ban": "Ban devices or addresses, or blank a public name.",

@@ -60,7 +60,7 @@ class AdminRoutes:
     async def check(self, request: web.Request) -> None:
         await authorize(request, self._check_key)
 
-    async def _admit(self, request: web.Request) -> None:
+    async def admit(self, request: web.Request) -> None:
         """A trial has the live admin key, and may have a live address."""
         await self.check(request)
         is_for_trial = "trial" in request.query
@@ -74,34 +74,34 @@ class AdminRoutes:
             raise ApiError(401, "invalid_admin_key", REPLACED)
 
     async def _list(self, request: web.Request) -> web.Response:
-        await self._admit(request)
+        await self.admit(request)
         used, accounts = await self._usage.read_all(), await self._accounts.describe_all()
         listed = [{**each, **used.get(str(each["name"]), UNUSED)} for each in accounts]
         return json_response({"accounts": listed})
 
     async def _create(self, request: web.Request) -> web.Response:
-        await self._admit(request)
+        await self.admit(request)
         return json_response({"key": await self._accounts.create(await read_json(request, Account))})
 
     async def _rotate(self, request: web.Request) -> web.Response:
-        await self._admit(request)
+        await self.admit(request)
         limits = await read_json(request, Limits)
         return json_response({"key": await self._accounts.rotate(request.match_info["name"], limits)})
 
     async def _revoke(self, request: web.Request) -> web.Response:
-        await self._admit(request)
+        await self.admit(request)
         await self._accounts.revoke(request.match_info["name"])
         return json_response({"revoked": True})
 
     async def _terms(self, request: web.Request) -> web.Response:
-        await self._admit(request)
+        await self.admit(request)
         if request.method in ("POST", "DELETE"):
             terms = await read_json(request, ShareTerms) if request.method == "POST" else None
             await self._accounts.set_terms(terms)
         return json_response({"terms": await self._accounts.terms()})
 
     async def _list_bans(self, request: web.Request) -> web.Response:
-        await self._admit(request)
+        await self.admit(request)
         shown = msgspec.structs.asdict(await bans.read(self._store))
         del shown["stamps"]
         return json_response(shown)
@@ -109,7 +109,7 @@ class AdminRoutes:
     async def _change_bans(
         self, change: Callable[[Bans, str, bool], Bans], request: web.Request
     ) -> web.Response:
-        await self._admit(request)
+        await self.admit(request)
         subject, holds = (await read_json(request, _Named)).subject, request.method == "POST"
         change(await bans.read(self._store), subject, holds)  # It refuses what the list cannot take.
         [(on, entry)] = change(Bans(), subject, True).entries()

@@ -15,6 +15,7 @@ from shoal.front.jobs import objects
 from shoal.front.jobs.attempts import STOPPED, Progress, outcome_name
 from shoal.front.jobs.files import Room
 from shoal.front.jobs.lines import Entries, Entry, Line, Splitter
+from shoal.front.jobs.pausing import Pause
 from shoal.front.jobs.records import BatchJob, Content, File, Ticket
 from shoal.front.jobs.requester import Reply, Requester
 from shoal.front.jobs.runner import Runner
@@ -59,8 +60,10 @@ async def _read_lines(storage: Storage, file: File, may_wait: bool) -> AsyncIter
 
 
 class BatchRuns:
-    def __init__(self, storage: Storage, runner: Runner, requester: Requester, room: Room) -> None:
-        self.runner = runner
+    def __init__(
+        self, storage: Storage, runner: Runner, requester: Requester, room: Room, pause: Pause
+    ) -> None:
+        self.runner, self.pause = runner, pause
         self.storage, self.requester, self.room, self.turns = storage, requester, room, requester.turns()
         self._slots = weakref.WeakValueDictionary[tuple[str, int], asyncio.Semaphore]()
         self.waiting = Counter[str]()  # Each account's batches that wait for a slot.
@@ -167,6 +170,8 @@ class _Run:
                 turn_s = time.monotonic()
 
     async def _run_lines(self) -> None:
+        if not self._batch.done:
+            await self._runs.pause.until_over()
         await self._run_pass(range(self._batch.input.lines))
         while again := self._gave_way:
             self._gave_way = set()

@@ -114,6 +114,11 @@ class Requester:
     def count_request(self, account: Account) -> None:
         self._quotas.count_request(account, time.monotonic())
 
+    async def is_bound(self, job: ResponseJob) -> bool:
+        """An engine has taken it, so its reply is fixed, though it may not have started."""
+        binding = await self.admission.known(_attempt_of(job, Account(job.account), Progress().trace))
+        return bool(binding and not binding.is_reserved)
+
     async def stored_reply(self, job: ResponseJob) -> Reply | None:
         try:
             plan = await self.admission.stored(_attempt_of(job, Account(job.account), Progress().trace))

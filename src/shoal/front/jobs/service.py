@@ -15,6 +15,7 @@ from shoal.front.jobs.batch_runs import BatchRuns
 from shoal.front.jobs.batches import Batches
 from shoal.front.jobs.clock import Clock
 from shoal.front.jobs.files import Files, Room
+from shoal.front.jobs.pausing import Pause
 from shoal.front.jobs.requester import Requester
 from shoal.front.jobs.responses import Responses
 from shoal.front.jobs.runner import Runner
@@ -48,10 +49,10 @@ class Jobs:
         self.storage = storage = Storage(store, role.secrets.derive_all("jobs"), endings, clock.earliest)
         self.runner = runner = Runner(role.name, storage, clock, gossip.tell_of_jobs, obstacle)
         gossip.on_jobs = runner.hear
-        room = Room(storage)
-        self.responses = Responses(storage, runner, requester, role.secret("seeds"))
+        room, self.pause = Room(storage), Pause(store, storage)
+        self.responses = Responses(storage, runner, requester, self.pause, role.secret("seeds"))
         self._files = Files(storage, room, clock)
-        runs = BatchRuns(storage, runner, requester, room)
+        runs = BatchRuns(storage, runner, requester, room, self.pause)
         self._batches = Batches(runs, self._files)
         runner.works["batch"] = runs.work
 
