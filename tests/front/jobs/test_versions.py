@@ -1,8 +1,11 @@
 """An accepted job outlasts a publish, and no id gets a second reply."""
 
+import asyncio
+
 import pytest
 
-from tests.front.jobs.clients import ended, job, jsonl, line, submit, take
+from shoal.front.accounts.keys import Account
+from tests.front.jobs.clients import ended, job, jsonl, line, sdk, submit, take
 from tests.front.scripted import chat, until
 
 NAMED = {"extra_headers": {"Idempotency-Key": "one"}}
@@ -69,3 +72,36 @@ async def test_a_line_that_goes_on_from_a_chat_gets_the_new_version(rig, here, m
     assert [(await rig.next_stream()).start.version for _ in rig.models] == [
         each.version for each in rig.models
     ]
+
+
+async def test_a_job_that_holds_a_replaced_version_passes_its_accounts_line(rig):
+    rig.script(automatic=False)
+    old = rig.models[0].version
+    async with sdk(rig.urls[0], await rig.fronts[0]._accounts.create(Account("ada", chats=1))) as ada:
+        await until(lambda: rig.fronts[0]._jobs.runner.roster._is_fit)
+        await ada.responses.create(**job())
+        first = await rig.next_stream()
+        for _ in range(5):
+            await ada.responses.create(**job())
+        id = (await ada.responses.create(**job(model=old))).id
+        rig.serve(rig.models[1], rig.models[0])
+        rig.fronts[0]._jobs.tick()
+        await ada.responses.retrieve(id)
+        first.send()
+        second = await rig.next_stream()
+        assert second.start.version == old
+        second.send()
+        assert not (await ended(ada, id)).error
+        await until(lambda: old not in rig.roles[0].busy_versions())
+
+
+async def test_a_job_that_holds_a_replaced_version_needs_no_turn_among_the_others(rig, here, monkeypatch):
+    rig.script(room=0)
+    await rig.until_metric("room", 0)
+    turns = rig.fronts[0]._jobs.responses._turns
+    monkeypatch.setattr(turns, "_slots", asyncio.Semaphore(0))  # As if thousands stood before it.
+    await until(lambda: rig.fronts[0]._jobs.runner.roster._is_fit)
+    id = (await here.responses.create(**job(model=rig.models[0].version))).id
+    rig.serve(rig.models[1], rig.models[0])
+    rig.script(room=10)
+    assert not (await ended(here, id)).error

@@ -49,6 +49,7 @@ class Progress:
         self.version = ""  # to this one.
         self.due_s: float | None = None  # By the monotonic clock, in the process that accepted it.
         self.meters: list[Meter] = []  # Of a line's attempts that have used something, and have ended.
+        self.goes_first = False  # It has queued ahead of the ordinary jobs.
         self.refusal = ""  # The last, until an engine takes it.
         self.listeners: set[asyncio.Event] = set()
         self.trace = Trace(TURN, time.monotonic())

@@ -97,7 +97,7 @@ class Requester:
         self._role, self._quotas, self._replies = role, quotas, replies
         self._spare: dict[Attempt, asyncio.Timeout] = {}
         self._recounts: set[Callable[[], None]] = set()
-        self._lines = weakref.WeakValueDictionary[str, asyncio.Lock]()
+        self._lines = weakref.WeakValueDictionary[tuple[str, bool], asyncio.Lock]()  # With `goes_first`.
 
     def tick(self) -> None:
         """A line that gets no capacity would keep an old version from retiring for a day."""
@@ -107,6 +107,11 @@ class Requester:
         for attempt, timeout in self._spare.items():
             if serving and attempt.version not in (None, serving) and timeout.when() is None:
                 timeout.reschedule(asyncio.get_running_loop().time() + self._role.settings.old_version_s)
+
+    def goes_first(self, ticket: Ticket) -> bool:
+        """It holds a version that has been replaced, whose room the next publish may need."""
+        serving = self._role.map and self._role.map.serving
+        return bool(serving) and ticket.version not in ("", serving)
 
     def turns(self) -> Turns:
         return Turns(lambda: self.admission.has_room)
@@ -129,7 +134,9 @@ class Requester:
         return Reply(plan.heading, plan.stored) if plan else None
 
     @contextlib.asynccontextmanager
-    async def as_chat(self, ticket: Ticket, is_mine: Callable[[], bool]) -> AsyncIterator[None]:
+    async def as_chat(
+        self, ticket: Ticket, is_mine: Callable[[], bool], goes_first: bool
+    ) -> AsyncIterator[None]:
         """Waits in its account's line until that may run one more chat. One that has started goes on.
 
         It is no chat at a front that only follows it for a stream.
@@ -144,10 +151,12 @@ class Requester:
                 (self._quotas.open_chat if is_counted else self._quotas.leave)(account, key)
 
         if not ticket.has_started:
-            async with self._lines.setdefault(ticket.account, asyncio.Lock()):
-                while not self._quotas.may_chat(
-                    account := await persistently(lambda: self.account(ticket.account)), key
-                ):
+            async with self._lines.setdefault((ticket.account, goes_first), asyncio.Lock()):
+                while True:
+                    account = await persistently(lambda: self.account(ticket.account))
+                    is_next = goes_first or (ticket.account, True) not in self._lines
+                    if is_next and self._quotas.may_chat(account, key):
+                        break
                     await asyncio.sleep(CHATS_POLL_S)
         recount()
         self._recounts.add(recount)

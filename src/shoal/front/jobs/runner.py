@@ -208,6 +208,10 @@ class Runner:
         elif task := self.tasks.pop(name, None):
             task.cancel()
 
+    def restart(self, name: Name) -> None:
+        self.tasks.pop(name).cancel()
+        self.review(name)
+
     async def scan_forever(self) -> None:
         while True:
             if self.roster.begin_scan(time.monotonic()):

@@ -77,7 +77,7 @@ class Jobs:
     def tick(self) -> None:
         self.runner.tick()
         self._requester.tick()
-        self.responses.streams.tick(time.monotonic())
+        self.responses.tick(time.monotonic())
 
     async def hand_over(self) -> None:
         """A front that stops need not wait for its jobs: the others go on with them at once."""
