@@ -93,6 +93,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 ### Requests and the front
 
 - [Request ids](request-ids.md), and [binding an id after an engine takes it](binding-late.md)
+- [An id knows its body](ids-know-their-bodies.md)
 - [Deadlines at a busy front](deadlines.md)
 - [One address, or one account, against everybody else](greed.md)
 - [Several fronts on one port](front-processes.md), [one fair queue](one-queue.md), and [what a handshake costs](handshakes.md)
@@ -145,6 +146,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [The key of `shoal up`](key-of-shoal-up.md)
 - [Defaults in place of warnings](defaults-for-warnings.md)
 - [Upgrading a fleet that nobody can order about](upgrades.md)
+- [Deleting the code that ran two releases together](deleting-side-by-side-code.md)
 - [A status that names the cause](bottleneck.md)
 - [Finding the bad device and the slow chat](seeing-the-fleet.md)
 

@@ -210,6 +210,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A refused message outlived its chat](a-refused-message-outlived-its-chat.md)
 - [A rotation ended failover on loopback](a-rotation-ended-failover-on-loopback.md)
 - [Through a tunnel, clients failed over to another cluster](failover-to-another-cluster.md)
+- [A cluster without a name was believed](a-nameless-cluster-was-believed.md)
 - [Stop missed a job whose acceptance never arrived](stop-missed-an-unnamed-job.md)
 - [Inline code lost its spaces](inline-code-lost-its-spaces.md)
 
@@ -482,6 +483,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [After going back to 0.2.1, the same request got 409](a-false-409-after-going-back.md)
 - [A second upgrade refused the latest admin key](a-second-upgrade-refused-the-latest-key.md)
 - [An upgrade kept a replaced admin key, and refused the latest](an-upgrade-kept-a-replaced-admin-key.md)
+- [A replaced admin key worked until a second coordinator came](keys-that-nothing-orders.md)
 - [An upgrade split a stored answer anew](an-upgrade-split-an-answer-anew.md)
 - [After going back to 0.2.1, an honest worker was dropped again and again](going-back-dropped-an-honest-worker.md)
 - [After going back to 0.3.0, stored answers gave 500](going-back-gave-500-for-stored-calls.md)

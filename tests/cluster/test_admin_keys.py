@@ -11,6 +11,7 @@ from shoal.cluster.admin_keys import PREFIX, notes_of
 from shoal.config.secrets import keep, refuse_outdated
 from shoal.errors import BadInput
 from shoal.store.mark import Mark, Witness
+from shoal.upgrade.migrations import migrate
 from tests.deploy.test_secret_copies import FIRST, as_of_0_2_1
 from tests.store.fakes import MemoryStore
 
@@ -36,6 +37,11 @@ async def test_none_works_until_the_next_rotation(rotation, served):
     assert all([await is_replaced(store, each) for each in both])
     await serve(store, latest := both[1].with_new_admin_key())
     assert [await is_replaced(store, each) for each in (FIRST, *both, latest)] == [True, True, True, False]
+
+
+async def test_an_upgrade_ends_the_founding_key_before_any_coordinator_starts():
+    await migrate(as_of_0_2_1(FIRST.with_new_admin_key()), store := MemoryStore(), 1)
+    assert await is_replaced(store, FIRST)
 
 
 async def start(folder, secrets):

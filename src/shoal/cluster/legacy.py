@@ -1,4 +1,4 @@
-"""What it takes to use the backups and check keys of releases before 0.2.1."""
+"""What it takes to use the backups, check keys and admin keys of releases before 0.3.0."""
 
 import contextlib
 import hashlib
@@ -7,7 +7,9 @@ from pathlib import Path
 
 import msgspec
 
+from shoal.cluster import admin_keys
 from shoal.cluster.library import SEAL_BYTES, Library
+from shoal.config.secrets import Secrets
 from shoal.disk import Disk
 from shoal.durable import write_whole
 from shoal.ledger import records
@@ -50,3 +52,9 @@ def upgrade_seals(library: Library) -> None:
                 library.save_keys(path.name, stored[SEAL_BYTES:])
                 os.utime(path, (stat.st_atime, stat.st_mtime))  # When its slice retired.
     done.touch()
+
+
+async def note_replaced_keys(store: Store, secrets: Secrets) -> None:
+    """Their rotations stored nothing, and a coordinator that missed one may be the first to start."""
+    for name in admin_keys.notes_of(secrets):
+        await store.put_if_absent(admin_keys.PREFIX + name, b"")

@@ -6,6 +6,7 @@ be killed anywhere, and then all steps run again. A repeated restore first puts 
 
 from collections.abc import Awaitable, Callable
 
+from shoal.cluster.legacy import note_replaced_keys
 from shoal.config.secrets import Secrets
 from shoal.store.base import Store
 from shoal.store.formats import FORMAT
@@ -13,7 +14,7 @@ from shoal.store.formats import FORMAT
 Step = Callable[[Store, Secrets], Awaitable[None]]
 
 MIGRATIONS: dict[int, list[Step]] = {
-    2: [],
+    2: [note_replaced_keys],
 }
 
 
