@@ -375,6 +375,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`store_away` came without the wait of 5 s](store-away-without-waiting.md)
 - [Three hosts had a store of two members](three-hosts-had-two-members.md)
 - [A primary took no new connection, and calls waited for one](a-primary-took-no-new-connection.md)
+- [A hung disk stopped credit, and left deletes unanswered](a-hung-disk-stopped-credit.md)
 - [A primary whose disk hung stopped the store's writes](a-hung-disk-kept-its-primary.md)
 - [The driver shunned a primary with a lower term](the-driver-shunned-a-lower-term.md)
 - [A gate awaited a member that had been dropped](a-gate-awaited-a-dropped-member.md)

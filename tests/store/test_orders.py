@@ -26,6 +26,7 @@ from shoal.steward.hub import Hub
 from shoal.steward.service import saved_bans
 from shoal.store import guard, keys
 from shoal.store.base import StoreAway
+from tests.clusters import eventually
 from tests.store.fakes import MemoryStore
 from tests.store.logs import endings_in
 from tests.store.test_mark import Coordinator
@@ -137,21 +138,32 @@ async def test_an_order_from_just_before_a_kill_outlasts_a_restore(tmp_path, pat
     assert await holds(restored)
 
 
-@pytest.mark.parametrize("hung", ["", "a", "b"])
-async def test_a_delete_is_confirmed_once_two_folders_have_it(tmp_path, monkeypatch, patient, hung):
+@pytest.mark.parametrize("disks", ["abc", "bca", "cab"])
+async def test_a_delete_is_confirmed_once_two_folders_have_it(tmp_path, monkeypatch, patient, disks):
     def append(folder, entries):
-        if folder.path.parent.name == hung:
-            mended.wait()
+        works[folder.path.parent.name].wait()
         real(folder, entries)
 
+    def holders():
+        return {name for name in disks if any(Folder(tmp_path / name).read())}
+
     store, _ = await store_with_a_key(tmp_path)
-    link, mended, real = await hubs_of(tmp_path, store, "abc"), threading.Event(), Folder.append
+    link, real = await hubs_of(tmp_path, store, "abc"), Folder.append
+    works = {name: threading.Event() for name in disks}
     monkeypatch.setattr(Folder, "append", append)
+    endings = Endings(store, tmp_path / "a", link.have_copied)
+    adding = asyncio.create_task(endings.add(Deleted("key", b"", "part"), 10**10))
     try:
-        await Endings(store, tmp_path / "a", link.have_copied).add(act := Deleted("key", b"", "part"), 10**10)
-        assert sum(act in {each.act for each in Folder(tmp_path / name).read()} for name in "abc") >= 2
+        works[disks[0]].set()
+        await eventually(holders)
+        await asyncio.wait([adding], timeout=0.2)
+        assert not adding.done()
+        works[disks[1]].set()
+        await adding
+        assert holders() == set(disks[:2])
     finally:
-        mended.set()
+        for each in works.values():
+            each.set()
 
 
 async def test_a_delete_that_no_disk_takes_gets_an_answer_and_is_not_confirmed(tmp_path, monkeypatch):

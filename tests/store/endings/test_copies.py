@@ -1,5 +1,6 @@
 """The log in a store and in folders: damage, compaction, old files, and restores with a folder lost."""
 
+import asyncio
 import contextlib
 import random
 import shutil
@@ -21,6 +22,7 @@ from shoal.ledger import attestations
 from shoal.store import keys, mark, summed
 from shoal.store.backup import back_up, restore
 from shoal.store.base import upsert
+from tests.clusters import eventually
 from tests.store.fakes import MemoryStore
 from tests.store.logs import endings_in
 from tests.store.test_mark import Coordinator, every_call_is_checked  # noqa: F401
@@ -122,6 +124,29 @@ async def test_a_folder_and_a_store_mend_each_other(tmp_path):
     assert set(Folder(tmp_path / "a").read()) < entries and set(await stored_entries(store)) < entries
     await Coordinator(tmp_path, "a", store).copy()
     assert set(Folder(tmp_path / "a").read()) == entries == set(await stored_entries(store))
+
+
+async def test_a_running_steward_follows_the_log_through_a_forced_start(tmp_path, monkeypatch):
+    async def is_copied(act):
+        await eventually(lambda: act in {each.act for each in Folder(tmp_path / "a").read()})
+
+    monkeypatch.setattr("shoal.steward.copier.LOOK_S", 0.01)
+    store, _ = await store_with_a_key(tmp_path)
+    first, before = await Coordinator(tmp_path, "a", store).serve(), dict(store.records)
+    running = asyncio.create_task(first.copier.run())
+    for index in range(40):
+        await endings_in(store).enforce(act := Listed("blanked", str(index), True))
+    await is_copied(act)
+    store.records = before
+    await mark.set_back(store, "forced", first.witness.read())
+    await endings_in(store).enforce(lift := Listed("blanked", "0", False))
+    await first.serve()
+    await is_copied(lift)
+    await eventually(lambda: b"\xa239" in store.records[pages.HEAD].value)
+    running.cancel()
+    await asyncio.wait([running])
+    assert len({each.act for each in await stored_entries(store)}) == 40
+    assert len((await bans.read(store)).blanked) == 39
 
 
 async def test_only_what_is_needed_is_kept(tmp_path):
