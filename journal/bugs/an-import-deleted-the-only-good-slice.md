@@ -14,3 +14,10 @@ The login goes as a header, and is left out of messages. The settings that go in
 
 **Cost.** `import --upload` downloads each slice once, which a cloud may bill. `shoal model upload` deletes nothing, and still goes by size.
 Reading back can't show that the store has the file on its disk rather than in its memory.
+
+## `shoal model upload` had the same fault
+
+It skipped each slice that the store had at the right size, and read nothing back. So it reported success over a damaged slice, and an operator might then delete the good copy.
+Both commands now share one step, which reads a slice back before it skips it and after it writes it. Two tests in `tests/model/test_uploading.py` failed without that.
+
+An upload now also downloads the whole model, and a resumed one downloads what it had sent. A store's own checksum would save that, but an ETag is no hash of the content for a multipart upload, and a plain HTTP store has none.

@@ -10,6 +10,22 @@
 
 **With a Hugging Face name,** `shoal up` compares its import with the configs in the hub's cache, and imports again if all of them show it wrong. If that cache has none, it fetches the config.
 
-**What is left.** With an empty cache and no network, nothing shows the true theta, and the import stays. Refusing to start would stop every right import that is used offline. `tests/open/test_imports.py` shows it.
+**What that left.** With an empty cache and no network, nothing shows the true theta, and the import stayed. Refusing to start seemed worse, since it would stop every right import that is used offline.
+That weighed an outage against a wrong answer the wrong way round. And only theta was checked: an import that 0.3.0 had made [without its stop token](an-import-dropped-settings.md) was reused even online.
 
-**An independent reading (model-run)** agrees that nothing then shows the true theta, but not that no fix is possible. Refusing an earlier release's import until it has been checked once would trade the wrong answer for an outage. That was rejected, and not tried.
+## The fix of the whole kind
+
+An import now has a file with its importer's revision. The file is outside the manifest, so no version's hash changes.
+One without the present revision is compared with its checkpoint once: the architecture, the RoPE table, the tokenizer, the template, the stop tokens, the default length and the sampling defaults. If all agree it gets the file, and otherwise it is made again.
+A plain `shoal up`, which resumes its last model, does the same. Offline it stops, and offers `--model FOLDER`.
+
+| Option | Why not |
+| --- | --- |
+| Import every old one again | It downloads the weights, and changes the version of a right import that 0.2 made without rounding |
+| Compare with the hub's cache, as before | A part of a checkpoint in that cache is what lost the stop token. Only the hub's list of files shows that one is missing |
+| Compare only with the hub's latest commit | A name would move to a later commit unasked. So each commit that the cache knows of is tried too |
+
+**Tests.** `tests/model/test_old_imports.py`. Six kinds of misread setting and the offline case failed without the fix.
+
+**Cost.** One start after the upgrade needs the hub, for the small files. An unfinished import of an earlier importer begins again, since the revision is now part of its recipe, and the check of theta at a resume is gone.
+Weights are not compared, and neither are the constants that an import folds into them.

@@ -22,7 +22,7 @@ from obstore.store import S3Store
 from shoal.deploy.local import SHOAL
 from shoal.errors import BadInput
 from shoal.model.format import Model
-from shoal.model.importing import find_or_import, import_model
+from shoal.model.importing import find_or_import, import_model, importer
 from shoal.model.importing.calibration import calibrate
 from shoal.model.importing.checkpoint import Checkpoint
 from shoal.model.importing.config import Config
@@ -136,6 +136,7 @@ def test_an_earlier_releases_wrong_theta_is_not_kept(deepseek, tmp_path, monkeyp
     config = source / "config.json"
     edit_json(config, rope_scaling=json.loads(config.read_text())["rope_parameters"])
     with monkeypatch.context() as earlier, contextlib.suppress(KeyboardInterrupt):
+        earlier.setattr(importer, "IMPORTER_REVISION", 0)
         earlier.setattr(Config, "rope", lambda self: rope(self._replace(rope_theta=7.0)))
         if not is_finished:
             earlier.setattr("shoal.model.importing.importer.write_picks", Mock(side_effect=KeyboardInterrupt))
@@ -158,7 +159,7 @@ def import_name_with_wrong_theta(deepseek, tmp_path, monkeypatch):
     monkeypatch.setattr(huggingface_hub, "hf_hub_download", lambda _, file, **__: snapshot / file)
     with monkeypatch.context() as earlier:
         earlier.setattr(Config, "rope", lambda self: rope(self._replace(rope_theta=7.0)))
-        find_or_import("sea/tiny", tmp_path / "old", print)
+        (find_or_import("sea/tiny", tmp_path / "old", print) / "importer.stamp").unlink()
 
 
 def test_a_names_wrong_theta_is_not_kept_either(deepseek, tmp_path, monkeypatch):

@@ -60,6 +60,21 @@ def test_a_slice_leaves_the_disk_only_once_the_store_has_given_it_back(bucket, m
     assert bucket.files[info.hash] == good and not model.path(info.hash).exists()
 
 
+def test_an_upload_replaces_a_damaged_slice(bucket, model):
+    [[info]] = model.manifest.slices
+    bucket.files[info.hash] = bytes(info.size_bytes)
+    list(Uploader(bucket.url).upload(model.files, [info]))
+    assert bucket.files[info.hash] == model.read(info.hash)
+
+
+def test_an_upload_fails_while_the_store_has_a_damaged_slice(bucket, model, tmp_path):
+    [[info]], bucket.damages = model.manifest.slices, True
+    with pytest.raises(BadInput, match="gives other bytes back"):
+        list(Uploader(bucket.url).upload(model.files, [info]))
+    with pytest.raises(BadInput, match="has no copy"):
+        list(Uploader(bucket.url).upload(tmp_path / "empty", [info]))
+
+
 def test_a_store_may_answer_403_for_what_it_lacks(bucket, model):
     [[info]], bucket.absent = model.manifest.slices, 403
     list(Uploader(bucket.url).upload(model.files, [info]))

@@ -52,11 +52,10 @@ class Uploader:
                 return False
 
     def upload(self, files: Path, infos: Iterable[SliceInfo]) -> Iterator[SliceInfo]:
-        """Yields each slice once the store has it. One that is there already need not be in `files`."""
+        """Yields each slice once the store has given it back whole. One that it has need not be here."""
 
         def upload_one(info: SliceInfo) -> SliceInfo:
-            if not self.has(info):
-                self._put(info, read_verified(files / info.hash))
+            self._ensure(files, info)
             return info
 
         with ThreadPoolExecutor(PARALLEL_SLICES) as threads:
@@ -66,17 +65,22 @@ class Uploader:
         """Those that are still in `files`. Each is deleted only once the store has given it back whole."""
 
         def move_one(info: SliceInfo) -> None:
-            if not (self.has(info) and self._is_whole(info)):
-                self._put(info, read_verified(files / info.hash))
-                if not self._is_whole(info):
-                    raise SliceStoreAway(
-                        f"{self._target} took the file {info.hash}, but gives other bytes back"
-                    )
+            self._ensure(files, info)
             (files / info.hash).unlink()
 
         present = {info.hash: info for info in infos if (files / info.hash).exists()}
         with ThreadPoolExecutor(PARALLEL_SLICES) as threads:
             list(threads.map(move_one, present.values()))
+
+    def _ensure(self, files: Path, info: SliceInfo) -> None:
+        is_there = self.has(info)
+        if is_there and self._is_whole(info):
+            return
+        if is_there and not (files / info.hash).exists():
+            raise BadInput(f"the file {info.hash} is damaged in {self._target}, and {files} has no copy")
+        self._put(info, read_verified(files / info.hash))
+        if not self._is_whole(info):
+            raise SliceStoreAway(f"{self._target} took the file {info.hash}, but gives other bytes back")
 
     def _is_whole(self, info: SliceInfo) -> bool:
         digest = hashlib.sha256()

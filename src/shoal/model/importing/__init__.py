@@ -6,6 +6,6 @@ exponent that a token's loudest expert needs, less two.
 """
 
 from shoal.model.importing.importer import import_model
-from shoal.model.importing.imports import find_or_import
+from shoal.model.importing.imports import find_or_import, reuse
 
-__all__ = ["find_or_import", "import_model"]
+__all__ = ["find_or_import", "import_model", "reuse"]

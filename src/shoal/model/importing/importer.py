@@ -31,7 +31,6 @@ from shoal.model.format import (
 from shoal.model.importing.calibration import Calibration
 from shoal.model.importing.chat import read_chat, read_tokenizer
 from shoal.model.importing.checkpoint import Checkpoint
-from shoal.model.importing.config import Config
 from shoal.model.importing.convert_experts import convert_slice, output_scales
 from shoal.model.importing.convert_trunk import LayerConverter, convert_ends
 from shoal.model.importing.generation import read_generation
@@ -42,6 +41,8 @@ from shoal.model.slice_store import SliceStoreAway
 from shoal.model.trunk.weights import encode_weights, load_ends
 from shoal.model.uploading import Uploader
 
+# Raise it with any fix to how a checkpoint is read. Earlier imports are then checked before they are reused.
+IMPORTER_REVISION = 1
 _DEFAULT_EXPERTS_PER_SLICE = 16
 _PHONE_SLICE_MB = 800
 _SLICE_OVERHEAD_BYTES = 34_000  # The header and the sigmoid table.
@@ -75,12 +76,12 @@ def import_model(
     per_slice = _experts_per_slice(shape, slice_mb)
 
     writer = FolderWriter(out)
-    progress = Progress(out, f"{stamp} {per_slice} {ARITHMETIC_REVISION}", uploader)
+    progress = Progress(out, f"{stamp} {per_slice} {ARITHMETIC_REVISION} {IMPORTER_REVISION}", uploader)
     with _alone_in(out):
         try:
             # Each thread has its own products, so BLAS needs no more.
             with ThreadPoolExecutor(usable_cores()) as pool, threadpool_limits(1, "blas"):
-                progress.resume(writer, pool, lambda ends: not rope_error(ends, checkpoint.config))
+                progress.resume(writer, pool)
                 _check_disk(checkpoint, out, len(progress.parts), keeps_slices=not upload)
                 _Conversion(checkpoint, writer, pool, per_slice).run(progress, tokenizer)
         except (OSError, SliceStoreAway) as error:
@@ -110,11 +111,6 @@ def import_model(
         )
         progress.finish()
     return model
-
-
-def rope_error(ends: Path, config: Config) -> float:
-    """An earlier release may have read another theta from the same checkpoint, or rounded otherwise."""
-    return float(np.abs(load_ends(ends, config.architecture).rope - config.rope()).max())
 
 
 def _check_vacant(out: Path) -> None:

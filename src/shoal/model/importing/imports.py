@@ -2,20 +2,24 @@
 
 import datetime
 import itertools
+import os
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
 
 from shoal.errors import BadInput
 from shoal.model.format import MANIFEST_NAME, Model, is_writers_file
-from shoal.model.importing.config import read_config
-from shoal.model.importing.importer import import_model, rope_error
-from shoal.model.importing.source import cached_revisions, folder_stamp, read_json
+from shoal.model.importing import importer
+from shoal.model.importing.rechecking import was_read_right
+from shoal.model.importing.source import folder_stamp
 from shoal.model.picks import PICKS_NAME
 
 _STAMP_NAME = "source.stamp"
-_ROUNDING = 1e-5
+_IMPORTER_NAME = "importer.stamp"  # The revision of the last importer that made it, or found it right.
+_UNCHECKED = (
+    "an earlier release made {place}, and may have misread its checkpoint. {cause}. "
+    "To use that import as it is, give its folder, as in `--model {place}`"
+)
 
 
 def find_or_import(source: str, imports: Path, say: Callable[[str], None]) -> Path:
@@ -27,28 +31,40 @@ def find_or_import(source: str, imports: Path, say: Callable[[str], None]) -> Pa
         return Path(source).absolute()
     name = source.strip("/.").replace("/", "--") or Path(source).resolve().name
     stamp = folder_stamp(Path(source)) if Path(source).is_dir() else ""
-    places = (imports / (f"{name}.import-{number}" if number else name) for number in itertools.count())
-    for out in places:
-        if _is_current(out, stamp) and not (
-            _has_wrong_theta(out, Path(source)) if stamp else _contradicts_cache(out, source)
-        ):
-            return out
-        if _may_replace(out):
-            break
+
+    def places() -> Iterator[Path]:
+        return (imports / (f"{name}.import-{number}" if number else name) for number in itertools.count())
+
+    current = [place for place in itertools.takewhile(os.path.lexists, places()) if _is_current(place, stamp)]
+    for place in sorted(current, key=_is_stamped, reverse=True):
+        if _is_stamped(place) or _recheck(place, source):
+            return place
+    out = next(filter(_may_replace, places()))
     date = None
     if (out / MANIFEST_NAME).exists():
         # With the same date, a checkpoint that was only copied or touched gives the same version.
-        earlier = Model((out / MANIFEST_NAME).read_bytes(), out)
-        date = datetime.date.fromisoformat(earlier.manifest.chat.date)
+        date = datetime.date.fromisoformat(_model_in(out).manifest.chat.date)
     say(f"Importing {source}")
     fresh = out.with_name(f".{out.name}.new")
     (fresh / MANIFEST_NAME).unlink(missing_ok=True)
-    import_model(source, fresh, date=date)
+    importer.import_model(source, fresh, date=date)
     (fresh / _STAMP_NAME).write_text(stamp)
+    _stamp(fresh)
     if out.exists() and _may_replace(out):
         (out / MANIFEST_NAME).unlink(missing_ok=True)
         shutil.rmtree(out)
     return fresh.rename(out)
+
+
+def reuse(place: Path, imports: Path, say: Callable[[str], None]) -> Path:
+    """For the model folder that a command used last time, when it is given no source."""
+    if place.parent != imports or not (place / MANIFEST_NAME).exists() or _is_stamped(place):
+        return place
+    name = _model_in(place).manifest.name
+    if not (_is_current(place, "") and "/" in name):
+        cause = "Give that checkpoint again with `--model`, so that it can be checked"
+        raise BadInput(_UNCHECKED.format(place=place, cause=cause))
+    return find_or_import(name, imports, say)
 
 
 def _is_current(place: Path, stamp: str) -> bool:
@@ -56,27 +72,33 @@ def _is_current(place: Path, stamp: str) -> bool:
     return (place / MANIFEST_NAME).exists() and stamp == found
 
 
-def _has_wrong_theta(place: Path, source: Path) -> bool:
-    """Releases up to 0.3.0 passed over `rope_parameters` if there was a `rope_scaling`."""
-    settings = read_json(source / "config.json", dict[str, Any])
-    if not (settings.get("rope_parameters") and settings.get("rope_scaling")):
-        return False
-    ends = Model((place / MANIFEST_NAME).read_bytes(), place).manifest.ends
-    return rope_error(place / "files" / ends.hash, read_config(settings)) > _ROUNDING
+def _model_in(place: Path) -> Model:
+    return Model((place / MANIFEST_NAME).read_bytes(), place / "files")
 
 
-def _contradicts_cache(place: Path, name: str) -> bool:
-    """An import doesn't say which revision it is of, so each one in the hub's cache must show it wrong."""
+def _is_stamped(place: Path) -> bool:
+    path = place / _IMPORTER_NAME
+    return path.exists() and path.read_bytes() == b"%d" % importer.IMPORTER_REVISION
+
+
+def _stamp(place: Path) -> None:
+    (place / _IMPORTER_NAME).write_bytes(b"%d" % importer.IMPORTER_REVISION)
+
+
+def _recheck(place: Path, source: str) -> bool:
     try:
-        return all(_has_wrong_theta(place, each) for each in cached_revisions(name))
-    except (BadInput, ValueError):  # Unreadable, of another shape, or out of reach.
-        return False
+        is_right = was_read_right(_model_in(place), source)
+    except BadInput as error:
+        raise BadInput(_UNCHECKED.format(place=place, cause=f"That can't be checked: {error}")) from None
+    if is_right:
+        _stamp(place)
+    return is_right
 
 
 def _may_replace(place: Path) -> bool:
     """Whether it is free, or holds an import that was made here and nothing else."""
     if place.is_symlink() or not place.exists():
         return not place.is_symlink()
-    own = {place / name for name in (MANIFEST_NAME, PICKS_NAME, _STAMP_NAME, "files")}
+    own = {place / name for name in (MANIFEST_NAME, PICKS_NAME, _STAMP_NAME, _IMPORTER_NAME, "files")}
     is_only_a_model = set(place.glob("*")) <= own and all(map(is_writers_file, place.glob("files/*")))
     return (place / _STAMP_NAME).exists() and is_only_a_model

@@ -4,7 +4,6 @@ import contextlib
 import hashlib
 import re
 import shutil
-from collections.abc import Callable
 from concurrent.futures import Executor
 from pathlib import Path
 
@@ -42,7 +41,7 @@ class Progress:
         self._folder = out / PROGRESS_FOLDER / hashlib.sha256(recipe.encode()).hexdigest()[:16]
         self.parts: list[ImportedPart] = []
 
-    def resume(self, writer: FolderWriter, pool: Executor, are_ends_right: Callable[[Path], bool]) -> None:
+    def resume(self, writer: FolderWriter, pool: Executor) -> None:
         """Takes the parts up to the first that is not whole.
 
         The later ones keep their files, since a store that refuses a key only seems to lack its slices.
@@ -53,8 +52,6 @@ class Progress:
         while part := self._read(len(self.parts)):
             uploaded = {info.hash for info in part.slices if self._uploader and self._uploader.has(info)}
             if not all(pool.map(_is_whole, map(writer.path, set(part.hashes()) - uploaded))):
-                break
-            if not self.parts and not are_ends_right(writer.path(part.trunk.hash)):
                 break
             self._keep(part)
         if not self.parts:  # Each layer was calibrated with the ends.

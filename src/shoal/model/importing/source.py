@@ -68,22 +68,20 @@ class FolderSource:
         return sorted(map(_inside, set(index.weight_map.values()))), index
 
 
-def cached_revisions(name: str) -> list[Path]:
-    """The folders in which the hub's cache has this checkpoint's config. With none, it asks the hub."""
+def cached_commits(name: str) -> list[str]:
+    """Those of which the hub's cache has some files."""
     cache = Path(huggingface_hub.constants.HF_HUB_CACHE) / f"models--{name.replace('/', '--')}"
-    cached = [config.parent for config in cache.glob("snapshots/*/config.json")]
-    with _asking(name):
-        return cached or [Path(huggingface_hub.hf_hub_download(name, "config.json")).parent]
+    return sorted(path.name for path in cache.glob("snapshots/*"))
 
 
 class HubSource(FolderSource):
     """A checkpoint on Hugging Face. Shards that are not in its cache go to `scratch`, a few at a time."""
 
-    def __init__(self, name: str, scratch: Path) -> None:
+    def __init__(self, name: str, scratch: Path, commit: str | None = None) -> None:
         self.name = name
         with _asking(self.name):
             # Not `snapshot_download`: after an error, that returns whatever part the cache has.
-            self._commit = huggingface_hub.model_info(name).sha
+            self._commit = commit or huggingface_hub.model_info(name).sha
             self._listed = set(huggingface_hub.list_repo_files(name, revision=self._commit))
             self.folder = self._cache("config.json").parent
             for pattern in _SMALL_FILES:

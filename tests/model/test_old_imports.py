@@ -1,0 +1,98 @@
+"""An import that an earlier importer made is checked once against its checkpoint."""
+
+import shutil
+from unittest.mock import Mock
+
+import huggingface_hub
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from shoal.errors import BadInput
+from shoal.model.format import MANIFEST_NAME, Model
+from shoal.model.importing import find_or_import, reuse
+from tests.model import test_import_runs
+from tests.model.test_import_runs import Hub, edit_json, import_name_with_wrong_theta
+
+deepseek = test_import_runs.deepseek
+NAME = "sea/tiny"
+MISREADINGS = {
+    "stop tokens": lambda old: {"stop_tokens": [*old.stop_tokens, max(old.stop_tokens) + 1]},
+    "sampling": lambda old: {"sampling_defaults": {"top_k": 3.0}},
+    "length": lambda old: {"default_max_tokens": 7},
+    "template": lambda old: {"chat": replace(old.chat, template="")},
+    "shape": lambda old: {"architecture": replace(old.architecture, norm_epsilon=0.5)},
+    "tokenizer": lambda old: {"tokenizer": old.ends},
+}
+
+
+@pytest.fixture
+def place(deepseek, tmp_path, monkeypatch):
+    """A right import by name, without its importer's stamp."""
+    import_name_with_wrong_theta(deepseek, tmp_path, monkeypatch)
+    place = find_or_import(NAME, tmp_path / "old", print)
+    (place / "importer.stamp").unlink()
+    return place
+
+
+def go_offline(monkeypatch):
+    for name in "model_info", "list_repo_files", "hf_hub_download":
+        monkeypatch.setattr(huggingface_hub, name, Mock(side_effect=ConnectionError))
+
+
+def misread(place, what):
+    old = Model.open(place).manifest
+    (place / MANIFEST_NAME).write_bytes(msgspec.json.encode(replace(old, **MISREADINGS[what](old))))
+
+
+def test_a_wrong_theta_is_not_served_without_the_hub_or_its_cache(deepseek, tmp_path, monkeypatch):
+    import_name_with_wrong_theta(deepseek, tmp_path, monkeypatch)
+    monkeypatch.setattr(huggingface_hub.constants, "HF_HUB_CACHE", str(tmp_path / "empty"))
+    go_offline(monkeypatch)
+    place = tmp_path / "old" / "sea--tiny"
+    with pytest.raises(BadInput, match=f"--model {place}"):
+        find_or_import(NAME, place.parent, print)
+    assert find_or_import(str(place), place.parent, print) == place
+
+
+@pytest.mark.parametrize("what", MISREADINGS)
+def test_any_setting_that_was_misread_is_imported_again(place, what):
+    right = Model.open(place).version
+    misread(place, what)
+    assert Model.open(find_or_import(NAME, place.parent, print)).version == right
+
+
+def test_a_right_import_stays_as_it_is_and_needs_the_hub_only_once(place, monkeypatch):
+    version, said = Model.open(place).version, []
+    assert find_or_import(NAME, place.parent, said.append) == place
+    go_offline(monkeypatch)
+    assert find_or_import(NAME, place.parent, said.append) == reuse(place, place.parent, said.append) == place
+    assert (Model.open(place).version, said) == (version, [])
+
+
+def test_an_import_stays_although_its_name_has_a_later_commit(place, tmp_path, monkeypatch):
+    snapshots, later, said = tmp_path / "hub" / "models--sea--tiny" / "snapshots", "2" * 40, []
+    edit_json(shutil.copytree(snapshots / Hub.COMMIT, snapshots / later) / "config.json", rms_norm_eps=0.01)
+    monkeypatch.setattr(huggingface_hub, "model_info", lambda _: Mock(sha=later))
+    monkeypatch.setattr(
+        huggingface_hub, "hf_hub_download", lambda _, file, revision: snapshots / revision / file
+    )
+    assert find_or_import(NAME, place.parent, said.append) == place and not said
+
+
+def test_a_wrong_import_that_must_be_kept_does_not_stop_its_successor_offline(place, monkeypatch):
+    misread(place, "stop tokens")
+    (place / "notes.txt").write_text("mine")
+    successor = find_or_import(NAME, place.parent, print)
+    go_offline(monkeypatch)
+    assert find_or_import(NAME, place.parent, print) == successor != place
+
+
+def test_a_start_without_a_source_checks_its_last_import_too(place, deepseek, tmp_path):
+    right = Model.open(place).version
+    misread(place, "stop tokens")
+    assert Model.open(reuse(place, place.parent, print)).version == right
+    ((of_folder := find_or_import(str(deepseek), place.parent, print)) / "importer.stamp").unlink()
+    with pytest.raises(BadInput, match="Give that checkpoint again"):
+        reuse(of_folder, place.parent, print)
+    assert reuse(of_folder, tmp_path / "elsewhere", print) == of_folder
