@@ -70,6 +70,12 @@ def test_a_right_import_stays_as_it_is_and_needs_the_hub_only_once(place, monkey
     assert (Model.open(place).version, said) == (version, [])
 
 
+def test_the_default_length_of_an_earlier_release_is_no_misreading(place):
+    old, said = replace(Model.open(place).manifest, default_max_tokens=1024), []
+    (place / MANIFEST_NAME).write_bytes(msgspec.json.encode(old))
+    assert find_or_import(NAME, place.parent, said.append) == place and not said
+
+
 def test_an_import_stays_although_its_name_has_a_later_commit(place, tmp_path, monkeypatch):
     snapshots, later, said = tmp_path / "hub" / "models--sea--tiny" / "snapshots", "2" * 40, []
     edit_json(shutil.copytree(snapshots / Hub.COMMIT, snapshots / later) / "config.json", rms_norm_eps=0.01)

@@ -10,7 +10,7 @@ from shoal.model.format import ChatTemplate, Index, Size
 from shoal.model.importing.settings import refuse_unread
 from shoal.model.importing.source import read_json
 
-_DEFAULT_MAX_TOKENS = 32_768  # Only a reply that runs on should meet it.
+DEFAULT_MAX_TOKENS = 32_768  # Only a reply that runs on should meet it.
 
 Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
 
@@ -55,4 +55,4 @@ def read_generation(folder: Path, tokenizer: Tokenizer, chat: ChatTemplate) -> G
         *settings.tokens(),
     }
     stops = sorted(token for token in stop_tokens if token is not None)
-    return Generation(stops, settings.max_new_tokens or _DEFAULT_MAX_TOKENS, sampling)
+    return Generation(stops, settings.max_new_tokens or DEFAULT_MAX_TOKENS, sampling)

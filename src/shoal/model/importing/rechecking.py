@@ -12,10 +12,11 @@ from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.importing.chat import read_chat, read_tokenizer
 from shoal.model.importing.checkpoint import Checkpoint
-from shoal.model.importing.generation import read_generation
+from shoal.model.importing.generation import DEFAULT_MAX_TOKENS, read_generation
 from shoal.model.importing.source import FolderSource, HubSource, cached_commits
 from shoal.model.trunk.weights import load_ends
 
+_EARLIER_MAX_TOKENS = 1024  # Shoal's own choice in 0.2, and so no misreading.
 _ROUNDING = 1e-5  # Earlier releases' RoPE tables depended on the processor.
 
 
@@ -36,11 +37,13 @@ def _agrees(model: Model, source: FolderSource) -> bool:
     manifest, config = model.manifest, Checkpoint(source).config
     tokenizer, tokenizer_file = read_tokenizer(source.folder, config.architecture.vocab)
     chat = read_chat(source.folder, datetime.date.fromisoformat(manifest.chat.date))
-    generation = manifest.stop_tokens, manifest.default_max_tokens, manifest.sampling_defaults
+    stop_tokens, max_tokens, sampling = read_generation(source.folder, tokenizer, chat)
+    lengths = {max_tokens, _EARLIER_MAX_TOKENS} if max_tokens == DEFAULT_MAX_TOKENS else {max_tokens}
     shape = replace(config.architecture, draft_layers=manifest.architecture.draft_layers)
     return (
         (shape, chat) == (manifest.architecture, manifest.chat)
         and hashlib.sha256(tokenizer_file).hexdigest() == manifest.tokenizer.hash
-        and read_generation(source.folder, tokenizer, chat) == generation
+        and (stop_tokens, sampling) == (manifest.stop_tokens, manifest.sampling_defaults)
+        and manifest.default_max_tokens in lengths
         and np.abs(load_ends(model.files / manifest.ends.hash, shape).rope - config.rope()).max() <= _ROUNDING
     )
