@@ -19,7 +19,17 @@ To pay without a result would pay for every ticket, computed or not. Two other w
 
 **Cost.** A day's disk for the slices that each publish replaces. They are public for that day too.
 
-**What is left.** Retired slices give way to a publish that needs their room, and always leave as much free as they take, up to 32 GiB. Where every coordinator had to delete one, its receipts still go unpaid.
-To hold up a publish, or to fill the store's disk, would be worse.
+**What that left.** Retired slices gave way to any publish that needed their room, and always left as much free as they took, up to 32 GiB. Where every coordinator had to delete one, its receipts went unpaid.
+The choice between that credit and a publish is real, but it is the operator's, and Shoal made it unasked.
 
-**An independent reading (model-run)** agrees that a claim can't be paid without its result. What is left is a choice between that credit and a publish or a full disk, and no proof that it has no fix.
+## A publish must ask
+
+Every coordinator gets a publish's offer first, and now refuses it if it fits only in the room of retired slices. The error names `--drop-retired`, with which each frees just enough.
+A coordinator that missed the offer waits, as for any lack of disk.
+
+A refusal alone would have changed little. The sweep's margin would have deleted the same slices two seconds after a publish that only just fitted. So the margin is gone too.
+They still go for two things that matter more: the store's own reserve, and a version that the cluster already serves. Each such delete is logged.
+
+**Tests.** Two in `tests/origin/test_retired_slices.py` failed before.
+
+**Cost.** A disk may now stay as full as the store's reserve allows for a day, and a second publish within that day may need the flag. That includes a rollback, which sends its slices again although they are among the retired ones.

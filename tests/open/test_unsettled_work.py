@@ -1,6 +1,5 @@
 import pytest
 
-from tests.origin.test_retired_slices import SIZE_BYTES, SLICES, kept, shrink_disk, writer  # noqa: F401
 from tests.promises.rig import Rig
 from tests.worker.test_receipt_store import Run, lose_power, synced  # noqa: F401
 
@@ -27,11 +26,3 @@ def test_work_that_no_dispatcher_had_checked_is_paid_after_a_plain_rotation():
     rig.restart("d0")
     rig.run(6)
     assert rig.balances()[device.name] > 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/a-receipt-outlived-its-slices.md")
-def test_the_slices_of_late_claims_outlast_a_publish_that_needs_their_room(writer, monkeypatch):  # noqa: F811
-    shrink_disk(monkeypatch, writer, 8 * SIZE_BYTES)
-    writer.sweep(())
-    writer.check_room({"b" * 64: 5 * SIZE_BYTES})
-    assert kept(writer) == SLICES

@@ -1,4 +1,4 @@
-"""Retired slices stay for late claims, and give way to all else."""
+"""Retired slices stay for late claims, unless the operator or the store needs their room."""
 
 import asyncio
 import os
@@ -58,14 +58,29 @@ def test_slices_stay_as_long_as_their_keys_and_the_trunk_goes_at_once(writer):
     assert names(writer.library.retired) == SLICES[2:]
 
 
-def test_a_new_version_takes_as_much_of_their_room_as_it_needs(writer, monkeypatch):
+def test_the_slices_of_late_claims_outlast_a_publish_that_needs_their_room(writer, monkeypatch):
+    shrink_disk(monkeypatch, writer, 8 * SIZE_BYTES)
+    writer.sweep(())
+    with pytest.raises(ShortOfDisk, match="--drop-retired"):
+        writer.check_room({"b" * 64: 5 * SIZE_BYTES})
+    assert kept(writer) == SLICES
+
+
+def test_they_outlast_a_publish_that_only_just_fits(writer, monkeypatch):
+    writer.sweep(())
+    shrink_disk(monkeypatch, writer, 4 * SIZE_BYTES + 1)
+    writer.sweep(())
+    assert kept(writer) == SLICES
+
+
+def test_at_the_operators_word_a_version_takes_as_much_of_their_room_as_it_needs(writer, monkeypatch):
     shrink_disk(monkeypatch, writer, 8 * SIZE_BYTES)
     writer.sweep(())
     assert len(kept(writer)) == 4
-    writer.check_room({"b" * 64: 5 * SIZE_BYTES})
+    writer.check_room({"b" * 64: 5 * SIZE_BYTES}, drops_retired=True)
     assert len(kept(writer)) == 2
     with pytest.raises(ShortOfDisk):
-        writer.check_room({"b" * 64: 9 * SIZE_BYTES})
+        writer.check_room({"b" * 64: 9 * SIZE_BYTES}, drops_retired=True)
     assert len(kept(writer)) == 2, "they went for a version that can't fit"
 
 

@@ -28,8 +28,20 @@ LINE_EVERY_S = 10.0  # Where there is no terminal for a bar.
     "--stage", is_flag=True, help="Only get the fleet ready. To switch, publish it again without this."
 )
 @click.option("--dry-run", is_flag=True, help="Only say how many bytes and how long it would take.")
+@click.option(
+    "--drop-retired",
+    is_flag=True,
+    help="If disks are short, take the room of slices that late claims may need.",
+)
 def command(
-    folder: Path, url: str, admin_key: str | None, ca: Path | None, no_wait: bool, stage: bool, dry_run: bool
+    folder: Path,
+    url: str,
+    admin_key: str | None,
+    ca: Path | None,
+    no_wait: bool,
+    stage: bool,
+    dry_run: bool,
+    drop_retired: bool,
 ) -> None:
     """Roll the model in DIR out. If this is stopped, run it again: it resumes.
 
@@ -66,6 +78,7 @@ def command(
                 until_serving=not no_wait,
                 stage=stage,
                 dry_run=dry_run,
+                drop_retired=drop_retired,
                 on_status=note,
                 on_progress=show,
                 proxy_for=proxy_for,

@@ -1,16 +1,19 @@
 """A retired version's slices stay as long as their keys, so that a device can compute a late claim again.
 
-They give way whenever the disk is needed for anything else.
+They go sooner only at an operator's word, for a version that chats need, or to leave the store its room.
 """
 
 import contextlib
+import logging
 import shutil
 from collections.abc import Collection
 from pathlib import Path
 
 from shoal.cluster.library import Library
 
-AMPLE_BYTES = 32 << 30  # They leave as much free as they take, up to this.
+log = logging.getLogger(__name__)
+
+DROP_RETIRED = "drop-retired"  # In the query of an offer that may take their room.
 
 
 class RetiredSlices:
@@ -33,31 +36,25 @@ class RetiredSlices:
         return False
 
     def sweep(self, in_use: Collection[str], spare_bytes: int) -> None:
-        library, kept_bytes = self._library, 0
-        for path, size_bytes in self._sizes().items():
+        library = self._library
+        for path in self._sizes():
             is_back = path.name in in_use and (library.files / path.name).exists()
             if is_back or not library.keys_file(path.name).exists():
                 path.unlink(missing_ok=True)
-            else:
-                kept_bytes += size_bytes
-        if kept_bytes:
-            self._remove_until(spare_bytes + min(kept_bytes, AMPLE_BYTES))
+        self.give_way(spare_bytes)
 
-    def give_way(self, wanted_bytes: float) -> int:
-        """Frees so much of the disk, if that can be done. Returns how much is free."""
-        if self._free_bytes() < wanted_bytes <= self._free_bytes() + sum(self._sizes().values()):
-            self._remove_until(wanted_bytes)
-        return self._free_bytes()
+    @property
+    def size_bytes(self) -> int:
+        return sum(self._sizes().values())
 
-    def _remove_until(self, free_bytes: float) -> None:
+    def give_way(self, free_bytes: float) -> None:
+        """Until so much of the disk is free."""
         for path, size_bytes in self._sizes().items():
-            if self._free_bytes() >= free_bytes:
+            if shutil.disk_usage(self._library.root).free >= free_bytes:
                 return
             if size_bytes:
+                log.warning("removed %s for its room, though a late claim may need it", path)
                 path.unlink(missing_ok=True)
-
-    def _free_bytes(self) -> int:
-        return shutil.disk_usage(self._library.root).free
 
     def _sizes(self) -> dict[Path, int]:
         """The oldest first. An operator may delete any of them, or their folder."""

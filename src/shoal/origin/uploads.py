@@ -22,6 +22,7 @@ from shoal.model.text.tokenizer import Text
 from shoal.model.trunk.weights import load_draft_layer, load_ends, load_layer
 from shoal.origin.library_writer import CHUNK_BYTES, Interrupted, LibraryWriter
 from shoal.origin.replicator import Replicator
+from shoal.origin.retired_slices import DROP_RETIRED
 from shoal.origin.slice_routes import FILE
 from shoal.patience import patience
 from shoal.process.role import Role
@@ -78,7 +79,7 @@ class Uploads:
         manifest.check_servable()
         missing = [name for name in self._sent_files(manifest) if not await writer.verify(name)]
         await self._authorize(request)
-        await self._replicator.make_room(version, manifest)
+        await self._replicator.make_room(version, manifest, DROP_RETIRED in request.query)
         return web.json_response({name: writer.received_bytes(name) for name in missing})
 
     async def _receive(self, request: web.Request) -> web.Response:
