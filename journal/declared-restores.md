@@ -36,3 +36,9 @@ The write is now one ordered command, whose first statement fails unless the res
 `local`, over-long names and forbidden characters are refused at the start. So is a dot: the driver reads `shoal.trial` as `shoal`, which would have pointed a trial at the live store.
 
 The tests are `tests/store/test_trials.py`, `test_replacing.py` and `test_histories.py`.
+
+## Neither kind is the default
+
+A restore without `--trial` was real, so a forgotten flag retired the live store. The command asked first, but a script gives `--yes`.
+From 0.4 it needs `--trial` or `--replace`, and stops before it touches anything if it has neither or both. Making the trial the default would have turned an old script's real restore into a rehearsal that reports success.
+The cost is one more word in each such script.

@@ -66,7 +66,7 @@ def test_a_right_import_stays_as_it_is_and_needs_the_hub_only_once(place, monkey
     version, said = Model.open(place).version, []
     assert find_or_import(NAME, place.parent, said.append) == place
     go_offline(monkeypatch)
-    assert find_or_import(NAME, place.parent, said.append) == reuse(place, place.parent, said.append) == place
+    assert find_or_import(NAME, place.parent, said.append) == reuse(place, said.append) == place
     assert (Model.open(place).version, said) == (version, [])
 
 
@@ -94,11 +94,10 @@ def test_a_wrong_import_that_must_be_kept_does_not_stop_its_successor_offline(pl
     assert find_or_import(NAME, place.parent, print) == successor != place
 
 
-def test_a_start_without_a_source_checks_its_last_import_too(place, deepseek, tmp_path):
+def test_a_start_without_a_source_checks_its_last_import_too(place, deepseek):
     right = Model.open(place).version
     misread(place, "stop tokens")
-    assert Model.open(reuse(place, place.parent, print)).version == right
+    assert Model.open(reuse(place, print)).version == right
     ((of_folder := find_or_import(str(deepseek), place.parent, print)) / "importer.stamp").unlink()
     with pytest.raises(BadInput, match="Give that checkpoint again"):
-        reuse(of_folder, place.parent, print)
-    assert reuse(of_folder, tmp_path / "elsewhere", print) == of_folder
+        reuse(of_folder, print)

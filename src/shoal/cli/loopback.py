@@ -216,7 +216,7 @@ class LoopbackCluster:
             check_unused(self._folder)
         if wishes.coordinators not in (None, last.coordinators):
             raise BadInput(f"{self._folder} holds a cluster of {last.coordinators}: use another --dir")
-        model_dir = self._find_model(wishes.model) if wishes.model else followed(last.model_dir, self._folder)
+        model_dir = self._find_model(wishes.model) if wishes.model else self._last_model(last.model_dir)
         toy_dir = self._folder / "model"
         if not model_dir or (model_dir == str(toy_dir) and not is_whole(toy_dir)):
             check_room_for_toy(toy_dir)
@@ -229,6 +229,13 @@ class LoopbackCluster:
         from shoal.model.importing import find_or_import  # Slow to load.
 
         return find_or_import(source, self._folder / "models", self._say)
+
+    def _last_model(self, model_dir: str) -> str:
+        if (place := Path(model_dir := followed(model_dir, self._folder))).parent != self._folder / "models":
+            return model_dir
+        from shoal.model.importing import reuse  # Slow to load.
+
+        return str(reuse(place, self._say))
 
     def _plan_coordinators(self) -> list[LocalCoordinator]:
         count = self._choices.coordinators

@@ -16,8 +16,9 @@ from shoal.config.settings import Settings
 from shoal.durable import sync
 from shoal.errors import BadInput
 from shoal.store import backup, drafts, election, mark, sqlite_file, tally
-from shoal.store.base import Store, scan_all
+from shoal.store.base import Store
 from shoal.store.replicas import seat
+from shoal.store.sound import scan_sound
 from shoal.store.sqlite import SqliteStore
 
 QUIET_S = 20.0  # A steward writes twice a second, and one that hangs is restarted within this.
@@ -105,7 +106,7 @@ async def set_aside(settings: Settings) -> str | None:
         raise BadInput(f"cannot move the old store aside: {error}") from None
 
 
-def _new_name() -> str:
+def new_name() -> str:
     return f"replaced-{time.strftime('%Y%m%dT%H%M%SZ', time.gmtime())}-{secrets.token_hex(3)}"
 
 
@@ -113,7 +114,7 @@ def _move_files(folder: Path, paths: list[Path]) -> str | None:
     """An interrupted move goes on in the same draft, so that a database and its WAL end up together."""
     draft = folder / "replaced.partial"
     if any((draft / path.name).exists() for path in paths):  # These are of a store that was made since.
-        draft.rename(folder / _new_name())
+        draft.rename(folder / new_name())
     for path in paths:
         draft.mkdir(mode=0o700, exist_ok=True)
         path.rename(draft / path.name)
@@ -121,7 +122,7 @@ def _move_files(folder: Path, paths: list[Path]) -> str | None:
         return None
     sqlite_file.complete(draft / EMBEDDED_NAME)
     sync(draft)
-    kept = draft.rename(folder / _new_name())
+    kept = draft.rename(folder / new_name())
     sync(folder)
     return str(kept)
 
@@ -135,7 +136,7 @@ async def _rename_records(uri: str) -> str | None:
             return None
         if await is_in_use(store, QUIET_S):
             raise BadInput("the store at `store_uri` is in use: stop every coordinator and any other restore")
-        await store.rename(name := _new_name())
+        await store.rename(name := new_name())
     return f"the collection {name}"
 
 
@@ -143,8 +144,8 @@ async def is_in_use(store: Store, quiet_s: float) -> bool:
     """Every confirmed write raises a tally, whatever the steward does. Release 0.2.0 only renews its lead."""
 
     async def signs() -> list[object]:
-        records = await asyncio.gather(*map(store.get, (mark.KEY, mark.RESTORING, election.KEY)))
-        return [*records, *[each async for each in scan_all(store, tally.PREFIX)]]
+        prefixes = mark.KEY, mark.RESTORING, election.KEY, tally.PREFIX
+        return [each for prefix in prefixes async for each in scan_sound(store, prefix)]
 
     before = await signs()
     for _ in range(round(quiet_s / LOOK_S)):

@@ -101,6 +101,13 @@ def read(path: Path, key: str) -> bytes | None:
         )
 
 
+def records_in(path: Path, first: str, last: str) -> Iterator[tuple[str, Record]]:
+    with _reading(path) as db:
+        query = "SELECT key, value, revision FROM records WHERE key BETWEEN ? AND ?"
+        for key, value, revision in db.execute(query, (first, last)):
+            yield key, Record(value, revision)
+
+
 def is_of(path: Path, seen: Mark) -> bool:
     """Whether it is a backup of that very store. One without a mark is of a store that was upgraded since."""
     own = read(path, mark.KEY)

@@ -13,6 +13,7 @@ import msgspec
 from shoal.store.base import Record
 from shoal.store.formats import TABLE
 
+ADVICE = "stop the coordinators, and run `shoal store repair`"
 FILLED_AT_ONCE = 10_000
 SCHEMA = f"""
 CREATE TABLE IF NOT EXISTS checksums (key TEXT PRIMARY KEY, checksum INTEGER) WITHOUT ROWID;
@@ -30,21 +31,21 @@ class Damaged(sqlite3.DatabaseError):
 
 
 def write(db: sqlite3.Connection, key: str, record: Record) -> None:
-    db.execute("INSERT OR REPLACE INTO checksums VALUES (?, ?)", (key, _checksum(key, *record)))
+    db.execute("INSERT OR REPLACE INTO checksums VALUES (?, ?)", (key, of(key, *record)))
 
 
 def verify(db: sqlite3.Connection, rows: list[tuple[str, Record]], where: str, *bounds: str) -> None:
     """`rows` are all the records whose keys meet the condition, as read in the same transaction."""
     found = dict(rows)
     for key, checksum in db.execute(f"SELECT key, checksum FROM checksums WHERE {where}", bounds).fetchall():
-        if key not in found or _checksum(key, *found[key]) != checksum:
+        if key not in found or of(key, *found[key]) != checksum:
             raise Damaged(key)
 
 
 def verify_all(db: sqlite3.Connection) -> None:
     pairs = "SELECT key, value, revision, checksum FROM checksums LEFT JOIN records USING (key)"
     for key, value, revision, checksum in db.execute(pairs):
-        if _checksum(key, value, revision) != checksum:
+        if of(key, value, revision) != checksum:
             raise Damaged(key)
 
 
@@ -53,7 +54,7 @@ def fill_in(db: sqlite3.Connection, on_progress: Callable[[], None]) -> None:
     [(is_short,)] = db.execute(f"SELECT (SELECT count(*) FROM {TABLE}) > (SELECT count(*) FROM checksums)")
     if not is_short:
         return
-    db.create_function("checksum_of", 3, _checksum)
+    db.create_function("checksum_of", 3, of)
     page = f"SELECT max(key) FROM (SELECT key FROM {TABLE} WHERE key > ? ORDER BY key LIMIT ?)"
     after = ""
     while last := db.execute(page, (after, FILLED_AT_ONCE)).fetchall()[0][0]:
@@ -69,5 +70,5 @@ def fill_in(db: sqlite3.Connection, on_progress: Callable[[], None]) -> None:
             on_progress()
 
 
-def _checksum(key: str, value: bytes, revision: int) -> int:
+def of(key: str, value: bytes | memoryview, revision: int) -> int:
     return zlib.crc32(msgspec.msgpack.encode((key, value, revision)))

@@ -14,6 +14,7 @@ from urllib.parse import unquote_plus
 import pymongo
 from bson import ObjectId
 from pymongo import InsertOne, UpdateOne
+from pymongo.asynchronous.collection import AsyncCollection
 from pymongo.errors import (
     BulkWriteError,
     ClientBulkWriteException,
@@ -26,8 +27,9 @@ from pymongo.read_concern import ReadConcern
 
 from shoal.errors import BadInput
 from shoal.renewal import load_certificate
-from shoal.store import mark, mongo_fence
+from shoal.store import checksums, mark, mongo_fence
 from shoal.store.base import Record, StoreAway, check_size, first_revision, prefix_end
+from shoal.store.checksums import ADVICE, Damaged
 from shoal.store.dials import Dials
 from shoal.store.formats import TABLE, Unfenced
 from shoal.store.turns import Turns
@@ -46,11 +48,13 @@ NO_MAJORITY = 134, 187  # Of a read, at a new primary and at a deposed one.
 MAX_NAME_BYTES = 63
 LEAST_WIRE_VERSION = 25  # MongoDB 8.0's. An older one would serve, and fail only at a restore.
 BARRIERS = 1024  # Writes that meet at one document conflict, and MongoDB tries them again after pauses.
+CHECKSUM = "checksum"  # Against damage in a memory or on a wire, which every member would copy.
 FORCED_TAG = "shoal-forced-start"
 
 Q = TypeVar("Q")
 T = TypeVar("T")
 Document = dict[str, Any]
+Found = Record | Damaged | None  # A damaged record fails only its own call.
 
 
 class Overtaken(Exception):
@@ -109,8 +113,8 @@ class MongoStore:
         self._leaving: asyncio.Task[None] | None = None  # Closes the client before this one.
         self._connect()
         self.before_retry: Callable[[str], Awaitable[None]] | None = None  # Of an insert, with its key.
-        self._reads: Turns[str, Record | None] = self._turns(self._read, READ_SLOTS)
-        self._peeks: Turns[str, Record | None] = self._turns(self._peek, PEEK_SLOTS)
+        self._reads: Turns[str, Found] = self._turns(self._read, READ_SLOTS)
+        self._peeks: Turns[str, Found] = self._turns(self._peek, PEEK_SLOTS)
         self._inserts: Turns[Document, bool] = self._turns(self._insert, INSERT_SLOTS)
         self._others: Turns[Callable[[], Awaitable[Any]], Any] = self._turns(_call_each, OTHER_SLOTS)
 
@@ -123,6 +127,7 @@ class MongoStore:
                 journal=True,
                 readPreference="primary",
                 retryWrites=False,
+                unicode_decode_error_handler="replace",  # Such a key then fails its checksum.
                 retryReads=False,
                 connectTimeoutMS=2000,
                 heartbeatFrequencyMS=2500,
@@ -139,10 +144,10 @@ class MongoStore:
         self._barriers = database["barriers"]
 
     async def get(self, key: str) -> Record | None:
-        return await _persist(lambda: self._reads.ask(key, _share(key)))
+        return _sound(await _persist(lambda: self._reads.ask(key, _share(key))))
 
     async def peek(self, key: str) -> Record | None:
-        return await _persist(lambda: self._peeks.ask(key, _share(key)))
+        return _sound(await _persist(lambda: self._peeks.ask(key, _share(key))))
 
     async def put_if_absent(self, key: str, value: bytes) -> Record:
         check_size(key, value)
@@ -153,10 +158,10 @@ class MongoStore:
         async def attempt() -> Record:
             if next(attempts) and self.before_retry:
                 await self.before_retry(key)
-            document = {"_id": key, "value": value, "revision": first_revision()}
-            if await self._inserts.ask(document, _share(key, value)):
-                return _record(document)
-            if found := await self._reads.ask(key, _share(key)):
+            record = Record(value, first_revision())
+            if await self._inserts.ask(document_of(key, record), _share(key, value)):
+                return record
+            if found := _sound(await self._reads.ask(key, _share(key))):
                 return found
             raise Overtaken
 
@@ -165,7 +170,7 @@ class MongoStore:
     async def cas(self, key: str, revision: int, value: bytes) -> bool:
         check_size(key, value)
         tag = ObjectId()  # Lets a retry recognise the work of an attempt that timed out.
-        change = {"$set": {"value": value, "revision": revision + 1, "tag": tag}}
+        change = {"$set": _fields(key, Record(value, revision + 1)) | {"tag": tag}}
         attempts = 0
 
         async def attempt() -> bool:
@@ -183,6 +188,9 @@ class MongoStore:
         return await self._alone(attempt)
 
     async def scan(self, prefix: str, after: str = "", limit: int = 1000) -> list[tuple[str, Record]]:
+        return [(key, _sound(found)) for key, found in await self._scan(prefix, after, limit)]
+
+    async def _scan(self, prefix: str, after: str, limit: int) -> list[tuple[str, Record | Damaged]]:
         keys = {"$gte": prefix, "$gt": after, "$lt": prefix_end(prefix)}
         found = await self._alone(lambda: self._find(keys, limit)) if limit else []
         if found or prefix or after or not limit or self._table != TABLE:
@@ -210,7 +218,7 @@ class MongoStore:
         async def attempt() -> None:
             present = set(await self._records.distinct("_id", {"_id": {"$in": list(values)}}))
             inserts = [  # Upserts take several times as long.
-                InsertOne({"_id": name, "value": value, "revision": first_revision()}, namespace=records)
+                InsertOne(document_of(name, Record(value, first_revision())), namespace=records)
                 for name, value in values.items()
                 if name not in present
             ]
@@ -247,6 +255,11 @@ class MongoStore:
     async def take_down_fence(self) -> None:
         await self._alone(lambda: mongo_fence.take_down(self._records.database))
 
+    @property
+    def collection(self) -> AsyncCollection[Document]:
+        """For a repair, which must see the documents as they are."""
+        return self._records
+
     async def close(self) -> None:
         await asyncio.gather(_close(self._client), *filter(None, [self._leaving]))
 
@@ -264,20 +277,20 @@ class MongoStore:
         servers = self._client.topology_description.server_descriptions().values()
         return next((server.tags.get(FORCED_TAG) for server in servers if server.is_writable), None)
 
-    async def _read(self, keys: list[str]) -> list[Record | None]:
+    async def _read(self, keys: list[str]) -> list[Found]:
         if len(keys) == 1:  # MongoDB's own linearizable read saves a round trip, but is for one document.
             document = await self._latest.find_one({"_id": keys[0]})
-            return [_record(document) if document else None]
+            return [record_of(document) if document else None]
         found = dict(await self._find({"$in": keys}, len(keys)))
         return [found.get(key) for key in keys]
 
-    async def _peek(self, keys: list[str]) -> list[Record | None]:
+    async def _peek(self, keys: list[str]) -> list[Found]:
         """Only a deposed primary is behind."""
         documents = await self._records.find({"_id": {"$in": keys}}, batch_size=len(keys) + 1).to_list()
-        found = {document["_id"]: _record(document) for document in documents}
+        found = {document["_id"]: record_of(document) for document in documents}
         return [found.get(key) for key in keys]
 
-    async def _find(self, keys: Document, limit: int) -> list[tuple[str, Record]]:
+    async def _find(self, keys: Document, limit: int) -> list[tuple[str, Record | Damaged]]:
         """Each record is committed, and no older than this call."""
         # In a causal session, a read sees all that came before the session's own write.
         async with self._client.start_session(causal_consistency=True) as session:
@@ -285,7 +298,7 @@ class MongoStore:
             await self._barriers.update_one(barrier, {"$inc": {"n": 1}}, upsert=True, session=session)
             cursor = self._records.find({"_id": keys}, session=session, batch_size=limit)
             found = await cursor.sort("_id").limit(limit).to_list()
-        return [(document["_id"], _record(document)) for document in found]
+        return [(document["_id"], record_of(document)) for document in found]
 
     async def _insert(self, documents: list[Document]) -> list[bool]:
         """False for each whose key was taken."""
@@ -356,8 +369,34 @@ def brief(error: Exception) -> str:
     return cause[:300] or type(error).__name__
 
 
-def _record(document: Document) -> Record:
-    return Record(document["value"], int(document["revision"]))
+def document_of(key: str, record: Record) -> Document:
+    return {"_id": key} | _fields(key, record)
+
+
+def _fields(key: str, record: Record) -> Document:
+    checksum = checksums.of(key, memoryview(record.value), record.revision)
+    return {"value": record.value, "revision": record.revision, CHECKSUM: checksum}
+
+
+def unchecked(document: Document) -> Record | None:
+    match document:
+        case {"value": bytes(value), "revision": int(revision)} if type(value) is bytes:
+            return Record(value, int(revision))
+    return None
+
+
+def record_of(document: Document) -> Record | Damaged:
+    """Releases before 0.4 wrote no checksum."""
+    key, record = document.get("_id", ""), unchecked(document)
+    if record and (CHECKSUM not in document or document[CHECKSUM] == checksums.of(key, *record)):
+        return record
+    return Damaged(key)
+
+
+def _sound(found: T | Damaged) -> T:
+    if isinstance(found, Damaged):
+        raise StoreAway(f"the store is damaged ({found}): {ADVICE}") from found
+    return found
 
 
 def _share(key: str, value: bytes = b"") -> float:

@@ -5,7 +5,7 @@ import logging
 from collections.abc import AsyncIterator
 
 from shoal.store.base import MAX_PAGE, Record, Store, StoreAway, scan_large
-from shoal.store.checksums import Damaged
+from shoal.store.checksums import ADVICE, Damaged
 
 log = logging.getLogger(__name__)
 
@@ -16,7 +16,7 @@ def damaged_key(failure: StoreAway) -> str | None:
 
 @functools.lru_cache(1000)
 def _report(key: str) -> None:
-    log.error("the store's record %r is damaged, and is passed over: restore a backup", key)
+    log.error("the store's record %r is damaged, and is passed over: %s", key, ADVICE)
 
 
 def _key_to_pass(failure: StoreAway, prefix: str, after: str) -> str | None:

@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 from shoal.patience import patience
 from shoal.store import checksums, sqlite_file
 from shoal.store.base import Record, StoreAway, check_size, first_revision, prefix_end
+from shoal.store.checksums import ADVICE
 from shoal.store.formats import TABLE
 from shoal.store.turns import Turns
 from shoal.threads import WatchedThreads
@@ -149,9 +150,9 @@ class SqliteStore:
                 raise outcome
             return outcome
         except checksums.Damaged as error:
-            raise StoreAway(f"the store in {self._path} is damaged, so restore a backup: {error}") from error
+            raise StoreAway(f"the store in {self._path} is damaged ({error}): {ADVICE}") from error
         except (sqlite3.DatabaseError, OSError, UnicodeDecodeError) as error:
-            raise StoreAway(f"the store in {self._path} failed: {error!r}") from error
+            raise StoreAway(f"the store in {self._path} failed: {sqlite_file.explain(error)}") from error
 
 
 def _get(db: sqlite3.Connection, key: str) -> Record | None:

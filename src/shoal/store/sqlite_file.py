@@ -83,8 +83,7 @@ def connect(
         db.execute("PRAGMA fullfsync = ON")  # On macOS, a plain fsync stops at the drive's cache.
         if (lost := acknowledged - (commit_count(db) if has_table(db, "commits") else 0)) > 0:
             raise sqlite3.DatabaseError(
-                f"it has gone back in time, by {lost} writes. To go on without them, move {path.name}* "
-                f"to another folder, and give that {path.name} to `shoal store restore`"
+                f"it has gone back in time, by {lost} writes. To go on without them, {checksums.ADVICE}"
             )
         if (is_unfenced := _is_unfenced(db)) and not fences:
             raise Unfenced
@@ -128,6 +127,14 @@ def _is_unfenced(db: sqlite3.Connection) -> bool:
     return has_table(db, FIRST_TABLE) and not has_table(db, TABLE)
 
 
+def explain(error: Exception) -> str:
+    code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+    is_damage = code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB) or isinstance(
+        error, UnicodeDecodeError
+    )
+    return f"{error!r}. It is damaged: {checksums.ADVICE}" if is_damage else repr(error)
+
+
 def has_table(db: sqlite3.Connection, name: str) -> bool:
     return bool(db.execute("SELECT 1 FROM sqlite_master WHERE name = ?", [name]).fetchall())
 
@@ -164,7 +171,7 @@ def commit_count(db: sqlite3.Connection) -> int:
     match db.execute("SELECT count FROM commits").fetchall():
         case [(int(count),)] if count >= 0:
             return count
-    raise sqlite3.DatabaseError("its count of commits is damaged")
+    raise sqlite3.DatabaseError(f"its count of commits is damaged: {checksums.ADVICE}")
 
 
 def _make_for_owner(path: Path) -> None:

@@ -2,7 +2,7 @@
 
 import click
 
-from shoal.cli.store import accounts, backups, forcing, members, restoring, upgrading
+from shoal.cli.store import accounts, backups, forcing, members, repairing, restoring, upgrading
 
 
 @click.group(
@@ -16,6 +16,7 @@ from shoal.cli.store import accounts, backups, forcing, members, restoring, upgr
         members.replace_member,
         members.serve,
         members.status,
+        repairing.repair,
         restoring.restore,
         restoring.set_aside,
         upgrading.upgrade,

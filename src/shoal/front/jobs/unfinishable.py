@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from shoal.api.request import parse_request
 from shoal.config.secrets import Secrets
-from shoal.front.errors import Unreadable
+from shoal.front.errors import IdLost, Unreadable
 from shoal.front.ids.records import Records, request_key
 from shoal.front.ids.signed import SignedId
 from shoal.front.jobs.records import ResponseJob
@@ -37,7 +37,7 @@ async def find(store: Store, secrets: Secrets) -> list[Unfinishable]:
     """It only reads. A job whose records are damaged is left out, since no release can finish it."""
     found = []
     async for job in Storage(store, secrets.derive_all("jobs")).each_head(ResponseJob, "response/"):
-        with contextlib.suppress(Unreadable):
+        with contextlib.suppress(Unreadable, IdLost):
             if job.is_open and (cause := await _obstacle(store, job)):
                 found.append(Unfinishable(job.id, job.account, cause))
     return found

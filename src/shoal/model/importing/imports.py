@@ -56,15 +56,15 @@ def find_or_import(source: str, imports: Path, say: Callable[[str], None]) -> Pa
     return fresh.rename(out)
 
 
-def reuse(place: Path, imports: Path, say: Callable[[str], None]) -> Path:
-    """For the model folder that a command used last time, when it is given no source."""
-    if place.parent != imports or not (place / MANIFEST_NAME).exists() or _is_stamped(place):
+def reuse(place: Path, say: Callable[[str], None]) -> Path:
+    """For the import that a command used last time, when it is given no source."""
+    if not (place / MANIFEST_NAME).exists() or _is_stamped(place):
         return place
     name = _model_in(place).manifest.name
     if not (_is_current(place, "") and "/" in name):
         cause = "Give that checkpoint again with `--model`, so that it can be checked"
         raise BadInput(_UNCHECKED.format(place=place, cause=cause))
-    return find_or_import(name, imports, say)
+    return find_or_import(name, place.parent, say)
 
 
 def _is_current(place: Path, stamp: str) -> bool:

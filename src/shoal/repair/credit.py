@@ -1,0 +1,185 @@
+"""Mends the ledger. Where it can't tell whether some work was counted, it takes it that it was.
+
+The runs list every piece that the totals took in during the last day, and the days have all earlier ones.
+"""
+
+import secrets
+import time
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator
+from typing import TypeVar
+
+import msgspec
+
+from shoal.ledger import intervals, records
+from shoal.ledger.records import Count, CreditBatch, Head, LedgerClock, Pieces, TotalsShard, encode
+from shoal.repair.mending import Mending
+
+EVERY_PIECE = [0, 1 << 62]
+
+T = TypeVar("T")
+
+
+def _decode(value: bytes | None, kind: type[T]) -> T:
+    return msgspec.msgpack.decode(value, type=kind) if value else kind()
+
+
+async def mend(mending: Mending) -> None:
+    if not any(map(mending.lost_under, _KINDS)):
+        return
+    shards = {key: _decode(value, TotalsShard) async for key, value in mending.items(records.SHARDS)}
+    stored = await mending.get(records.HEAD)
+    head = msgspec.msgpack.decode(stored, type=Head) if stored else None
+    clock = await _clock(mending, head)
+    head = head or await _new_head(mending, clock, shards)
+    _mend_batches(mending, head, shards)
+    for key in mending.lost_under(records.DAYS):
+        mending.changes[key] = mending.earlier(key)
+        if not mending.changes[key]:
+            mending.tell(key, "that day is missing from some devices' history. Their totals are whole")
+    for key in mending.lost_under(records.DATES):
+        run_key = records.RUNS + key.removeprefix(records.DATES)
+        is_remembered = run_key in mending.lost or await mending.get(run_key)
+        mending.changes[key] = mending.earlier(key) or encode(clock.now_s if is_remembered else 0)
+        if not (mending.earlier(key) or is_remembered):
+            mending.tell(key, "work of that run that the totals lack will not be credited")
+    if mending.lost_under(records.SHARDS):
+        await _rebuild_shards(mending, head, shards)
+    if records.HEAD in mending.lost and not mending.earlier(records.HEAD):
+        await _spread_anew(mending, head, shards)
+    for key in mending.lost_under(records.RUNS):
+        await _close_run(mending, key, head, shards)
+
+
+_KINDS = (
+    *(records.HEAD, records.CLOCK, records.BATCHES),
+    *(records.RUNS, records.DATES, records.SHARDS, records.DAYS),
+)
+
+
+def _run_of(key: str) -> bytes:
+    return bytes.fromhex(key.removeprefix(records.RUNS))
+
+
+async def _stamps(mending: Mending) -> list[int]:
+    stamps = [records.stamp_of(_run_of(key)) async for key, _ in mending.items(records.RUNS)]
+    return [stamp for stamp in stamps if stamp != records.UNDATED]
+
+
+async def _clock(mending: Mending, head: Head | None) -> LedgerClock:
+    """A lost one begins again at a time by which it had surely forgotten what it has."""
+    if records.CLOCK not in mending.lost:
+        return _decode(await mending.get(records.CLOCK), LedgerClock)
+    rounds = [int(key.split("/")[2]) async for key, _ in mending.items(records.BATCHES)]
+    stamps = await _stamps(mending)
+    # With neither head nor runs, only the wall clock is known to be past all that was ever forgotten.
+    floor_s = head.floor_s if head else min(stamps, default=int(time.time()))
+    now_s = floor_s and floor_s + records.CLAIM_WINDOW_S + records.RUN_S
+    clock = LedgerClock(max(rounds, default=0) + 1, max([now_s, *stamps]))
+    mending.changes[records.CLOCK] = encode(clock)
+    return clock
+
+
+async def _new_head(mending: Mending, clock: LedgerClock, shards: dict[str, TotalsShard]) -> Head:
+    earlier = mending.earlier(records.HEAD)
+    salt = msgspec.msgpack.decode(earlier, type=Head).salt if earlier else secrets.token_bytes(16)
+    head = Head(salt, max((shard.serial for shard in shards.values()), default=0), max(0, clock.horizon_s))
+    mending.changes[records.HEAD] = encode(head)
+    mending.tell(records.HEAD, "if credit was being added up just then, up to two minutes of it are lost")
+    return head
+
+
+def _mend_batches(mending: Mending, head: Head, shards: dict[str, TotalsShard]) -> None:
+    for key in mending.lost_under(records.BATCHES):
+        mending.changes[key] = mending.earlier(key)  # A batch only grows, and no piece counts twice.
+        mending.tell(key, "up to two minutes of one dispatcher's credit are lost")
+        # Its runs may lack what the fold would add to the totals. Once a shard has the fold, all runs do.
+        if head.fold and key in head.fold.batches and all(s.serial < head.serial for s in shards.values()):
+            head.fold = None
+            mending.changes[records.HEAD] = encode(head)
+
+
+async def _counted(mending: Mending) -> AsyncIterator[tuple[str, Pieces]]:
+    """The runs of credited work, without what a repair has closed."""
+    async for key, value in mending.items(records.RUNS):
+        if _run_of(key)[16:] != records.REFUSALS:
+            yield key, _decode(value, Pieces)
+
+
+async def _rebuild_shards(mending: Mending, head: Head, shards: dict[str, TotalsShard]) -> None:
+    """Each total is the most of three sums, none of which has a piece twice or one that it never had."""
+    by_days, by_runs, by_backup = Counter[str](), Counter[str](), Counter[str]()
+    labels: dict[str, records.Label] = {}
+    for key in mending.lost_under(records.SHARDS):
+        earlier = _decode(mending.earlier(key), TotalsShard)
+        by_backup.update(earlier.totals)
+        labels |= earlier.labels
+        async for _, value in mending.items(records.days_prefix(int(key.removeprefix(records.SHARDS)))):
+            by_days.update(
+                {device: each.credited for device, each in _decode(value, dict[str, Count]).items()}
+            )
+    sound = {device for shard in shards.values() for device in shard.totals}
+    then = msgspec.msgpack.decode(stored, type=Head) if (stored := mending.earlier(records.HEAD)) else None
+    is_whole = not (head.floor_s or head.fold or mending.lost_under(records.RUNS))
+    async for key, pieces in _counted(mending):
+        before = _decode(mending.earlier(key), Pieces)
+        is_comparable = then and not then.fold and records.stamp_of(_run_of(key)) >= then.floor_s
+        for device in pieces.keys() - sound:
+            if pieces[device] == EVERY_PIECE:
+                is_whole = False
+                continue
+            by_runs[device] += intervals.size(pieces[device])
+            if is_comparable:
+                by_backup[device] += intervals.size_beyond(pieces[device], before.get(device, []))
+    rebuilt = {key: TotalsShard(head.serial) for key in mending.lost_under(records.SHARDS)}
+    for device, total in (by_days | by_runs | by_backup).items():
+        # Without the salt, any will do: all are spread anew.
+        is_placed = then or records.HEAD not in mending.lost
+        shard = rebuilt.get(records.shard_key(head.shard_of(device)) if is_placed else min(rebuilt))
+        if shard is not None and device not in sound:
+            shard.totals[device] = total
+            shard.labels |= {device: labels[device]} if device in labels else {}
+    for key, shard in rebuilt.items():
+        shards[key], mending.changes[key] = shard, encode(shard)
+        doubt = "They may lack credit from over a day ago that no backup had, or from the last minutes"
+        devices = " ".join(sorted(shard.totals))
+        mending.tell(
+            key, f"the totals were added up again. {'They are whole' if is_whole else doubt}: {devices}"
+        )
+
+
+async def _spread_anew(mending: Mending, head: Head, shards: dict[str, TotalsShard]) -> None:
+    """The salt that chose each device's shard is lost."""
+    new = defaultdict[str, TotalsShard](lambda: TotalsShard(head.serial))
+    days = defaultdict[str, dict[str, Count]](dict)
+
+    def add(day: str, counts: dict[str, Count]) -> None:
+        for device, count in counts.items():  # No fold has the serial 0.
+            days[f"{records.days_prefix(head.shard_of(device))}{day}/0"].setdefault(device, Count()).add(
+                count
+            )
+
+    old = set(shards)
+    async for key, value in mending.items(records.DAYS):
+        old.add(key)
+        add(key.split("/")[3], _decode(value, dict[str, Count]))
+    for shard in shards.values():
+        add(shard.day, shard.counts)
+        for device, total in shard.totals.items():
+            own = new[records.shard_key(head.shard_of(device))]
+            own.totals[device] = total
+            own.labels |= {device: shard.labels[device]} if device in shard.labels else {}
+    mending.changes |= dict.fromkeys(old)
+    mending.changes |= {key: encode(value) for key, value in [*new.items(), *days.items()]}
+
+
+async def _close_run(mending: Mending, key: str, head: Head, shards: dict[str, TotalsShard]) -> None:
+    """Only a device that has a total, or is about to, can have been credited for it."""
+    devices = {device for shard in shards.values() for device in shard.totals}
+    devices.update(head.fold.counts if head.fold else ())
+    mending.changes[key] = encode(dict.fromkeys(devices, EVERY_PIECE))
+    waiting: Pieces = {}
+    async for _, value in mending.items(records.BATCHES):
+        records.unite(waiting, _decode(value, CreditBatch).runs.get(_run_of(key), {}))
+    pieces = sum(intervals.size(edges) for device, edges in waiting.items() if device in devices)
+    mending.tell(key, f"no more of that run is credited. That loses up to {pieces} pieces, and late claims")

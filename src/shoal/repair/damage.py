@@ -1,0 +1,31 @@
+"""What a search of a store has found."""
+
+from dataclasses import dataclass, field
+
+from shoal.store import checksums
+from shoal.store.base import Record
+
+
+@dataclass(frozen=True)
+class Remains:
+    """Of a record that fails its checksum, or has vanished."""
+
+    checksum: int | None = None
+    record: Record | None = None
+
+    def prove(self, key: str, copy: Record) -> bool:
+        """Whether a copy is the very write that was damaged. The checksum itself may be what is."""
+        return copy == self.record or checksums.of(key, *copy) == self.checksum
+
+
+@dataclass
+class Damage:
+    records: dict[str, Remains] = field(default_factory=dict)
+    mislaid: dict[str, Record] = field(default_factory=dict)  # Sound, but under a damaged key.
+    has_unnamed: bool = False  # Records may be gone together with every trace of their keys.
+    is_fenced: bool = True  # It tells the format, if the mark is lost.
+    lost_writes: int = 0  # The last that were confirmed.
+
+    @property
+    def voids_promises(self) -> bool:
+        return self.has_unnamed or bool(self.lost_writes)

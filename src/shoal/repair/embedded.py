@@ -1,0 +1,113 @@
+"""Repairs an SQLite store: its sound records go to a new file, which takes its place once it is whole."""
+
+import contextlib
+import shutil
+import sqlite3
+from collections.abc import Callable
+from pathlib import Path
+
+from shoal.cluster.stores import EMBEDDED_NAME
+from shoal.config.settings import Settings
+from shoal.deploy import replacing
+from shoal.durable import sync, write_private
+from shoal.errors import BadInput
+from shoal.repair.damage import Damage
+from shoal.repair.pages import Pages
+from shoal.repair.plan import plan
+from shoal.repair.salvage import salvage
+from shoal.store import backup, checksums, drafts, formats, mark, sqlite_file
+from shoal.store.base import Record, closing, first_revision
+from shoal.store.sqlite import SqliteStore
+from shoal.upgrade.procedure import BEGUN
+
+DRAFT_FOLDER = "repairing" + drafts.SUFFIX
+REPORT_NAME = "repair-report.txt"  # In the draft's folder, it says that the draft is whole.
+
+
+async def repair(settings: Settings, file: Path | None, agree: Callable[[Damage], None]) -> list[str]:
+    """Its caller holds the folder's lock. `agree` raises unless the operator accepts that damage."""
+    store, folder = settings.dir / EMBEDDED_NAME, settings.dir / DRAFT_FOLDER
+    try:
+        # While the damaged store is in place, a coordinator may have written to it since the last try.
+        if store.exists() or not (folder / REPORT_NAME).exists():
+            if not sqlite_file.exists(store):
+                raise BadInput(f"{store} is gone or empty, so there is nothing to repair: restore a backup")
+            (folder / REPORT_NAME).unlink(missing_ok=True)
+            shutil.rmtree(folder, ignore_errors=True)
+            try:
+                if not await _make_draft(settings, folder, file, agree):
+                    return []
+            finally:
+                if not (folder / REPORT_NAME).exists():
+                    shutil.rmtree(folder, ignore_errors=True)
+        return await _put_in_place(settings, folder)
+    except (sqlite3.Error, OSError) as error:
+        raise BadInput(f"cannot repair {store}: {error}") from None
+
+
+async def _make_draft(
+    settings: Settings, folder: Path, file: Path | None, agree: Callable[[Damage], None]
+) -> bool:
+    """False if nothing is damaged."""
+    store, draft = settings.dir / EMBEDDED_NAME, folder / EMBEDDED_NAME
+    folder.mkdir(mode=0o700)
+    copy = _copy_with_wal(store, folder / "damaged.sqlite")
+    with contextlib.closing(sqlite_file.connect(draft, create=True)) as db, copy.open("rb") as pages:
+        db.execute("BEGIN")
+        damage = salvage(Pages(pages.fileno()), sqlite_file.noted_count(store), lambda *row: _put(db, *row))
+        db.execute("COMMIT")
+        async with closing(SqliteStore(draft)) as sound:
+            mending = await plan(sound, damage, settings, file)
+            stored, is_upgrading = await mending.get(mark.KEY), await mending.get(BEGUN) is not None
+        if not (damage.records or damage.voids_promises) and _passes(store):
+            return False
+        agree(damage)
+        db.execute("BEGIN")
+        for key, change in mending.changes.items():
+            db.execute(f"DELETE FROM {formats.TABLE} WHERE key = ?", [key])
+            if change is not None:
+                _put(db, key, change if isinstance(change, Record) else Record(change, first_revision()))
+        db.execute("COMMIT")
+    if not (is_upgrading or (stored and mark.decode(stored).format > formats.FIRST)):
+        sqlite_file.take_down_fence(draft)  # Its own release may have jobs to finish before the upgrade.
+    backup.verify(draft)
+    sync(draft)
+    report = mending.report or ["Only the file's structure was damaged, and every record is sound."]
+    write_private(folder / REPORT_NAME, "".join(f"{line}\n" for line in report))
+    return True
+
+
+def _copy_with_wal(store: Path, copy: Path) -> Path:
+    """SQLite applies a WAL by writing to the file, and the damaged one must stay as it is."""
+    with store.open("rb") as source, copy.open("wb") as target:
+        pages = Pages(source.fileno())
+        target.writelines(pages.as_far_as_readable())
+    if Path(f"{store}-wal").exists():
+        shutil.copy(f"{store}-wal", f"{copy}-wal")
+        unreadable = contextlib.suppress(sqlite3.DatabaseError, UnicodeDecodeError)
+        with unreadable, contextlib.closing(sqlite3.connect(copy)) as db:
+            db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    return copy
+
+
+def _put(db: sqlite3.Connection, key: str, record: Record) -> None:
+    db.execute(f"INSERT INTO {formats.TABLE} VALUES (?, ?, ?)", (key, *record))
+    checksums.write(db, key, record)
+
+
+def _passes(store: Path) -> bool:
+    try:
+        backup.verify(store)
+        return not backup.lost_writes(store)
+    except BadInput:
+        return False
+
+
+async def _put_in_place(settings: Settings, folder: Path) -> list[str]:
+    report = (folder / REPORT_NAME).read_text().splitlines()
+    write_private(settings.dir / REPORT_NAME, (folder / REPORT_NAME).read_bytes())
+    kept = await replacing.set_aside(settings)
+    (folder / EMBEDDED_NAME).rename(settings.dir / EMBEDDED_NAME)
+    sync(settings.dir)
+    shutil.rmtree(folder)
+    return [*report, f"The damaged store is kept in {kept or settings.dir / 'replaced-*'}."]

@@ -1,0 +1,203 @@
+"""What takes the place of each kind of record, when there is no sure copy of it.
+
+An older copy is used only where it is still true, or where it can do no harm and the report says so.
+"""
+
+import contextlib
+import re
+import time
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+import msgspec
+
+from shoal.cluster import admin_keys, bans, publication, state
+from shoal.cluster.endings import pages
+from shoal.config.secrets import in_use
+from shoal.front.accounts import use_records
+from shoal.front.accounts.legacy import PREFIX as OLD_TOTALS
+from shoal.front.engines import contexts
+from shoal.front.ids import answers, checkpoints, orphans
+from shoal.front.ids import records as ids
+from shoal.front.jobs import storage as jobs
+from shoal.ledger import attestations
+from shoal.ledger import records as ledger
+from shoal.market import detour
+from shoal.repair.mending import Mending
+from shoal.store import election, holds, keys, lineage, mark, tally
+from shoal.upgrade.procedure import BEGUN
+
+ANSWERS = "answer/"
+NOBODYS_KEY = "0" * 64  # The hash of no API key, and no device's public key.
+
+Mend = Callable[[Mending, str], Awaitable[bytes | None]]  # None leaves the record out.
+
+
+class Kind(NamedTuple):
+    prefix: str
+    mend: Mend | None  # None for those that are mended together, afterwards.
+    lasts: bool = False  # It is never deleted, so one that only a backup has is lost.
+    is_logged: bool = False  # The log of endings has changed it, and must do so again.
+
+
+def _dropped(outcome: str = "") -> Mend:
+    async def mend(mending: Mending, key: str) -> None:
+        if outcome:
+            mending.tell(key, outcome)
+
+    return mend
+
+
+def _from_backup(outcome: str) -> Mend:
+    async def mend(mending: Mending, key: str) -> bytes | None:
+        earlier = mending.earlier(key)
+        mending.tell(key, f"{outcome}{' since the backup' if earlier else ''}")
+        return earlier
+
+    return mend
+
+
+async def _id(mending: Mending, key: str) -> bytes:
+    if (earlier := mending.earlier(key)) and ids.is_final(earlier):
+        return earlier
+    mending.tell(key, "a request under that id gets 410")
+    return ids.LOST
+
+
+async def _account(mending: Mending, key: str) -> bytes:
+    """Unlike a revoked one, it keeps its jobs."""
+    name = key.removeprefix(keys.PREFIX)
+    if earlier := mending.earlier(key):
+        mending.tell(key, "it is as in the backup, and suspended: reinstate it, or rotate its key")
+    else:
+        mending.tell(key, f"its key and limits are lost: run `shoal keys rotate {name}`")
+    unknown = msgspec.json.encode({"account": {"name": name}, "key_hash": NOBODYS_KEY})
+    return keys.suspended(earlier or unknown, "repair")
+
+
+async def _deed(mending: Mending, key: str) -> bytes:
+    mending.tell(key, "no key holds that id until you run `shoal store rebind`")
+    return NOBODYS_KEY.encode()
+
+
+async def _bans(mending: Mending, key: str) -> bytes | None:
+    mending.tell(key, "the coordinators' folders give the bans back. Check `shoal ban list`")
+    return mending.earlier(key)
+
+
+async def _part(mending: Mending, key: str) -> bytes | None:
+    _, _, part, owner = key.removeprefix(jobs.PARTS).split("/", 3)
+    if not part:  # By this one a sweep finds its owner.
+        return b""
+    if not (earlier := mending.earlier(key)):
+        mending.tell(key, f"some content of {owner} is lost, and reading it gets 410")
+    return earlier
+
+
+class _Dated(msgspec.Struct):
+    clock_s: float = 0.0
+
+
+async def _answers_clock(mending: Mending, key: str) -> bytes:
+    """At the last answer, so that none goes early."""
+    last_s = 0.0
+    async for _, value in mending.items(ANSWERS):
+        with contextlib.suppress(msgspec.DecodeError):
+            last_s = max(last_s, msgspec.msgpack.decode(value, type=_Dated).clock_s - answers.CLOCK_LAG_S)
+    return b"%f" % last_s
+
+
+async def _leader(mending: Mending, key: str) -> bytes:
+    return election.leapt(msgspec.json.encode(election.Seat(0, "", "")))
+
+
+async def _state(mending: Mending, key: str) -> bytes | None:
+    saved = state.read_saved(mending.settings.dir)
+    return msgspec.msgpack.encode(saved) if saved else None
+
+
+async def _choice(mending: Mending, key: str) -> bytes | None:
+    mending.tell(key, "if `shoal status` shows another version than you want, publish that again")
+    if (value := await mending.get(state.STATE_KEY) or await _state(mending, key)) is None:
+        return None
+    last = msgspec.msgpack.decode(value, type=state.State)
+    beside = last.map.serving if last.is_staged else None
+    return publication.choice_records(last.wanted, beside)[key] if last.wanted else None
+
+
+async def _publication(mending: Mending, key: str) -> bytes:
+    """A version that was staged must not begin to serve."""
+    staged = await mending.get(publication.STAGED_KEY)
+    if publication.STAGED_KEY in mending.lost:
+        staged = await _choice(mending, publication.STAGED_KEY)
+    version, earlier = key.removeprefix(publication.PUBLICATIONS_PREFIX), mending.earlier(key)
+    picks = msgspec.msgpack.decode(earlier, type=publication.Publication).picks if earlier else []
+    return msgspec.msgpack.encode(publication.Publication(version.encode() in (staged or b""), picks))
+
+
+async def _present(mending: Mending, key: str) -> bytes:
+    return mending.earlier(key) or b""
+
+
+async def _lineage(mending: Mending, key: str) -> bytes:
+    mending.tell(key, f"the store now takes only {mending.settings.secret_file} and its successors")
+    return " ".join(in_use(mending.settings.secret_file).traces).encode()
+
+
+async def _count(mending: Mending, key: str) -> bytes:
+    return b"%d" % time.time_ns()  # More than any folder has counted.
+
+
+KINDS = (
+    Kind(ids.PREFIX, _id, lasts=True),
+    Kind(ANSWERS, _dropped("a retry is computed again, or gets 410 if its version has retired")),
+    Kind(answers.CLOCK_KEY, _answers_clock),
+    Kind(keys.PREFIX, _account, lasts=True, is_logged=True),
+    Kind(state.TERMS_KEY, _dropped("set the terms again with `shoal keys volunteers`"), lasts=True),
+    Kind(state.KEYS_ENDED_KEY, _dropped("check `shoal keys volunteers`"), lasts=True, is_logged=True),
+    Kind(bans.KEY, _bans, lasts=True, is_logged=True),
+    Kind(pages.HEAD, _dropped(), lasts=True, is_logged=True),
+    Kind(pages.PREFIX, _dropped(), is_logged=True),
+    Kind(admin_keys.PREFIX, _present, lasts=True),
+    Kind(lineage.PREFIX, _lineage, lasts=True),
+    Kind(use_records.TOTALS, _from_backup("it may lack use from over two days ago"), lasts=True),
+    Kind(OLD_TOTALS, _from_backup("it lacks the use that releases before 0.4 counted"), lasts=True),
+    Kind(use_records.PAGES, _dropped("that minute's use may be miscounted, and its retries pay again")),
+    Kind(jobs.HEADS, _dropped("that job or file is lost, and gets 404")),
+    Kind(jobs.PARTS, _part),
+    Kind(jobs.TICKETS, _dropped("if that job has not ended, it goes on when its owner next asks for it")),
+    Kind(attestations.PREFIX, _deed, is_logged=True),
+    *(Kind(key, None, lasts=True) for key in (ledger.HEAD, ledger.CLOCK, ledger.SHARDS, ledger.DATES)),
+    *(Kind(prefix, None) for prefix in (ledger.BATCHES, ledger.RUNS, ledger.DAYS)),
+    Kind(mark.KEY, None, lasts=True),
+    Kind(election.KEY, _leader, lasts=True),
+    Kind(tally.PREFIX, _count),
+    Kind(state.STATE_KEY, _state, lasts=True),
+    *(Kind(key, _choice, lasts=True) for key in (publication.WANTED_KEY, publication.STAGED_KEY)),
+    Kind(publication.PUBLICATIONS_PREFIX, _publication),
+    *(Kind(key, _present) for key in (mark.RESTORING, BEGUN)),
+    # The cluster makes these again, or can do without them.
+    *(
+        Kind(prefix, _dropped())
+        for prefix in (
+            *(checkpoints.PREFIX, orphans.CLAIMS, contexts.KEY, use_records.SWEPT_KEY),
+            *(jobs.CLAIMS, jobs.SWEPT, attestations.UNEARNED),
+            *(state.MEMBERS_PREFIX, detour.PREFIX, holds.PREFIX),
+        )
+    ),
+)
+_FORMS = {
+    **dict.fromkeys((ledger.RUNS, ledger.DATES), "([0-9a-f]{2}){16,17}"),
+    ledger.SHARDS: "[0-9]{3}",
+    jobs.PARTS: "[0-9]+/[^/]*/[^/]*/.+",
+}
+UNKNOWN = Kind("", None)
+
+
+def kind_of(key: str) -> Kind:
+    """A key may itself be damaged, so it must have the form that its mending relies on."""
+    for kind in KINDS:
+        rest = _FORMS.get(kind.prefix, ".+" if kind.prefix.endswith("/") else "")
+        if key.startswith(kind.prefix) and re.fullmatch(rest, key.removeprefix(kind.prefix)):
+            return kind
+    return UNKNOWN

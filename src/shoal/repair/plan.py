@@ -1,0 +1,99 @@
+"""Decides all of a repair's changes, which its caller then makes at once."""
+
+from pathlib import Path
+
+from msgspec.structs import asdict, replace
+
+from shoal.cluster.stores import is_embedded, secret_mark
+from shoal.config.settings import Settings
+from shoal.ledger import records as ledger
+from shoal.repair import credit
+from shoal.repair.damage import Damage, Remains
+from shoal.repair.kinds import KINDS, UNKNOWN, kind_of
+from shoal.repair.mending import Mending
+from shoal.store import backup, election, formats, mark
+from shoal.store.base import Store
+from shoal.store.mark import Mark
+from shoal.upgrade.procedure import BEGUN
+
+
+async def plan(store: Store, damage: Damage, settings: Settings, file: Path | None) -> Mending:
+    """`store` may still hold the damaged records. `file` is a backup that has been verified."""
+    mending = Mending(store, damage, settings)
+    for key, record in damage.mislaid.items():
+        mending.changes[key] = record
+        mending.tell(key, "only its key was damaged, and nothing is lost")
+    seen = mark.Witness(settings.dir).read()
+    stored = await mending.get(mark.KEY)
+    is_current = damage.is_fenced and await mending.get(BEGUN) is None
+    likely = formats.FORMAT if is_current else formats.FIRST
+    own = mark.decode(stored) if stored else seen and replace(_as_stored(seen), format=likely)
+    if file and _is_earlier_state(file, own):
+        mending.history = file
+        await _note_vanished(mending, file)
+    for key in (mark.KEY, election.KEY, ledger.HEAD, ledger.CLOCK) if damage.has_unnamed else ():
+        if await mending.get(key) is None:
+            damage.records.setdefault(key, Remains())
+    for key, remains in damage.records.items():
+        copy = file and dict(backup.records_in(file, key, key)).get(key)
+        if copy and remains.prove(key, copy):
+            mending.changes[key] = copy
+            mending.tell(key, "the backup had this very record")
+        elif kind_of(key) is UNKNOWN:
+            mending.changes[key] = None
+            mending.tell(key, "this release needs no such record, so it is left out")
+        else:
+            mending.changes[key] = None
+            mending.lost.add(key)
+    for key in sorted(mending.lost):
+        if mend := kind_of(key).mend:
+            mending.changes[key] = await mend(mending, key)
+    await credit.mend(mending)
+    _mend_mark(mending, own, seen, likely)
+    for key in sorted(mending.lost - mending.told):
+        mending.tell(key, "mended, and nothing is lost")
+    if file and damage.records and not mending.history:
+        mending.report.append(f"{file} is of another history of the store, so only exact copies were taken.")
+    return mending
+
+
+def _as_stored(seen: Mark) -> Mark:
+    return Mark(**{name: value for name, value in asdict(seen).items() if name in Mark.__struct_fields__})
+
+
+def _is_earlier_state(file: Path, own: Mark | None) -> bool:
+    """Not across a restore or a forced start, after which an id may have been bound anew."""
+    if not (own and (value := backup.read(file, mark.KEY))):
+        return False
+    theirs = mark.decode(value)
+    return (theirs.id, theirs.format) == (own.id, own.format) and not own.is_behind(theirs)
+
+
+async def _note_vanished(mending: Mending, file: Path) -> None:
+    for kind in (kind for kind in KINDS if kind.lasts):
+        present = {key async for key, _ in mending.items(kind.prefix)}
+        for key, _ in mending.earlier_items(kind.prefix):
+            if key not in present and kind_of(key) == kind:
+                mending.damage.records.setdefault(key, Remains())
+
+
+def _mend_mark(mending: Mending, own: Mark | None, seen: Mark | None, likely_format: int) -> None:
+    """A store gets the log of endings again from every folder, once it has a new identity."""
+    is_lost = mark.KEY in mending.lost
+    # A lone coordinator's copy of the mark can only lag. Nobody knows how far the others had come.
+    has_gone_back = mending.damage.voids_promises or (
+        is_lost and not (seen and is_embedded(mending.settings))
+    )
+    if has_gone_back or any(kind_of(key).is_logged for key in mending.lost):
+        new = replace(
+            mark.successor(mark.new_id(), own, seen),
+            secret=own.secret if own else secret_mark(mending.settings),
+            format=own.format if own else likely_format,
+            owed=has_gone_back or bool(own and own.owed),
+            doubted=bool(own and own.doubted),
+        )
+        mending.changes[mark.KEY] = mark.encode(new.as_trial() if own and own.is_trial else new)
+    elif is_lost and own:
+        mending.changes[mark.KEY] = mark.encode(own)
+    if has_gone_back:
+        mending.tell(mark.KEY, "every API key is suspended, as after a restore: see `shoal store reinstate`")

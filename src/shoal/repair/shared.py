@@ -1,0 +1,104 @@
+"""Repairs a store in MongoDB, in one transaction, which also keeps the damaged documents aside."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+from bson import CodecOptions
+from pymongo import ReplaceOne
+from pymongo.asynchronous.client_session import AsyncClientSession
+from pymongo.errors import PyMongoError
+
+from shoal.cluster.stores import open_mongo
+from shoal.config.settings import Settings
+from shoal.deploy import replacing
+from shoal.durable import write_private
+from shoal.errors import BadInput
+from shoal.repair.damage import Damage, Remains
+from shoal.repair.embedded import REPORT_NAME
+from shoal.repair.plan import plan
+from shoal.store import checksums, formats, mongo
+from shoal.store.base import Record, closing, first_revision
+from shoal.store.mongo import Document, MongoStore
+
+_ANY_BYTES: "CodecOptions[Document]" = CodecOptions(unicode_decode_error_handler="surrogateescape")
+
+
+async def repair(settings: Settings, file: Path | None) -> list[str]:
+    async with closing(open_mongo(settings, formats.TABLE)) as store:
+        table = formats.FIRST_TABLE if await store.has_first_table() else formats.TABLE
+    async with closing(open_mongo(settings, table)) as store:
+        try:
+            return await _repair(store, settings, file)
+        except PyMongoError as error:
+            raise BadInput(f"the repair stopped, so run it again: {mongo.brief(error)}") from None
+
+
+async def _repair(store: MongoStore, settings: Settings, file: Path | None) -> list[str]:
+    records, damage = store.collection, Damage(is_fenced=store.collection.name == formats.TABLE)
+    every = records.with_options(codec_options=_ANY_BYTES).find()
+    damaged = [each async for each in every if not _is_sound(each)]
+    for document in damaged:
+        key, record = document["_id"], mongo.unchecked(document)
+        checksum = document.get(mongo.CHECKSUM)
+        if record and (own := next((k for k in _near(key) if checksums.of(k, *record) == checksum), None)):
+            if await store.get(own) is None:  # Otherwise it has been written anew since.
+                damage.mislaid[own] = record
+        elif isinstance(key, str) and key.isprintable():
+            damage.records[key] = Remains(checksum, record)
+    if await replacing.is_in_use(store, replacing.QUIET_S):
+        raise BadInput("the store is in use: stop every coordinator. Members run `shoal store serve`")
+    mending = await plan(store, damage, settings, file)
+    if not (damaged or mending.changes):
+        return []
+    kept, writes = records.database[replacing.new_name()], []
+    for key, change in mending.changes.items():
+        if change is not None:
+            new = mongo.document_of(
+                key, change if isinstance(change, Record) else Record(change, first_revision())
+            )
+            if records.name == formats.FIRST_TABLE:  # Its release would not keep that up to date.
+                del new[mongo.CHECKSUM]
+            writes.append(ReplaceOne({"_id": key}, new, upsert=True))
+
+    async def change_all(session: AsyncClientSession) -> None:
+        for document in damaged:
+            await kept.insert_one({"document": _encodable(document)}, session=session)
+            await records.delete_one(_filter_for(document), session=session)
+        async for replaced in records.find({"_id": {"$in": list(mending.changes)}}, session=session):
+            await kept.insert_one({"document": replaced}, session=session)
+        await records.delete_many({"_id": {"$in": list(mending.changes)}}, session=session)
+        if writes:
+            await records.bulk_write(writes, session=session)
+
+    write_private(settings.dir / REPORT_NAME, "".join(f"{line}\n" for line in mending.report))
+    async with records.database.client.start_session() as session:
+        await session.with_transaction(change_all)
+    return [*mending.report, f"The damaged records are kept in the collection {kept.name}."]
+
+
+def _is_sound(document: Document) -> bool:
+    try:
+        return isinstance(mongo.record_of(document), Record)
+    except UnicodeEncodeError:  # Its key is no longer UTF-8.
+        return False
+
+
+def _near(key: object) -> Iterator[str]:
+    """The keys that differ from it in one bit."""
+    data = key.encode(errors="surrogateescape") if isinstance(key, str) else b""
+    for bit in range(8 * len(data)):
+        yield (int.from_bytes(data) ^ 1 << bit).to_bytes(len(data)).decode(errors="replace")
+
+
+def _encodable(document: Document) -> Document:
+    return {
+        ascii(name)[1:-1]: value.encode(errors="surrogateescape") if isinstance(value, str) else value
+        for name, value in document.items()
+    }
+
+
+def _filter_for(document: Document) -> Document:
+    """The driver can't send a key that is no longer UTF-8."""
+    if isinstance(key := document["_id"], str) and not key.isprintable():
+        return {name: document.get(name) for name in ("revision", mongo.CHECKSUM)}
+    return {"_id": key}

@@ -1,0 +1,126 @@
+"""After the repair of any of the ledger's records, every claim comes again, and none counts twice."""
+
+import contextlib
+import itertools
+import random
+from collections import Counter
+
+import pytest
+
+from shoal.ledger import records
+from shoal.ledger.balances import Balances
+from shoal.ledger.folding import Folder
+from shoal.ledger.writer import CreditWriter
+from shoal.repair.damage import Damage, Remains
+from shoal.repair.plan import plan
+from shoal.store import backup, mark
+from shoal.store.base import Record
+from tests.store.fakes import MemoryStore
+from tests.store.test_mark import Killed, killed_after
+
+DEVICES = [f"device {number}" for number in range(4)]
+HOUR_S = 3600
+
+
+class Ledger:
+    def __init__(self):
+        self.store, self.earned, self.calls = MemoryStore(), Counter(), []
+        self.store.records[mark.KEY] = Record(mark.encode(mark.Mark("live")), 1)
+        self.folder, self.now_s = Folder(self.store), 0
+
+    async def work(self, is_undated=False):
+        writer = CreditWriter(self.store, lambda: self.now_s)
+        if not is_undated:
+            await writer.commit()
+        for pieces, device in enumerate(DEVICES, 3):
+            self.calls.append(call := (device, *writer.issue(device, pieces), pieces))
+            writer.credit(*call)
+            self.earned[device] += pieces
+        await writer.commit()
+
+    async def fold(self, after_s=0):
+        self.now_s += after_s
+        await self.folder.fold(self.now_s, "")
+
+
+async def live(tmp_path, monkeypatch, hours):
+    """The backup is from before the last two hours. The last work is not folded."""
+    ledger, day_of = Ledger(), records.day_of
+    monkeypatch.setattr(records, "day_of", lambda _: day_of(ledger.now_s))
+    await ledger.fold()
+    for hour in hours:
+        await ledger.work(is_undated=hour % 2)
+        await ledger.fold(hour * HOUR_S - ledger.now_s)
+    await backup.back_up(ledger.store, tmp_path / "backup", records.PREFIX, records.HEAD, last=records.DAYS)
+    for is_undated in False, True:
+        await ledger.work(is_undated)
+        await ledger.fold(HOUR_S)
+    await ledger.work()
+    return ledger
+
+
+async def repaired(ledger, lone, keys, file):
+    """The totals straight after the repair, and once all work has been claimed again. And the report."""
+    store = MemoryStore({key: each for key, each in ledger.store.records.items() if key not in keys})
+    mending = await plan(store, Damage(dict.fromkeys(keys, Remains())), lone.settings, file)
+    for key, change in mending.changes.items():
+        store.records.pop(key, None)
+        if change is not None:
+            store.records[key] = change if isinstance(change, Record) else Record(change, 1)
+    at_once, writer = Counter(await Balances(store).page()), CreditWriter(store)
+    for call in ledger.calls:
+        writer.credit(*call)
+    await writer.commit()
+    await Folder(store).fold(0, "")
+    return at_once, Counter(await Balances(store).page()), " ".join(mending.report)
+
+
+def keys_of(ledger, prefix=records.PREFIX):
+    return sorted(key for key in ledger.store.records if key.startswith(prefix))
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+async def test_any_one_record_costs_only_what_the_report_owns_up_to(lone, tmp_path, monkeypatch, has_backup):
+    ledger = await live(tmp_path, monkeypatch, hours=[1, 20, 31, 40, 51, 60, 71, 76])
+    kinds = {key.split("/")[1] for key in keys_of(ledger)}
+    assert kinds == {"batches", "clock", "dates", "days", "head", "runs", "shards"}
+    for key in keys_of(ledger):
+        at_once, claimed, report = await repaired(ledger, lone, [key], has_backup and tmp_path / "backup")
+        assert at_once <= claimed <= ledger.earned, key
+        if key.startswith(records.BATCHES):
+            assert at_once < claimed == ledger.earned and "are lost" in report
+        elif key.startswith(records.SHARDS) and not has_backup:
+            assert all(device in report for device in ledger.earned - claimed) and "may lack" in report
+        else:
+            assert at_once == ledger.earned, key
+
+
+async def test_a_shard_is_whole_without_a_backup_while_no_run_is_forgotten(lone, tmp_path, monkeypatch):
+    ledger = await live(tmp_path, monkeypatch, hours=[1, 2])
+    at_once, claimed, report = await repaired(ledger, lone, keys_of(ledger, records.SHARDS), None)
+    assert at_once == claimed == ledger.earned and "They are whole" in report
+
+
+async def test_no_two_or_more_records_make_work_count_twice(lone, tmp_path, monkeypatch):
+    ledger, rng = await live(tmp_path, monkeypatch, hours=[1, 20, 31, 40, 51, 60]), random.Random(0)
+    keys, both = keys_of(ledger), [records.HEAD, records.CLOCK]
+    for count in range(120):
+        lost = {*rng.sample(keys, rng.randint(1, len(keys))), *both[: count % 3]}
+        file = count % 2 and tmp_path / "backup"
+        assert (await repaired(ledger, lone, lost, file))[1] <= ledger.earned, lost
+
+
+async def test_damage_in_the_midst_of_a_fold_makes_no_work_count_twice(lone, tmp_path, monkeypatch):
+    ledger = await live(tmp_path, monkeypatch, hours=[1])
+    before = dict(ledger.store.records)
+    for count in itertools.count():
+        ledger.store = MemoryStore(dict(before))
+        with contextlib.suppress(Killed):
+            await Folder(ledger.store.client(killed_after(count))).fold(ledger.now_s, "")
+            break
+        for key in keys_of(ledger):
+            assert (await repaired(ledger, lone, [key], tmp_path / "backup"))[1] <= ledger.earned, (
+                count,
+                key,
+            )
+    assert count > 10
