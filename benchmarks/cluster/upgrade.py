@@ -1,12 +1,14 @@
 """An upgrade from a real earlier release, by the steps in docs/upgrading.md.
 
-    python -m benchmarks.cluster.upgrade OLD_PYTHON sqlite|members|uri outage|intruders
+    python -m benchmarks.cluster.upgrade OLD_PYTHON sqlite|members|uri outage|job|intruders
 
 OLD_PYTHON has that release installed, and `mongod` is on the PATH. The hosts are loopback addresses, and
 signals stand in for systemd. The workers are never upgraded. The cluster has no keys, so that even an empty
 store lets a request in.
 
 `outage` times the upgrade, without the installation, while a client asks for replies and checks each.
+
+`job`, for 0.3.0 or later, begins a job that only the old release can finish. It must get to do so.
 
 `intruders` kills the upgrade after each of its steps. Each time, the old release is started in every folder,
 and one more old coordinator, which was stopped with SIGSTOP while it served, is woken. Each is sent a used
@@ -26,12 +28,16 @@ import time
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 import aiohttp
 import pymongo
 
+from shoal.cluster import folders
 from shoal.config.ports import reserve_ports
 from shoal.deploy.local import SHOAL, ProcessGroup
+from shoal.store import backup, mark
+from shoal.store.formats import FENCE
 from shoal.wire.tls import client_context
 from tests.clusters import Reply, chat_body, reference_reply, status_when
 from tests.upgrade.killed import STEPS
@@ -54,6 +60,7 @@ class Story:
         self._configs = sorted(root.glob("site/*/shoal.toml"))
         self._upgrade = "store", "upgrade", "--config", self._configs[0]
         self._running: list[ProcessGroup] = []
+        self._workers: list[ProcessGroup] = []
         self._answers: dict[str, Reply] = {}
         self._ids = (f"id-{number}" for number in itertools.count())
 
@@ -97,7 +104,7 @@ class Story:
         )
         for index in range(WORKERS):
             options = "--budget", "1GB", "--dir", self._root / f"w{index}", "--ca", self._ca
-            self._start(self._old, f"w{index}", "worker", self._urls[0], *options)
+            self._workers.append(self._start(self._old, f"w{index}", "worker", self._urls[0], *options))
         for url in self._urls:
             await self._until_answered(url, next(self._ids))
         return more
@@ -136,9 +143,9 @@ class Story:
             statuses.update((await asyncio.gather(*asks, asyncio.sleep(0.5)))[:-1])
         return dict(statuses)
 
-    async def _run_upgrade(self, program: Sequence[str] = SHOAL, status: int = 0) -> None:
+    async def _run_upgrade(self, program: Sequence[str] = SHOAL, status: int = 0) -> str:
         await self._replace_all(*((SHOAL, "coordinator") if self._kind == "members" else ()))
-        await asyncio.to_thread(_run, program, *self._upgrade, status=status)
+        return await asyncio.to_thread(_run, program, *self._upgrade, status=status)
 
     async def _finish_upgrade(self) -> None:
         await self._run_upgrade()
@@ -170,6 +177,37 @@ class Story:
         print(f"stopping {stopped_s - began_s:.1f} s, upgrading {upgraded_s - stopped_s:.1f} s")
         print(f"{longest_s:.1f} s without a reply; {len(self._answers)} ids, each with one exact answer")
 
+    async def _call(self, path: str, body: object = None) -> dict[str, Any]:
+        connector = aiohttp.TCPConnector(ssl=client_context(self._ca))
+        async with aiohttp.ClientSession(
+            self._urls[0], connector=connector, raise_for_status=True
+        ) as session:
+            return dict(await (await session.request("POST" if body else "GET", path, json=body)).json())
+
+    async def job(self) -> None:
+        await self.found()
+        for each in self._workers:
+            each.signal(signal.SIGSTOP)
+        tool = {"type": "function", "name": "look", "parameters": {"type": "object", "properties": {}}}
+        body = {"model": "shoal", "input": "the sea", "tools": [tool], "tool_choice": "required"}
+        job = await self._call("/v1/responses", body | {"background": True, "max_output_tokens": 64})
+        while (await self._call(path := f"/v1/responses/{job['id']}"))["status"] == "queued":
+            await asyncio.sleep(0.1)
+        _run(self._old, "store", "backup", file := self._root / "backup", "--config", self._configs[0])
+        assert job["id"] in _run(SHOAL, *self._upgrade, "--rehearse", file, status=2)
+        print(refusal := await self._run_upgrade(status=2))
+        assert job["id"] in refusal
+        await self._replace_all(self._old, "coordinator")
+        for each in self._workers:
+            each.signal(signal.SIGCONT)
+        await self._until_answered(self._urls[0], next(self._ids))
+        while (ended := await self._call(path))["status"] in ("queued", "in_progress"):
+            await asyncio.sleep(0.1)
+        await self._finish_upgrade()
+        await self._assert_ids_hold(list(self._answers))
+        assert ended["output"] and (await self._call(path))["output"] == ended["output"]
+        print(f"The old release ended it as {ended['status']}, and the new one has that output.")
+
     async def intruders(self) -> None:
         sleepers = await self.found()
         if self._kind == "sqlite":  # It has one coordinator, and that holds the folder's lock.
@@ -188,10 +226,10 @@ class Story:
                 each.signal(signal.SIGCONT)
                 print(f"{step or 'serving'}: woken: {await self._try(self._urls[-1:])}")
                 each.signal(signal.SIGSTOP)
-            await self._replace_all(self._old, "coordinator", "--bootstrap")
-            statuses = await self._try(self._urls[: len(self._running)])
-            stopped = sum(not each.running for each in self._running)
-            print(f"{step or 'serving'}: started: {statuses}; {stopped} of {len(self._running)} stopped")
+            await self._start_old(step or "serving")
+        for config in self._configs:
+            folders.unfence(config.with_name("data"))
+        await self._start_old("without the folders' fences")
         await self._replace_all(SHOAL, "coordinator")
         await self._assert_ids_hold(list(self._answers))
         print(f"{len(self._answers)} ids, each with one exact answer")
@@ -203,12 +241,21 @@ class Story:
         await self._assert_ids_hold(early)
         print("The old release serves the backup, and that store upgrades again.")
 
+    async def _start_old(self, step: str) -> None:
+        await self._replace_all(self._old, "coordinator", "--bootstrap")
+        statuses = await self._try(self._urls[: len(self._running)])
+        stopped = sum(not each.running for each in self._running)
+        told = sum(FENCE in each.log.read_text() for each in self._running)
+        print(f"{step}: started: {statuses}; {stopped} stopped, and {told} logged the fence")
+
     async def _go_back(self) -> None:
         await self._replace_all()
         data = [each.with_name("data") for each in self._configs[: HOSTS[self._kind]]]
         file = max(data[0].glob("before-upgrade.backup*"))
         for folder, config in zip(data, self._configs, strict=False):
             shutil.rmtree(folder / "owner.lock")
+            if not backup.read(file, mark.KEY):
+                (folder / "last-mark").unlink()
             (folder / "upgraded").mkdir()
             for path in folder.glob("store*"):
                 path.rename(folder / "upgraded" / path.name)

@@ -10,6 +10,9 @@ from shoal.store.replicas import gate
 from shoal.store.replicas.replica_set import OwnMember
 from tests.store.members import PATIENCE_S, founded, until
 from tests.store.test_gate import ALL, log, running, stopped
+from tests.store.test_replacing import server  # noqa: F401
+from tests.upgrade.old_calls import binds_anew
+from tests.upgrade.test_fence import USED, Site
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="No mark says which store is live")
@@ -52,3 +55,12 @@ def test_a_dropped_member_is_not_awaited_beside_an_empty_disk(outdated):
     reports = stopped(a=log(1, 1), b=gate.Disk())
     reports["a"].config, reports["a"].seat, reports["a"].dropped = gate.Config("1", 3, ["a", "b"]), "a", ["c"]
     assert gate.left_behind(outdated, reports, {name: name for name in ALL}) == ["c"]
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="MongoDB renames and makes a view in two commands"
+)
+def test_an_old_release_binds_no_id_under_store_uri_between_the_fences_two_commands(tmp_path, server):  # noqa: F811
+    (site := Site(tmp_path, server["between"])).upgrade_until("records renamed")
+    assert not binds_anew(site.old, USED)

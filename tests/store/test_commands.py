@@ -16,7 +16,7 @@ from shoal.durable import write_private
 from shoal.store import backup
 from shoal.store.replicas import seat
 from shoal.store.sqlite import SqliteStore
-from tests.store.test_backup import put, shoal_store
+from tests.store.test_backup import mark_file, put, shoal_store
 from tests.store.test_replacing import contents, kept_in
 
 pytestmark = pytest.mark.cluster
@@ -82,13 +82,14 @@ def test_restore_into_a_new_replica_set_then_lose_a_member_and_force_the_start(t
 @pytest.mark.timeout(1800)  # Each of its steps has its own patience.
 @pytest.mark.parametrize(
     ("dying", "own_steps"),
-    [("a", {"replSetInitiate", "replSetReconfig", "put request/1", "delete", "rename"}), ("b", set())],
+    [("a", {"replSetInitiate", "replSetReconfig", "put request/1 mark", "delete", "rename"}), ("b", set())],
 )
 def test_a_serve_that_is_killed_after_each_of_its_steps_founds_the_store_and_loses_nothing(
     tmp_path, dying, own_steps
 ):
     write_settings(tmp_path, "ab")
     asyncio.run(put(SqliteStore(tmp_path / "a" / "store.sqlite"), "request/1"))
+    mark_file(tmp_path / "a" / "store.sqlite")
     (steps := tmp_path / "steps").touch()
     config = ("--config", tmp_path / "a.toml")
 

@@ -19,7 +19,9 @@ from msgspec.structs import replace
 
 from shoal.cli.main import main
 from shoal.cluster import folders, stores
+from shoal.config.secrets import derive
 from shoal.config.settings import load_settings
+from shoal.config.tls import peer_security
 from shoal.errors import BadInput
 from shoal.front.jobs import unfinishable
 from shoal.process.supervisor import own_folder
@@ -200,14 +202,28 @@ def test_it_names_the_jobs_that_it_would_fail_and_leaves_the_store_to_the_old_re
         is_early = site.database is not None and len(looks) <= looks_until_it_begins
         return [] if is_early else [unfinishable.Unfinishable("resp_1", "ada", "it has begun")]
 
-    looks = []
+    looks, copy = [None], shutil.copy(FIXTURES / "bd8e9b3f-1.backup", site.config.parent)
     monkeypatch.setattr(unfinishable, "find", find)
+    assert "resp_1" in site.upgrade("--rehearse", copy).output
+    looks.clear()
     done = site.upgrade()
     assert done.exit_code and "resp_1" in done.output and "--fail-jobs" in done.output
     site.assert_is_the_old_releases()
     done = site.upgrade("--fail-jobs")
     assert done.exit_code == 0 and "resp_1" in done.output
     site.assert_is_upgraded()
+
+
+def test_a_rehearsal_beside_a_coordinator_migrates_a_copy_and_changes_nothing(site, tmp_path, monkeypatch):
+    async def step(store, secrets):
+        migrated.append(await store.get(mark.KEY))
+
+    migrated, file = [], shutil.copy(FIXTURES / "bd8e9b3f-1.backup", tmp_path)
+    monkeypatch.setitem(migrations.MIGRATIONS, formats.FORMAT, [*migrations.MIGRATIONS[formats.FORMAT], step])
+    with own_folder(site.data):
+        before = contents(tmp_path)
+        assert "could be upgraded" in site.upgrade("--rehearse", file).output
+        assert contents(tmp_path) == before and len(migrated) == 1 and migrated[0]
 
 
 @pytest.mark.parametrize("fault", ["backup", "secret", "restoring"])
@@ -308,3 +324,19 @@ def test_whoever_holds_a_folder_still_does_while_its_fence_comes_and_goes(tmp_pa
             assert opens_folder(tmp_path) == is_open
             with pytest.raises(BadInput, match="in use"), own_folder(tmp_path):
                 pass
+
+
+def test_no_password_between_coordinators_is_an_earlier_releases(tmp_path):
+    settings = load_settings(lone_coordinator(tmp_path, "c0"))
+    assert peer_security(settings).token != derive(settings.secret_file, "peers")
+    assert stores.member_settings(settings).secret != derive(settings.secret_file, "store")
+
+
+def test_with_members_it_runs_on_one_since_that_folder_holds_the_others_back(tmp_path):
+    config = lone_coordinator(tmp_path, "outsider")
+    members = (
+        f'store_members.{name} = {{host = "127.0.0.1", first_port = {port}}}\n'
+        for name, port in (("a", 9000), ("b", 9050))
+    )
+    config.write_text(config.read_text() + "".join(members))
+    assert "run this on a store member: a, b" in shoal_store("upgrade", "--config", config).output

@@ -18,14 +18,19 @@ import tarfile
 import time
 import tomllib
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import aiohttp
 import pytest
 
+from shoal.cli.loopback import LoopbackCluster, Wishes
 from shoal.config.ports import PAGE_PORTS, SEARCHED_PORTS
 from shoal.deploy.local import SHOAL
+from shoal.errors import BadInput
+from shoal.front.jobs import unfinishable
 from shoal.model.toy import make_toy
 from tests.clusters import PATIENCE_S, Cluster, chat, chat_body, eventually
+from tests.upgrade.old_calls import opens_folder
 
 pytestmark = pytest.mark.cluster
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
@@ -123,6 +128,24 @@ async def test_it_resumes(tmp_path, archive):
     await assert_goes_on(tmp_path, unpack(archive, tmp_path))
 
 
+@pytest.mark.parametrize("archive", sorted(Path(__file__).parent.glob("bd8e9b3f-*.tar.xz")), indirect=True)
+async def test_a_folder_with_a_job_that_would_fail_is_left_to_its_release(tmp_path, archive, monkeypatch):
+    def settings():
+        return {path: path.read_text() for path in tmp_path.glob("c*/*.toml")}
+
+    unpack(archive, tmp_path)
+    job, said, before = unfinishable.Unfinishable("resp_1", "ada", "it has begun"), [], settings()
+    monkeypatch.setattr(unfinishable, "find", AsyncMock(return_value=[job]))
+    cluster = LoopbackCluster(tmp_path, Wishes(), said.append)
+    try:
+        with pytest.raises(BadInput, match="--fail-jobs"):
+            await cluster.start()
+    finally:
+        await cluster.stop()
+    assert "resp_1" in "".join(said) and settings() == before
+    assert all(map(opens_folder, [tmp_path, *tmp_path.glob("c*/data")]))
+
+
 async def test_its_backup_is_restored(tmp_path, archive):
     recorded = unpack(archive, tmp_path)
     backup = shutil.copy(archive.with_name(archive.name.replace(".tar.xz", ".backup")), tmp_path)
@@ -147,6 +170,7 @@ def restore(backup, folder):
 async def assert_goes_on(folder, recorded):
     with Cluster(folder) as cluster:
         assert [worker["id"] for worker in cluster.workers] == recorded["workers"]
+        assert not any(map(opens_folder, [folder, *folder.glob("c*/data")]))
         credits = await read_credits(cluster.url)
         assert recorded["credits"] and credits.keys() <= set(recorded["workers"])
         assert all(credits[device] >= pieces for device, pieces in recorded["credits"].items())

@@ -1,8 +1,8 @@
 """No role runs in an earlier release's folder until the store has this release's format."""
 
 import asyncio
-import contextlib
 import logging
+import time
 
 from shoal.cluster import folders
 from shoal.cluster.stores import format_of_store, has_embedded, is_of_earlier_release
@@ -13,8 +13,7 @@ from shoal.store.formats import FORMAT, refusal
 
 log = logging.getLogger(__name__)
 
-LOOK_S = 0.25
-LOOKS_BETWEEN_LINES = 40
+LOOK_S, REPEAT_S = 0.25, 10.0
 
 
 def refuse_other_format(settings: Settings) -> None:
@@ -33,13 +32,16 @@ def refuse_other_format(settings: Settings) -> None:
 
 
 async def until_upgraded(settings: Settings) -> None:
-    looks = 0
+    noted, noted_s = "", 0.0
     while settings.store_members and is_of_earlier_release(settings):
-        with contextlib.suppress(StoreAway):  # The member's own lines say why.
+        try:
             if (found := await format_of_store(settings)) == FORMAT:
                 folders.make_current(settings.dir)
                 return
-            if not looks % LOOKS_BETWEEN_LINES:
-                log.error("%s", refusal(found))
-            looks += 1
+            level, cause = logging.ERROR, refusal(found)
+        except StoreAway as error:
+            level, cause = logging.INFO, f"cannot tell yet whether the store has been upgraded: {error}"
+        if cause != noted or time.monotonic() - noted_s > REPEAT_S:
+            log.log(level, "%s", cause)
+            noted, noted_s = cause, time.monotonic()
         await asyncio.sleep(LOOK_S)

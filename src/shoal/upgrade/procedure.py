@@ -6,6 +6,7 @@ From then on there is only the way forward, and that backup. A run that was kill
 
 import asyncio
 import contextlib
+import tempfile
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -18,12 +19,14 @@ from shoal.config.settings import Settings
 from shoal.deploy.replacing import is_in_use
 from shoal.durable import free_name
 from shoal.errors import BadInput
+from shoal.front.errors import ApiError
 from shoal.front.jobs import unfinishable
 from shoal.ledger import records
 from shoal.process.supervisor import own_folder
 from shoal.store import backup, formats, mark
 from shoal.store.base import Store, StoreAway, closing
 from shoal.store.formats import FORMAT
+from shoal.store.sqlite import SqliteStore
 from shoal.terminal import printable
 from shoal.upgrade.fences import fence_of
 from shoal.upgrade.migrations import migrate
@@ -48,6 +51,8 @@ class Upgrade:
     async def run(self) -> None:
         settings = self.settings
         folders.refuse_later(settings.dir)
+        if settings.store_members and not settings.count("store"):  # A member's folder must get the fence.
+            raise BadInput(f"run this on a store member: {', '.join(settings.store_members)}")
         # Members run meanwhile. Their passwords show that they are of this release.
         is_alone = has_embedded(settings) or not settings.store_members
         with own_folder(settings.dir) if is_alone else contextlib.nullcontext():
@@ -68,6 +73,15 @@ class Upgrade:
                     self.say("The store has this release's format.")
             if is_alone:
                 folders.make_current(settings.dir)
+
+    async def rehearse(self, file: Path) -> None:
+        """On a copy of that backup, so the cluster may serve meanwhile."""
+        with tempfile.TemporaryDirectory(dir=file.parent) as scratch:
+            async with closing(SqliteStore(Path(scratch) / file.name)) as store:
+                await backup.copy_into(store, file)
+                await self._check(store)
+                await migrate(in_use(self.settings.secret_file), store, backup.format_of(file))
+        self.say(f"The store could be upgraded, as {file} has it.")
 
     async def _format(self) -> int:
         deadline_s = time.monotonic() + PATIENCE_S
@@ -112,7 +126,11 @@ class Upgrade:
             raise BadInput("the store holds only part of a backup: restore that first")
         if (found := await mark.read(store)) and found.secret not in ("", secret_mark(self.settings)):
             raise BadInput(f"the store was made under another secret than {self.settings.secret_file}")
-        if jobs := await unfinishable.find(store, in_use(self.settings.secret_file)):
+        try:
+            jobs = await unfinishable.find(store, in_use(self.settings.secret_file))
+        except ApiError as error:
+            raise StoreAway(str(error)) from error
+        if jobs:
             self.say(
                 "These jobs will fail:" if self.fails_jobs else "Only the old release can finish these jobs:"
             )

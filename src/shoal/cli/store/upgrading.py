@@ -16,9 +16,16 @@ from shoal.upgrade.procedure import BACKUP_NAME, Upgrade
     "--backup", "file", type=GivenPath(dir_okay=False), help=f"[default: {BACKUP_NAME} in its `dir`]"
 )
 @click.option("--fail-jobs", is_flag=True, help="Go on although jobs that need the old release then fail.")
-def upgrade(config: Settings, file: Path | None, fail_jobs: bool) -> None:
+@click.option(
+    "--rehearse",
+    "rehearsed",
+    type=GivenPath(exists=True, dir_okay=False),
+    help="Only try it on a copy of this backup. The cluster may serve meanwhile.",
+)
+def upgrade(config: Settings, file: Path | None, fail_jobs: bool, rehearsed: Path | None) -> None:
     """Back up the store, migrate it, and shut earlier releases out. If it is interrupted, run it again.
 
     Stop all coordinators first. With `store_members`, then start them under this release: they wait for this.
     """
-    run(Upgrade(config, click.echo, file, fail_jobs).run())
+    procedure = Upgrade(config, click.echo, file, fail_jobs)
+    run(procedure.rehearse(rehearsed) if rehearsed else procedure.run())
