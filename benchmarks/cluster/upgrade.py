@@ -42,7 +42,7 @@ from shoal.wire.tls import client_context
 from tests.clusters import Reply, chat_body, reference_reply, status_when
 from tests.upgrade.killed import STEPS
 
-WORKERS, TRIES_S, PATIENCE_S = 2, 15.0, 180.0
+WORKERS, TRIES_S, PATIENCE_S = 2, 8.0, 180.0
 HOSTS = {"sqlite": 1, "members": 3, "uri": 1}
 
 
@@ -112,7 +112,7 @@ class Story:
     async def _ask(self, url: str, request_id: str, seed: int = 0) -> int | str:
         """Returns the status. Every answer must be the reference's, and the id's only one."""
         headers = {"Idempotency-Key": request_id, "X-Deadline-Seconds": "4"}
-        connector, timeout = aiohttp.TCPConnector(ssl=client_context(self._ca)), aiohttp.ClientTimeout(6)
+        connector, timeout = aiohttp.TCPConnector(ssl=client_context(self._ca)), aiohttp.ClientTimeout(10)
         try:
             async with aiohttp.ClientSession(url, connector=connector, timeout=timeout) as session:
                 response = await session.post("/v1/chat/completions", json=chat_body(seed), headers=headers)
@@ -229,7 +229,7 @@ class Story:
             await self._start_old(step or "serving")
         for config in self._configs:
             folders.unfence(config.with_name("data"))
-        await self._start_old("without the folders' fences")
+        await self._start_old("without the folders' fences", meets_store=True)
         await self._replace_all(SHOAL, "coordinator")
         await self._assert_ids_hold(list(self._answers))
         print(f"{len(self._answers)} ids, each with one exact answer")
@@ -241,12 +241,17 @@ class Story:
         await self._assert_ids_hold(early)
         print("The old release serves the backup, and that store upgrades again.")
 
-    async def _start_old(self, step: str) -> None:
+    async def _start_old(self, step: str, meets_store: bool = False) -> None:
         await self._replace_all(self._old, "coordinator", "--bootstrap")
-        statuses = await self._try(self._urls[: len(self._running)])
-        stopped = sum(not each.running for each in self._running)
-        told = sum(FENCE in each.log.read_text() for each in self._running)
-        print(f"{step}: started: {statuses}; {stopped} stopped, and {told} logged the fence")
+        async with asyncio.timeout(PATIENCE_S):
+            for each, url in zip(self._running, self._urls, strict=False):
+                while each.running and await self._ask(url, "id-0", 1) == "no connection":
+                    await asyncio.sleep(0.2)
+            while meets_store and not all(FENCE in each.log.read_text() for each in self._running):
+                await self._ask(self._urls[0], "id-0", 1)
+        urls = [url for each, url in zip(self._running, self._urls, strict=False) if each.running]
+        statuses = await self._try(urls) if urls else {}
+        print(f"{step}: started: {len(self._running) - len(urls)} stopped, and the others gave {statuses}")
 
     async def _go_back(self) -> None:
         await self._replace_all()
