@@ -238,6 +238,23 @@ def test_one_that_cannot_go_on_leaves_the_store_to_the_old_release(site, fault):
     site.assert_is_the_old_releases()
 
 
+@pytest.mark.parametrize("site", ["sqlite"], indirect=True)
+def test_so_does_one_that_meets_a_damaged_record(site):
+    site.old.close()
+    with contextlib.closing(sqlite3.connect(path := site.data / "store.sqlite")) as db, db:
+        db.execute("UPDATE checksums SET checksum = 0 WHERE key = 'account/ada'")
+    site.old = OldSqlite(path)
+    done = site.upgrade()
+    assert "is damaged" in done.output and "the old release can use it" in done.output
+    site.assert_is_the_old_releases()
+
+
+@pytest.mark.parametrize("site", ["sqlite"], indirect=True)
+def test_a_start_that_finds_no_store_leaves_the_folder_to_the_old_release(site):
+    (site.data / "store.sqlite").unlink()
+    assert "gone or empty" in site.start().output and opens_folder(site.data)
+
+
 def test_it_does_not_run_beside_a_coordinator(site):
     with own_folder(site.data):
         assert "in use" in site.upgrade().output

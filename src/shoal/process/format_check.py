@@ -26,9 +26,6 @@ def refuse_other_format(settings: Settings) -> None:
         except StoreAway as error:
             if is_earlier:
                 raise BadInput(f"cannot tell whether the store has been upgraded: {error}") from None
-    elif settings.store_members and is_earlier:
-        return
-    folders.make_current(settings.dir)
 
 
 async def until_upgraded(settings: Settings) -> None:
@@ -36,8 +33,7 @@ async def until_upgraded(settings: Settings) -> None:
     while settings.store_members and is_of_earlier_release(settings):
         try:
             if (found := await format_of_store(settings)) == FORMAT:
-                folders.make_current(settings.dir)
-                return
+                break
             level, cause = logging.ERROR, refusal(found)
         except StoreAway as error:
             level, cause = logging.INFO, f"cannot tell yet whether the store has been upgraded: {error}"
@@ -45,3 +41,4 @@ async def until_upgraded(settings: Settings) -> None:
             log.log(level, "%s", cause)
             noted, noted_s = cause, time.monotonic()
         await asyncio.sleep(LOOK_S)
+    folders.make_current(settings.dir)

@@ -107,7 +107,9 @@ class Upgrade:
                 return False
             await self._check(store)
             file = await self._back_up(store)
-        except (BadInput, OSError) as error:
+        except (BadInput, OSError, StoreAway) as error:
+            if isinstance(error, StoreAway) and not has_embedded(self.settings):
+                raise  # A command that has timed out may still take effect, so the fences stay.
             if not await _has_begun(store):  # By a second run of this command.
                 await fence.take_down()
                 folders.unfence(folder)
