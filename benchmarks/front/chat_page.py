@@ -2,7 +2,8 @@
 
     python -m benchmarks.front.chat_page http://127.0.0.1:8600
 
-It needs a keyless cluster. A relay counts every byte that the coordinator sends, headers too.
+It needs a keyless cluster: `shoal up --set api_keys=false`.
+A relay counts every byte that the coordinator sends, headers too.
 journal/chat-page.md has the figures.
 """
 
