@@ -124,3 +124,11 @@ async def test_damage_in_the_midst_of_a_fold_makes_no_work_count_twice(lone, tmp
                 key,
             )
     assert count > 10
+
+
+async def test_a_ledger_that_has_folded_nothing_keeps_its_batches_without_head_and_clock(lone):
+    ledger = Ledger()
+    await ledger.fold()
+    await ledger.work()
+    at_once, claimed, _ = await repaired(ledger, lone, [records.HEAD, records.CLOCK], None)
+    assert at_once == claimed == ledger.earned

@@ -27,6 +27,7 @@ from shoal.front.jobs import unfinishable
 from shoal.process.supervisor import own_folder
 from shoal.store import backup, formats, mark
 from shoal.store.base import StoreAway, closing, scan_all, update, upsert
+from shoal.store.sound import scan_sound
 from shoal.upgrade import migrations, procedure
 from tests.store.test_backup import lone_coordinator, shoal_store
 from tests.store.test_replacing import contents, server  # noqa: F401
@@ -267,10 +268,10 @@ def test_nor_beside_one_on_another_machine(site, monkeypatch):
     def scan_after_a_beat(*arguments):
         value, revision = site.old.get("leader")
         assert site.old.cas("leader", revision, value)
-        return scan_all(*arguments)
+        return scan_sound(*arguments)
 
     monkeypatch.setattr(procedure, "QUIET_S", 1)
-    monkeypatch.setattr("shoal.deploy.replacing.scan_all", scan_after_a_beat)
+    monkeypatch.setattr("shoal.deploy.replacing.scan_sound", scan_after_a_beat)
     assert "in use" in site.upgrade().output
     site.assert_is_the_old_releases()
 

@@ -30,7 +30,7 @@ async def mend(mending: Mending) -> None:
     shards = {key: _decode(value, TotalsShard) async for key, value in mending.items(records.SHARDS)}
     stored = await mending.get(records.HEAD)
     head = msgspec.msgpack.decode(stored, type=Head) if stored else None
-    clock = await _clock(mending, head)
+    clock = await _clock(mending, head, has_folded=bool(shards or mending.lost_under(records.SHARDS)))
     head = head or await _new_head(mending, clock, shards)
     _mend_batches(mending, head, shards)
     for key in mending.lost_under(records.DAYS):
@@ -66,14 +66,16 @@ async def _stamps(mending: Mending) -> list[int]:
     return [stamp for stamp in stamps if stamp != records.UNDATED]
 
 
-async def _clock(mending: Mending, head: Head | None) -> LedgerClock:
+async def _clock(mending: Mending, head: Head | None, has_folded: bool) -> LedgerClock:
     """A lost one begins again at a time by which it had surely forgotten what it has."""
     if records.CLOCK not in mending.lost:
         return _decode(await mending.get(records.CLOCK), LedgerClock)
     rounds = [int(key.split("/")[2]) async for key, _ in mending.items(records.BATCHES)]
     stamps = await _stamps(mending)
     # With neither head nor runs, only the wall clock is known to be past all that was ever forgotten.
-    floor_s = head.floor_s if head else min(stamps, default=int(time.time()))
+    floor_s = head.floor_s if head else min(stamps, default=int(time.time())) if has_folded else 0
+    if has_folded and not head:
+        mending.tell(records.CLOCK, "up to two minutes of credit, and some late claims, may be lost")
     now_s = floor_s and floor_s + records.CLAIM_WINDOW_S + records.RUN_S
     clock = LedgerClock(max(rounds, default=0) + 1, max([now_s, *stamps]))
     mending.changes[records.CLOCK] = encode(clock)
