@@ -64,3 +64,9 @@ A checksum takes 1 µs for 200 bytes and 0.6 ms for a MiB, on each read and writ
 - MongoDB has each key once. A vanished document, or one whose key has changed, makes its id look unused until a repair, and only a backup or a single flipped bit can name it.
 - A shard without a recent backup may lack credit, though the report names its devices. A lost run or batch loses minutes of credit.
 - Spreading devices anew rewrites all their days, which may be too much for one transaction in a large and old ledger. A backup avoids that, since it has the salt.
+
+## A run with three members
+
+One run (model-run) damaged an id, the bans, the leader, the head of the log of endings, and the ledger's head and clock in a real replica set. The id got 410 and the ban held, but credit fell from 576 to 0.
+With neither head nor runs, the repair had put the floor at the wall clock, past every batch. That is safe for a ledger that may have forgotten runs, but this one had never folded. The tests had only asked that nothing count twice.
+A ledger without shards now keeps its floor at 0.
