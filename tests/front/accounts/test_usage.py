@@ -203,3 +203,18 @@ async def test_a_write_that_waits_for_another_takes_what_came_meanwhile(tmp_path
     hold.released.set()
     await writes
     assert (await use_records.read_all(store))["ada"]["tokens"] == 111
+
+
+async def test_a_damaged_total_holds_up_neither_other_accounts_nor_the_sweep(tmp_path):
+    async def network(call, key, effect):
+        if key == "use/ada":
+            raise StoreAway from Damaged(key)
+        return effect()
+
+    front = started(store := MemoryStore(network=network), tmp_path)
+    add(front, tokens=1)
+    front.count_batch("bob", 60, "batch", 10)
+    await front.write()
+    await use_records.sweep(store, 2 * use_records.PAGE_KEPT_S, 60)
+    assert [key for key, _ in await store.scan(use_records.PAGES)] == ["charges/000000001/ada"]
+    assert await use_records.read_all(store) == {"bob": {"requests": 0, "tokens": 10}}

@@ -17,7 +17,6 @@ from shoal.front.accounts import legacy, readings, use_records
 from shoal.front.accounts.keys import ANONYMOUS, Account
 from shoal.front.charges import Charge, Limit, Meter, Page, Reading, minute_of
 from shoal.store.base import Store, StoreAway
-from shoal.store.sound import damaged_key
 
 log = logging.getLogger(__name__)
 
@@ -117,12 +116,10 @@ class Usage:
 
     async def _write(self, is_due: Callable[[Meter], bool]) -> None:
         async def write_each(accounts: Iterator[tuple[str, dict[int, list[Meter]]]]) -> None:
-            for account, minutes in accounts:
-                try:
-                    await self._write_account(account, minutes)
-                except StoreAway as failure:
-                    if not damaged_key(failure):
-                        return
+            with contextlib.suppress(StoreAway):
+                for account, minutes in accounts:
+                    with use_records.passing_damage():
+                        await self._write_account(account, minutes)
 
         async with self._writing:
             due = defaultdict[str, dict[int, list[Meter]]](lambda: defaultdict(list))
@@ -142,16 +139,8 @@ class Usage:
             del self._counters[account]
         try:
             for minute, meters in minutes.items():
-                try:
-                    own = [meter.reading for meter in meters]
-                    pages[minute], charges = await use_records.merge(self._store, account, minute, own)
-                    answers.update(zip(meters, charges, strict=True))
-                except StoreAway as failure:
-                    if not damaged_key(failure):  # A damaged page holds up only its own readings.
-                        raise
-                except BadInput as error:
-                    log.error("the account %r is not charged for some requests: %s", account, error)
-                    answers.update((meter, Charge()) for meter in meters)
+                with use_records.passing_damage():
+                    answers |= await self._merge(account, minute, meters, pages)
             await use_records.count(self._store, account, pages)
         except BaseException:
             answers.clear()
@@ -159,6 +148,17 @@ class Usage:
         finally:
             for meter in taken:
                 self._settle(meter, answers.get(meter))
+
+    async def _merge(
+        self, account: str, minute: int, meters: list[Meter], pages: dict[int, Page]
+    ) -> dict[Meter, Charge]:
+        try:
+            own = [meter.reading for meter in meters]
+            pages[minute], charges = await use_records.merge(self._store, account, minute, own)
+        except BadInput as error:  # The page is full.
+            log.error("the account %r is not charged for some requests: %s", account, error)
+            charges = [Charge() for _ in meters]
+        return dict(zip(meters, charges, strict=True))
 
     def _settle(self, meter: Meter, charge: Charge | None) -> None:
         if charge is None:

@@ -1,6 +1,7 @@
 """The store's pages and totals of use. `shoal.front.charges` says what they hold."""
 
-from collections.abc import Callable
+import contextlib
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import TypeVar
 
@@ -8,8 +9,8 @@ import msgspec
 
 from shoal.front.accounts import legacy
 from shoal.front.charges import RETRIED_FOR_S, Charge, Page, Reading, Total
-from shoal.store.base import Store, scan_all
-from shoal.store.sound import sound_page
+from shoal.store.base import Store, StoreAway, scan_all
+from shoal.store.sound import damaged_key, sound_page
 
 PAGES, TOTALS = "charges/", "use/"
 SWEPT_KEY = "clock/charges"  # The time up to which pages go.
@@ -21,6 +22,16 @@ UNUSED = {"requests": 0, "tokens": 0}
 Kept = TypeVar("Kept", Page, Total, float)
 
 _encode = msgspec.msgpack.Encoder().encode
+
+
+@contextlib.contextmanager
+def passing_damage() -> Iterator[None]:
+    """A damaged record holds up only what needs it."""
+    try:
+        yield
+    except StoreAway as failure:
+        if not damaged_key(failure):
+            raise
 
 
 async def _change(store: Store, key: str, kind: type[Kept], change: Callable[[Kept], Kept]) -> Kept:
@@ -83,5 +94,6 @@ async def sweep(store: Store, now_s: float, elapsed_s: float) -> None:
             if int(minute) >= until:
                 return
             pages = {int(minute): msgspec.msgpack.decode(record.value, type=Page)}
-            await _change(store, TOTALS + account, Total, partial(_counting, Total.close, pages))
-            await store.delete(after)
+            with passing_damage():
+                await _change(store, TOTALS + account, Total, partial(_counting, Total.close, pages))
+                await store.delete(after)
