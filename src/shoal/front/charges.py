@@ -7,6 +7,7 @@ in any order, and change nothing the second time. journal/charges.md has the oth
 """
 
 import secrets
+from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 import msgspec
@@ -143,6 +144,7 @@ class Limit(Protocol):
     def waives_scored_echo(self, cached_tokens: int) -> bool: ...
 
 
+@dataclass(eq=False, slots=True)
 class Meter:
     """Events of one attempt go in. Out come its reading, and charges against its account's limit.
 
@@ -150,17 +152,18 @@ class Meter:
     pay for, and is put right whenever the store has answered.
     """
 
-    def __init__(self, reading: Reading, limit: Limit | None = None) -> None:
-        self.reading, self._limit = reading, limit
-        self.has_news = True  # For the store.
-        self.has_ended = self.was_stored = False
-        self.is_contested = False  # It is a retry, or may get one.
-        self._changed: set[Meter] | None = None
-        self._tariffs: dict[int, Tariff] = {}  # Of the choices that have yet to start.
-        self._discounted: set[int] = set()  # Those that it has priced itself, with their cached tokens free.
-        self._known: dict[int, Cost] = {}  # What is paid for, by the store's word or a checkpoint's.
-        self._share = 0  # Its own part of that.
-        self._advances: dict[int, int] = {}  # For the rest, by choice.
+    reading: Reading
+    _limit: Limit | None = None
+    has_news: bool = True  # For the store.
+    has_ended: bool = False
+    was_stored: bool = False
+    is_contested: bool = False  # It is a retry, or may get one.
+    _changed: "set[Meter] | None" = None
+    _tariffs: dict[int, Tariff] = field(default_factory=dict)  # Of the choices that have yet to start.
+    _discounted: set[int] = field(default_factory=set)  # Those that it has priced, with cached tokens free.
+    _known: dict[int, Cost] = field(default_factory=dict)  # Paid for, by the store's word or a checkpoint's.
+    _share: int = 0  # Its own part of that.
+    _advances: dict[int, int] = field(default_factory=dict)  # For the rest, by choice.
 
     @classmethod
     def new(cls, account: str, tokens_per_minute: int = 0, limit: Limit | None = None) -> "Meter":
