@@ -19,6 +19,7 @@ from shoal.front.accounts.legacy import PREFIX as OLD_TOTALS
 from shoal.front.engines import contexts
 from shoal.front.ids import answers, checkpoints, orphans
 from shoal.front.ids import records as ids
+from shoal.front.jobs import pausing
 from shoal.front.jobs import storage as jobs
 from shoal.ledger import attestations
 from shoal.ledger import records as ledger
@@ -166,6 +167,7 @@ KINDS = (
     Kind(jobs.HEADS, _dropped("that job or file is lost, and gets 404")),
     Kind(jobs.PARTS, _part),
     Kind(jobs.TICKETS, _dropped("if that job has not ended, it goes on when its owner next asks for it")),
+    Kind(pausing.KEY, _dropped("jobs are no longer paused")),
     Kind(attestations.PREFIX, _deed, is_logged=True),
     *(Kind(key, None, lasts=True) for key in (ledger.HEAD, ledger.CLOCK, ledger.SHARDS, ledger.DATES)),
     *(Kind(prefix, None) for prefix in (ledger.BATCHES, ledger.RUNS, ledger.DAYS)),
