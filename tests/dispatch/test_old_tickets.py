@@ -57,7 +57,7 @@ def asked_pieces(device, receipts):
 @pytest.mark.parametrize("is_folded", [False, True])
 @pytest.mark.parametrize("end", ["a crash", "a crash after many pages", "a stop", "a lost disk"])
 async def test_unchecked_work_is_paid_once_under_a_new_secret(rig, tmp_path, end, is_folded):  # noqa: F811
-    [device], station = rig.devices, rig.station
+    [device], station, unstored = rig.devices, rig.station, Unstored(tmp_path, rig.station.writer)
     async with logging_to(tmp_path, rig) as log:
         receipts = await withhold_results(rig)
         if end == "a crash after many pages":
@@ -67,7 +67,7 @@ async def test_unchecked_work_is_paid_once_under_a_new_secret(rig, tmp_path, end
             station.store.network, service = away, Mock(_dispatcher=station.dispatcher, _rules=rig.rules)
             with pytest.MonkeyPatch.context() as patch:
                 patch.setattr("shoal.dispatch.service.clock.now", lambda: rig.now)
-                await DispatcherService.settle(service, Unstored(tmp_path, station.writer), log.paths)
+                await DispatcherService.settle(service, unstored, log.paths)
             assert not logged(log.paths)
         elif end == "a lost disk":  # The device had left before that.
             device.wire.close()

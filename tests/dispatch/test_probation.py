@@ -12,6 +12,7 @@ from shoal.wire.market_messages import Grants
 from tests.promises.lies import add_to_sums, flip_bit
 from tests.promises.rig import Rig
 from tests.promises.station import RULES
+from tests.promises.toys import SLICES
 
 
 def test_a_chat_ends_though_a_liar_keeps_taking_new_ids():
@@ -171,3 +172,17 @@ def test_right_work_counts_at_a_dispatcher_that_never_saw_it_and_a_new_id_has_no
     tell_credit(rig)
     assert on_probation() == {newcomer.id}
     assert rig.stations[heir].dispatcher.metrics()["on_probation"] == 1
+
+
+def test_the_log_says_once_that_most_of_a_working_cell_is_on_probation(caplog):
+    rig = Rig()
+    rig.network = "shared"
+    kept, _ = rig.device(), rig.phones()
+    rig.warm_up()
+    rig.run(10)  # Its probes count as work for a while.
+    after_many_lies(rig, kept)
+    rig.run(2)
+    assert "on probation" not in caplog.text
+    rig.chat(max_tokens=40)
+    rig.run(3)
+    assert caplog.text.count(f"cell 0 has {SLICES} of its {SLICES + 1} holders on probation") == 1

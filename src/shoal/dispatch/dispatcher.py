@@ -352,7 +352,7 @@ class Dispatcher:
             )
             if is_urgent or (at % CHORES_A_REVIEW == 0 and (is_due or lacks_holders)):
                 pool.arrange(now, max(crowding.network.level, self.lag.level), self._strain, probation)
-                policy.trials.review(now - self._lease_manager.heartbeat_s)
+                policy.trials.review(now - self._lease_manager.heartbeat_s, now)
         if self._chores % CHORES_A_REVIEW == CHORES_A_REVIEW // 2:
             yield from self._sweep()
         elif self._chores % CHORES_A_REVIEW == 1 or now > self._reported_at + LATE_REVIEWS * rules.review_s:

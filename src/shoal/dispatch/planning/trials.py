@@ -3,7 +3,9 @@
 They are not marked as hedges. Holders on probation get them too, and idle ones a few.
 """
 
+import logging
 from collections import OrderedDict
+from math import inf
 
 import numpy as np
 
@@ -12,18 +14,23 @@ from shoal.dispatch.planning.pool import Holder, Pool
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import ITEM, Tables, pack_items
 
+log = logging.getLogger(__name__)
+
+LOGGED_EVERY_S = 10.0
+
 
 class Trials:
     def __init__(self, pool: Pool, tables: Tables, rules: Rules) -> None:
         self.waiting: OrderedDict[Holder, None] = OrderedDict()
         self._pool, self._tables, self._rules = pool, tables, rules
         self._rows = 0.0  # Since an idle holder was tried.
+        self._logged_at = -inf
 
     def press(self, holder: Holder) -> None:
         """It gets a copy of the next row that it can work on."""
         self.waiting[holder] = None
 
-    def review(self, idle_since: float) -> None:
+    def review(self, idle_since: float, now: float) -> None:
         """Of those that are idle, the one that has been quickest is tried, once in so many rows."""
         pool, seats = self._pool, self._tables.seats
         self._rows += pool.rows_per_s * self._rules.review_s
@@ -35,6 +42,10 @@ class Trials:
                 self._rows = 0.0
         for holder in pool.on_probation:
             self.press(holder)
+        aside, others = len(pool.on_probation), pool.ranking.holder_count
+        if aside > others and pool.has_work and now >= self._logged_at + LOGGED_EVERY_S:
+            self._logged_at = now
+            log.warning("cell %d has %d of its %d holders on probation", pool.key[0], aside, aside + others)
         self.waiting = OrderedDict.fromkeys(holder for holder in self.waiting if holder in self._pool)
 
     def choose(self, summed_by: Holder, items: bytes) -> tuple[Holder, bytes] | None:
