@@ -77,7 +77,7 @@ Their records are gone, and this reading repeated none: it had three crowded cor
 | --- | --- |
 | Four runs with the multi-token module, and two with colluders, on crowded cores | [Seeds 12201, 12221, 12202 and 12402 passed](last-checks-of-0.3.0.md) |
 | Late or unexplained errors on seeds 10501, 10631 and 10911, and in two `nodes` runs | Herds on seeds 12211 to 12213 passed, on eight cores |
-| [Slow chats after a rollout](slow-after-a-rollout.md), in the suite's run with compact proofs | Only what that page has |
+| [Slow chats after a rollout](slow-after-a-rollout.md), in the suite's run with compact proofs | Probation could cause part of it, but did not in three more runs |
 | Slow recoveries on seeds 9204 and 9411; a benchmark that did not end | Nothing |
 | A primary that took no connection for 160 s | Only [its workaround](bugs/a-primary-took-no-new-connection.md) |
 | Credit of 564 in place of 376 after a restore; a failed fetch among 3,000 jobs | Nothing |
