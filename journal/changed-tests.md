@@ -460,4 +460,5 @@ Nobody else has read these changes.
 | `test_claims_end`: two tickets under a replaced secret | They let a day pass before the claims must have ended, since a coordinator may yet bring their record | Later. They still earn nothing, and bar nobody |
 | `test_rotation`; `test_tunnels`: the directory's name | A rotation keeps the cluster's name, where they demanded a new one | Turned round on purpose, since [devices must keep their receipts](unpaid-calls.md). `test_old_tickets` holds the old secret to minting nothing |
 | `test_secret_copies`: a wrong name | It adds a name, as a rotated file has none to change | Yes |
+| The open test of a rotation | Its name says what is left: calls that no log had yet. Its body is the same, and it still fails | Yes |
 | `test_credit_log` | Three sums leave out the calls that are listed as unpaid | Yes |

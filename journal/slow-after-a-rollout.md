@@ -34,6 +34,6 @@ All runs but the first lasted 74 s in place of 65, so that the pause was dealt t
 | With the ledger's credit, raised by hand | 4,096 | 6 | 0 | 0 of 31 |
 
 **So it is not confirmed.** Left alone, standbys did have nearly all their holders set aside. But when cells moved, probation asked for at most 256 pieces, and never held most of a busy cell.
-Raised by hand, it gave errors like those of the failure, an overloaded fleet and late first tokens, and with the fix it gave none. But it delayed no short request, and crowded cores gave such an error with nobody set aside.
+Raised by hand, it gave errors like those of the failure, an overloaded fleet and late first tokens, and with the fix it gave none. But it delayed no short request, and crowded cores gave such an error with two devices set aside at most.
 
 The next failure will tell: a dispatcher now logs `cell N has X of its Y holders on probation`.

@@ -28,6 +28,17 @@ An orderly stop leaves nothing out. None of these options was built:
 | Sign again with a key that each write renews | A thief with a copy of the crashed coordinator's folder could mint without limit |
 | Put every device's count in every batch | It is simpler, but adds an entry for each device to every commit, and closes no gap |
 
-**Cost.** If the latest secret is lost, its tickets look forged, so a device that claims one is barred for a minute. The new name used to prevent that.
+**Cost.** We played `fifth` with `benchmarks.dispatch.one_layer` at 6,320 rows a second, and added the log's write every 40 ms of virtual time, without its sync. Both versions ran side by side, three times, on a crowded machine.
+
+| | Before | After |
+| --- | --- | --- |
+| A row's CPU, µs | 97.4, 94.5, 104.2 | 94.3, 100.7, 107.8 |
+| Of that, in the log's writes | 2.1, 2.0, 2.2 | 3.6, 3.9, 4.1 |
+| Bytes of the log, kB/s | 52 | 119 |
+
+`benchmarks.dispatch.full_width` ran once each way, at only 180 to 360 rows a second on four cores, so its CPU told nothing. The dispatcher's writes to its disk rose from 85 and 106 kB/s to 118 and 129.
+It still syncs at most 25 times a second. But a new call can now start a write, so on a quiet cluster a verdict may wait up to 40 ms where it did not. We did not time that.
+
+If the latest secret is lost, its tickets look forged, so a device that claims one is barred for a minute. The new name used to prevent that.
 
 **Tests.** `tests/dispatch/test_old_tickets.py`. One rotates a real cluster after a stop and after a kill.

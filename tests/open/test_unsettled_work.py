@@ -14,8 +14,8 @@ def test_a_receipt_outlasts_a_loss_of_power_together_with_its_dispatcher(tmp_pat
     assert Run(tmp_path).found == owed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/work-forfeited-by-a-rotation.md")
-def test_work_that_no_dispatcher_had_checked_is_paid_after_a_plain_rotation():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/unpaid-calls.md")
+def test_calls_that_a_killed_dispatcher_had_not_yet_logged_are_paid_after_a_new_secret():
     rig = Rig()
     device = rig.device()
     rig.warm_up()
