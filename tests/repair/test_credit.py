@@ -7,6 +7,7 @@ from collections import Counter
 
 import pytest
 
+from shoal.dispatch.devices.tickets import name_of
 from shoal.ledger import records
 from shoal.ledger.balances import Balances
 from shoal.ledger.folding import Folder
@@ -132,3 +133,16 @@ async def test_a_ledger_that_has_folded_nothing_keeps_its_batches_without_head_a
     await ledger.work()
     at_once, claimed, _ = await repaired(ledger, lone, [records.HEAD, records.CLOCK], None)
     assert at_once == claimed == ledger.earned
+
+
+async def test_calls_that_were_only_asked_for_never_become_credit(lone, tmp_path, monkeypatch):
+    ledger = await live(tmp_path, monkeypatch, hours=[1])
+    device, run, _, _ = ledger.calls[0]
+    unpaid, writer = run + records.UNPAID + name_of(b"a secret"), CreditWriter(ledger.store)
+    writer.credit(device, unpaid, 100, 50)
+    await writer.commit()
+    await ledger.fold()
+    assert (await repaired(ledger, lone, keys_of(ledger, records.SHARDS), None))[1] == ledger.earned
+    del ledger.store.records[key := records.run_key(unpaid)]
+    mending = await plan(ledger.store, Damage({key: Remains()}), lone.settings, None)
+    assert not mending.changes.get(key), "a thief of that secret could claim whatever it lists"

@@ -48,7 +48,11 @@ async def mend(mending: Mending) -> None:
     if records.HEAD in mending.lost and not mending.earlier(records.HEAD):
         await _spread_anew(mending, head, shards)
     for key in mending.lost_under(records.RUNS):
-        await _close_run(mending, key, head, shards)
+        if records.is_unpaid(_run_of(key)):
+            mending.changes[key] = mending.earlier(key)
+            mending.tell(key, "some late claims of that run may go unpaid if the secret is replaced")
+        else:
+            await _close_run(mending, key, head, shards)
 
 
 _KINDS = (
@@ -104,7 +108,7 @@ def _mend_batches(mending: Mending, head: Head, shards: dict[str, TotalsShard]) 
 async def _counted(mending: Mending) -> AsyncIterator[tuple[str, Pieces]]:
     """The runs of credited work, without what a repair has closed."""
     async for key, value in mending.items(records.RUNS):
-        if _run_of(key)[16:] != records.REFUSALS:
+        if not _run_of(key)[16:]:
             yield key, _decode(value, Pieces)
 
 
