@@ -189,7 +189,7 @@ KINDS = (
     ),
 )
 _FORMS = {
-    **dict.fromkeys((ledger.RUNS, ledger.DATES), "([0-9a-f]{2}){16,17}"),
+    **dict.fromkeys((ledger.RUNS, ledger.DATES), "([0-9a-f]{2}){16,21}"),
     ledger.SHARDS: "[0-9]{3}",
     jobs.PARTS: "[0-9]+/[^/]*/[^/]*/.+",
 }
