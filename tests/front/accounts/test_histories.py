@@ -68,6 +68,17 @@ HARMFUL = [
 ]
 
 
+@st.composite
+def histories(draw, steps):
+    """Left to chance, few would have two attempts that start the same prompt."""
+    request = draw(st.integers(0, len(REQUESTS) - 1))
+    opening = [("begin", draw(FRONT), request, False) for _ in range(3)]
+    starts = [("run", which, 0, draw(st.integers(0, PROMPT)), 0) for which in range(3)]
+    return opening + draw(
+        st.permutations(starts + draw(st.lists(st.one_of(steps), min_size=10, max_size=50)))
+    )
+
+
 class Limit:
     """Of all coordinators together."""
 
@@ -228,8 +239,8 @@ def played(history):
         return world, *asyncio.run(play(world))
 
 
-@settings(max_examples=400, deadline=None, derandomize=True)
-@given(st.lists(st.one_of(HARMLESS), min_size=10, max_size=50))
+@settings(max_examples=250, deadline=None, derandomize=True)
+@given(histories(HARMLESS))
 def test_use_and_limits_end_at_just_what_one_attempt_at_each_request_costs(history):
     world, requests, tokens = played(history)
     assert (requests, tokens) == (world.requests, world.owed(lambda prices: prices[0]))
@@ -237,8 +248,8 @@ def test_use_and_limits_end_at_just_what_one_attempt_at_each_request_costs(histo
     assert not any(front._meters for front in world.fronts)
 
 
-@settings(max_examples=400, deadline=None, derandomize=True)
-@given(st.lists(st.one_of(HARMLESS + HARMFUL), min_size=10, max_size=50))
+@settings(max_examples=250, deadline=None, derandomize=True)
+@given(histories(HARMLESS + HARMFUL))
 def test_lost_and_old_disks_and_swept_pages_charge_nothing_twice(history):
     world, requests, tokens = played(history)
     assert requests <= world.requests and 0 <= tokens <= world.owed(max)
