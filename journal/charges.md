@@ -48,7 +48,36 @@ These were reasoned through, not measured.
 - A reading has a page only once its id is bound. So a client that hung up during that write paid nothing, and its retry found the prompt cached. Now the front finishes that write, and charges.
 - Engines had not sent `taken_back` since constraints stopped taking tokens back. Fronts still added it up, and two tests still fed it to them. It is deleted.
 
+## How it was tried
+
+`tests/front/accounts/test_histories.py` draws histories of attempts, kills, lost and old disks, sweeps, and store calls that fail, lose their replies or land late. Of six planted mistakes it first missed one: few histories had two attempts that start the same prompt. Now all do, and that one fails too.
+
+Three real coordinators with toy weights then served twelve clients, who timed out, retried at random fronts and sent some requests twice at once. They had `n` = 3, `logprobs` and background jobs among their requests, and a batch of 200 lines ran beside them. Each completion's charge in the store was compared with its `total_tokens`, allowing three tokens for prefixes that were cached by chance.
+
+| Faults | Completions | Charged right | Tokens too many | Too few |
+| --- | --- | --- | --- | --- |
+| A front killed and one frozen, a coordinator killed and three frozen for 12 s | 183 | 183 | 0 | 0 |
+| Eleven fronts killed, and two frozen | 180 | 179 | 0 | 8 |
+
+In both, the batch cost just what its lines showed, and no account paid more than its replies had. An earlier run was up to 300 tokens short for an account, which led to the hang-up during a binding. That run did not compare single requests, so the cause is inferred.
+
 ## What it costs
+
+A front's CPU, with `benchmarks.front.cost` on four cores of a crowded machine. The last two rows are its 5,000 streams without TLS, with both sides running at once. Each figure is one run.
+
+| µs | Before | Now |
+| --- | --- | --- |
+| A request with an id | 4,720, 5,060 | 4,480, 4,910 |
+| A request without | 4,240, 4,530 | 4,290, 4,730 |
+| A token under TLS, with a limit on tokens, before the meter had slots | 93, 95 | 111, 106 |
+| A token, with a limit | 76, 70 | 88, 81 |
+| A token, without | 72, 71 | 79, 78 |
+
+So a request costs the same, and a token 7 µs more, or 11 with a limit: 0.03 to 0.04 of a core for 4,000 tokens a second. The same work takes 4 µs in a hot loop, and a profile put most of the rest in touching each reply's cold objects twice.
+The disk was the first guess, and wrong: syncing only every tenth append saved nothing. Appending only an id and a count for each token might save half, at the price of a second kind of entry in the file. It was not built.
+
+**The store** gets no write for a request. An account's round at a front was one linearizable read and one write. It is now a write for each page and one for the total, each after a `peek`, which costs a replica set nothing. A test counts two writes for 1,000 requests.
+An account with one short request a round so takes two writes where it took one, and the sweep later adds a write and a delete for each page. One long reply takes two writes in 30 s where it took three (derived). A page has about 40 bytes for each request, and a round for 5,000 running replies took 60 ms of CPU.
 
 - A lost disk loses what the store had not heard: up to 10 s of finished replies, and up to 30 s of running ones. A retry then pays for those tokens, once.
 - A limit may hold the same tokens twice for up to about 10 s, or 30 s if two attempts stream at once, or for as long as the store is away.
