@@ -23,6 +23,8 @@ pytestmark = pytest.mark.cluster
 async def members(tmp_path):
     (tmp_path / "members").mkdir()
     async with founded(tmp_path / "members") as members:
+        async with members.store() as store:
+            await store.delete("serving")  # Coordinators found only an empty store.
         yield members
 
 

@@ -27,6 +27,7 @@ from shoal.store.replicas.gate_http import Gates
 from shoal.store.replicas.member import Member, MemberAddress, TlsFiles, connect, run_member
 from shoal.store.replicas.replica_set import OwnMember
 from tests.store.members import Members, founded, until
+from tests.store.test_mark import upgraded
 
 pytestmark = pytest.mark.cluster
 
@@ -240,6 +241,7 @@ async def test_no_client_takes_a_key_between_a_forced_start_and_its_members_word
         write_private(outsider.secret_file, "z" * 32)
         async with members.store() as store:
             await until(lambda: store.put_if_absent("account/ada", b'{"key_hash": "revoked"}'))
+            await until(lambda: upgraded(store))
         members.kill("ab")
         survivor = asyncio.create_task(run_member(members.settings("a")))
         store = stores.open_guarded(outsider, may_name=True)
