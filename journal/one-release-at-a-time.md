@@ -76,7 +76,34 @@ A refusal comes after the installation, when going back is slow. So `--rehearse`
 
 ## What was measured
 
-`benchmarks.cluster.upgrade` plays upgrades with real installations of the old releases.
+`benchmarks.cluster.upgrade` plays upgrades with real installations of the old releases, on loopback and four cores, with a toy, no API keys and old workers.
+
+**The outage,** from 0.3.1, in one run each, without the installation. No large store was timed.
+
+| Store | Stopping | Until the command has ended | Without a reply |
+| --- | --- | --- | --- |
+| SQLite | 0.2 s | 0.8 s | 5.3 s |
+| Three members | 2.0 s | 10.8 s, with the members' start and 2 s of looking for a live coordinator | 20.5 s |
+
+**Old releases at each step.** The command was killed after each of seven steps. Each time, and once more when the new release had served, the old one was started in every folder with `--bootstrap`.
+With members, a fourth old coordinator was also woken from SIGSTOP. All that answered were sent a used id with other content, and new ids. Each of 0.2.0, 0.2.1, 0.3.0 and 0.3.1 ran once with each store, and all did the same:
+
+| The old coordinator | Outcome |
+| --- | --- |
+| Started in a fenced folder | It stopped |
+| Started in a member's folder that had no fence yet | No store came up, and every request got 504 at its deadline of 4 s |
+| Woken | 504 |
+| Asleep on an SQLite store | The command refused, since the folder was in use |
+| Started after the folders' fences were removed by hand | It logged the sentence, and gave 504 |
+
+Every id then still had its one answer. Going back by the manual served the backup's ids, and that store upgraded again.
+The first try of that failed from 0.2.0, which leaves the later `last-mark` alone, so the next upgrade took the store for another. The manual now removes that file.
+
+The first version of the benchmark proved little: on crowded cores, old coordinators had not begun to listen before its tries were over. It now waits until each has stopped or answers.
+
+Under `store_uri`, 0.2.0 was woken once between the two commands, and gave 503. We did not trace why, so that proves nothing: its insert would have been taken, as the open test shows.
+
+**A begun job.** 0.3.1 began a response with a required tool call. The rehearsal and the upgrade both named it and refused. 0.3.1 then finished it, and after the upgrade it had the same output.
 
 ## What it costs
 
