@@ -18,7 +18,7 @@ from checks.web import open_session
 from shoal.model.experts.expert import compute
 from shoal.wire.connection import Connection, Listener
 from shoal.worker.core import Worker
-from shoal.worker.disk_shelf import DiskShelf
+from shoal.worker.disk_cache import DiskCache
 from shoal.worker.identity import load_identity
 from shoal.worker.line import Line
 from shoal.worker.machine import Machine, Uplink
@@ -109,8 +109,8 @@ async def live(plan: Plan) -> None:
         random.Random(plan.seed), plan.until, link, loot, debts, counterparts(plan.models), withheld
     )
     async with open_session(Path(plan.ca) if plan.ca else None, reuse=True) as session:
-        shelf = DiskShelf(folder / "slices", budget_bytes, session, None)
-        machine = TappedMachine(plan.role, habits, plan.urls, session, shelf, compute, Uplink(None))
+        slice_cache = DiskCache(folder / "slices", budget_bytes, session, None)
+        machine = TappedMachine(plan.role, habits, plan.urls, session, slice_cache, compute, Uplink(None))
         worker = Worker(machine, identity.credentials(), budget_bytes, plan.role, claims_in_parts=False)
         async with asyncio.TaskGroup() as group:
             tasks = [

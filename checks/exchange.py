@@ -6,7 +6,7 @@ from typing import Any
 import aiohttp
 
 from checks.records import Attempt, now_ms
-from checks.stalls import Stalled, from_now, patience
+from checks.stalls import Stalled, from_now, silence_timeout
 from checks.web import CONNECT_S, NETWORK_ERRORS, own_port, read_object
 
 SILENCE_S = 6.0  # Streams promise a comment every 2 to 3 s, and binding an id may take 5 s.
@@ -32,8 +32,8 @@ async def send(
     try:
         async with (
             asyncio.timeout(hang_up_s),
-            patience(overdue_s, stalled_ms),
-            patience(connect_s, stalled_ms, aiohttp.ConnectionTimeoutError) as lift,
+            silence_timeout(overdue_s, stalled_ms),
+            silence_timeout(connect_s, stalled_ms, aiohttp.ConnectionTimeoutError) as lift,
             session.post(
                 url, json=body, headers=headers, timeout=NO_TIMEOUT, trace_request_ctx={"on_connected": lift}
             ) as response,
@@ -60,7 +60,7 @@ async def _receive(response: aiohttp.ClientResponse, attempt: Attempt, stalled_m
         return
     while True:
         try:
-            async with patience(SILENCE_S, from_now(stalled_ms)):
+            async with silence_timeout(SILENCE_S, from_now(stalled_ms)):
                 line = await response.content.readline()
         except TimeoutError:
             if not attempt.endings:

@@ -19,7 +19,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from checks import exchange
 from checks.prompts import Content, Prompts, held_to
 from checks.records import Attempt, Costly, Journal, Spell, now_ms
-from checks.stalls import Stalls, from_now, patience
+from checks.stalls import Stalls, from_now, silence_timeout
 from checks.web import NETWORK_ERRORS, own_port, post_whole
 
 FIRST_SPELL_S, SPELL_S, REST_S = 10.0, 12.0, 6.0
@@ -96,7 +96,7 @@ class Greed:
         asked, reply = Costly(kind, spell.url, now_ms(), is_fair=is_fair), None
         request, stalled_ms = request or secrets.token_hex(8), from_now(self._stalls.count)
         try:
-            async with patience(DEADLINE_S + OVERDUE_S, stalled_ms):
+            async with silence_timeout(DEADLINE_S + OVERDUE_S, stalled_ms):
                 whole = await post_whole(f"{spell.url}/v1/{route}", body, self._headers(request), self._tls)
             asked.status, reply, asked.broke_off, headers = whole
             asked.error, asked.retry_after = reply.get("error", {}), "Retry-After" in headers

@@ -23,7 +23,7 @@ ROLLING_S = 60  # About what it takes to restart all three in turn.
 HUNG_AT_ONCE = 3
 READERS = ("engine", "dispatcher", "front", "origin")
 DAMAGE_BYTES = 4096
-LOOK_GAP_S, PATIENCE_MS = 0.2, 30_000
+LOOK_GAP_S, TIMEOUT_MS = 0.2, 30_000
 
 
 def damage(path: Path, rng: random.Random) -> None:
@@ -106,7 +106,7 @@ class Harms:
 
     def _serving_files(self, victim: Coordinator) -> tuple[str, dict[Path, bytes | None]]:
         """The trunk, the tokenizer, the manifest, the slices and their check keys, once it has them all."""
-        library, until = victim.data / "library", now_ms() + 2 * PATIENCE_MS
+        library, until = victim.data / "library", now_ms() + 2 * TIMEOUT_MS
         while now_ms() < until:
             if version := victim.status().get("serving"):
                 manifest = self._manifests[version]
@@ -178,7 +178,7 @@ def restart(victim: Coordinator, what: str, journal: Journal, *changed: str) -> 
 
 
 def _suspend(victim: Coordinator, role: str) -> psutil.Process:
-    until = now_ms() + PATIENCE_MS
+    until = now_ms() + TIMEOUT_MS
     while now_ms() < until:
         for process in victim.processes(role):
             with contextlib.suppress(psutil.NoSuchProcess):

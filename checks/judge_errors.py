@@ -8,7 +8,7 @@ from checks.greed import DEADLINE_S
 from checks.records import Attempt, Costly, Record
 
 WEARING_OFF_MS, BURST_MS, CLOCK_MS = 12_000, 1000, 200
-STORE_PATIENCE_MS = 4_900
+STORE_TIMEOUT_MS = 4_900
 HURRIED_S, SHORT_S = 1, 6  # Deadlines that a key's look-up may not fit into, and those that a line may not.
 STORE_PARTS = ("store", "mongod", "links")
 HOLDER_PARTS = ("dispatcher", "cells", "links")
@@ -46,7 +46,7 @@ class Causes:
             return True  # Its own account's load is cause enough.
         match asked.error.get("code"):
             case "store_away":
-                return asked.ended - asked.sent >= STORE_PATIENCE_MS and self._store_was_hit(span)
+                return asked.ended - asked.sent >= STORE_TIMEOUT_MS and self._store_was_hit(span)
             case "slice_uncovered":
                 return _meets(self._thirsts, *span) or self._was_hit(span, HOLDER_PARTS)
             case "unavailable":

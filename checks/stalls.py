@@ -33,7 +33,7 @@ def from_now(stalled_ms: Stalled) -> Stalled:
 
 
 @contextlib.asynccontextmanager
-async def patience(
+async def silence_timeout(
     seconds: float, stalled_ms: Stalled, error: type[Exception] = TimeoutError
 ) -> AsyncIterator[Callable[[], None]]:
     """A timeout that comes as much later as this process has stood still. Yields what lifts it."""

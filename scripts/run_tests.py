@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from shoal.cores import core_numbers
+from shoal.system.cores import core_numbers
 
 PYTEST = Path(sys.executable).with_name("pytest")
 SIDE_BY_SIDE_CORES = 24

@@ -25,7 +25,7 @@ from shoal.model.text.request import resolve
 from shoal.process.supervisor import MODULES
 from shoal.wire.tls import client_context
 
-PATIENCE_S = 120  # Only ends a test that would hang. Nothing is timed against it.
+TIMEOUT_S = 120  # Only ends a test that would hang. Nothing is timed against it.
 KEYLESS = {"api_keys": False, "local_only": True}
 
 
@@ -56,7 +56,7 @@ async def chat(url, body, headers=None, ca=None, on_chunk=lambda: None):
     """One streamed attempt, which must succeed."""
     text = ""
     async with (
-        asyncio.timeout(PATIENCE_S),
+        asyncio.timeout(TIMEOUT_S),
         aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=client_context(ca))) as session,
         session.post(f"{url}/v1/chat/completions", json=body | {"stream": True}, headers=headers) as response,
     ):
@@ -71,7 +71,7 @@ async def chat(url, body, headers=None, ca=None, on_chunk=lambda: None):
 
 
 async def status_when(url, holds=lambda status: True, **options):
-    async with asyncio.timeout(PATIENCE_S):
+    async with asyncio.timeout(TIMEOUT_S):
         return await wait_for_status([url], holds, **options)
 
 
@@ -88,7 +88,7 @@ async def working_dispatcher(url):
 
 async def readiness_when(url, status, ca=None, saying=""):
     connector = aiohttp.TCPConnector(ssl=client_context(ca))
-    async with asyncio.timeout(PATIENCE_S), aiohttp.ClientSession(connector=connector) as session:
+    async with asyncio.timeout(TIMEOUT_S), aiohttp.ClientSession(connector=connector) as session:
         while True:
             with contextlib.suppress(aiohttp.ClientError):
                 async with session.get(f"{url}/readyz") as response:
@@ -98,7 +98,7 @@ async def readiness_when(url, status, ca=None, saying=""):
 
 
 async def eventually(holds):
-    async with asyncio.timeout(PATIENCE_S):
+    async with asyncio.timeout(TIMEOUT_S):
         while not (outcome := holds()):
             await asyncio.sleep(0.05)
     return outcome
@@ -132,7 +132,7 @@ def roles_of(coordinator, *kinds):
     """
     supervisor = psutil.Process(coordinator["pgid"])
     modules = {MODULES[kind] for kind in kinds if kind != "supervisor"}
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while True:
         roles = {child: module for child in supervisor.children() if (module := _module_of(child)) in modules}
         if not (missing := modules - set(roles.values())):
@@ -197,7 +197,7 @@ class Cluster:
 
     def start(self):
         self.up.start()
-        index_file, deadline = self.folder / "cluster.json", time.monotonic() + PATIENCE_S
+        index_file, deadline = self.folder / "cluster.json", time.monotonic() + TIMEOUT_S
         while not index_file.exists():
             self.up.check_running()
             assert time.monotonic() < deadline, f"the cluster did not come up; its logs are in {self.folder}"
@@ -213,7 +213,7 @@ class Cluster:
         for group in self._restarted:
             group.kill()
         self.up.signal(signal.SIGTERM)
-        deadline = time.monotonic() + PATIENCE_S
+        deadline = time.monotonic() + TIMEOUT_S
         while self.up.running and time.monotonic() < deadline:
             time.sleep(0.05)
         self.up.kill()

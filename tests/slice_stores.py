@@ -14,7 +14,7 @@ from aiohttp.test_utils import TestServer
 
 from shoal.config.ports import reserve_ports
 from shoal.deploy.local import ProcessGroup
-from tests.clusters import PATIENCE_S
+from tests.clusters import TIMEOUT_S
 
 KEY_ID, KEY = "shoal", "a key for tests"
 IDENTITIES = [
@@ -58,7 +58,7 @@ def seaweedfs(folder, monkeypatch):
 def _when_up(server, url, method, data):
     direct, deadline = (
         urllib.request.build_opener(urllib.request.ProxyHandler({})),
-        time.monotonic() + PATIENCE_S,
+        time.monotonic() + TIMEOUT_S,
     )
     while True:
         with (

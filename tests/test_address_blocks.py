@@ -2,7 +2,7 @@ from ipaddress import ip_address
 
 import pytest
 
-from shoal.addresses import block_of
+from shoal.system.addresses import block_of
 
 
 @pytest.mark.parametrize(

@@ -3,8 +3,8 @@
 import psutil
 import pytest
 
-from shoal import cgroups, cores
-from shoal.memory import usable_memory_bytes
+from shoal.system import cgroups, cores
+from shoal.system.memory import usable_memory_bytes
 
 V1, V2 = "4:memory:/a/b::c\n2:cpu,cpuacct:/a/b::c\n1:name=systemd:/x\n0::/\n", "0::/a/b::c\n"
 

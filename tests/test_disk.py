@@ -5,7 +5,7 @@ import threading
 
 import pytest
 
-from shoal.disk import Disk
+from shoal.system.disk import Disk
 from tests.clusters import eventually
 
 
@@ -20,7 +20,7 @@ async def test_a_write_that_hangs_fails_and_none_overtakes_it_or_piles_up():
     assert all(isinstance(each, OSError) for each in results)
     answers.set()
     await eventually(disk._last.done)
-    disk._patience_s = 3600
+    disk._timeout_s = 3600
     await disk.write(write, "next")
     assert written == [0, "next"]
 

@@ -8,10 +8,10 @@ from pathlib import Path
 
 import pytest
 
-from shoal import libc
 from shoal.deploy.local import plan_coordinator
 from shoal.process.siblings import Siblings
 from shoal.store.replicas import self_search
+from shoal.system import libc
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="these calls are Linux's")
 

@@ -3,8 +3,8 @@
 import threading
 
 from shoal.front.requests.grammars import Grammars
-from shoal.model.text.grammar import MAX_LOSSES, PATIENCE_S
-from shoal.threads import WatchedThreads
+from shoal.model.text.grammar import MAX_LOSSES, TIMEOUT_S
+from shoal.runtime.threads import WatchedThreads
 
 
 def test_only_a_job_that_outlasts_its_looks_counts():
@@ -32,6 +32,6 @@ def test_a_front_whose_parsers_are_slow_has_no_hung_thread():
     with threads:
         threads.submit(lambda: began.set() or may_end.wait())
         began.wait()
-        looks = [threads.look() for _ in range(round(MAX_LOSSES * PATIENCE_S) + 3)]
+        looks = [threads.look() for _ in range(round(MAX_LOSSES * TIMEOUT_S) + 3)]
         may_end.set()
     assert not any(looks[:-2]) and looks[-2:] == [1, 2]

@@ -36,13 +36,13 @@ import pymongo
 from shoal.cluster import folders
 from shoal.config.ports import reserve_ports
 from shoal.deploy.local import SHOAL, ProcessGroup
-from shoal.store import backup, mark
+from shoal.store import backup, identity
 from shoal.store.formats import FENCE
 from shoal.wire.tls import client_context
 from tests.clusters import Reply, chat_body, reference_reply, status_when
 from tests.upgrade.killed import STEPS
 
-WORKERS, TRIES_S, PATIENCE_S = 2, 8.0, 180.0
+WORKERS, TRIES_S, TIMEOUT_S = 2, 8.0, 180.0
 HOSTS = {"sqlite": 1, "members": 3, "uri": 1}
 
 
@@ -80,7 +80,7 @@ class Story:
         return group
 
     async def _replace_all(self, program: Sequence[str] = (), *words: str) -> None:
-        await asyncio.gather(*(each.stop(PATIENCE_S) for each in self._running))
+        await asyncio.gather(*(each.stop(TIMEOUT_S) for each in self._running))
         configs = self._configs[: HOSTS[self._kind]] if program else []
         self._running = [self._start(program, each.parent.name, *words, "--config", each) for each in configs]
 
@@ -127,7 +127,7 @@ class Story:
         return response.status
 
     async def _until_answered(self, url: str, request_id: str) -> None:
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             while await self._ask(url, request_id) != 200:
                 await asyncio.sleep(0.1)
 
@@ -243,7 +243,7 @@ class Story:
 
     async def _start_old(self, step: str, meets_store: bool = False) -> None:
         await self._replace_all(self._old, "coordinator", "--bootstrap")
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             for each, url in zip(self._running, self._urls, strict=False):
                 while each.running and await self._ask(url, "id-0", 1) == "no connection":
                     await asyncio.sleep(0.2)
@@ -259,7 +259,7 @@ class Story:
         file = max(data[0].glob("before-upgrade.backup*"))
         for folder, config in zip(data, self._configs, strict=False):
             shutil.rmtree(folder / "owner.lock")
-            if not backup.read(file, mark.KEY):
+            if not backup.read(file, identity.KEY):
                 (folder / "last-mark").unlink()
             (folder / "upgraded").mkdir()
             for path in folder.glob("store*"):

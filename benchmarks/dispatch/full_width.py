@@ -40,7 +40,7 @@ import uvloop
 
 from benchmarks.dispatch.replaying_fleet import Profile, run_devices
 from benchmarks.dispatch.rig import (
-    Job,
+    Bundle,
     Load,
     coordinator_of,
     cpu_s,
@@ -117,13 +117,13 @@ class Meter:
         )
 
 
-def make_jobs(model: Model, rows_a_job: int) -> list[Job]:
+def make_bundles(model: Model, rows_a_bundle: int) -> list[Bundle]:
     trunk = Trunk(model)
     (routed,) = trunk.advance(
         [(trunk.new_cache(DISTINCT_ROWS), trunk.embed(range(DISTINCT_ROWS)), 0, 0, None)]
     )
     rows = read_rows(routed, model.manifest.architecture.hidden)
-    return [solve(model, rows[start : start + rows_a_job]) for start in range(0, len(rows), rows_a_job)]
+    return [solve(model, rows[start : start + rows_a_bundle]) for start in range(0, len(rows), rows_a_bundle)]
 
 
 @contextlib.asynccontextmanager
@@ -152,7 +152,11 @@ async def chatting(coordinator: LocalCoordinator, digest: str, chats: int) -> As
 
 
 async def measure_dispatcher(meter: Meter, coordinator: LocalCoordinator, model: Model, runs: int) -> None:
-    replies, prompts, load = make_jobs(model, 1), make_jobs(model, PROMPT_ROWS), Load(coordinator, model)
+    replies, prompts, load = (
+        make_bundles(model, 1),
+        make_bundles(model, PROMPT_ROWS),
+        Load(coordinator, model),
+    )
     for _ in range(runs):
         for count in REPLIES_IN_FLIGHT:
             async with load.running(replies, Priority.REPLY, count):

@@ -27,8 +27,8 @@ import numpy as np
 import uvloop
 
 from benchmarks.dispatch.rig import (
-    PATIENCE_S,
-    Job,
+    TIMEOUT_S,
+    Bundle,
     Load,
     coordinator_of,
     cpu_s,
@@ -60,7 +60,7 @@ class Sample(NamedTuple):
         return self.rows / sum(self.cpu_s.values())
 
 
-def make_jobs(model: Model, rows: int) -> list[Job]:
+def make_bundles(model: Model, rows: int) -> list[Bundle]:
     """One for each expert."""
     values = np.random.default_rng(rows).integers(-127, 128, (rows, HIDDEN), np.int8)
     return [
@@ -86,7 +86,7 @@ async def run_shoal(folder: Path, core: int, others: list[int], seconds: float) 
         for rows, in_flight in LOADS:
             # Each row of a reply is a call of its own. Only a prompt's rows are batched.
             priority = Priority.REPLY if rows == 1 else Priority.PROMPT
-            async with load.running(make_jobs(model, rows), priority, in_flight):
+            async with load.running(make_bundles(model, rows), priority, in_flight):
                 await asyncio.sleep(WARM_UP_S)
                 load.answered, before = 0, cpu_s(coordinator)
                 await asyncio.sleep(seconds)
@@ -104,7 +104,7 @@ async def hivemind_side(python: Path, core: int, command: str, plan: dict[str, A
         start_new_session=True,
     )
     try:
-        yield json.loads(await asyncio.wait_for(process.stdout.readline(), PATIENCE_S))
+        yield json.loads(await asyncio.wait_for(process.stdout.readline(), TIMEOUT_S))
     finally:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)

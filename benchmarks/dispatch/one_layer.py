@@ -31,11 +31,11 @@ from shoal.lab.scenario import DeviceEvent, Scenario, load_scenario
 from shoal.model.experts.work import read_rows
 from shoal.model.format import Model
 from shoal.model.trunk.forward import Trunk
-from shoal.wire.row_messages import Attach, Health, Mixed, Priority, Rows, Verdict
+from shoal.wire.row_messages import Attach, ExpertOutput, Health, Priority, Rows, Verdict
 
 WARM_UP_S = 7.0
 ENGINE_S = 0.001  # For each layer.
-JOB_ROWS = 32
+BUNDLE_ROWS = 32
 PREFILL_UNITS = 8  # As engines do, prompts keep so many units of the layer's capacity in flight.
 
 
@@ -60,10 +60,10 @@ class Chats:
     def send(self, message):
         if isinstance(message, Health):
             self.health = message.cells[0] if message.cells else self.health
-        elif isinstance(message, Mixed):
-            self.world.at(self.world.now, self._waiting.pop(message.job))
-        if isinstance(message, Verdict) or (isinstance(message, Mixed) and message.checked):
-            since, is_reply = self._sent.pop(message.job)
+        elif isinstance(message, ExpertOutput):
+            self.world.at(self.world.now, self._waiting.pop(message.bundle))
+        if isinstance(message, Verdict) or (isinstance(message, ExpertOutput) and message.checked):
+            since, is_reply = self._sent.pop(message.bundle)
             if is_reply:
                 self.took["check"].append(self.world.now - since)
 
@@ -93,7 +93,9 @@ class Chats:
         return lambda then: self.world.at(self.world.now + seconds, then)
 
     def _read_prompt(self, tokens, then):
-        sizes = deque([JOB_ROWS] * (tokens // JOB_ROWS) + [tokens % JOB_ROWS] * (tokens % JOB_ROWS > 0))
+        sizes = deque(
+            [BUNDLE_ROWS] * (tokens // BUNDLE_ROWS) + [tokens % BUNDLE_ROWS] * (tokens % BUNDLE_ROWS > 0)
+        )
         left = len(sizes)
 
         def on_answer(size, since):
@@ -118,11 +120,11 @@ class Chats:
             self._ask(Priority.PROMPT, size, tokens, lambda a=on_answer, s=size, t=now: a(s, t))
 
     def _ask(self, priority, count, prompt_tokens, then):
-        job, world = next(self._ids), self.world
-        self._waiting[job], self._sent[job] = then, (world.now, priority is Priority.REPLY)
+        bundle, world = next(self._ids), self.world
+        self._waiting[bundle], self._sent[bundle] = then, (world.now, priority is Priority.REPLY)
         world.counts["rows"] += count
         rows = b"".join(world.rng.choices(self.rows, k=count))
-        world.tell(self, Rows(job, self.version, 0, priority, True, rows, prompt_tokens))
+        world.tell(self, Rows(bundle, self.version, 0, priority, True, rows, prompt_tokens))
 
 
 def figures(world, chats, scenario, devices, seconds):

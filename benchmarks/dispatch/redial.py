@@ -28,13 +28,13 @@ import uvloop
 from shoal.cli.loopback import LoopbackCluster, Wishes
 from shoal.deploy.certificates import make_authority, make_certificate
 from shoal.deploy.local import wait_for_status
-from shoal.durable import write_private
 from shoal.model.experts.expert import compute
+from shoal.system.durable import write_private
 from shoal.wire import messages, sockets
 from shoal.wire.credentials import Credentials
 from shoal.wire.tls import client_context
 from shoal.worker.core import Worker
-from shoal.worker.disk_shelf import DiskShelf
+from shoal.worker.disk_cache import DiskCache
 from shoal.worker.line import Line
 from shoal.worker.machine import Machine, Uplink
 from shoal.worker.receipts import Receipts
@@ -121,8 +121,8 @@ async def measure(url, folder, devices):
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=client_context(None))) as session:
         workers, gaps = [], []
         for number in range(HEALTHY_DEVICES):
-            shelf = DiskShelf(folder / f"healthy{number}", BUDGET_BYTES, session, None)
-            machine = Machine([url], session, shelf, compute, Uplink(None))
+            slice_cache = DiskCache(folder / f"healthy{number}", BUDGET_BYTES, session, None)
+            machine = Machine([url], session, slice_cache, compute, Uplink(None))
             workers.append(Worker(machine, Credentials(secrets.token_hex(32)), BUDGET_BYTES))
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(worker.run()) for worker in workers]

@@ -28,7 +28,7 @@ class Profile(NamedTuple):
     up_mbit: float
 
 
-class MappedShelf:
+class MappedSliceCache:
     """Downloads nothing: all devices share the model's files."""
 
     def __init__(self, model: Model) -> None:
@@ -90,7 +90,7 @@ class DistantMachine(Machine):
         self, url: str, session: aiohttp.ClientSession, model: Model, answers: Answers, profile: Profile
     ) -> None:
         super().__init__(
-            [url], session, MappedShelf(model), answers.compute, Uplink(profile.up_mbit * 1e6 / 8)
+            [url], session, MappedSliceCache(model), answers.compute, Uplink(profile.up_mbit * 1e6 / 8)
         )
         self._answers, self._rtt_s = answers, profile.rtt_s
 

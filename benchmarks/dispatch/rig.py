@@ -21,22 +21,22 @@ from shoal.model.experts.work import SUMS, Row, Work, encode_row, encode_work
 from shoal.model.format import Model
 from shoal.origin.publishing import publish
 from shoal.wire import peers
-from shoal.wire.row_messages import Attach, FromDispatcher, Health, Mixed, Priority, Rows, Verdict
+from shoal.wire.row_messages import Attach, ExpertOutput, FromDispatcher, Health, Priority, Rows, Verdict
 
-PATIENCE_S = 180
+TIMEOUT_S = 180
 
 
-class Job(NamedTuple):
+class Bundle(NamedTuple):
     rows: bytes
     answer: bytes
 
 
-def solve(model: Model, rows: Sequence[Row]) -> Job:
+def solve(model: Model, rows: Sequence[Row]) -> Bundle:
     """Rows of the first layer, with the answer that they must get."""
     floor = model.manifest.floors[0]
     slices = tuple(Slice.load(model.path(info.hash)) for info in model.manifest.slices[0])
     sums, _ = compute(slices, encode_work(Work(floor, SUMS, rows)))
-    return Job(b"".join(map(encode_row, rows)), sums)
+    return Bundle(b"".join(map(encode_row, rows)), sums)
 
 
 def pinned(core: int, command: Sequence[object]) -> list[str]:
@@ -55,7 +55,7 @@ async def coordinator_of(
     coordinator.command = pinned(core, coordinator.command)
     coordinator.bootstrap()
     try:
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             await wait_until_ready([coordinator])
             await publish(model.files.parent, settings.url, secrets.admin_key(settings), ca=settings.ca_file)
         yield coordinator
@@ -64,7 +64,7 @@ async def coordinator_of(
 
 
 async def wait_until_settled(coordinator: LocalCoordinator, devices: int) -> None:
-    async with asyncio.timeout(PATIENCE_S):
+    async with asyncio.timeout(TIMEOUT_S):
         await wait_for_status(
             [coordinator.url],
             lambda status: status["devices"] >= devices and status["settled"],
@@ -88,7 +88,7 @@ def cpu_s(coordinator: LocalCoordinator) -> Counter[str]:
 
 
 class Load:
-    """Keeps jobs in flight at the dispatcher of the first layer, and compares every answer."""
+    """Keeps bundles in flight at the dispatcher of the first layer, and compares every answer."""
 
     def __init__(self, coordinator: LocalCoordinator, model: Model) -> None:
         self.answered = self.ahead_of_proofs = 0
@@ -104,18 +104,20 @@ class Load:
             FromDispatcher,
             self._hear,
             lambda link: link.send(Attach()),
-            patience_s=PATIENCE_S,
+            timeout_s=TIMEOUT_S,
         )
 
     @contextlib.asynccontextmanager
-    async def running(self, jobs: Sequence[Job], priority: Priority, in_flight: int) -> AsyncIterator[None]:
+    async def running(
+        self, bundles: Sequence[Bundle], priority: Priority, in_flight: int
+    ) -> AsyncIterator[None]:
         await self._attached.wait()
-        self._jobs, self._priority, self._sending = itertools.cycle(jobs), priority, True
+        self._bundles, self._priority, self._sending = itertools.cycle(bundles), priority, True
         for _ in range(in_flight):
             self._ask(self._dialer.link)
         yield
         self._sending = False
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             while self._owed:
                 await asyncio.sleep(0.05)
         if self._wrong:
@@ -125,13 +127,15 @@ class Load:
         self._dialer.close()
 
     def _ask(self, link: peers.Link) -> None:
-        number, job = next(self._ids), next(self._jobs)
-        self._owed[number] = job.answer
-        link.send(Rows(number, self._version, 0, self._priority, self._priority is Priority.REPLY, job.rows))
+        number, bundle = next(self._ids), next(self._bundles)
+        self._owed[number] = bundle.answer
+        link.send(
+            Rows(number, self._version, 0, self._priority, self._priority is Priority.REPLY, bundle.rows)
+        )
 
     def _hear(self, link: peers.Link, message: FromDispatcher) -> None:
-        if isinstance(message, Mixed):
-            self._wrong += message.totals != self._owed.pop(message.job)
+        if isinstance(message, ExpertOutput):
+            self._wrong += message.totals != self._owed.pop(message.bundle)
             self.answered += 1
             self.ahead_of_proofs += not message.checked
             if self._sending:

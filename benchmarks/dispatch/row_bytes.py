@@ -17,7 +17,7 @@ import msgspec
 import numpy as np
 import uvloop
 
-from benchmarks.dispatch.full_width import PROBING_S, PROMPT_ROWS, WIDE, Meter, make_jobs, move
+from benchmarks.dispatch.full_width import PROBING_S, PROMPT_ROWS, WIDE, Meter, make_bundles, move
 from benchmarks.dispatch.replaying_fleet import Profile, run_devices
 from benchmarks.dispatch.rig import Load, coordinator_of, processes_of, split_cores, wait_until_settled
 from benchmarks.model.compact_proofs import gaussian_bytes
@@ -25,7 +25,7 @@ from shoal.model.experts.expert import Slice, encode_slice
 from shoal.model.format import FolderWriter, Model, SliceInfo
 from shoal.model.toy import make_toy
 from shoal.wire import peers
-from shoal.wire.row_messages import FromDispatcher, Mixed, Priority, Verdict
+from shoal.wire.row_messages import ExpertOutput, FromDispatcher, Priority, Verdict
 
 GPU, PHONE = Profile(slices=8, rtt_s=0.02, up_mbit=100), Profile(slices=1, rtt_s=0.05, up_mbit=10)
 FLEET = [GPU] * 4 + [PHONE] * 32
@@ -33,7 +33,7 @@ PROMPTS_IN_FLIGHT = 96
 
 
 class CheckedLoad(Load):
-    """A job counts, and makes way for the next, only once its proofs are in. Or they could fall behind."""
+    """A bundle counts, and makes way for the next, only once its proofs are in. Or they could fall behind."""
 
     checked = 0
 
@@ -41,7 +41,7 @@ class CheckedLoad(Load):
         sending, self._sending = self._sending, False
         super()._hear(link, message)
         self._sending = sending
-        if isinstance(message, Verdict) or (isinstance(message, Mixed) and message.checked):
+        if isinstance(message, Verdict) or (isinstance(message, ExpertOutput) and message.checked):
             self.checked += 1
             if sending:
                 self._ask(link)
@@ -76,11 +76,11 @@ async def run(folder: Path, is_compact: bool, seed: int, seconds: float) -> None
                 devices = spawn.Process(target=run_devices, args=(*place, FLEET[at :: len(others)], other))
                 devices.start()
                 stack.callback(devices.kill)
-            jobs = await asyncio.to_thread(make_jobs, model, PROMPT_ROWS)
+            bundles = await asyncio.to_thread(make_bundles, model, PROMPT_ROWS)
             await wait_until_settled(coordinator, len(FLEET))
             await asyncio.sleep(PROBING_S)
             load = CheckedLoad(coordinator, model)
-            async with load.running(jobs, Priority.PROMPT, PROMPTS_IN_FLIGHT):
+            async with load.running(bundles, Priority.PROMPT, PROMPTS_IN_FLIGHT):
                 meter = Meter(coordinator, seconds)
                 await meter.measure("prompts", lambda: PROMPT_ROWS * load.checked, ["dispatch"])
             load.close()

@@ -4,7 +4,7 @@ from benchmarks.dispatch.one_layer_fleet import TIMER_S, World
 from shoal.wire.row_messages import Rows
 
 # What a dispatcher of 0.2.1 takes on a busy machine, in seconds.
-TURN_S, JOB_S, CALL_S, PIECE_S = 25e-6, 50e-6, 70e-6, 3e-6
+TURN_S, BUNDLE_S, CALL_S, PIECE_S = 25e-6, 50e-6, 70e-6, 3e-6
 
 
 class BusyWorld(World):
@@ -23,7 +23,7 @@ class BusyWorld(World):
         self.dispatcher.lag.on_turn(len(inbox), self.now - inbox[0][0] if inbox else 0.0, self.now)
         for _, take, arguments in inbox:
             take(*arguments, self.now)
-            self.spend(JOB_S * isinstance(arguments[-1], Rows))
+            self.spend(BUNDLE_S * isinstance(arguments[-1], Rows))
         self.spend(TURN_S)
         self._turn(self.now)
 

@@ -3,7 +3,7 @@
     python -m benchmarks.engine.chains --acceptance 0.7 --network-ms 15 --rule burst_stretch=0.4
 
 It is the real engine with a trunk that computes nothing, and a 32nd of the main job's chats and uplinks.
-A layer's time is fitted to real runs: it grows with a job's rows, and with the fleet's fullness.
+A layer's time is fitted to real runs: it grows with a bundle's rows, and with the fleet's fullness.
 """
 
 import argparse
@@ -22,7 +22,7 @@ from shoal.lab.scenario import LogNormal
 from shoal.model.experts.packing import pack
 from shoal.wire.chat_messages import Start, Token
 from shoal.wire.cluster_map import Cell, layer_of
-from shoal.wire.row_messages import CellHealth, Health, Mixed, Priority, Rows, Verdict
+from shoal.wire.row_messages import CellHealth, ExpertOutput, Health, Priority, Rows, Verdict
 from tests.engine.hosting import Link, step
 
 LAYERS, RAMP_S, WARM_UP_S, WINDOW_S = 60, 90, 120, 30
@@ -53,7 +53,9 @@ class Trunk:
         return [bytes(hidden) for _, hidden, *_ in steps]
 
     def logits(self, lasts):
-        return np.zeros((sum(len(mixed) // (4 * HIDDEN) for _, mixed in lasts), 2), np.float32)
+        return np.zeros(
+            (sum(len(expert_output) // (4 * HIDDEN) for _, expert_output in lasts), 2), np.float32
+        )
 
 
 def idle_version(layers):
@@ -73,7 +75,7 @@ def idle_version(layers):
 class World:
     def __init__(self, options):
         self.options, self.now, self.rng = options, 0.0, random.Random(options.seed)
-        self.rows, self.jobs, self.replies = 0, 0, []
+        self.rows, self.bundles, self.replies = 0, 0, []
         self.fullness = self._booked_s = self._free_at = self._decode_s = 0.0
         self._events, self._order, self._streams = [], itertools.count(), itertools.count()
         rules = Rules(
@@ -130,7 +132,7 @@ class World:
             return
         rng, is_reply = self.rng, rows.priority == Priority.REPLY
         self.rows += len(rows.rows) * is_reply
-        self.jobs += is_reply
+        self.bundles += is_reply
         extras_s = (
             rng.expovariate(1 / ROW_SPREAD_S) + HEDGE_S * (rng.random() < HEDGED_SHARE) for _ in rows.rows
         )
@@ -147,11 +149,11 @@ class World:
         took_s += 0 if is_reply else PROMPT_WAIT_S
         if self.options.wait and is_reply and layer_of(rows.cell) == 0:
             took_s += self.options.draft_decodes * DECODE_S  # As if the pass had waited for its drafts.
-        self.after(took_s, self._tell, Mixed(rows.job, False, ZEROS * len(rows.rows)))
+        self.after(took_s, self._tell, ExpertOutput(rows.bundle, False, ZEROS * len(rows.rows)))
         if is_reply and sample is not None and rows.rows[1:2] == bytes([RIGHT]):
             # Nobody knows that its draft is kept until the pass has crossed the other layers.
             took_s += (LAYERS - 1 - layer_of(rows.cell)) * self._decode_s / LAYERS
-        self.after(took_s + rng.uniform(*PROOF_S), self._tell, Verdict(rows.job, True))
+        self.after(took_s + rng.uniform(*PROOF_S), self._tell, Verdict(rows.bundle, True))
 
     def _chat(self):
         def hear(message):
@@ -178,7 +180,7 @@ def report(world):
         f"{len(gaps) / world.options.seconds:.1f} tokens/s,",
         f"gap {np.median(gaps):.2f} s, p99 {np.quantile(gaps, 0.99):.2f} s, at worst {max(p99s):.2f} s,",
         f"first token {np.median(firsts):.1f} s, p99 {np.quantile(firsts, 0.99):.1f} s,",
-        f"{world.rows / tokens:.2f} rows and {world.jobs / tokens:.2f} jobs a token",
+        f"{world.rows / tokens:.2f} rows and {world.bundles / tokens:.2f} jobs a token",
     )
 
 
@@ -186,8 +188,8 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--acceptance", type=float, default=0.7, help="0 for no drafter")
     parser.add_argument("--draft-decodes", type=float, default=0, help="how long a chain takes to draft")
-    # Waiting halves the jobs, but made 6 to 10% fewer tokens than drafts that follow (journal/chains.md).
-    # Try it where a job's cost is the limit.
+    # Waiting halves the bundles, but made 6 to 10% fewer tokens than drafts that follow (journal/chains.md).
+    # Try it where a bundle's cost is the limit.
     parser.add_argument("--wait", action="store_true", help="a pass waits for its drafts")
     parser.add_argument("--chats", type=int, default=156)
     parser.add_argument("--network-ms", type=float, default=0, help="what the coordinators' adds to a layer")

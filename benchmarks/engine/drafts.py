@@ -26,10 +26,10 @@ import click
 from benchmarks.engine.granite import load_reference
 from shoal.api.request import parse_request
 from shoal.client import Client
-from shoal.cores import usable_cores
 from shoal.deploy.local import ProcessGroup
 from shoal.model.format import Model
 from shoal.model.text.request import resolve
+from shoal.system.cores import usable_cores
 from tests.clusters import Cluster, status_when
 
 PROMPTS = tomllib.loads(Path(__file__).with_suffix(".toml").read_text())
@@ -61,10 +61,10 @@ def far_cluster(model_dir: Path, *options, **settings):
         cluster = stack.enter_context(Cluster(Path(name), *options, **settings))
         budget = len(slices) * max(info.size_bytes for info in slices)
         for number in range(WORKERS):
-            shelf = Path(name, f"worker-{number}", "slices")
-            shelf.mkdir(parents=True)
+            slice_cache = Path(name, f"worker-{number}", "slices")
+            slice_cache.mkdir(parents=True)
             for info in slices:  # Links spare the disk six copies of the model.
-                os.link(model_dir / "files" / info.hash, shelf / f"{info.hash}.slice")
+                os.link(model_dir / "files" / info.hash, slice_cache / f"{info.hash}.slice")
             words = ["-m", "benchmarks.engine.far_worker", ROUND_TRIP_MS, cluster.url, "--budget", budget]
             words += ["--dir", f"{name}/worker-{number}", "--cores", WORKER_THREADS]
             worker = ProcessGroup([sys.executable, *map(str, words)], Path(name) / f"worker-{number}.log")

@@ -23,13 +23,13 @@ from typing import NamedTuple
 import aiohttp
 import click
 
-from shoal.cores import usable_cores
 from shoal.model.experts import expert
 from shoal.model.format import Model
 from shoal.model.reference import Reference
 from shoal.model.text.request import Resolved
 from shoal.model.text.tokenizer import Text
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
+from shoal.system.cores import usable_cores
 from tests.clusters import Cluster
 
 

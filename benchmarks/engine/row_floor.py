@@ -19,19 +19,19 @@ import msgspec
 import psutil
 
 from benchmarks.engine.rows import HIDDEN, HOST, SECURITY, dispatch, free_processes, run
-from shoal.cores import core_numbers, pin_to
 from shoal.model.experts.proof import mix_totals
 from shoal.model.toy import make_toy
 from shoal.model.trunk.forward import Trunk
+from shoal.system.cores import core_numbers, pin_to
 from shoal.wire import peers
 from shoal.wire.cluster_map import ClusterMap
-from shoal.wire.row_messages import Attach, FromDispatcher, Mixed, Priority, Rows
+from shoal.wire.row_messages import Attach, ExpertOutput, FromDispatcher, Priority, Rows
 
 LAYERS, CHATS, CONTEXT, SECONDS = 12, 160, 300, 4
 
 
 class Relay:
-    """Answers each layer's sum with a row for the next. A job's id holds its chat and its layer."""
+    """Answers each layer's sum with a row for the next. A bundle's id holds its chat and its layer."""
 
     def __init__(self, model, computes):
         self.rows, self._version, self._computes = 0, model.version, computes
@@ -39,20 +39,24 @@ class Relay:
         self._chats = [(trunk.new_cache(CONTEXT), trunk.embed([chat])) for chat in range(CHATS)]
         (self._row,) = trunk.advance([(*self._chats[0], 0, 0, None)])
 
-    def job(self, chat, layer, totals=b""):
+    def bundle(self, chat, layer, totals=b""):
         self.rows += 1
         row = self._row
         if self._computes:
             cache, hidden = self._chats[chat]
-            mixed = mix_totals(totals, HIDDEN) if totals and layer else None
-            (row,) = self._trunk.advance([(cache, hidden, CONTEXT - 1, layer if mixed else 0, mixed)])
+            expert_output = mix_totals(totals, HIDDEN) if totals and layer else None
+            (row,) = self._trunk.advance(
+                [(cache, hidden, CONTEXT - 1, layer if expert_output else 0, expert_output)]
+            )
         return Rows(chat * LAYERS + layer, self._version, layer, Priority.REPLY, True, row)
 
-    def first_jobs(self):
-        return [self.job(chat, random.randrange(LAYERS)) for chat in range(CHATS)]
+    def first_bundles(self):
+        return [self.bundle(chat, random.randrange(LAYERS)) for chat in range(CHATS)]
 
-    def after(self, mixed):
-        return self.job(mixed.job // LAYERS, (mixed.job + 1) % LAYERS, mixed.totals)
+    def after(self, expert_output):
+        return self.bundle(
+            expert_output.bundle // LAYERS, (expert_output.bundle + 1) % LAYERS, expert_output.totals
+        )
 
 
 async def on_sockets(relay, dispatchers, seconds):
@@ -69,25 +73,27 @@ async def on_sockets(relay, dispatchers, seconds):
         each.send(SECURITY.token)
         send(layer, [Attach()])
         poll.register(each, select.EPOLLIN)
-    for job in relay.first_jobs():
-        send(job.cell, [job])
+    for bundle in relay.first_bundles():
+        send(bundle.cell, [bundle])
     until = time.monotonic() + seconds
     while time.monotonic() < until:
         for number, _ in poll.poll():
             data = by_number[number].recv(1 << 16)  # Frames are small, so loopback never cuts one.
             while data:
                 end = 4 + int.from_bytes(data[:4], "little")
-                if jobs := [relay.after(each) for each in decode(data[4:end]) if type(each) is Mixed]:
-                    send(jobs[0].cell, jobs)
+                if bundles := [
+                    relay.after(each) for each in decode(data[4:end]) if type(each) is ExpertOutput
+                ]:
+                    send(bundles[0].cell, bundles)
                 data = data[end:]
 
 
 async def on_links(relay, dispatchers, seconds):
     def hear(messages):
         for message in messages:
-            if type(message) is Mixed:
-                job = relay.after(message)
-                links[job.cell].send(job)
+            if type(message) is ExpertOutput:
+                bundle = relay.after(message)
+                links[bundle.cell].send(bundle)
 
     dialers = [peers.Dialer(HOST, each.port, SECURITY, FromDispatcher, print) for each in dispatchers]
     while not all(links := [dialer.link for dialer in dialers]):
@@ -95,8 +101,8 @@ async def on_links(relay, dispatchers, seconds):
     for link in links:
         link.on_frame = hear
         link.send(Attach())
-    for job in relay.first_jobs():
-        links[job.cell].send(job)
+    for bundle in relay.first_bundles():
+        links[bundle.cell].send(bundle)
     await asyncio.sleep(seconds)
 
 

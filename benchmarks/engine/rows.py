@@ -27,7 +27,6 @@ import numpy as np
 import psutil
 import uvloop
 
-from shoal.cores import core_numbers, pin_to
 from shoal.deploy.local import plan_cluster
 from shoal.engine import service
 from shoal.engine.rules import Rules
@@ -38,10 +37,20 @@ from shoal.model.toy import make_toy
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
 from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.process.role import ROW_GC_THRESHOLDS
+from shoal.system.cores import core_numbers, pin_to
 from shoal.wire import peers
 from shoal.wire.chat_messages import FromEngine, Load, Start, Token, Watch
 from shoal.wire.cluster_map import Cell, ClusterMap, Process
-from shoal.wire.row_messages import Attach, CellHealth, Health, Mixed, Priority, Rows, ToDispatcher, Verdict
+from shoal.wire.row_messages import (
+    Attach,
+    CellHealth,
+    ExpertOutput,
+    Health,
+    Priority,
+    Rows,
+    ToDispatcher,
+    Verdict,
+)
 
 ENGINES, HOST, SECURITY = 2, "127.0.0.1", peers.Security(b"benchmark")
 HIDDEN, TEMPERATURE, WARM_UP_S = 64, 0.7, 10.0
@@ -63,12 +72,12 @@ class Dispatcher:
         elif isinstance(message, Rows):
             now = time.monotonic()
             work = Work(self._floor, SUMS, read_rows(message.rows, HIDDEN))
-            answer = Mixed(message.job, False, compute(self._slices, encode_work(work))[0])
+            answer = ExpertOutput(message.bundle, False, compute(self._slices, encode_work(work))[0])
             due = now + (REPLY_S if message.priority == Priority.REPLY else PROMPT_S)
             due += random.expovariate(1 / SPREAD_S)
             heapq.heappush(self._answers, (due, next(self._serial), link, answer))
             heapq.heappush(
-                self._verdicts, (due + CHECK_S, next(self._serial), link, Verdict(message.job, True))
+                self._verdicts, (due + CHECK_S, next(self._serial), link, Verdict(message.bundle, True))
             )
 
     def tick(self, now):
@@ -198,14 +207,14 @@ def report(samples, replies, layers):
     def grown(name):
         return sum(span[-1].get(name, np.nan) - span[0].get(name, np.nan) for span in spans)
 
-    rows, jobs = grown("work_tokens_total") * layers, grown("layer_jobs_total")
+    rows, bundles = grown("work_tokens_total") * layers, grown("layer_jobs_total")
     gaps_s = np.concatenate([np.diff(times) for _, _, times in replies])
     print(
         f"{1e6 * (grown('user') + grown('system')) / rows:.1f} µs a row, {1e6 * grown('system') / rows:.1f}",
         f"in the kernel; {rows / grown('at'):,.0f} rows/s an engine;",
         f"a layer {1e3 * np.median(gaps_s) / layers:.2f} ms,",
-        f"away {1e3 * grown('layer_away_seconds_total') / jobs:.2f},",
-        f"inside {1e3 * grown('layer_inside_seconds_total') / jobs:.2f}",
+        f"away {1e3 * grown('layer_away_seconds_total') / bundles:.2f},",
+        f"inside {1e3 * grown('layer_inside_seconds_total') / bundles:.2f}",
     )
 
 

@@ -38,7 +38,7 @@ from shoal.lab.scenario import DeviceEvent, Scenario, load_scenario
 from shoal.model.format import Model
 from shoal.wire.chat_messages import Start, Token
 from shoal.wire.cluster_map import Cell
-from shoal.wire.row_messages import Health, Mixed, Rows
+from shoal.wire.row_messages import ExpertOutput, Health, Rows
 from tests.engine.hosting import Link, step
 
 LINK_S = 0.0002  # Each way, between the engine and the dispatcher.
@@ -103,14 +103,14 @@ class Player:
 
     def _ask(self, world, back, message):
         if isinstance(message, Rows):
-            self._counts[message.job] = count = len(message.rows)
+            self._counts[message.bundle] = count = len(message.rows)
             rows = b"".join(random.choices(self._layer.rows, k=count))
             message = replace(message, version=self._layer.version, cell=0, rows=rows)
         world.at(world.now + LINK_S, world.tell, back, message)
 
     def _hear(self, take, message):
-        if isinstance(message, Mixed):
-            message.totals = ZEROS * self._counts[message.job]
+        if isinstance(message, ExpertOutput):
+            message.totals = ZEROS * self._counts[message.bundle]
         elif isinstance(message, Health) and message.cells:
             cell = replace(message.cells[0], busy=self._busy)
             message = Health([replace(cell, cell=at) for at in range(self.layers)])

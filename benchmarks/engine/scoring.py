@@ -16,9 +16,9 @@ import aiohttp
 import click
 import numpy as np
 
-from shoal.cores import usable_cores
 from shoal.model.format import Model
 from shoal.model.text.tokenizer import Text
+from shoal.system.cores import usable_cores
 from tests.clusters import Cluster
 
 QUESTION_TOKENS, ENDING_TOKENS, ENDINGS, EXAMPLE_TOKENS = 60, 20, 4, (0, 400)

@@ -11,9 +11,9 @@ import psutil
 from shoal.config.secrets import admin_key, new_secret
 from shoal.deploy.certificates import make_authority, make_certificate
 from shoal.deploy.local import LocalCoordinator, plan_cluster, wait_until_ready
-from shoal.durable import write_private
 from shoal.model.toy import make_toy
 from shoal.origin.publishing import publish
+from shoal.system.durable import write_private
 
 
 def child(coordinator: LocalCoordinator, word: str) -> psutil.Process:

@@ -23,7 +23,7 @@ from benchmarks.growth import size
 from shoal.engine.engine import Engine, Incoming
 from shoal.engine.rules import TICK_S, Rules
 from shoal.front.engines.gossip import Gossip
-from shoal.front.engines.homes import Marks
+from shoal.front.engines.homes import PromptHashes
 from shoal.front.engines.links import Engines
 from shoal.front.jobs.roster import Roster
 from shoal.front.traffic import Traffic
@@ -58,7 +58,7 @@ async def main() -> None:
         engine.handle(link, message, monotonic())
 
     def dial(server: asyncio.Server, on_open) -> peers.Dialer:
-        return peers.Dialer(HOST, port_of(server), SECURITY, Incoming, handle, on_open, patience_s=10)
+        return peers.Dialer(HOST, port_of(server), SECURITY, Incoming, handle, on_open, timeout_s=10)
 
     def port_of(server: asyncio.Server) -> int:
         return server.sockets[0].getsockname()[1]
@@ -101,8 +101,8 @@ async def main() -> None:
                 telling.tick(traffic.window(), monotonic())
                 telling.tell_of_jobs(msgspec.msgpack.encode(Roster(front + 9 * "0", 1 << 40).tell()))
             if tick % round(len(all_engines) / size.REQUESTS_PER_S / TICK_S) == 0:
-                marks = Marks(2000, b"", os.urandom(12), None, [os.urandom(12) for _ in range(4)])
-                telling.place(marks, all_engines[0].name, all_engines[2].name)
+                hashes = PromptHashes(2000, b"", os.urandom(12), None, [os.urandom(12) for _ in range(4)])
+                telling.place(hashes, all_engines[0].name, all_engines[2].name)
             holds_s.append(
                 await size.longest_hold_s(asyncio.sleep(began_s + (tick + 1) * TICK_S - monotonic()))
             )

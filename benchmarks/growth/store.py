@@ -35,7 +35,7 @@ from shoal.config.settings import Settings
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.service import DispatcherService
 from shoal.ledger.writer import CreditWriter
-from shoal.steward.mark_sync import MarkSync
+from shoal.steward.identity_sync import IdentitySync
 from shoal.store import cadence
 from shoal.store.base import StoreAway
 from shoal.store.election import KEY, Election
@@ -75,7 +75,7 @@ async def steward(settings: Settings, name: str, tasks: asyncio.TaskGroup) -> No
     """Under keys of its own, so that the real map names only processes that exist."""
     await asyncio.sleep(random.uniform(0, WARM_S / 2))
     store = open_guarded(settings := as_of(settings, name), may_name=False)
-    mark_sync = MarkSync(store, settings, 0)
+    mark_sync = IdentitySync(store, settings, 0)
     mark_sync.coordinators = size.COORDINATORS
     tasks.create_task(Election(store, name).run())
     tasks.create_task(mark_sync.run())

@@ -20,7 +20,6 @@ import click
 import msgspec
 import numpy as np
 
-from shoal.cores import usable_cores
 from shoal.model.format import FolderWriter
 from shoal.model.toy_trunk import DEEPSEEK_V3
 from shoal.model.trunk.check import random_weights
@@ -28,6 +27,7 @@ from shoal.model.trunk.kv_cache import PAGE_TOKENS, KVCache
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
 from shoal.model.trunk.noise import float_noise, noise
 from shoal.model.trunk.weights import encode_weights, load_layer
+from shoal.system.cores import usable_cores
 
 SHAPE = msgspec.structs.replace(DEEPSEEK_V3, layers=5, dense_layers=0, context=16_384, vocab=16)
 LAYER_BYTES = 232_980_480
@@ -85,10 +85,10 @@ def make_chats(trunk: NativeTrunk, context: int) -> list[tuple]:
 def measure(trunk: NativeTrunk, peaks: Peaks, chats: list[tuple], rows: int) -> tuple[float, str]:
     """Returns the median round's share of the roofline, and a line about it."""
     turns, layers = itertools.cycle(chats), itertools.cycle(range(1, SHAPE.layers))
-    mixed, rounds = bytes(4 * SHAPE.hidden), []
+    expert_output, rounds = bytes(4 * SHAPE.hidden), []
     for _ in range(ROUNDS):
         batches = [
-            [(*chat, layer, mixed) for chat in itertools.islice(turns, rows)]
+            [(*chat, layer, expert_output) for chat in itertools.islice(turns, rows)]
             for layer in itertools.islice(layers, BATCHES)
         ]
         bytes_per_s, products_per_s = peaks.bytes_per_s(), peaks.products_per_s()

@@ -1,4 +1,4 @@
-"""Shows that the GPU backend gives the CPU's bits, frees its slices, and reaches half the card's bandwidth.
+"""Shows that the GPU backend gives the CPU's bits, frees its slices, and reaches half the GPU's bandwidth.
 
     python -m benchmarks.model.gpu [--calls 10000]
 
@@ -36,7 +36,7 @@ def median_seconds(call: Callable[[], object], repeats: int) -> float:
 
 
 def bandwidth_bytes_per_s() -> float:
-    """Of a copy within the card, counting what is read and what is written."""
+    """Of a copy within the GPU, counting what is read and what is written."""
     source = cupy.random.randint(0, 2**31 - 1, 2**28, cupy.int32)
     target = cupy.empty_like(source)
 
@@ -72,7 +72,7 @@ def count_mismatches(calls: int, full: tuple[Slice, ...]) -> int:
 def time_calls(name: str, sets: list[tuple[Slice, ...]], rows: int, bandwidth: float) -> float:
     """Times whole calls, from bytes to bytes, and returns the share of the bandwidth that they reach.
 
-    The sets of slices take turns, so that a call doesn't find its weights in the card's cache.
+    The sets of slices take turns, so that a call doesn't find its weights in the GPU's cache.
     """
     rng = np.random.default_rng(2)
     works = [random_work(rng, slices, rows, 8) for slices in sets]

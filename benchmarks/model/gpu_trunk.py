@@ -2,7 +2,7 @@
 
     python -m benchmarks.model.gpu_trunk [--rows N]... [--context N]... [--no-worker]
 
-It needs a card, and has never had one. At the end it runs `benchmarks.model.gpu`, for the CUDA worker.
+It needs a GPU, and has never had one. At the end it runs `benchmarks.model.gpu`, for the CUDA worker.
 """
 
 import itertools
@@ -17,7 +17,6 @@ import click
 import msgspec
 
 from benchmarks.model.bfloat16_layer import bfloat16_layer
-from shoal.cores import usable_cores
 from shoal.model.toy_trunk import DEEPSEEK_V3
 from shoal.model.trunk.check import random_weights
 from shoal.model.trunk.forward import fastest_kernels
@@ -27,6 +26,7 @@ from shoal.model.trunk.gpu.known_rows import CheckedTrunk
 from shoal.model.trunk.gpu.program import MAX_ROWS, filled_up
 from shoal.model.trunk.noise import float_noise
 from shoal.model.trunk.spec import NumpyTrunk
+from shoal.system.cores import usable_cores
 from tests.model.gpu.cases import CASES, LONG_CASES, chat, differences
 
 SHAPE = msgspec.structs.replace(DEEPSEEK_V3, layers=2, dense_layers=1)
@@ -35,14 +35,16 @@ TARGET_ROWS, TARGET_ROW_S = 256, 12e-6
 
 
 def time_layer(trunk: GpuTrunk, device: Device, shape, rows: int, context: int, repeats: int) -> dict:
-    """Median seconds for a batch of replies. Both sides replay a graph, and then wait for the card."""
+    """Median seconds for a batch of replies. Both sides replay a graph, and then wait for the GPU."""
 
     def seconds(call: Callable[[], object]) -> float:
         call()
         return median(timeit.repeat(call, number=1, repeat=repeats))
 
-    hidden, mixed = float_noise("timed", rows, 1, shape.hidden), bytes(4 * shape.hidden)
-    steps = [(chat(shape, str(row), context, 1), hidden[row], context, 1, mixed) for row in range(rows)]
+    hidden, expert_output = float_noise("timed", rows, 1, shape.hidden), bytes(4 * shape.hidden)
+    steps = [
+        (chat(shape, str(row), context, 1), hidden[row], context, 1, expert_output) for row in range(rows)
+    ]
     times = {"from host to host": seconds(partial(trunk.advance, steps))}
     ours, peer = partial(trunk.program.compute, 1, rows), bfloat16_layer(shape, rows, context, device.name)
     for name, work in {"kernels alone": ours, "bfloat16 kernels": peer}.items():

@@ -39,24 +39,24 @@ def microseconds_per_item(run, items) -> float:
 
 def measure(model: Model, chats: int, rows: int, threads: int) -> None:
     shape, trunk, rng = model.manifest.architecture, Trunk(model, threads), random.Random(0)
-    mixed, template = bytes(4 * shape.hidden), trunk.new_cache(400)
+    expert_output, template = bytes(4 * shape.hidden), trunk.new_cache(400)
     prompt = trunk.embed([rng.randrange(256) for _ in range(400)])
     for layer in range(shape.layers):
-        trunk.advance([(template, prompt, 0, layer, mixed * 400 if layer else None)])
+        trunk.advance([(template, prompt, 0, layer, expert_output * 400 if layer else None)])
     states = []
     for _ in range(chats):
         cache, position = trunk.new_cache(400), rng.randrange(50, 400)
         cache.pages = [trunk.copy_page(page) for page in template.pages]
         states.append((cache, trunk.embed([rng.randrange(256)]), position))
     calls = [
-        [(*state, layer, mixed) for state in states[first : first + rows]]
+        [(*state, layer, expert_output) for state in states[first : first + rows]]
         for first in range(0, chats, rows)
         for layer in range(1, shape.layers)
     ]
     rng.shuffle(calls)
 
     def next_token(hidden) -> None:
-        (logits,) = trunk.logits([(hidden, mixed)])
+        (logits,) = trunk.logits([(hidden, expert_output)])
         sample(logits, 1, 100, 0.7, 1.0)
         chain(FIRST_DIGEST, logits)
 

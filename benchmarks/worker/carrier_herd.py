@@ -65,7 +65,7 @@ class Phone:
     is_relayed: bool = False
 
 
-class SharedShelf:
+class SharedSliceCache:
     """Downloads are real, and are compared with the one copy that is kept."""
 
     def __init__(self, phone, files, session, downlink):
@@ -108,7 +108,7 @@ async def lend(phone, urls, tls, files):
         Downlink(PHONE_BYTES_PER_S),
     )
     async with aiohttp.ClientSession(connector=connector) as session:
-        host = Host(urls, session, SharedShelf(phone, files, session, downlink), compute, Uplink(None))
+        host = Host(urls, session, SharedSliceCache(phone, files, session, downlink), compute, Uplink(None))
         budget_bytes = max(len(data) for data, _ in files.values()) * 3 // 2
         await Worker(host, Credentials(secrets.token_hex(32)), budget_bytes, fronts=lambda: host.fronts).run()
 

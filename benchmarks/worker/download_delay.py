@@ -29,7 +29,7 @@ import psutil
 from aiohttp import web
 
 from shoal.wire.messages import Offer
-from shoal.worker.disk_shelf import DiskShelf
+from shoal.worker.disk_cache import DiskCache
 from shoal.worker.downlink import Downlink
 from shoal.worker.machine import Machine, Uplink
 
@@ -95,14 +95,14 @@ async def measure(throttled: bool, seconds: float) -> str:
     await web.TCPSite(runner, "127.0.0.1", PORT).start()
     with tempfile.TemporaryDirectory() as folder:
         async with aiohttp.ClientSession() as session:
-            shelf = DiskShelf(Path(folder), ENDLESS_BYTES, session, downlink if throttled else None)
-            machine = Machine([], session, shelf, None, Uplink(None), downlink)
+            slice_cache = DiskCache(Path(folder), ENDLESS_BYTES, session, downlink if throttled else None)
+            machine = Machine([], session, slice_cache, None, Uplink(None), downlink)
             line = await machine.dial(f"{url}/line", SimpleNamespace(on_frame=on_call, on_close=lambda: None))
             await asyncio.sleep(1)
             calls_s.clear()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(seconds):
-                    await shelf.fetch(Offer("0" * 64, ENDLESS_BYTES), url, loaded.append)
+                    await slice_cache.fetch(Offer("0" * 64, ENDLESS_BYTES), url, loaded.append)
             line.close()
     await runner.cleanup()
     p50, p90, p99 = np.percentile(calls_s, [50, 90, 99]) * 1000

@@ -20,7 +20,7 @@ import psutil
 
 from shoal.deploy.local import SHOAL
 from shoal.worker import control
-from tests.clusters import PATIENCE_S, Cluster, chat, chat_body, eventually, status_when
+from tests.clusters import TIMEOUT_S, Cluster, chat, chat_body, eventually, status_when
 
 ROUNDS, PHASE_S = 5, 4
 LIMITS = {"status, s": 2, "pause, s": 4, "resume, s": 2, "at rest, MB": 120}
@@ -46,7 +46,7 @@ async def measure(url: str, folder: Path, worker: psutil.Process) -> dict[str, l
         figures[f"{name}, s"].append(time.monotonic() - began)
 
     async def serving() -> None:
-        await asyncio.to_thread(control.ask_until, folder, lambda told: "serving" in told.state, PATIENCE_S)
+        await asyncio.to_thread(control.ask_until, folder, lambda told: "serving" in told.state, TIMEOUT_S)
 
     await eventually(lambda: not control.is_asked(folder))
     await serving()

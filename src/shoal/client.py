@@ -22,7 +22,7 @@ from shoal.wire.bearer import bearer
 DEFAULT_URL = "http://127.0.0.1:8600"
 DEFAULT_DEADLINE_S = 1800.0  # Since a reply last made progress.
 MAX_DEADLINE_S = 86_400.0
-PATIENCE_S = 6.0  # Three missed keep-alives, and longer than a front waits for its store.
+TIMEOUT_S = 6.0  # Three missed keep-alives, and longer than a front waits for its store.
 LAST_TRY_S = 5.0  # A front's error comes up to so long before the deadline.
 UPLOAD_S = 30.0  # What a front gives a body.
 SMALL_BODY_BYTES = 16 << 10
@@ -165,7 +165,7 @@ class Client:
         urls: Sequence[str],
         api_key: str | None = None,
         *,
-        patience_s: float = PATIENCE_S,
+        timeout_s: float = TIMEOUT_S,
         rng: random.Random | None = None,
         proxy_for: Callable[[str], str | None] = _ignore,
         vet: Callable[[str], Awaitable[None]] | None = None,
@@ -175,7 +175,7 @@ class Client:
         self.urls = [url.rstrip("/") for url in urls]
         self._session = session
         self._headers = {"Content-Type": "application/json", **bearer(api_key)}
-        self._patience_s, self._proxy_for = patience_s, proxy_for
+        self._timeout_s, self._proxy_for = timeout_s, proxy_for
         self._rng = rng or random.Random()
 
     async def complete(
@@ -268,7 +268,7 @@ class Client:
         if deadline_s is not None:
             headers["X-Deadline-Seconds"] = f"{deadline_s:.3f}"
         data = msgspec.json.encode({**body, "stream": True})
-        status_s = self._patience_s + upload_s * (len(data) > SMALL_BODY_BYTES)
+        status_s = self._timeout_s + upload_s * (len(data) > SMALL_BODY_BYTES)
         timeout = aiohttp.ClientTimeout(sock_read=status_s)
         try:
             async with asyncio.timeout(status_s):
@@ -283,7 +283,7 @@ class Client:
                     raise_for_status=False,
                 )
             if response.connection and response.connection.protocol:
-                response.connection.protocol.read_timeout = self._patience_s
+                response.connection.protocol.read_timeout = self._timeout_s
             async with response:
                 if response.status != 200:
                     raise await refusal(response)

@@ -2,4 +2,4 @@
 
 __version__ = "0.4.0"
 # The newest. It rises with any change to the bits that a model's folder yields.
-ARITHMETIC_REVISION = 2
+ARITHMETIC_LEVEL = 2

@@ -7,11 +7,11 @@ from pathlib import Path
 import psutil
 from playwright.async_api import async_playwright, expect
 
-from tests.clusters import PATIENCE_S
+from tests.clusters import TIMEOUT_S
 
 PHONE = {"viewport": {"width": 390, "height": 844}, "device_scale_factor": 2, "is_mobile": True}
 
-expect.set_options(timeout=PATIENCE_S * 1000)
+expect.set_options(timeout=TIMEOUT_S * 1000)
 
 
 @contextlib.asynccontextmanager
@@ -23,7 +23,7 @@ async def open_phone(profile: Path, *arguments):
         phone = await playwright.chromium.launch_persistent_context(
             profile, executable_path=chromium, args=["--disable-gpu", *arguments], has_touch=True, **PHONE
         )
-        phone.set_default_timeout(PATIENCE_S * 1000)
+        phone.set_default_timeout(TIMEOUT_S * 1000)
         try:
             yield phone
         finally:

@@ -14,7 +14,7 @@ from shoal.front.http import json_response
 from shoal.model.experts.expert import Slice, encode_slice
 from shoal.wire import frames, messages, sockets
 from tests.browser.phone import join
-from tests.clusters import PATIENCE_S
+from tests.clusters import TIMEOUT_S
 from tests.model.expert_cases import random_tensors
 
 CHUNK_BYTES = 1 << 16
@@ -48,7 +48,7 @@ class Peer:
         )
 
     async def hear(self, kind, holds=lambda message: True):
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             while True:
                 message = await self._inbox.get()
                 if type(message) is kind and holds(message):
@@ -93,7 +93,7 @@ class Script:
         self._peers, self._orders = asyncio.Queue(), itertools.count()
 
     async def next_peer(self):
-        return await asyncio.wait_for(self._peers.get(), PATIENCE_S)
+        return await asyncio.wait_for(self._peers.get(), TIMEOUT_S)
 
     def forget_peers(self):
         self._peers = asyncio.Queue()

@@ -6,7 +6,7 @@ import pytest
 
 from tests.browser import test_chat
 from tests.browser.test_chat import ends_with, reply, text
-from tests.clusters import PATIENCE_S, eventually
+from tests.clusters import TIMEOUT_S, eventually
 
 fronts, page = test_chat.fronts, test_chat.page
 
@@ -48,7 +48,7 @@ async def test_a_real_front_names_the_job_that_stop_must_end(up, phone):
         await route.abort()
 
     async with await phone.browser.new_context(service_workers="block") as context:
-        context.set_default_timeout(PATIENCE_S * 1000)
+        context.set_default_timeout(TIMEOUT_S * 1000)
         page = await context.new_page()
         await page.goto(f"{cluster.url}/chat")
         await page.route("**/v1/responses", lose_answer)
@@ -61,7 +61,7 @@ async def test_a_real_front_names_the_job_that_stop_must_end(up, phone):
         await page.close()
         page = await context.new_page()
         await page.goto(f"{cluster.url}/chat")
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             while (await page.request.get(f"{cluster.url}/v1/responses/{accepted[0]}")).status != 404:
                 await asyncio.sleep(0.1)
 
@@ -134,6 +134,6 @@ async def test_stop_ends_a_job_whose_acceptance_was_lost_before_its_key_was_repl
 
 
 async def forgets_discards(page):
-    async with asyncio.timeout(PATIENCE_S):
+    async with asyncio.timeout(TIMEOUT_S):
         while await page.evaluate(DISCARDS):
             await asyncio.sleep(0.1)

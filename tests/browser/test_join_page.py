@@ -15,7 +15,7 @@ from shoal.wire import frames, messages
 from shoal.worker.identity import FILE_NAME, load_identity
 from tests.browser.phone import join, shows
 from tests.browser.scripted import HEARTBEAT_S, load, make_files, serving, ticket
-from tests.clusters import PATIENCE_S, eventually
+from tests.clusters import TIMEOUT_S, eventually
 from tests.model.expert_cases import random_work
 
 
@@ -305,7 +305,7 @@ async def unchecked_call(phone, script, rng):
 async def saves_a_receipt(page):
     store = "(await import('/web/join/receipt-store.js'))"
     saved = f"async (id) => (await {store}.loadUnsettled(id))?.receipts.length"
-    async with asyncio.timeout(PATIENCE_S):
+    async with asyncio.timeout(TIMEOUT_S):
         while not await page.evaluate(saved, await page.inner_text("#device")):
             await page.wait_for_timeout(50)
 
@@ -425,7 +425,7 @@ async def test_a_call_that_the_ledger_has_is_not_counted_twice_after_a_lost_line
     await peer.result()
     script.total = 103
     if cause == "hang":
-        peer.renewal_delay_s = PATIENCE_S
+        peer.renewal_delay_s = TIMEOUT_S
     else:
         peer.say(messages.Refusal("this device is banned", 1.0))
     peer = await script.welcome()

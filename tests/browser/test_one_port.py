@@ -10,7 +10,7 @@ import pytest
 from shoal.model.experts.expert import compute
 from shoal.wire.credentials import Credentials, id_of_secret
 from shoal.worker.core import Worker
-from shoal.worker.disk_shelf import DiskShelf
+from shoal.worker.disk_cache import DiskCache
 from shoal.worker.machine import Machine, Uplink
 from tests.browser.phone import join, open_phone, shows
 from tests.clusters import chat, chat_body, status_when
@@ -33,8 +33,8 @@ async def test_a_worker_serves_through_the_front(up, tmp_path):
         return await handler(request)
 
     async with aiohttp.ClientSession(middlewares=[firewall]) as session:
-        shelf = DiskShelf(tmp_path / "slices", 1 << 30, session, None)
-        machine = Machine([cluster.url], session, shelf, compute, Uplink(None))
+        slice_cache = DiskCache(tmp_path / "slices", 1 << 30, session, None)
+        machine = Machine([cluster.url], session, slice_cache, compute, Uplink(None))
         worker = Worker(machine, Credentials("1" * 64), 1 << 30, fronts=lambda: machine.fronts)
         serving = asyncio.create_task(worker.run())
         await assert_served(cluster)

@@ -7,7 +7,7 @@ from checks.findings import Findings
 from checks.judge_errors import BURST_MS, WEARING_OFF_MS, judge_errors
 from checks.judge_replies import CHANCE_TOKENS, PASS_TOKENS, front_was_away, judge_replies
 from checks.records import Attempt, Departure, Drought, Fault, Limp, Outage, Record, Spell
-from shoal.front.queue.line import no_turn
+from shoal.front.queue.wait_queue import no_turn
 
 SENT, ENDED = 100_000, 105_000
 

@@ -68,7 +68,7 @@ async def test_a_publish_shows_a_proxy_no_key_outside_its_tunnel(tmp_path):
 
 
 async def test_a_publish_passes_a_proxy_that_takes_one_request_from_each_connection(tmp_path, monkeypatch):
-    monkeypatch.setattr(publishing, "PATIENCE_S", 0.0)
+    monkeypatch.setattr(publishing, "TIMEOUT_S", 0.0)
     model, used, received = make_toy(tmp_path, layers=1, experts=8), set(), []
     name, versions = model.manifest.ends.hash, {"versions": [model.version], "serving": None}
     coordinator = {"name": "c0", "url": "", "publish_url": "http://127.0.0.1:2", "live": True} | versions

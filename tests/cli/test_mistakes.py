@@ -15,7 +15,7 @@ from shoal.cli.remote import coordinator_url
 from shoal.config.settings import load_settings, parse_assignments
 from shoal.lab.scenario import load_scenario
 from shoal.model.toy import make_toy
-from shoal.terminal import printable
+from shoal.system.terminal import printable
 
 SMOKE = Path(__file__).parents[2] / "scenarios" / "smoke.toml"
 

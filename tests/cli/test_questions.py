@@ -16,7 +16,7 @@ import pytest
 from shoal.cli.traffic_cap import FILE_NAME
 from shoal.config.settings import load_settings
 from shoal.deploy.local import SHOAL
-from tests.clusters import PATIENCE_S
+from tests.clusters import TIMEOUT_S
 
 
 class Terminal:
@@ -43,7 +43,7 @@ class Terminal:
         os.close(self._ours)
 
     def first_of(self, *texts):
-        deadline_s = time.monotonic() + PATIENCE_S
+        deadline_s = time.monotonic() + TIMEOUT_S
         while not (found := [text for text in texts if text in self.shown]):
             assert select.select([self._ours], [], [], max(0, deadline_s - time.monotonic()))[0], self.shown
             self.shown += os.read(self._ours, 1).decode(errors="replace")

@@ -10,7 +10,7 @@ from shoal.config.ports import reserve_ports
 from shoal.deploy.local import SHOAL, ProcessGroup
 from shoal.model.toy import make_toy
 from shoal.wire.tls import client_context
-from tests.clusters import PATIENCE_S, chat, chat_body, reference_reply, status_when
+from tests.clusters import TIMEOUT_S, chat, chat_body, reference_reply, status_when
 
 HOSTS = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
 
@@ -18,7 +18,7 @@ HOSTS = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
 def shoal(*arguments, check=True, **environment):
     command = [*SHOAL, *map(str, arguments)]
     done = subprocess.run(
-        command, capture_output=True, text=True, timeout=PATIENCE_S, env=os.environ | environment
+        command, capture_output=True, text=True, timeout=TIMEOUT_S, env=os.environ | environment
     )
     assert (done.returncode == 0) == check, done.stderr
     return done.stdout.strip() if check else done.stderr
@@ -65,7 +65,7 @@ class Site:
         )
 
     async def stop(self):
-        await asyncio.gather(*(each.stop(PATIENCE_S) for each in self.coordinators))
+        await asyncio.gather(*(each.stop(TIMEOUT_S) for each in self.coordinators))
 
     async def found(self):
         """Serves the toy on one device, and returns an API key."""
@@ -92,7 +92,7 @@ class Site:
         return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=client_context(self.ca)))
 
     async def credits(self):
-        async with asyncio.timeout(PATIENCE_S), self.session() as session:
+        async with asyncio.timeout(TIMEOUT_S), self.session() as session:
             while not (earned := (await (await session.get(f"{self.url}/v1/credits")).json()).get("credits")):
                 await asyncio.sleep(0.1)
         return earned

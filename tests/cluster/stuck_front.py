@@ -4,7 +4,7 @@ import time
 
 from shoal.front import server
 from shoal.process import role as roles
-from shoal.threads import WatchedThreads
+from shoal.runtime.threads import WatchedThreads
 
 roles.LOOK_S, roles.STORE_MISSED_S = 0.1, 5.0
 

@@ -10,7 +10,7 @@ from shoal.cluster import admin_keys
 from shoal.cluster.admin_keys import PREFIX, notes_of
 from shoal.config.secrets import keep, refuse_outdated
 from shoal.errors import BadInput
-from shoal.store.mark import Mark, Witness
+from shoal.store.identity import StoreIdentity, Witness
 from shoal.upgrade.migrations import migrate
 from tests.deploy.test_secret_copies import FIRST, as_of_0_2_1
 from tests.store.fakes import MemoryStore
@@ -46,7 +46,7 @@ async def test_an_upgrade_ends_the_founding_key_before_any_coordinator_starts():
 
 async def start(folder, secrets):
     refuse_outdated(Mock(dir=folder), secrets)
-    await Witness(folder).save(Mark(os.urandom(8).hex()))  # It has served.
+    await Witness(folder).save(StoreIdentity(os.urandom(8).hex()))  # It has served.
 
 
 @pytest.mark.parametrize("is_rotated_first", [False, True])

@@ -17,7 +17,7 @@ from shoal.config import settings
 from shoal.front.status.figures import Figures
 from shoal.process import metric_help
 from tests.cluster.sites import HOSTS, Site
-from tests.clusters import PATIENCE_S, Cluster, chat, chat_body
+from tests.clusters import TIMEOUT_S, Cluster, chat, chat_body
 
 ROOT = Path(__file__).parents[2]
 RULES_FILE = ROOT / "deploy" / "alerts.yml"
@@ -165,7 +165,7 @@ async def test_a_coordinator_without_a_front_can_be_scraped(tmp_path):
         site.init(HOSTS[0], more=['roles=["engine", "dispatcher"]'])
         site.run("c0", "coordinator", "--config", site.configs[0], "--bootstrap")
         origin, text = f"https://{HOSTS[0]}:{site.port + 1 + settings.ORIGIN}", None
-        async with asyncio.timeout(PATIENCE_S), site.session() as session:
+        async with asyncio.timeout(TIMEOUT_S), site.session() as session:
             while text is None or "shoal_cluster_has_leader 0" in text:
                 await asyncio.sleep(0.2)
                 with contextlib.suppress(aiohttp.ClientError):

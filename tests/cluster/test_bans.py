@@ -12,7 +12,7 @@ from shoal.cluster.bans import Bans
 from shoal.errors import BadInput
 from shoal.version import __version__
 from tests.cluster.sites import shoal
-from tests.clusters import PATIENCE_S, Cluster, chat, chat_body, eventually, status_when
+from tests.clusters import TIMEOUT_S, Cluster, chat, chat_body, eventually, status_when
 
 
 @pytest.mark.parametrize("written", ["::ffff:192.0.2.5", "::ffff:192.0.2.4/127"])
@@ -49,7 +49,7 @@ async def read(url):
 
 
 async def read_until(url, holds):
-    async with asyncio.timeout(PATIENCE_S):
+    async with asyncio.timeout(TIMEOUT_S):
         while not holds(answer := await read(url)):
             await asyncio.sleep(0.2)
     return answer
@@ -57,7 +57,7 @@ async def read_until(url, holds):
 
 async def until_forbidden(url):
     """Each process learns of a ban by itself."""
-    async with asyncio.timeout(PATIENCE_S), aiohttp.ClientSession() as session:
+    async with asyncio.timeout(TIMEOUT_S), aiohttp.ClientSession() as session:
         while True:
             async with session.get(url) as response:
                 if response.status == 403:

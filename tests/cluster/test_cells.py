@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from shoal.client import Client
 from shoal.config.settings import load_settings, save_settings
-from tests.clusters import PATIENCE_S, chat_body, eventually, status_when
+from tests.clusters import TIMEOUT_S, chat_body, eventually, status_when
 
 pytestmark = pytest.mark.cluster
 
@@ -19,7 +19,7 @@ async def chat_forever(cluster, seeds, answered):
     async with aiohttp.ClientSession() as http:
         for seed in seeds:
             body = chat_body(seed, max_tokens=16)
-            reply = await Client(http, cluster.urls).complete(body, deadline_s=PATIENCE_S, first=seed)
+            reply = await Client(http, cluster.urls).complete(body, deadline_s=TIMEOUT_S, first=seed)
             assert (reply.version, reply.text, reply.receipt.logits_digest) == cluster.expected(body)
             answered.append(seed)
 

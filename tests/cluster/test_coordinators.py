@@ -16,7 +16,7 @@ from shoal.deploy.local import LocalCoordinator, plan_coordinator
 from shoal.model.format import Model
 from shoal.model.toy import vary_toy
 from shoal.origin.publishing import publish
-from tests.clusters import PATIENCE_S, chat, chat_body, eventually, holds_bytes, reference_reply, status_when
+from tests.clusters import TIMEOUT_S, chat, chat_body, eventually, holds_bytes, reference_reply, status_when
 
 pytestmark = pytest.mark.cluster
 
@@ -63,9 +63,9 @@ async def test_chats_go_on_while_the_leader_is_frozen_or_killed(up, tmp_path):
         publish(tmp_path / "new", leader["url"], until_serving=True, on_progress=lambda *_: sending.set())
     )
     publishing.add_done_callback(lambda _: sending.set())
-    await asyncio.wait_for(sending.wait(), PATIENCE_S)
+    await asyncio.wait_for(sending.wait(), TIMEOUT_S)
     await cluster.kill(leader)
-    await asyncio.wait_for(publishing, PATIENCE_S)
+    await asyncio.wait_for(publishing, TIMEOUT_S)
     shutil.rmtree(leader["dir"])
     cluster.restart(leader)
     after = await status_when(leader["url"], lambda status: len(live_names(status)) == 3, ready=True)
@@ -110,7 +110,7 @@ async def test_a_coordinator_joins_takes_cells_and_leaves_and_the_map_outlasts_t
 
 async def until_devices_work_for(coordinator):
     """The status needs a leader, and a chat the store. The dispatcher's own counters need neither."""
-    async with asyncio.timeout(PATIENCE_S), aiohttp.ClientSession() as session:
+    async with asyncio.timeout(TIMEOUT_S), aiohttp.ClientSession() as session:
         while True:
             with contextlib.suppress(aiohttp.ClientError):
                 async with session.get(f"{coordinator['url']}/metrics") as response:

@@ -14,10 +14,10 @@ from shoal.version import __version__
 from shoal.wire.bearer import bearer
 from shoal.wire.credentials import Credentials
 from shoal.worker.core import Worker
-from shoal.worker.disk_shelf import DiskShelf
+from shoal.worker.disk_cache import DiskCache
 from shoal.worker.machine import Machine, Uplink
 from tests.cluster.sites import shoal
-from tests.clusters import PATIENCE_S, Cluster, chat, chat_body, eventually
+from tests.clusters import TIMEOUT_S, Cluster, chat, chat_body, eventually
 
 BUDGET_BYTES = 1 << 30
 OWNER = 'Eve"}\n{"message":"forged"}\x1b[2J'
@@ -29,8 +29,8 @@ def flipping_a_bit(slices, work):
 
 async def lend_badly(url, folder):
     async with aiohttp.ClientSession() as session:
-        shelf = DiskShelf(folder, BUDGET_BYTES, session, None)
-        machine = Machine([url], session, shelf, flipping_a_bit, Uplink(None))
+        slice_cache = DiskCache(folder, BUDGET_BYTES, session, None)
+        machine = Machine([url], session, slice_cache, flipping_a_bit, Uplink(None))
         await Worker(machine, Credentials("e" * 64), BUDGET_BYTES, "rig", OWNER).run()
 
 
@@ -49,7 +49,7 @@ async def test_a_worker_that_flips_bits_is_named(tmp_path):
         return await asyncio.to_thread(shoal, *words, SHOAL_URL=cluster.url, SHOAL_ADMIN_KEY=key)
 
     async def listed_when(holds, *words):
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             while not holds(found := json.loads(await run("devices", "--json", *words))["devices"]):
                 await asyncio.sleep(0.1)
         return found

@@ -3,7 +3,7 @@
 import pytest
 
 from shoal.config.secrets import new_secret
-from shoal.durable import write_private
+from shoal.system.durable import write_private
 from tests.clusters import chat, chat_body, eventually, readiness_when, reference_reply, roles_of
 
 pytestmark = pytest.mark.cluster

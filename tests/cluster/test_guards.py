@@ -15,7 +15,7 @@ from shoal.errors import BadInput
 from shoal.model.toy import make_toy
 from shoal.origin.publishing import publish
 from shoal.wire.bearer import bearer
-from tests.clusters import PATIENCE_S, eventually
+from tests.clusters import TIMEOUT_S, eventually
 
 pytestmark = pytest.mark.cluster
 
@@ -47,7 +47,7 @@ async def running(folder, **settings):
     coordinator = LocalCoordinator(plan_cluster(folder, [settings])[0], new_secret())
     coordinator.bootstrap()
     try:
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             await wait_until_ready([coordinator])
             for port in coordinator.settings.public_port("origin"), coordinator.settings.peer_port("origin"):
                 await eventually(lambda port=port: is_listening(port))

@@ -13,9 +13,9 @@ from cryptography import x509
 
 from shoal.config.secrets import read_secrets
 from shoal.deploy.certificates import make_certificate
-from shoal.durable import write_private
+from shoal.system.durable import write_private
 from tests.cluster.sites import HOSTS, Site, shoal
-from tests.clusters import PATIENCE_S, chat_body, eventually, readiness_when, roles_of
+from tests.clusters import TIMEOUT_S, chat_body, eventually, readiness_when, roles_of
 
 pytestmark = pytest.mark.cluster
 UNSEEDED = chat_body(seed=None)
@@ -41,9 +41,9 @@ async def restore(site, backup):
         members = [
             site.run("serve", "store", "serve", "--bootstrap", "--config", each) for each in site.configs
         ]
-        shoal("store", "status", "--wait", PATIENCE_S, *config)
+        shoal("store", "status", "--wait", TIMEOUT_S, *config)
     said = shoal("store", "restore", "--replace", backup, "--yes", *config)
-    await asyncio.gather(*(member.stop(PATIENCE_S) for member in members))
+    await asyncio.gather(*(member.stop(TIMEOUT_S) for member in members))
     return said
 
 
@@ -144,7 +144,7 @@ async def test_a_stopped_stores_file_is_whole_and_serves_later_only_by_a_restore
     refusing = site.run("refusing", "coordinator", "--config", site.configs[0], "--bootstrap")
     await eventually(lambda: "gone back in time" in refusing.log.read_text())
     await readiness_when(site.url, 503, site.ca)
-    await refusing.stop(PATIENCE_S)
+    await refusing.stop(TIMEOUT_S)
 
     remove_store()
     await restore(site, snapshot)
@@ -163,7 +163,7 @@ async def test_another_version_takes_over_from_one_whose_files_are_lost(site):
     shoal("model", "toy", site.root / "toy", "--seed", 7)
     await site.start()
     await readiness_when(site.url, 503, site.ca)
-    async with asyncio.timeout(PATIENCE_S), site.session() as session:
+    async with asyncio.timeout(TIMEOUT_S), site.session() as session:
         while not re.search(
             r"^shoal_ready.* 0", await (await session.get(f"{site.url}/metrics")).text(), re.M
         ):
@@ -216,7 +216,7 @@ async def test_the_fronts_port_alone_gives_slices_and_reaches_dispatchers(site):
         assert (await session.get(f"{site.url}/relay/{HOSTS[0]}:{site.port + 3}")).status == 404
         async with session.ws_connect(f"{site.url}/relay/{HOSTS[0]}:{site.port + 6}") as relayed:
             await relayed.send_bytes(b"no greeting")
-            assert (await relayed.receive(PATIENCE_S)).type is aiohttp.WSMsgType.BINARY
+            assert (await relayed.receive(TIMEOUT_S)).type is aiohttp.WSMsgType.BINARY
 
 
 async def test_a_device_that_reaches_only_the_fronts_port_works(site):
@@ -275,7 +275,7 @@ async def test_what_starts_again_keeps_its_certificate_over_files_that_no_peer_t
     await eventually(lambda: not any(process.is_running() for process in crashed))
     await readiness_when(site.url, 200, site.ca)
     assert served_certificate(HOSTS[0], site.port) == good
-    shoal("store", "status", "--wait", PATIENCE_S, "--config", site.configs[1])
+    shoal("store", "status", "--wait", TIMEOUT_S, "--config", site.configs[1])
     await site.check_new_chat(key, 1)
 
 

@@ -50,13 +50,13 @@ async def test_coordinators_share_the_store_that_the_uri_names_and_run_none(memb
 async def test_a_coordinator_that_runs_short_of_disk_is_named_and_then_catches_up(
     cluster, tmp_path, monkeypatch
 ):
-    async def lose_patience_once_it_shows():
+    async def lose_timeout_once_it_shows():
         await status_when(
             cluster.url, lambda now: any(each["missing_disk_bytes"] for each in now["coordinators"])
         )
-        monkeypatch.setattr(publishing, "PATIENCE_S", 2.0)
+        monkeypatch.setattr(publishing, "TIMEOUT_S", 2.0)
 
-    impatience = asyncio.create_task(lose_patience_once_it_shows())
+    impatience = asyncio.create_task(lose_timeout_once_it_shows())
     model = vary_toy(Model.open(cluster.model_dir), tmp_path / "new", seed=1, changed=0.25)
     full = Path(cluster.coordinators[1]["dir"]) / "full"
     # The first progress comes after every coordinator has said that it has room.

@@ -9,7 +9,7 @@ import pytest
 from shoal.wire import messages
 from shoal.wire.credentials import Credentials, id_of_secret
 from tests.cluster.sites import shoal
-from tests.clusters import PATIENCE_S, working_dispatcher
+from tests.clusters import TIMEOUT_S, working_dispatcher
 
 SECRET = b"5" * 64
 DEVICE = id_of_secret(SECRET)
@@ -18,7 +18,7 @@ DEVICE = id_of_secret(SECRET)
 @pytest.mark.cluster
 async def test_the_old_key_is_cut_off_and_stays_out_until_the_id_is_its_again(up):
     cluster, thief, owner = up("--workers", 0), Credentials("1" * 64), Credentials("2" * 64)
-    async with asyncio.timeout(PATIENCE_S), aiohttp.ClientSession() as session:
+    async with asyncio.timeout(TIMEOUT_S), aiohttp.ClientSession() as session:
         dispatcher = await working_dispatcher(cluster.url)
 
         async def enrol(device):

@@ -14,7 +14,7 @@ from shoal.model.toy import make_toy
 from shoal.origin.publishing import publish
 from shoal.process.supervisor import own_folder
 from tests.clusters import (
-    PATIENCE_S,
+    TIMEOUT_S,
     Cluster,
     chat,
     chat_body,
@@ -42,7 +42,7 @@ async def test_it_serves_stops_whole_and_resumes(up):
     unseeded = chat_body(seed=None)
     answer = await chat(first.url, unseeded, {"Idempotency-Key": "kept"})
     assert await chat(first.url, chat_body(1)) == first.expected(chat_body(1))
-    async with asyncio.timeout(PATIENCE_S):
+    async with asyncio.timeout(TIMEOUT_S):
         while not (earned := await credits(first.url)):
             await asyncio.sleep(0.1)
 
@@ -95,7 +95,7 @@ def test_it_makes_no_new_secret_for_old_data(tmp_path):
     (tmp_path / "c0" / "data" / "library").mkdir(parents=True)
     command = [*SHOAL, "up", "--dir", tmp_path, "--port", "0"]
     assert (
-        "secret is lost" in subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S).stderr
+        "secret is lost" in subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S).stderr
     )
 
 

@@ -13,7 +13,7 @@ from aiohttp import web
 from shoal.config.settings import load_settings
 from shoal.deploy.local import SHOAL, ProcessGroup
 from shoal.wire.bearer import bearer
-from tests.clusters import PATIENCE_S, Cluster, chat, chat_body, eventually, status_when
+from tests.clusters import TIMEOUT_S, Cluster, chat, chat_body, eventually, status_when
 
 pytestmark = pytest.mark.cluster
 
@@ -25,7 +25,7 @@ def cluster(tmp_path_factory):
 
 
 async def run(*command, **options):
-    options |= {"capture_output": True, "text": True, "timeout": PATIENCE_S}
+    options |= {"capture_output": True, "text": True, "timeout": TIMEOUT_S}
     return await asyncio.to_thread(subprocess.run, list(map(str, command)), **options)
 
 

@@ -6,8 +6,8 @@ import pytest
 from shoal.config import engine_plan
 from shoal.config.engine_plan import plan_engines, runs_wide_trunk
 from shoal.config.settings import Settings
-from shoal.cores import core_numbers
 from shoal.model.toy import make_toy
+from shoal.system.cores import core_numbers
 from tests.clusters import chat, chat_body, roles_of
 
 

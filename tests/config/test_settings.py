@@ -8,9 +8,9 @@ from click.testing import CliRunner
 from shoal.cli.main import main
 from shoal.config.secrets import new_secret
 from shoal.config.settings import Settings, load_settings
-from shoal.cores import check_pinnable
 from shoal.deploy.local import LocalCoordinator, plan_cluster
 from shoal.errors import BadInput
+from shoal.system.cores import check_pinnable
 
 LEAST = 'name = "a"\ndir = "data"\nsecret_file = "secret"\n'
 

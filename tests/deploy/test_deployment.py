@@ -12,9 +12,9 @@ from shoal.config.tls import peer_security, public_tls
 from shoal.deploy.certificates import make_authority, make_certificate
 from shoal.deploy.deployment import add_coordinators
 from shoal.deploy.local import SHOAL, ProcessGroup
-from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.model.toy import make_toy
+from shoal.system.durable import write_private
 from shoal.wire.tls import client_context
 from tests.cluster.sites import HOSTS, shoal
 from tests.clusters import chat, chat_body, reference_reply, status_when

@@ -9,7 +9,6 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from shoal import renewal
 from shoal.api.request import parse_request
 from shoal.config import tls
 from shoal.config.secrets import GRACE_S, Secrets, read_secrets
@@ -17,10 +16,11 @@ from shoal.deploy.certificates import make_certificate
 from shoal.deploy.deployment import add_coordinators
 from shoal.dispatch.devices.handshake import Handshake, Venue
 from shoal.dispatch.devices.tickets import Tickets, verify_ticket
-from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.front.ids.sealing import Sealing
 from shoal.model.experts.work import BOTH, HEADER
+from shoal.system import renewal
+from shoal.system.durable import write_private
 from shoal.wire import frames, messages
 from shoal.wire.credentials import Credentials, seal_attestation
 from tests.clusters import eventually

@@ -12,8 +12,8 @@ from shoal.config.secrets import Secrets, admin_key, keep, new_secret, read_secr
 from shoal.config.settings import parse_settings
 from shoal.deploy.deployment import add_coordinators
 from shoal.deploy.rotation import rotate
-from shoal.durable import write_private
 from shoal.errors import BadInput
+from shoal.system.durable import write_private
 from tests.deploy.test_site import contents
 
 CHANGES = [Secrets.rotated, Secrets.with_new_admin_key]

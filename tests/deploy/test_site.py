@@ -12,10 +12,10 @@ from shoal.deploy import deployment
 from shoal.deploy.certificates import make_authority
 from shoal.deploy.deployment import add_coordinators, write_authority
 from shoal.deploy.rotation import renew_certificates, rotate
-from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.origin.library_writer import LibraryWriter, ShortOfDisk
 from shoal.store.replicas.mongod import MIN_FREE_BYTES
+from shoal.system.durable import write_private
 
 
 def contents(folder):

@@ -5,7 +5,7 @@ import itertools
 import numpy as np
 
 from shoal.model.experts.work import Row, encode_row
-from shoal.wire.row_messages import Attach, Health, Mixed, Priority, Rows, Stuck, Verdict
+from shoal.wire.row_messages import Attach, ExpertOutput, Health, Priority, Rows, Stuck, Verdict
 from tests.promises.station import Link
 from tests.promises.toys import HIDDEN, SLICES, TOP_K, toy
 
@@ -37,13 +37,23 @@ class Asker:
         return self.rows[-1]
 
     def ask(self, *rows, prompt_tokens=0, may_run_ahead=True, is_reply=True, is_batch=False):
-        job = next(self._ids)
-        self.asked_at[job] = self.rig.now
+        bundle = next(self._ids)
+        self.asked_at[bundle] = self.rig.now
         priority = Priority.REPLY if is_reply and not prompt_tokens else Priority.PROMPT
         self.tell(
-            Rows(job, toy().version, 0, priority, may_run_ahead, b"".join(rows), prompt_tokens, 0.0, is_batch)
+            Rows(
+                bundle,
+                toy().version,
+                0,
+                priority,
+                may_run_ahead,
+                b"".join(rows),
+                prompt_tokens,
+                0.0,
+                is_batch,
+            )
         )
-        return job
+        return bundle
 
     def chat(self, count):
         """From now on each answer is followed by another row, as in so many chats."""
@@ -63,14 +73,14 @@ class Asker:
             self.cells = message.cells
         elif isinstance(message, Stuck):
             self.stuck.append(message)
-        elif isinstance(message, Mixed):
-            self.answered_at[message.job] = self.rig.now
+        elif isinstance(message, ExpertOutput):
+            self.answered_at[message.bundle] = self.rig.now
             if self.chats:
                 self.rig.after(0.02, lambda: self.ask(self.row()))
-        if (isinstance(message, Mixed) and message.checked) or (
+        if (isinstance(message, ExpertOutput) and message.checked) or (
             isinstance(message, Verdict) and message.right
         ):
-            self.checked_at[message.job] = self.rig.now
+            self.checked_at[message.bundle] = self.rig.now
 
 
 def as_the_market_sees(rig, device):

@@ -135,7 +135,7 @@ def _record_calls(device):
 
 
 def _fuzz_a_line(device, heard, rng):
-    host = SimpleNamespace(shelf=device.shelf, compute=lambda *call: call[2](*compute(*call[:2])))
+    host = SimpleNamespace(slice_cache=device.slice_cache, compute=lambda *call: call[2](*compute(*call[:2])))
     line = Line(host, Receipts(), lambda assignment: None)
     line.open(SimpleNamespace(send=len, close=lambda: None), messages.Heartbeat(), None)
     line.on_frame(messages.encode(messages.Welcome(5, 30)))

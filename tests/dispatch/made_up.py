@@ -98,8 +98,8 @@ class Traffic:
     def _load(self, pool, count):
         rng, layer, head = self.rng, pool.layer, self.tables.rows.claim(count)
         data = b"".join(make_row(rng.sample(range(layer.experts), layer.top_k)) for _ in range(count))
-        job, order = (head, count) if rng.random() < 0.9 else None, self.now + rng.randrange(2)
-        self.kernels.load(self.tables.bound, pool.bound, head, data, order, job, rng.random() < 0.5)
+        bundle, order = (head, count) if rng.random() < 0.9 else None, self.now + rng.randrange(2)
+        self.kernels.load(self.tables.bound, pool.bound, head, data, order, bundle, rng.random() < 0.5)
         if rng.random() < 0.1:
             self.kernels.move_rows(self.tables.bound, head, count, Move.SPARED)
 

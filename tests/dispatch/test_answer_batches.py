@@ -59,7 +59,7 @@ def test_a_crowded_network_gets_fewer_packets(clock_ahead_s):
 
 
 @pytest.mark.parametrize(("trip_s", "queued_s"), [(50, 0), (0.0001, 0.005)], ids=["far", "this machine"])
-def test_neither_distance_nor_a_busy_machine_is_taken_for_crowding(trip_s, queued_s):
+def test_neither_distance_nor_a_busy_machine_is_taken_for_queueing_delay(trip_s, queued_s):
     rig, _, _ = play(trip_s, queued_s)
     assert rig.station.dispatcher.metrics()["crowding"] == 0
 
@@ -71,18 +71,18 @@ def test_a_batch_leaves_a_row_behind_that_has_no_holder():
     asker = Distant(rig, 50, 0.005)
     asker.tell(Rows(-1, toy().version, 0, Priority.REPLY, True, asker.row([0, 1, 2, 7])))
     for _ in range(400):
-        job = asker.ask(asker.row([0, 1, 2, 3]))
+        bundle = asker.ask(asker.row([0, 1, 2, 3]))
         rig.run(0.02)
     rig.run(0.5)
     assert rig.station.dispatcher.metrics()["crowding"] == 1
-    assert asker.answered_at[job] - asker.asked_at[job] < 0.05
+    assert asker.answered_at[bundle] - asker.asked_at[bundle] < 0.05
     assert len(asker.checked_at) == 400
 
 
 @pytest.mark.parametrize(
-    "strain", [(0.005, 0.0), (0.0, 0.85)], ids=["frames wait", "its core is nearly full"]
+    "overload", [(0.005, 0.0), (0.0, 0.85)], ids=["frames wait", "its core is nearly full"]
 )
-def test_proofs_need_fewer_calls_at_a_strained_dispatcher(strain):
+def test_proofs_need_fewer_calls_at_an_overloaded_dispatcher(overload):
     def proofs_a_call(queued_s, cpu_share):
         rig = Rig()
         rig.station.cpu_share = cpu_share
@@ -96,7 +96,7 @@ def test_proofs_need_fewer_calls_at_a_strained_dispatcher(strain):
         rig.run(2)
         return fmean(HEADER.unpack_from(work)[1] for phone in phones for work in phone.works)
 
-    assert proofs_a_call(*strain) > 2 * proofs_a_call(0.0, 0.5)
+    assert proofs_a_call(*overload) > 2 * proofs_a_call(0.0, 0.5)
 
 
 def test_the_timer_knows_of_a_batch_that_a_step_began(monkeypatch):
@@ -107,7 +107,7 @@ def test_the_timer_knows_of_a_batch_that_a_step_began(monkeypatch):
     asker, dispatcher = Distant(rig, 50, 0.0012), rig.station.dispatcher
 
     def look(_):
-        leaves_at = dispatcher._jobs.clients[asker.link].held_until
+        leaves_at = dispatcher._bundles.clients[asker.link].held_until
         held.append(leaves_at < math.inf)
         assert dispatcher.due_at <= leaves_at
 

@@ -63,8 +63,8 @@ def test_three_thousand_phones_may_dial_at_once_and_again_after_a_drop(dispatche
 
 def test_hellos_draw_on_the_allowance_by_their_size():
     rig = Rig()
-    shelf = messages.Holdings([f"{number:064x}" for number in range(messages.MAX_SLICES)])
-    hello, chatter = messages.encode(CREDENTIALS.hello(1, shelf)), Block(rig.now).chatter
+    slice_cache = messages.Holdings([f"{number:064x}" for number in range(messages.MAX_SLICES)])
+    hello, chatter = messages.encode(CREDENTIALS.hello(1, slice_cache)), Block(rig.now).chatter
     welcomed = sum(not Stranger(rig, hello, chatter=chatter).refusal for _ in range(100))
     assert 0 < welcomed * len(hello) <= limits.BLOCK_CHATTER[0] * limits.CONTROL_BYTES_A_UNIT * 1.01
 
@@ -75,7 +75,7 @@ class Phone(Device):
     def __init__(self, rig, chatter):
         info = toy().manifest.slices[0][len(rig.devices) % SLICES]
         super().__init__(rig, f"phone {len(rig.devices)}", [(0, info.hash)], FAR_S, chatter)
-        self.shelf.recheck, self.info = AsyncMock(), info
+        self.slice_cache.recheck, self.info = AsyncMock(), info
         self.worker = Worker(self, self.credentials, 1 << 30, rng=random.Random(len(rig.devices)))
         self.receipts = self.worker.receipts
         rig.devices.append(self)
@@ -132,8 +132,8 @@ async def test_a_herd_that_dials_and_claims_at_once_is_served_and_paid(count, ca
     try:
         await play(rig, 3, lambda: asker.health and asker.health.strength == count)
         await play(rig, 60, lambda: all(phone.worker.credited == calls for phone in phones))
-        job = asker.ask(asker.row())
-        await play(rig, 1, lambda: job in asker.checked_at)
+        bundle = asker.ask(asker.row())
+        await play(rig, 1, lambda: bundle in asker.checked_at)
     finally:
         for task in running:
             task.cancel()

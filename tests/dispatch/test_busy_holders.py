@@ -22,9 +22,9 @@ def slowed_down(holders, piece_s):
 
 
 def time_prompt(asker, rows):
-    job = asker.ask(*(asker.row() for _ in range(rows)), prompt_tokens=rows)
-    asker.rig.run_until(lambda: job in asker.checked_at)
-    return asker.checked_at[job] - asker.asked_at[job]
+    bundle = asker.ask(*(asker.row() for _ in range(rows)), prompt_tokens=rows)
+    asker.rig.run_until(lambda: bundle in asker.checked_at)
+    return asker.checked_at[bundle] - asker.asked_at[bundle]
 
 
 @pytest.mark.parametrize("holders", [1, 2, 3])
@@ -50,8 +50,8 @@ def test_a_holder_that_answers_only_pings_soon_stops_counting():
 
 def test_a_slice_is_not_called_missing_while_a_doubted_holder_works_through_its_rows():
     asker = slowed_down(1, piece_s=0.03)
-    job = asker.ask(*(asker.row() for _ in range(100)), prompt_tokens=100)
-    asker.rig.run_until(lambda: job in asker.checked_at)
+    bundle = asker.ask(*(asker.row() for _ in range(100)), prompt_tokens=100)
+    asker.rig.run_until(lambda: bundle in asker.checked_at)
     assert not asker.stuck
 
 
@@ -75,5 +75,5 @@ def test_a_holder_whose_sums_slow_down_by_degrees_is_doubted():
         sum_s = min(1.06 * sum_s, 8)
         took_s.append(time_prompt(asker, 1))
         rig.run(0.2)
-    assert max(took_s) < 2 * rig.rules.most_patience_s
+    assert max(took_s) < 2 * rig.rules.most_timeout_s
     assert as_the_market_sees(rig, laggard).slow

@@ -16,7 +16,7 @@ from shoal.ledger.balances import Balances
 from shoal.ledger.records import is_unpaid
 from shoal.model.format import Model
 from shoal.wire.row_messages import Rows, Verdict
-from tests.clusters import PATIENCE_S, chat_body, working_dispatcher
+from tests.clusters import TIMEOUT_S, chat_body, working_dispatcher
 from tests.promises.rig import Rig
 from tests.store.fakes import away
 
@@ -37,7 +37,7 @@ def disk(monkeypatch):
 @pytest.fixture
 def rig(monkeypatch, disk):
     monkeypatch.setattr(credit_log, "PAUSE_S", 0)
-    monkeypatch.setattr(credit_log, "PATIENCE_S", PATIENCE_S)
+    monkeypatch.setattr(credit_log, "TIMEOUT_S", TIMEOUT_S)
     rig = Rig()
     rig.device()
     rig.warm_up()
@@ -106,7 +106,7 @@ async def test_no_token_leaves_before_its_work_is_on_the_disk(rig, tmp_path, dis
 
 
 async def test_a_disk_that_hangs_stops_no_chat_and_catches_up(rig, tmp_path, disk, monkeypatch):
-    monkeypatch.setattr(credit_log, "PATIENCE_S", 0)
+    monkeypatch.setattr(credit_log, "TIMEOUT_S", 0)
     disk.clear()
     async with logging_to(tmp_path, rig) as log:
         await answer(rig)
@@ -157,7 +157,7 @@ async def test_a_damaged_or_torn_page_gives_only_what_came_before(rig, tmp_path)
             assert found == calls[: len(found)] != calls
 
 
-def test_a_job_that_is_sent_anew_gets_no_earlier_verdict(rig, monkeypatch):
+def test_a_bundle_that_is_sent_anew_gets_no_earlier_verdict(rig, monkeypatch):
     station, sent, tell = rig.station, [], rig.station.tell
     station.dispatcher.hold_verdicts(lambda: None)
     monkeypatch.setattr(station, "tell", lambda link, message: sent.append(message) or tell(link, message))
@@ -168,7 +168,10 @@ def test_a_job_that_is_sent_anew_gets_no_earlier_verdict(rig, monkeypatch):
     station.dispatcher.on_message(station.link, first, rig.now)
     station.dispatcher.take_checked()
     station.dispatcher.release_verdicts()
-    assert Verdict(second.job, True) in station.withheld and Verdict(first.job, True) not in station.withheld
+    assert (
+        Verdict(second.bundle, True) in station.withheld
+        and Verdict(first.bundle, True) not in station.withheld
+    )
 
 
 @pytest.mark.cluster
@@ -176,7 +179,7 @@ async def test_a_reply_is_paid_though_its_coordinator_and_its_device_lose_power(
     cluster = up("--workers", 1)
     [coordinator], [worker] = cluster.coordinators, cluster.workers
     shape = Model.open(cluster.model_dir).manifest.architecture
-    async with aiohttp.ClientSession() as session, asyncio.timeout(PATIENCE_S):
+    async with aiohttp.ClientSession() as session, asyncio.timeout(TIMEOUT_S):
         async with session.post(f"{cluster.url}/v1/chat/completions", json=chat_body(1)) as reply:
             usage = (await reply.json())["usage"]
         # The last layer's experts are needed only where a token is chosen.

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from shoal.dispatch.devices.device import ConnectedDevice
-from shoal.dispatch.devices.health import Event, Patience, State
+from shoal.dispatch.devices.health import Event, State, Timeouts
 from shoal.dispatch.devices.leases import LeaseSet
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Tables
@@ -27,7 +27,7 @@ class Patient:
             CREDENTIALS.hello(1, messages.Holdings([])),
             SimpleNamespace(send=self.said.append),
         )
-        surroundings = LeaseSet(30, 0.0), self.seats, Patience(RULES), RULES
+        surroundings = LeaseSet(30, 0.0), self.seats, Timeouts(RULES), RULES
         self.device = ConnectedDevice(hello, connection, "here", *surroundings, 0.0)
 
     @property
@@ -122,10 +122,10 @@ def test_after_a_pardon_one_miss_brings_the_doubt_back(patient):
     assert patient.standing == ("last resort", False)
 
 
-def test_a_device_whose_smallest_call_outlasts_the_patience_is_a_last_resort(patient):
+def test_a_device_whose_smallest_call_outlasts_the_timeout_is_a_last_resort(patient):
     pace = patient.device.pace
     pace.on_pong(0.1)
-    pace.on_probe(2 * RULES.most_patience_s, 1, 1.0)
+    pace.on_probe(2 * RULES.most_timeout_s, 1, 1.0)
     patient.serves(10)
     assert patient.standing == ("last resort", False)
     pace.on_probe(0.2, 1, 1.0)
@@ -134,11 +134,11 @@ def test_a_device_whose_smallest_call_outlasts_the_patience_is_a_last_resort(pat
 
 
 def test_nobody_is_blamed_for_what_was_asked_before_the_dispatchers_own_pause():
-    patience = Patience(RULES)
-    assert patience.is_over(0.0, 1.0, 1.1 + patience.seconds)
-    assert not patience.is_over(0.0, 1.0, 0.9 + patience.seconds)
-    patience.stalled_until = 0.5
-    assert not patience.is_over(0.0, 1.0, 100.0)
+    timeouts = Timeouts(RULES)
+    assert timeouts.is_over(0.0, 1.0, 1.1 + timeouts.seconds)
+    assert not timeouts.is_over(0.0, 1.0, 0.9 + timeouts.seconds)
+    timeouts.stalled_until = 0.5
+    assert not timeouts.is_over(0.0, 1.0, 100.0)
 
 
 @pytest.mark.parametrize(("missed", "served"), [(BOTH, [SUMS, PROOFS]), (SUMS, [BOTH]), (PROOFS, [BOTH])])

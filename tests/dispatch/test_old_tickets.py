@@ -20,7 +20,7 @@ from shoal.ledger.folding import Folder
 from shoal.ledger.writer import CreditWriter
 from shoal.wire import frames
 from shoal.worker.receipts import Receipt
-from tests.clusters import PATIENCE_S, chat_body, eventually, members_of, working_dispatcher
+from tests.clusters import TIMEOUT_S, chat_body, eventually, members_of, working_dispatcher
 from tests.dispatch.test_credit_log import disk, logged, logging_to, play, rig  # noqa: F401
 from tests.promises.rig import Rig
 from tests.promises.station import SECRET
@@ -114,7 +114,7 @@ def test_a_thief_of_the_old_secret_mints_nothing_and_its_claims_end(monkeypatch)
     run, end = receipts[0].ticket[:16], sum(frames.INTERVAL.unpack_from(receipts[-1].ticket)[1:])
     places = [(run, first) for first in range(end + 2)]  # Its probes are among these.
     places += [(records.new_run(stamp_s), 0) for stamp_s in (0, 10**9, records.UNDATED)]
-    stranger.shelf, keys = thief.shelf, set(rig.store.records)
+    stranger.slice_cache, keys = thief.slice_cache, set(rig.store.records)
     for device in thief, stranger:
         device.receipts.restore([forged(device, receipts[0], *place) for place in places])
     rig.run_until(lambda: not thief.receipts.count + stranger.receipts.count)
@@ -172,7 +172,7 @@ async def test_a_real_worker_is_paid_after_shoal_rotate_secret(up, end):
     def is_listed():
         return any(records.is_unpaid(call[1]) for call in logged(cluster.folder.rglob("checked-credit-*")))
 
-    async with aiohttp.ClientSession() as session, asyncio.timeout(PATIENCE_S):
+    async with aiohttp.ClientSession() as session, asyncio.timeout(TIMEOUT_S):
         cluster.signal(worker, signal.SIGSTOP)  # The chat's first call waits in its socket.
         asking = asyncio.ensure_future(session.post(f"{cluster.url}/v1/chat/completions", json=chat_body(1)))
         await eventually(is_listed)

@@ -31,17 +31,17 @@ class Layer:
             self.pool.add(Member(seat, (at in held for at in range(slices))))
         self.pool.arrange(NOW)
 
-    def cover(self, rows=1, avoided=-1, job_rows=1):
-        return self._place(_kernels.cover, rows, job_rows, avoided)
+    def cover(self, rows=1, avoided=-1, bundle_rows=1):
+        return self._place(_kernels.cover, rows, bundle_rows, avoided)
 
     def fill(self, rows=1, units=2.0):
         return self._place(_kernels.fill, rows, rows, units)
 
-    def _place(self, kernel, rows, job_rows, argument):
+    def _place(self, kernel, rows, bundle_rows, argument):
         """For each seat that gets any work, its picks of each row."""
         tables, pool, head = self.tables, self.pool, self.tables.rows.claim(rows)
-        for first in range(head, head + rows, job_rows):
-            _kernels.load(tables.bound, pool.bound, first, job_rows * self._row, NOW, "job", True)
+        for first in range(head, head + rows, bundle_rows):
+            _kernels.load(tables.bound, pool.bound, first, bundle_rows * self._row, NOW, "job", True)
         calls, _ = kernel(tables.bound, pool.bound, head + np.arange(rows), rows, argument, NOW)
         picks = {}
         for place, items in calls:
@@ -99,10 +99,10 @@ def test_a_row_goes_a_little_farther_rather_than_lengthen_a_queue(queue_weight, 
     assert Layer(*holders, slices=1, queue_weight=queue_weight).cover() == {chosen: [1]}
 
 
-@pytest.mark.parametrize(("job_rows", "calls"), [(1, 3), (3, 1)])
-def test_a_token_and_its_drafts_share_a_call_where_three_replies_would_not(job_rows, calls):
+@pytest.mark.parametrize(("bundle_rows", "calls"), [(1, 3), (3, 1)])
+def test_a_token_and_its_drafts_share_a_call_where_three_replies_would_not(bundle_rows, calls):
     holders = [holder({0}, trip_s) for trip_s in (0.01, 0.0101, 0.0102)]
-    assert len(Layer(*holders, slices=1).cover(3, job_rows=job_rows)) == calls
+    assert len(Layer(*holders, slices=1).cover(3, bundle_rows=bundle_rows)) == calls
 
 
 @pytest.mark.parametrize(("sums_per_s", "first"), [(6_000, 1), (12_000, 2)])

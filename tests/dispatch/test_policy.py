@@ -59,7 +59,7 @@ def test_large_devices_prove_what_the_small_cannot_keep_up_with():
     asker.chat(10)
     rig.run(10)
     assert pieces([large], PROOFS) > pieces(phones, PROOFS) > 0.6 * 10 * len(phones) / 0.02
-    assert max(asker.checked_at[job] - asker.asked_at[job] for job in asker.checked_at) < 1
+    assert max(asker.checked_at[bundle] - asker.asked_at[bundle] for bundle in asker.checked_at) < 1
 
 
 @pytest.mark.parametrize(("prompt_tokens", "expected"), [(0, 1), (1, 0)])
@@ -111,7 +111,7 @@ def test_a_short_prompt_passes_a_long_one_and_a_reply_passes_both():
     assert asker.answered_at[reply] - asker.asked_at[reply] < 0.05
 
 
-def test_a_batch_job_goes_after_even_a_long_prompt():
+def test_a_batch_bundle_goes_after_even_a_long_prompt():
     rig = Rig()
     throttle(rig.device(), 0.001)
     rig.warm_up()
@@ -132,12 +132,12 @@ def test_short_prompts_that_fill_the_fleet_pass_long_ones_but_leave_them_about_a
     asker, lengths = Asker(rig), itertools.cycle(short_tokens)
     asked = {False: [], True: []}
     for _ in range(2000):
-        for is_long, jobs in asked.items():
-            while sum(job not in asker.checked_at for job in jobs) < 20:
+        for is_long, bundles in asked.items():
+            while sum(bundle not in asker.checked_at for bundle in bundles) < 20:
                 tokens = 4000 if is_long else next(lengths)
-                jobs.append(asker.ask(*(asker.row() for _ in range(8)), prompt_tokens=tokens))
+                bundles.append(asker.ask(*(asker.row() for _ in range(8)), prompt_tokens=tokens))
         rig.run(0.01)
-    short, long = (sum(job in asker.checked_at for job in jobs) for jobs in asked.values())
+    short, long = (sum(bundle in asker.checked_at for bundle in bundles) for bundles in asked.values())
     assert 0.2 < long / (short + long) < 0.35
 
 
@@ -147,11 +147,11 @@ def test_the_market_hears_how_long_rows_really_wait_for_one_busy_slice():
         throttle(phone, 0.01)
     rig.warm_up()
     asker = Asker(rig)
-    job = asker.ask(*(asker.row([0, 2, 4, 6]) for _ in range(300)), prompt_tokens=300)
+    bundle = asker.ask(*(asker.row([0, 2, 4, 6]) for _ in range(300)), prompt_tokens=300)
     rig.run(2)
     heard_at, unit_s = rig.now, asker.health.unit_s
     waits_s = {held: units * unit_s for _, held, units in rig.station.reports[-1].waits}
-    rig.run_until(lambda: job in asker.answered_at)
+    rig.run_until(lambda: bundle in asker.answered_at)
     busy = toy().manifest.slices[0][3].hash
     assert waits_s.pop(busy) == pytest.approx(rig.now - heard_at, rel=0.5)
     assert max(waits_s.values(), default=0) < 0.1
@@ -164,12 +164,12 @@ def test_a_verdict_on_kept_rows_does_not_wait_for_the_others_which_are_still_cre
     for device in summer, *phones[2:]:
         device.withholds = lambda wants: wants == PROOFS
     asker = Asker(rig)
-    job = asker.ask(asker.row([0, 1, 2, 3]), asker.row([4, 5, 6, 7]))
+    bundle = asker.ask(asker.row([0, 1, 2, 3]), asker.row([4, 5, 6, 7]))
     rig.run(0.3)
-    assert (job in asker.answered_at, asker.checked_at) == (True, {})
-    asker.tell(Keep(job, 1))
+    assert (bundle in asker.answered_at, asker.checked_at) == (True, {})
+    asker.tell(Keep(bundle, 1))
     rig.run(0.05)
-    assert job in asker.checked_at
+    assert bundle in asker.checked_at
     rig.settle()
     assert rig.balances()[summer.name] >= 2 * TOP_K
 
@@ -180,8 +180,8 @@ def test_a_wrong_sum_that_no_engine_has_seen_is_done_again():
     rig.warm_up()
     liar.lie = add_to_sums(1)
     asker = Asker(rig)
-    job = asker.ask(asker.row(), may_run_ahead=False)
-    rig.run_until(lambda: job in asker.answered_at)
+    bundle = asker.ask(asker.row(), may_run_ahead=False)
+    rig.run_until(lambda: bundle in asker.answered_at)
     assert asker.checked_at == asker.answered_at
     assert rig.station.barred_s(liar)
 
@@ -248,11 +248,11 @@ def test_holders_next_door_get_rows_together_and_bring_their_proofs():
     for worker in workers:
         worker.works.clear()
     asker = Asker(rig)
-    jobs = [asker.ask(asker.row()) for _ in range(20)]
+    bundles = [asker.ask(asker.row()) for _ in range(20)]
     rig.run(0.001)
-    assert list(asker.answered_at) == jobs
+    assert list(asker.answered_at) == bundles
     rig.run(0.015)
-    assert sorted(asker.checked_at) == jobs
+    assert sorted(asker.checked_at) == bundles
     (work,) = (work for worker in workers for work in worker.works)
     assert HEADER.unpack_from(work)[::3] == (20, BOTH)
 
@@ -275,11 +275,11 @@ def test_the_tables_empty_and_shrink_once_the_work_is_over():
     asker, tables = Asker(rig), rig.station.dispatcher._tables
     asker.ask(*(asker.row() for _ in range(3000)), prompt_tokens=3000)
     for turn in range(200):
-        job = asker.ask(asker.row(), asker.row(), prompt_tokens=turn % 2)
+        bundle = asker.ask(asker.row(), asker.row(), prompt_tokens=turn % 2)
         devices[turn % len(devices)].pause()
         rig.run(0.02)
         devices[(turn - 3) % len(devices)].wake()
-        asker.tell([Keep(job, 1), Drop(job), Keep(job, 2)][turn % 3])
+        asker.tell([Keep(bundle, 1), Drop(bundle), Keep(bundle, 2)][turn % 3])
     rig.run(0.1)
     for device in devices:
         device.wake()
@@ -299,9 +299,9 @@ def test_a_long_prompts_proofs_do_not_stay_behind_replies_while_a_large_device_i
     asker = Asker(rig)
     asker.chat(12)
     rig.run(3)
-    job = asker.ask(asker.row(), asker.row(), prompt_tokens=1000)
+    bundle = asker.ask(asker.row(), asker.row(), prompt_tokens=1000)
     rig.run(2)
-    assert job in asker.checked_at
+    assert bundle in asker.checked_at
 
 
 def test_a_row_travels_once_for_all_the_proofs_that_one_device_makes_of_it():
@@ -310,8 +310,8 @@ def test_a_row_travels_once_for_all_the_proofs_that_one_device_makes_of_it():
     rig.warm_up()
     device.works.clear()
     asker = Asker(rig)
-    job = asker.ask(*(asker.row() for _ in range(5)), prompt_tokens=5)
-    rig.run_until(lambda: job in asker.checked_at)
+    bundle = asker.ask(*(asker.row() for _ in range(5)), prompt_tokens=5)
+    rig.run_until(lambda: bundle in asker.checked_at)
     headers = [HEADER.unpack_from(work) for work in device.works]
     assert [(rows, count) for rows, count, _, wants in headers if wants == PROOFS] == [(5, 5 * TOP_K)]
 

@@ -65,7 +65,7 @@ def test_a_networks_new_ids_stop_getting_work_that_chats_wait_for(fail, right_pi
         if reply.done:
             reply = rig.chat([len(rig.replies)], max_tokens=20)
         for at, rogue in enumerate(rogues):
-            is_impatient = rig.now > joined_at.setdefault(rogue, rig.now) + 2  # Trials ask for no proofs.
+            is_impatient = rig.now > joined_at.setdefault(rogue, rig.now) + 2  # Canaries ask for no proofs.
             if rig.station.barred_s(rogue) or not rogue.wire.open or is_impatient:
                 rogue.alive, rogues[at] = False, rig.device()
             elif (
@@ -158,11 +158,11 @@ def test_right_work_counts_at_a_dispatcher_that_never_saw_it_and_a_new_id_has_no
     rig.finish(rig.chat(max_tokens=40))
     rig.run(2)
     assert min(rig.balances().values()) >= 16
-    heir = "d1" if fault == "a failover" else "d0"
+    successor = "d1" if fault == "a failover" else "d0"
     rig.restart("d0")
     liar, newcomer = rig.device(), rig.device()
     rig.warm_up()
-    pools = after_many_lies(rig, liar, heir)
+    pools = after_many_lies(rig, liar, successor)
 
     def on_probation():
         rig.run(2)
@@ -171,7 +171,7 @@ def test_right_work_counts_at_a_dispatcher_that_never_saw_it_and_a_new_id_has_no
     assert on_probation() == {device.id for device in (*veterans, newcomer)}
     tell_credit(rig)
     assert on_probation() == {newcomer.id}
-    assert rig.stations[heir].dispatcher.metrics()["on_probation"] == 1
+    assert rig.stations[successor].dispatcher.metrics()["on_probation"] == 1
 
 
 def test_the_log_says_once_that_most_of_a_working_cell_is_on_probation(caplog):

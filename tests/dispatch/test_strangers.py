@@ -79,7 +79,7 @@ def test_a_lone_holder_that_is_very_far_away_is_proven():
 def test_a_device_that_declines_everything_stalls_nothing(rig):
     forgetful = rig.device()
     rig.warm_up()
-    forgetful.shelf.slices.clear()
+    forgetful.slice_cache.slices.clear()
     forgetful.wire.listener.forget_slices()
     rig.finish(rig.chat())
     assert any(b"decline" in frame for frame in forgetful.sent)
@@ -172,7 +172,7 @@ def test_probes_do_not_pile_up_for_a_device_that_keeps_changing_its_holdings(rig
     rig.warm_up()
     fickle.withholds = lambda wants: True
     for _ in range(1000):
-        for cached in [], list(fickle.shelf.slices):
+        for cached in [], list(fickle.slice_cache.slices):
             fickle.wire.listener.say(messages.Holdings(cached))
         rig.run(0.03)
     assert 0 < len(fickle.withheld) < 500

@@ -56,14 +56,14 @@ def test_each_pick_reads_the_lowest_bit_first_up_to_the_highest():
 
 
 @pytest.mark.parametrize("kind", [SUMS, PROOFS], ids=["sums", "proofs"])
-def test_a_result_for_a_dropped_job_meets_its_own_row_after_the_table_has_gone_round(kind):
+def test_a_result_for_a_dropped_bundle_meets_its_own_row_after_the_table_has_gone_round(kind):
     rig = Rig()
     late, asker = rig.device(), Asker(rig)
     rig.warm_up()
     late.withholds = lambda wants: wants == kind
-    job = asker.ask(asker.row())
+    bundle = asker.ask(asker.row())
     rig.run(0.1)
-    asker.tell(Drop(job))
+    asker.tell(Drop(bundle))
     rig.device()
     asker.chat(20)
     rig.run_until(lambda: len(asker.checked_at) > 5 * LEAST_SLOTS)
@@ -83,8 +83,8 @@ def test_a_seats_next_device_gets_neither_the_credit_nor_the_blame_of_the_last(l
     for device in rig.devices:
         device.withholds = lambda wants: wants == PROOFS
     first.lie = add_to_sums(1) if lying else None
-    job = asker.ask(asker.row())
-    rig.run_until(lambda: job in asker.answered_at)
+    bundle = asker.ask(asker.row())
+    rig.run_until(lambda: bundle in asker.answered_at)
     seat = first.wire.session.device.seat
     first.pause()
     first.wire.close()
@@ -113,7 +113,7 @@ def test_the_last_verdict_before_the_tables_empty_waits_for_nothing():
     asker, waits_s = Asker(rig), []
     for turn in range(100):  # At every phase of the sweep.
         rig.run(1 + 0.002 * turn - rig.now % 0.2)
-        job = asker.ask(asker.row())
-        rig.run_until(lambda job=job: job in asker.checked_at)
-        waits_s.append(rig.now - asker.asked_at[job])
+        bundle = asker.ask(asker.row())
+        rig.run_until(lambda bundle=bundle: bundle in asker.checked_at)
+        waits_s.append(rig.now - asker.asked_at[bundle])
     assert max(waits_s) < min(waits_s) + 0.05

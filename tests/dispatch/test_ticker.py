@@ -22,7 +22,7 @@ from shoal.wire import messages, peers, sockets
 from shoal.wire.cluster_map import Cell, ClusterMap, Coordinator, Process
 from shoal.wire.credentials import Credentials
 from shoal.wire.market_messages import Grant, Grants, Lead
-from shoal.wire.row_messages import Attach, FromDispatcher, Health, Mixed, Priority, Rows, ToDispatcher
+from shoal.wire.row_messages import Attach, ExpertOutput, FromDispatcher, Health, Priority, Rows, ToDispatcher
 from shoal.worker.line import Line
 from shoal.worker.receipts import Receipts
 from tests.clusters import eventually
@@ -44,7 +44,7 @@ class Served:
     async def open(self, exits, has_map=True):
         self._exits, self._rng, self._asked = exits, random.Random(0), 0
         parts = CreditWriter(MemoryStore()), Keyring(SECRET, read_keys), [SECRET], Venue("d0", SECRET)
-        self.dispatcher, self.shelf = (
+        self.dispatcher, self.slice_cache = (
             Dispatcher(*parts, 30.0, Rules()),
             SimpleNamespace(slices=weights(toy())),
         )
@@ -75,12 +75,15 @@ class Served:
         ticker.put(self._market, Lead(1))
 
     async def stranger(self, address):
-        credentials, host = Credentials(self._rng.randbytes(32).hex()), SimpleNamespace(shelf=self.shelf)
+        credentials, host = (
+            Credentials(self._rng.randbytes(32).hex()),
+            SimpleNamespace(slice_cache=self.slice_cache),
+        )
         host.compute = lambda slices, work, done: done(*compute(slices, work))
         line = Line(host, Receipts(), lambda assignment: None)
         connection = await sockets.dial(f"ws://{HERE}:{self._port}", line, {"X-Forwarded-For": address})
         self._exits.callback(line.close)
-        hello = credentials.hello(1 << 30, messages.Holdings(list(self.shelf.slices)))
+        hello = credentials.hello(1 << 30, messages.Holdings(list(self.slice_cache.slices)))
         line.open(connection, hello, partial(credentials.sign, "d0"))
         await eventually(lambda: line.welcomed or line.closed.is_set())
         line.id, line.host = credentials.id, host
@@ -96,7 +99,7 @@ class Served:
         """A link and what it hears, once there are so many holders."""
         heard, strength = [], holders * len(toy().manifest.slices[0])
         dialer = peers.Dialer(
-            HERE, self._peer_port, SECURITY, FromDispatcher, lambda _, each: heard.append(each), patience_s=60
+            HERE, self._peer_port, SECURITY, FromDispatcher, lambda _, each: heard.append(each), timeout_s=60
         )
         self._exits.callback(dialer.close)
         link = await eventually(lambda: dialer.link)
@@ -106,9 +109,11 @@ class Served:
 
     async def ask(self, link, heard, row=None):
         """Returns once a row has been answered and checked."""
-        job = self._asked = self._asked + 1
-        link.send(Rows(job, toy().version, 0, Priority.REPLY, False, row or random_row(self._rng)))
-        await eventually(lambda: any(isinstance(each, Mixed) and each.job == job for each in heard))
+        bundle = self._asked = self._asked + 1
+        link.send(Rows(bundle, toy().version, 0, Priority.REPLY, False, row or random_row(self._rng)))
+        await eventually(
+            lambda: any(isinstance(each, ExpertOutput) and each.bundle == bundle for each in heard)
+        )
 
 
 @pytest.fixture
@@ -231,7 +236,7 @@ async def test_a_call_that_cannot_be_written_ends_only_its_devices_connection(se
 async def test_an_answer_that_cannot_be_written_ends_only_its_engines_link(served):
     await served.holder()
     link, _ = await served.engine()
-    (its_end,) = served.dispatcher._jobs.clients
+    (its_end,) = served.dispatcher._bundles.clients
     bystander = await served.engine()
     its_end._transport = Unwritable(its_end._transport)
     link.send(Rows(1, toy().version, 0, Priority.REPLY, True, random_row(random.Random(0))))

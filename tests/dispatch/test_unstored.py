@@ -12,7 +12,7 @@ from shoal.ledger.balances import Balances
 from shoal.ledger.records import encode, new_run
 from shoal.ledger.writer import CreditWriter
 from shoal.store.base import StoreAway
-from tests.clusters import PATIENCE_S
+from tests.clusters import TIMEOUT_S
 from tests.store.fakes import MemoryStore
 
 
@@ -65,12 +65,12 @@ async def test_credit_that_waits_for_the_store_outlasts_a_crash(tmp_path, monkey
         raise StoreAway
 
     monkeypatch.setattr("shoal.dispatch.service.cadence.rest", AsyncMock())
-    writer, heir = CreditWriter(MemoryStore()), CreditWriter(MemoryStore())
+    writer, successor = CreditWriter(MemoryStore()), CreditWriter(MemoryStore())
     service = Mock(_dispatcher=Mock(commit=commit), _blocks=Mock(dispatchers=1))
     with pytest.raises(MemoryError):
         await DispatcherService.commit_forever(service, unstored := Unstored(tmp_path, writer))
-    Unstored(tmp_path, heir)
-    assert heir.unstored().runs == writer.unstored().runs and len(list(tmp_path.iterdir())) == 1
+    Unstored(tmp_path, successor)
+    assert successor.unstored().runs == writer.unstored().runs and len(list(tmp_path.iterdir())) == 1
     unstored.on_committed()
     assert not list(tmp_path.iterdir())
 
@@ -84,7 +84,7 @@ async def test_a_draft_that_a_crash_left_is_removed(tmp_path):
 
 
 async def test_credit_reaches_a_store_that_is_back_while_the_disk_still_hangs(tmp_path, monkeypatch):
-    monkeypatch.setattr("shoal.disk.PATIENCE_S", 0.05)
+    monkeypatch.setattr("shoal.system.disk.TIMEOUT_S", 0.05)
     monkeypatch.setattr("shoal.dispatch.service.cadence.rest", AsyncMock())
     mended, on_saved = threading.Event(), Mock()
     monkeypatch.setattr("os.fsync", lambda _: mended.wait())
@@ -92,7 +92,7 @@ async def test_credit_reaches_a_store_that_is_back_while_the_disk_still_hangs(tm
     service = Mock(_dispatcher=Mock(commit=commit), _blocks=Mock(dispatchers=1))
     try:
         with pytest.raises(MemoryError):
-            async with asyncio.timeout(PATIENCE_S):
+            async with asyncio.timeout(TIMEOUT_S):
                 await DispatcherService.commit_forever(service, Unstored(tmp_path, owing(1)), on_saved)
     finally:
         mended.set()

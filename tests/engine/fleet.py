@@ -11,7 +11,7 @@ from shoal.model.experts.packing import SUM_BITS, pack, split, unpack
 from shoal.model.experts.work import SUMS, Work, encode_work, read_rows
 from shoal.wire.chat_messages import Watch
 from shoal.wire.cluster_map import Cell, layer_of
-from shoal.wire.row_messages import CellHealth, Drop, Health, Keep, Mixed, Rows, Stuck, Verdict
+from shoal.wire.row_messages import CellHealth, Drop, ExpertOutput, Health, Keep, Rows, Stuck, Verdict
 from tests.engine.hosting import Link, commit, make_engine, step
 from tests.promises.toys import HIDDEN, toy, weights
 
@@ -21,7 +21,7 @@ TURN_S = 0.01
 class Fleet:
     def __init__(self, seed=0, kv_bytes=1 << 30, lies=0.0, lie=1, drafter=None, models=(), **rules):
         self.rng, self.now, self.rows_asked = random.Random(seed), 0.0, 0
-        self.owed = {}  # By job: the rows, or the row that was a lie in the answer that went ahead.
+        self.owed = {}  # By bundle: the rows, or the row that was a lie in the answer that went ahead.
         self.asked, self.deferred = [], []
         self.health = {"reply_s": 0.01, "unit_s": 0.01, "rows_per_s": 10_000.0}
         self.rows_a_turn, self.judges, self.busy = float("inf"), True, 0.0
@@ -65,10 +65,10 @@ class Fleet:
         self.now += TURN_S
         self._turns += 1
         left_at = self.rows_asked + self.rows_a_turn
-        for job in self.rng.sample(list(self.owed), self.rng.randint(0, len(self.owed))):
-            is_due = self.rows_asked < left_at if isinstance(self.owed.get(job), Rows) else self.judges
-            if job in self.owed and is_due:
-                self._answer(job, self.owed.pop(job))
+        for bundle in self.rng.sample(list(self.owed), self.rng.randint(0, len(self.owed))):
+            is_due = self.rows_asked < left_at if isinstance(self.owed.get(bundle), Rows) else self.judges
+            if bundle in self.owed and is_due:
+                self._answer(bundle, self.owed.pop(bundle))
         while self.deferred and self.rng.random() < 0.4:
             self.deferred.pop(self.rng.randrange(len(self.deferred)))()
         self._compute()
@@ -107,21 +107,21 @@ class Fleet:
 
     def _take(self, message):
         if isinstance(message, Rows):
-            self.owed[message.job] = message
+            self.owed[message.bundle] = message
             self.asked.append(message)
         elif self.rng.random() < 0.5:  # Otherwise the answer was already on its way.
             if isinstance(message, Drop):
-                self.owed.pop(message.job, None)
-            elif isinstance(message, Keep) and (self.owed.get(message.job) or 0) >= message.rows:
-                self.owed[message.job] = None
+                self.owed.pop(message.bundle, None)
+            elif isinstance(message, Keep) and (self.owed.get(message.bundle) or 0) >= message.rows:
+                self.owed[message.bundle] = None
 
-    def _answer(self, job, owed):
+    def _answer(self, bundle, owed):
         if not isinstance(owed, Rows):
-            self.engine.handle(self._link, Verdict(job, owed is None), self.now)
+            self.engine.handle(self._link, Verdict(bundle, owed is None), self.now)
             return
         model, layer = self._models[owed.version], layer_of(owed.cell)
         if layer in self.silent:
-            self.engine.handle(self._link, Stuck(job, f"layer {layer}"), self.now)
+            self.engine.handle(self._link, Stuck(bundle, f"layer {layer}"), self.now)
             return
         slices = tuple(weights(model)[info.hash] for info in model.manifest.slices[layer])
         work = Work(model.manifest.floors[layer], SUMS, read_rows(owed.rows, HIDDEN))
@@ -129,17 +129,17 @@ class Fleet:
         self.rows_asked += len(rows)
         ahead = owed.may_run_ahead and self.rng.random() < 0.7
         if ahead:
-            self.owed[job] = self.rng.randrange(len(rows)) if self.rng.random() < self._lies else None
-            if self.owed[job] is not None:
-                rows[self.owed[job]] = pack(unpack(rows[self.owed[job]], HIDDEN, SUM_BITS) + self._lie)
-        self.engine.handle(self._link, Mixed(job, not ahead, b"".join(rows)), self.now)
+            self.owed[bundle] = self.rng.randrange(len(rows)) if self.rng.random() < self._lies else None
+            if self.owed[bundle] is not None:
+                rows[self.owed[bundle]] = pack(unpack(rows[self.owed[bundle]], HIDDEN, SUM_BITS) + self._lie)
+        self.engine.handle(self._link, ExpertOutput(bundle, not ahead, b"".join(rows)), self.now)
 
 
 class Pair:
     """An engine and its mirror, with a link between them that delivers when it is told to."""
 
-    def __init__(self, fleet=None, heir=None):
-        self.fleet, self.heir = fleet or Fleet(), heir or Fleet()
+    def __init__(self, fleet=None, successor=None):
+        self.fleet, self.successor = fleet or Fleet(), successor or Fleet()
         self.sent, self.in_flight, self._answers = [], [], []
         self.link, self._back = Link(self._send), Link(self._answers.append)
         self.fleet.engine.on_engine("heir", self.link)
@@ -150,7 +150,7 @@ class Pair:
 
     def deliver(self):
         while self.in_flight:
-            self.heir.engine.handle(self._back, self.in_flight.pop(0), self.heir.now)
+            self.successor.engine.handle(self._back, self.in_flight.pop(0), self.successor.now)
         while self._answers:
             self.fleet.engine.handle(self.link, self._answers.pop(0), self.fleet.now)
 
@@ -165,9 +165,9 @@ class Pair:
         self.copy()
 
     def take_over(self, reply):
-        """Returns how many tokens the heir had to compute again."""
-        self.heir.finish(self.heir.start(reply))
-        return self.heir.metric("recomputed_tokens_total")
+        """Returns how many tokens the successor had to compute again."""
+        self.successor.finish(self.successor.start(reply))
+        return self.successor.metric("recomputed_tokens_total")
 
     def _send(self, copy):
         self.sent += [copy] * (not isinstance(copy, Watch))

@@ -21,9 +21,9 @@ def narrow_fleet(**rules):
     return fleet
 
 
-def ask(fleet, tokens, patience_s=1000.0, max_tokens=1, party="", owner="", **options):
+def ask(fleet, tokens, timeout_s=1000.0, max_tokens=1, tenant="", owner="", **options):
     reply = Reply(fleet.rng.choices(range(200), k=tokens), max_tokens, **options)
-    reply.patience_s, reply.party, reply.owner = patience_s, party, owner
+    reply.timeout_s, reply.tenant, reply.owner = timeout_s, tenant, owner
     return fleet.start(reply)
 
 
@@ -66,26 +66,26 @@ def test_accounts_share_the_fleet_by_tokens():
     assert 3 <= sum(reply.done for reply in greedy) <= 6
 
 
-def test_the_accounts_of_a_party_get_the_turns_of_one():
+def test_the_accounts_of_a_tenant_get_the_turns_of_one():
     fleet = narrow_fleet()
-    split = [ask(fleet, LONG, account=str(number), party="volunteers") for number in range(24)]
+    split = [ask(fleet, LONG, account=str(number), tenant="volunteers") for number in range(24)]
     run_out(fleet, [ask(fleet, LONG, account="bob") for _ in range(8)])
     assert 6 <= sum(reply.done for reply in split) <= 11
 
 
 def test_a_volunteers_document_does_not_hold_up_anothers_shorter_prompt():
     fleet = narrow_fleet()
-    document = ask(fleet, 1000, account="1", party="volunteers")
+    document = ask(fleet, 1000, account="1", tenant="volunteers")
     fleet.run(0.2)
-    run_out(fleet, [ask(fleet, 120, account="2", party="volunteers")])
+    run_out(fleet, [ask(fleet, 120, account="2", tenant="volunteers")])
     assert not document.done
     run_out(fleet, [document])
 
 
 def test_volunteers_share_by_owner_however_many_keys_each_has():
     fleet = narrow_fleet()
-    many = [ask(fleet, LONG, account=str(number), party="volunteers", owner="ada") for number in range(24)]
-    run_out(fleet, [ask(fleet, LONG, account="one", party="volunteers", owner="bob") for _ in range(8)])
+    many = [ask(fleet, LONG, account=str(number), tenant="volunteers", owner="ada") for number in range(24)]
+    run_out(fleet, [ask(fleet, LONG, account="one", tenant="volunteers", owner="bob") for _ in range(8)])
     assert 6 <= sum(reply.done for reply in many) <= 11
 
 
@@ -95,7 +95,7 @@ def test_many_owners_who_pass_each_other_take_no_more_from_a_member(step, pause_
     fleet, split = narrow_fleet(), []
     member = [ask(fleet, LONG, account="bob") for _ in range(10)]
     for tokens in range(150, 900)[::step]:
-        split.append(ask(fleet, tokens, account=str(tokens), party="volunteers", owner=str(tokens)))
+        split.append(ask(fleet, tokens, account=str(tokens), tenant="volunteers", owner=str(tokens)))
         fleet.run(pause_s)
     run_out(fleet, member)
     assert 7 * LONG <= sum(len(reply.prompt) for reply in split if reply.done) <= 11 * LONG
@@ -104,9 +104,9 @@ def test_many_owners_who_pass_each_other_take_no_more_from_a_member(step, pause_
 def test_an_owner_cannot_keep_another_back_by_asking_and_leaving():
     fleet = narrow_fleet()
     member = [ask(fleet, LONG, account="bob") for _ in range(20)]
-    document = ask(fleet, 2 * LONG, account="1", party="volunteers")
+    document = ask(fleet, 2 * LONG, account="1", tenant="volunteers")
     for _ in range(60):
-        ask(fleet, 150, account="2", party="volunteers").stop_on(fleet.engine, fleet.now)
+        ask(fleet, 150, account="2", tenant="volunteers").stop_on(fleet.engine, fleet.now)
     run_out(fleet, [document])
     assert sum(reply.done for reply in member) <= 6
 
@@ -125,17 +125,17 @@ def test_the_expected_wait_is_repeated_and_is_about_right():
 @pytest.mark.parametrize("limit", ["its deadline", "the longest wait"])
 def test_only_what_could_not_start_in_time_is_refused_and_told_when_to_come(limit):
     fleet = narrow_fleet(longest_wait_s=3.0 if limit == "the longest wait" else 600.0)
-    patience_s = 3.0 if limit == "its deadline" else 1000.0
+    timeout_s = 3.0 if limit == "its deadline" else 1000.0
     run_out(fleet, [ask(fleet, LONG) for _ in range(5)])
     accepted = [ask(fleet, LONG, float("inf")) for _ in range(20)]
     assert not any(reply.failure for reply in accepted)
-    refused = ask(fleet, LONG, patience_s)
+    refused = ask(fleet, LONG, timeout_s)
     assert refused.failure == "busy"
-    assert ask(fleet, 20, patience_s).failure is None
+    assert ask(fleet, 20, timeout_s).failure is None
     fleet.run(0.6 * refused.retry_after_s)
-    assert ask(fleet, LONG, patience_s).failure == "busy"
+    assert ask(fleet, LONG, timeout_s).failure == "busy"
     fleet.run(0.7 * refused.retry_after_s)
-    assert ask(fleet, LONG, patience_s).failure is None
+    assert ask(fleet, LONG, timeout_s).failure is None
 
 
 def test_a_retry_keeps_its_place():

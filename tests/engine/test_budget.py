@@ -21,11 +21,11 @@ class Engines:
     """Their budgets, before a fleet that carries `true_share` of what it reports. Work is a share of that."""
 
     def __init__(self, replies=0.2, count=1, true_share=1.0, slowing=0.0):
-        self._slowing, self._jobs_s = slowing, 0.0
+        self._slowing, self._bundles_s = slowing, 0.0
         self.budgets = [Budget(RULES) for _ in range(count)]
         self.replies, self.capacity = replies, true_share * CAPACITY
         self.fleet = FleetUnits(LAYERS, 3 * ROW_S, ROW_S, CAPACITY)
-        self.loads, self._now, self._jobs = [], 0.0, 0
+        self.loads, self._now, self._bundles = [], 0.0, 0
         self.run(2)
 
     def run(self, seconds, short=0.0, long=0.0, batch=0.0, asking=slice(None)):
@@ -54,16 +54,19 @@ class Engines:
             fullness=fullness, backlog_s=max(fleet.backlog_s + (work - 1) * REVIEW_S, 0)
         )
         self.loads.append(work)
-        jobs = round(self.replies * self.capacity * REVIEW_S * LAYERS / count)
-        self._jobs += jobs
-        self._jobs_s += jobs * ROW_S * (1 + self._slowing * (work - self.replies))
+        bundles = round(self.replies * self.capacity * REVIEW_S * LAYERS / count)
+        self._bundles += bundles
+        self._bundles_s += bundles * ROW_S * (1 + self._slowing * (work - self.replies))
         for budget in self.budgets:
             budget.engines = count
             others = [
                 Load(chats, 1, [], is_holding=each.is_holding) for each in self.budgets if each is not budget
             ]
             budget.review(
-                self.fleet, Usage(chats, chats, self._jobs, self._jobs_s, LAYERS * ROW_S), others, REVIEW_S
+                self.fleet,
+                Usage(chats, chats, self._bundles, self._bundles_s, LAYERS * ROW_S),
+                others,
+                REVIEW_S,
             )
 
 
@@ -161,13 +164,13 @@ def test_a_dispatcher_is_full_when_frames_queue_for_it_and_not_when_its_core_is_
 def test_engines_hear_each_others_loads():
     pair = Pair()
     pair.deliver()
-    reply = ask(pair.heir, 1, max_tokens=200)
-    pair.heir.run_until(lambda: reply.tokens)
-    pair.heir.pass_time(0.1)
+    reply = ask(pair.successor, 1, max_tokens=200)
+    pair.successor.run_until(lambda: reply.tokens)
+    pair.successor.pass_time(0.1)
     pair.deliver()
     assert (
         [load.of_idle for load in pair.fleet.engine._others.values()]
-        == [pair.heir.metric("reply_slowdown")]
+        == [pair.successor.metric("reply_slowdown")]
         != [0]
     )
 

@@ -18,8 +18,8 @@ CALM_GAP_S = DECODE_S * (1 + Rules().least_stretch)
 
 
 def release_at(cadence, sampled_at, last_released_at):
-    tape = SimpleNamespace(sampled_at=[sampled_at], released=0, prompt_tokens=0)
-    chat = SimpleNamespace(tape=tape, timing=Timing(last_released_at))
+    token_buffer = SimpleNamespace(sampled_at=[sampled_at], released=0, prompt_tokens=0)
+    chat = SimpleNamespace(token_buffer=token_buffer, timing=Timing(last_released_at))
     return cadence.release_at(chat, False)
 
 
@@ -88,7 +88,7 @@ def test_gaps_stretch_while_many_are_late_and_hardly_after_one_stall():
 
 def test_a_reply_that_is_all_checked_empties_a_buffer_of_eight_tokens_within_a_decode():
     cadence = cadence_after([DECODE_S] * 100, [0.5] * 100)
-    chat = SimpleNamespace(tape=None, timing=Timing(0.0, last_gap_s=DECODE_S))
+    chat = SimpleNamespace(token_buffer=None, timing=Timing(0.0, last_gap_s=DECODE_S))
     assert 0 < 8 * cadence.release_at(chat, True) <= DECODE_S
 
 

@@ -54,14 +54,14 @@ def test_any_drafter_with_lies_failovers_and_short_memory_gives_the_references_b
     moved = [reply for reply in replies[1::2] if not reply.done]
     for reply in moved:
         reply.stop_on(fleet.engine, fleet.now)
-        pair.heir.start(reply)
-    pair.heir.run_until(lambda: all(reply.done for reply in moved))
+        pair.successor.start(reply)
+    pair.successor.run_until(lambda: all(reply.done for reply in moved))
     fleet.finish(*replies[1:])
     assert fleet.metric("drafts_total") and bool(fleet.metric("drafts_kept_total")) == (kind != "random")
     assert fleet.oracle.open_chats == fleet.metric("kv_promised_bytes") == 0
 
 
-def test_a_perfect_chain_is_one_job_of_seven_tokens():
+def test_a_perfect_chain_is_one_bundle_of_seven_tokens():
     fleet = drafted_fleet(chance=1.0, split_trunk_share=0.0)
     fleet.finish(fleet.start(Reply(max_tokens=71)))
     assert passes(fleet) == 10
@@ -76,7 +76,7 @@ def test_a_perfect_chain_is_one_job_of_seven_tokens():
         (1, {"reply_s": 0.001}, False),
     ],
 )
-def test_a_chain_is_split_only_where_jobs_are_cheap(chats, health, is_split):
+def test_a_chain_is_split_only_where_bundles_are_cheap(chats, health, is_split):
     fleet = drafted_fleet()
     fleet.health |= health
     replies = [fleet.start(Reply([5], 200, seed)) for seed in range(chats)]
@@ -252,10 +252,10 @@ def test_chats_leave_nothing_for_the_garbage_collector():
         gc.enable()
 
 
-def test_chains_are_not_split_and_joined_in_turn_by_the_load_of_their_own_jobs():
+def test_chains_are_not_split_and_joined_in_turn_by_the_load_of_their_own_bundles():
     def splits(load, load_when_split):
-        jobs_load = load_when_split if drafting.splits_chains else load
-        drafting.review(Conditions(6.0, 1.0, 1.0, 0.0, 0.0, jobs_load))
+        bundles_load = load_when_split if drafting.splits_chains else load
+        drafting.review(Conditions(6.0, 1.0, 1.0, 0.0, 0.0, bundles_load))
         return drafting.splits_chains
 
     drafting = Drafting(Rules(), None, [])

@@ -75,13 +75,13 @@ def test_a_retry_of_a_finished_reply_costs_the_fleet_nothing():
 
 @pytest.mark.parametrize("tokens", [1, 7, 18])
 def test_a_reply_goes_on_at_an_engine_that_never_saw_it(tokens):
-    fleet, heir = Fleet(), Fleet()
+    fleet, successor = Fleet(), Fleet()
     reply = fleet.start(Reply(max_tokens=20))
     fleet.run_until(lambda: len(reply.tokens) >= tokens)
-    heir.start(reply)
-    latecomer = heir.start(Reply(max_tokens=20))
+    successor.start(reply)
+    latecomer = successor.start(Reply(max_tokens=20))
     latecomer.assert_exact_so_far()
-    heir.finish(reply, latecomer)
+    successor.finish(reply, latecomer)
 
 
 def test_a_chat_stops_when_its_last_listener_does():
@@ -122,6 +122,6 @@ def test_a_pass_that_is_never_answered_holds_up_only_its_own_chat():
     replies = [fleet.start(Reply([number + 1], 120, number)) for number in range(12)]
     fleet.run(2)
     fleet.run_until(lambda: any(isinstance(owed, Rows) for owed in fleet.owed.values()))
-    del fleet.owed[next(job for job, owed in fleet.owed.items() if isinstance(owed, Rows))]
+    del fleet.owed[next(bundle for bundle, owed in fleet.owed.items() if isinstance(owed, Rows))]
     fleet.run_until(lambda: sum(reply.done for reply in replies) == len(replies) - 1)
     assert fleet.now < 30

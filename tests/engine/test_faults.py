@@ -66,7 +66,7 @@ def test_a_lie_that_is_found_before_the_chains_last_sum_is_never_used():
     rig.finish(reply)
 
 
-def test_a_lie_is_still_checked_after_its_job_was_stuck(crowded):
+def test_a_lie_is_still_checked_after_its_bundle_was_stuck(crowded):
     crowded.gpu.lie = add_to_sums(1)
     crowded.run(0.01)
     crowded.gpu.lie = None
@@ -82,7 +82,7 @@ def test_a_lie_is_still_checked_after_its_job_was_stuck(crowded):
 
 @pytest.mark.parametrize("fault", ["crash", "pause"])
 @pytest.mark.parametrize("lying", [False, True])
-def test_the_standby_finishes_a_chains_jobs_and_checks_those_that_ran_ahead(crowded, fault, lying):
+def test_the_standby_finishes_a_chains_bundles_and_checks_those_that_ran_ahead(crowded, fault, lying):
     hold_back(crowded.station, Verdict)
     crowded.gpu.lie = add_to_sums(1) if lying else None
     crowded.run(0.01)
@@ -92,7 +92,7 @@ def test_the_standby_finishes_a_chains_jobs_and_checks_those_that_ran_ahead(crow
     assert bool(crowded.rollbacks) == lying
 
 
-def test_a_primary_that_wakes_without_its_cell_disturbs_no_job_of_the_standby(crowded):
+def test_a_primary_that_wakes_without_its_cell_disturbs_no_bundle_of_the_standby(crowded):
     crowded.station.pause()
     crowded.station.follow([])
     answered = crowded.stations["d1"].answers
@@ -101,13 +101,13 @@ def test_a_primary_that_wakes_without_its_cell_disturbs_no_job_of_the_standby(cr
     crowded.finish(*crowded.replies)
 
 
-def test_chats_that_hang_up_leave_no_jobs(crowded):
+def test_chats_that_hang_up_leave_no_bundles(crowded):
     for reply in crowded.replies[::2]:
         reply.stop_on(crowded.engine, crowded.now)
         crowded.run(0.003)
     crowded.finish(*crowded.replies[1::2])
     crowded.run(1)
-    assert not crowded.station.jobs
+    assert not crowded.station.bundles
     crowded.settle()
 
 

@@ -62,7 +62,7 @@ def test_a_long_wait_does_not_turn_others_away(cause):
     waiting = [ask(fleet, 90) for _ in range(3)]
     for _ in range(1000):
         fleet.pass_time(0.2)
-    late = ask(fleet, 20, patience_s=300)
+    late = ask(fleet, 20, timeout_s=300)
     assert late.failure is None
     fleet.rows_a_turn = 16
     fleet.finish(holder, *waiting, late)

@@ -20,7 +20,7 @@ def rows_a_reading(is_wide, replies=96):
     rng, ready, now, readings = random.Random(0), Ready(Rules()), 0.0, 0
     version = SimpleNamespace(is_wide=is_wide, layers=LAYERS, trunk=None)
     fields = {"live": True, "is_reply": True, "weight": 3, "version": version, "rows": 0}
-    fields |= dict.fromkeys(["cache", "hidden", "start", "mixed"])
+    fields |= dict.fromkeys(["cache", "hidden", "start", "expert_output"])
     passes = [SimpleNamespace(**fields, layer=rng.randrange(LAYERS)) for _ in range(replies)]
     chats = [SimpleNamespace(passes=[pass_]) for pass_ in passes]
     away = sorted((rng.random(), pass_) for pass_ in passes)

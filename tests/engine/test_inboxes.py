@@ -2,8 +2,8 @@
 
 import asyncio
 
-from shoal import chores
 from shoal.engine.inboxes import Inboxes
+from shoal.runtime import chores
 from tests.engine.hosting import Link
 
 

@@ -41,7 +41,7 @@ def test_memory_stays_within_the_budget_and_no_chat_is_lost_to_it(seed):
         fleet.turn()
         pair.deliver()
         assert_accounted(fleet)
-        assert_accounted(pair.heir)
+        assert_accounted(pair.successor)
 
     for number in range(30):
         prompt = list(range(rng.randrange(150))) + rng.choices(range(200), k=rng.randint(1, 40))
@@ -118,7 +118,7 @@ def test_abandoned_prompts_are_kept_only_within_the_budget(read_s):
         reply.stop_on(fleet.engine, fleet.now)
         fleet.run(0.2)
         pair.deliver()
-    for each in (fleet, pair.heir):
+    for each in (fleet, pair.successor):
         kept_tokens = sum(sequence.known for sequence in each.engine._chats.pages.by_key.values())
         assert kept_tokens * HOLDER_BYTES / PAGE_TOKENS <= pages_bytes(16)
 

@@ -39,10 +39,10 @@ def test_a_hiccup_moves_nothing_and_recovery_stops_the_moves_at_once():
     assert not pace.is_slow
 
 
-def limping(seconds):
+def starved(seconds):
     pace = Pace(Rules())
     for _ in range(round(seconds / 0.015)):
-        pace.limp.note(0.015, 0.002, 0.0)
+        pace.starvation.note(0.015, 0.002, 0.0)
     return pace
 
 
@@ -51,38 +51,38 @@ def neighbour(**changes):
 
 
 def test_an_engine_that_limps_gives_all_but_one_reply_away_at_once_until_it_is_well():
-    pace = limping(3)
+    pace = starved(3)
     assert pace.review(1.0, 100, [neighbour()], 0.2) == 99 and pace.is_slow
     for _ in range(200):
-        pace.limp.note(0.005, 0.0, 0.0)
+        pace.starvation.note(0.005, 0.0, 0.0)
     assert pace.review(1.0, 100, [neighbour()], 0.2) == 0 and not pace.is_slow
 
 
 def test_it_does_so_even_to_full_engines_if_its_limp_costs_more_than_their_crowd():
-    assert limping(3).review(1.0, 100, [neighbour(busy=0.9)] * 4, 0.2) == 99
+    assert starved(3).review(1.0, 100, [neighbour(busy=0.9)] * 4, 0.2) == 99
 
 
 @pytest.mark.parametrize(
     ("seconds", "loads"),
     [
         (1, [neighbour()]),
-        (3, [neighbour(limps=True)]),
+        (3, [neighbour(is_starved=True)]),
         (3, [neighbour(busy=0.6)]),
-        (3, [neighbour(), neighbour(limps=True)]),
+        (3, [neighbour(), neighbour(is_starved=True)]),
     ],
     ids=["briefly", "all limp", "the other is busy", "too many would come"],
 )
 def test_a_limp_alone_moves_no_reply_that_would_not_gain(seconds, loads):
-    assert limping(seconds).review(1.0, 100, loads, 0.2) == 0
+    assert starved(seconds).review(1.0, 100, loads, 0.2) == 0
 
 
-def slow_pair(**heirs_load):
+def slow_pair(**successors_load):
     pair = Pair()
     pair.deliver()
     replies = [pair.start(Reply([number] * 100, max_tokens=200)) for number in range(4)]
     pair.fleet.run_until(lambda: all(reply.tokens for reply in replies))
     pair.fleet.engine.handle(
-        pair.link, replace(Load(1, 1, [], {toy().version: 512}, decode_s=0.001), **heirs_load), 0
+        pair.link, replace(Load(1, 1, [], {toy().version: 512}, decode_s=0.001), **successors_load), 0
     )
     return pair, replies
 

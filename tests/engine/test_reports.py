@@ -14,7 +14,7 @@ def stuck_fleet():
     fleet.rows_a_turn = 0
     reply = fleet.start(Reply(range(100)))
     fleet.run_until(lambda: fleet.asked)
-    return fleet, reply, fleet.asked[0].job
+    return fleet, reply, fleet.asked[0].bundle
 
 
 def fall_quiet(fleet):
@@ -45,25 +45,25 @@ def test_a_version_is_unreached_only_if_an_unheard_dispatcher_may_have_a_layer_t
     assert unreached(Cell(LAYERS - 1, ("d",))) == versions
 
 
-def test_a_prompt_waits_for_a_slice_only_until_its_job_is_done_and_a_retry_hears_so_too():
-    fleet, reply, job = stuck_fleet()
-    fleet.engine.handle(fleet._link, Stuck(job, "a slice"), fleet.now)
+def test_a_prompt_waits_for_a_slice_only_until_its_bundle_is_done_and_a_retry_hears_so_too():
+    fleet, reply, bundle = stuck_fleet()
+    fleet.engine.handle(fleet._link, Stuck(bundle, "a slice"), fleet.now)
     fleet.pass_time(2 * TICK_S)
     assert reply.waiting_for == fleet.start(Reply(range(100))).waiting_for == "a slice"
     assert fleet.engine.load().stalled == [toy().version]
-    fleet._answer(job, fleet.owed.pop(job))
-    while job in fleet.owed:
-        fleet._answer(job, fleet.owed.pop(job))
+    fleet._answer(bundle, fleet.owed.pop(bundle))
+    while bundle in fleet.owed:
+        fleet._answer(bundle, fleet.owed.pop(bundle))
     fleet.pass_time(2 * TICK_S)
     assert not reply.waiting_for and not reply.tokens and not fleet.engine.load().stalled
 
 
 def test_a_standby_without_holders_does_not_make_a_slow_primary_a_missing_slice():
-    (fleet, reply, job), standby = stuck_fleet(), Link(lambda message: None)
+    (fleet, reply, bundle), standby = stuck_fleet(), Link(lambda message: None)
     fleet.engine.follow({toy().version}, [Cell(layer, ("d", "e")) for layer in range(LAYERS)], 1, fleet.now)
     fleet.engine.on_dispatcher("e", standby)
     fall_quiet(fleet)
-    for message in (Health([]), Stuck(job, "a slice")):
+    for message in (Health([]), Stuck(bundle, "a slice")):
         fleet.engine.handle(standby, message, fleet.now)
     fleet.pass_time(2 * TICK_S)
     assert not reply.waiting_for
@@ -85,9 +85,9 @@ def test_a_slice_that_is_held_again_is_not_named():
     assert reply.waiting_for == names[1]
 
 
-def test_a_job_that_a_dispatcher_may_still_have_is_dropped_before_it_is_sent_again():
-    (fleet, _, job), sent = stuck_fleet(), []
+def test_a_bundle_that_a_dispatcher_may_still_have_is_dropped_before_it_is_sent_again():
+    (fleet, _, bundle), sent = stuck_fleet(), []
     fleet.engine._peers[fleet._link].send = sent.append
-    fleet.engine.handle(fleet._link, Stuck(job, "", dropped=True), fleet.now)
+    fleet.engine.handle(fleet._link, Stuck(bundle, "", dropped=True), fleet.now)
     fleet.pass_time(2 * TICK_S)
-    assert [type(message) for message in sent if message.job == job] == [Drop, Rows]
+    assert [type(message) for message in sent if message.bundle == bundle] == [Drop, Rows]

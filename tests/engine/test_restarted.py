@@ -38,7 +38,7 @@ def without_dispatchers(pair, seconds, *fleets):
     for fleet in fleets:
         fleet.engine.on_close(fleet._link, fleet.now)
     for _ in range(round(seconds / 0.1)):
-        for fleet in pair.fleet, pair.heir:
+        for fleet in pair.fleet, pair.successor:
             fleet.now += 0.1
             fleet.tick() if fleet._link in fleet.engine._peers else fleet.engine.tick(fleet.now)
         pair.deliver()
@@ -59,7 +59,7 @@ def test_an_engine_that_reaches_no_dispatcher_gives_its_chats_up_to_one_that_doe
 
 def test_also_while_a_deeper_version_waits_for_holders_of_its_last_layer():
     pair = Pair()
-    for fleet in pair.fleet, pair.heir:
+    for fleet in pair.fleet, pair.successor:
         fleet.engine.follow(
             {toy().version}, [Cell(layer, ("d",)) for layer in range(LAYERS + 1)], 1, fleet.now
         )
@@ -77,7 +77,7 @@ def test_also_a_chat_that_waits_only_for_its_last_proofs():
     reply = pair.start(Reply(max_tokens=3))
     (chat,) = pair.fleet.engine._chats.by_key.values()
     pair.fleet.run_until(lambda: chat.sampled_all)
-    assert chat.tape.checked < chat.tape.sampled
+    assert chat.token_buffer.checked < chat.token_buffer.sampled
     without_dispatchers(pair, Rules().stranded_s + 1, pair.fleet)
     assert reply.failure == "full"
     reply.failure = None
@@ -88,14 +88,14 @@ def test_it_keeps_them_while_the_others_reach_none_either():
     pair = Pair()
     reply = pair.start(Reply(max_tokens=200))
     pair.run_to(reply, 5)
-    without_dispatchers(pair, 20, pair.fleet, pair.heir)
-    pair.heir.engine.on_dispatcher("d", pair.heir._link)
+    without_dispatchers(pair, 20, pair.fleet, pair.successor)
+    pair.successor.engine.on_dispatcher("d", pair.successor._link)
     without_dispatchers(pair, Rules().stranded_s - 1)
     assert not reply.failure
 
 
 def test_it_keeps_a_chat_that_no_other_has_room_for():
-    pair = Pair(heir=Fleet(kv_bytes=pages_bytes(1)))
+    pair = Pair(successor=Fleet(kv_bytes=pages_bytes(1)))
     reply = pair.start(Reply(range(100), max_tokens=200))
     pair.run_to(reply, 5)
     without_dispatchers(pair, 20, pair.fleet)

@@ -49,7 +49,7 @@ async def test_a_batch_that_hangs_is_a_crash():
 
 
 async def test_a_dispatchers_frame_that_fails_is_a_crash(monkeypatch):
-    """Its job is closed by then, so to drop only the link would leave its chat hanging."""
+    """Its bundle is closed by then, so to drop only the link would leave its chat hanging."""
     monkeypatch.setattr(peers, "Dialer", lambda host, port, security, kind, take, on_open, *rest: on_open)
     role = SimpleNamespace(settings=SimpleNamespace(kv_cache_bytes=1 << 20, engine_threads=1), security=None)
     service, link = EngineService(role, Rules(), None), SimpleNamespace()

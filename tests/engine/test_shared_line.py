@@ -58,7 +58,7 @@ def test_chats_in_line_behind_those_that_lack_a_slice_are_told_of_it():
     assert replies[-1].cached_tokens is None
     assert [reply.waiting_for for reply in replies] == ["layer 0"] * 5
     fleet.silent, fleet.unheld = set(), set()
-    fleet.owed |= {rows.job: rows for rows in fleet.asked}
+    fleet.owed |= {rows.bundle: rows for rows in fleet.asked}
     fleet.finish(*replies)
 
 

@@ -70,7 +70,7 @@ def test_a_mirror_shares_it_too():
         reply = pair.start(reply_to(named, words(9, seed=account), account, max_tokens=40))
         pair.run_to(reply, 10)
         assert pair.take_over(reply) < Rules().tokens_worth_a_copy
-    assert cached(pair.heir, named, words(9, seed="ada"), "cy") == own_tokens(named)
+    assert cached(pair.successor, named, words(9, seed="ada"), "cy") == own_tokens(named)
 
 
 @pytest.mark.parametrize("seed", range(4))

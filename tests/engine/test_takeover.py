@@ -36,8 +36,8 @@ def test_a_mirror_that_is_ahead_of_the_front_hands_over_what_the_front_missed():
     behind = Reply(max_tokens=60)
     behind.tokens, behind.digest = list(reply.tokens), reply.digest
     pair.run_to(reply, 30)
-    assert len(pair.heir.start(behind).tokens) > 30 - FEW
-    pair.heir.finish(behind)
+    assert len(pair.successor.start(behind).tokens) > 30 - FEW
+    pair.successor.finish(behind)
 
 
 def test_a_copy_that_has_only_the_system_prompt_outlives_a_longer_chats():
@@ -58,8 +58,8 @@ def test_a_next_turn_copies_only_what_is_new_and_can_start_at_the_mirror():
     second = pair.start(Reply([*first.prompt, *first.tokens, 1, 2]))
     pair.run_to(second, 6)
     assert copied_tokens(pair) == 213
-    third = pair.heir.start(Reply([*second.prompt, *second.tokens, 3]))
-    assert pair.heir.finish(third).cached_tokens == 213
+    third = pair.successor.start(Reply([*second.prompt, *second.tokens, 3]))
+    assert pair.successor.finish(third).cached_tokens == 213
 
 
 @pytest.mark.parametrize("mishap", ["a copy was lost", "the mirror let it go"])
@@ -71,7 +71,7 @@ def test_a_mirror_asks_for_what_it_lacks(mishap):
     if mishap == "a copy was lost":
         pair.in_flight.clear()
     else:
-        pair.heir.pass_time(2 * Rules().idle_kept_s)
+        pair.successor.pass_time(2 * Rules().idle_kept_s)
     pair.run_to(reply, 40)
     assert pair.take_over(reply) < FEW
 
@@ -99,7 +99,7 @@ def test_a_chat_whose_mirror_is_lost_is_copied_to_its_new_one():
 
 
 def test_a_mirror_without_room_is_not_sent_the_chat_for_ever():
-    pair = Pair(heir=Fleet(kv_bytes=1))
+    pair = Pair(successor=Fleet(kv_bytes=1))
     reply = pair.start(Reply(range(50), max_tokens=80))
     for tokens in range(2, 60, 3):
         pair.run_to(reply, tokens)
@@ -108,11 +108,11 @@ def test_a_mirror_without_room_is_not_sent_the_chat_for_ever():
 
 def test_a_mirror_that_is_still_loading_gets_its_copy_once_it_has_the_model():
     pair = Pair()
-    version = pair.heir.engine._chats.versions.pop(toy().version)
+    version = pair.successor.engine._chats.versions.pop(toy().version)
     reply = pair.start(Reply(range(50), max_tokens=80))
     for tokens in range(2, 20, 3):
         pair.run_to(reply, tokens)
-    pair.heir.engine.add_version(version)
+    pair.successor.engine.add_version(version)
     pair.run_to(reply, 30)
     pair.copy()
     assert pair.take_over(reply) < FEW
@@ -133,25 +133,25 @@ def test_copies_neither_overfill_a_link_nor_hold_up_the_engine():
 
 def test_a_reply_that_has_moved_is_not_held_back_for_the_slow_checks_of_the_fault():
     pair = Pair()
-    pair.heir.judges, struck = False, pair.heir.start(Reply([9], max_tokens=30))
-    pair.heir.run(5)
-    pair.heir.judges = True
-    pair.heir.finish(struck)
-    pair.heir.run(0.2)
-    assert pair.heir.engine._chats._cadence.first_delay_s == 1
+    pair.successor.judges, struck = False, pair.successor.start(Reply([9], max_tokens=30))
+    pair.successor.run(5)
+    pair.successor.judges = True
+    pair.successor.finish(struck)
+    pair.successor.run(0.2)
+    assert pair.successor.engine._chats._cadence.first_delay_s == 1
     reply = pair.start(Reply(max_tokens=60))
     pair.fleet.run_until(lambda: reply.tokens)
-    before, moved_at = len(reply.tokens), pair.heir.now
-    pair.heir.start(reply)
-    pair.heir.run_until(lambda: len(reply.tokens) > before)
-    assert pair.heir.now < moved_at + 0.5
+    before, moved_at = len(reply.tokens), pair.successor.now
+    pair.successor.start(reply)
+    pair.successor.run_until(lambda: len(reply.tokens) > before)
+    assert pair.successor.now < moved_at + 0.5
 
 
 @pytest.mark.parametrize(("prompt_tokens", "priority"), [(10, Priority.REPLY), (100, Priority.PROMPT)])
 def test_catching_up_goes_before_all_prompts_and_one_pass_of_it_is_a_reply(prompt_tokens, priority):
-    fleet, heir = Fleet(), Fleet()
+    fleet, successor = Fleet(), Fleet()
     reply = fleet.start(Reply(range(prompt_tokens), max_tokens=30))
     fleet.run_until(lambda: reply.tokens)
-    heir.start(reply)
-    heir.run_until(lambda: heir.asked)
-    assert {(rows.priority, rows.prompt_tokens) for rows in heir.asked} == {(priority, 0)}
+    successor.start(reply)
+    successor.run_until(lambda: successor.asked)
+    assert {(rows.priority, rows.prompt_tokens) for rows in successor.asked} == {(priority, 0)}

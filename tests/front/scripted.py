@@ -18,7 +18,6 @@ from shoal.cluster.bans import Bans
 from shoal.config import secrets
 from shoal.config.ports import bind
 from shoal.deploy.local import plan_coordinator
-from shoal.durable import write_private
 from shoal.front.accounts.keys import ANONYMOUS
 from shoal.front.ids.records import request_key
 from shoal.front.ids.sealing import Seal, Sealing
@@ -34,9 +33,10 @@ from shoal.model.text.tokenizer import Text
 from shoal.model.toy import toy_words
 from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.process.shared_counts import SharedCounts
-from shoal.store import mark
+from shoal.store import identity
 from shoal.store.base import StoreAway
 from shoal.store.sqlite import SqliteStore
+from shoal.system.durable import write_private
 from shoal.wire.chat_messages import (
     Failed,
     GossipMessage,
@@ -54,7 +54,7 @@ from shoal.wire.cluster_map import ClusterMap, Coordinator, Process
 from shoal.wire.peers import Link, Security, serve
 
 SECURITY = Security(b"t" * 32)
-PATIENCE_S = 30
+TIMEOUT_S = 30
 
 
 def chat(text: str = "hello", **more: Any) -> dict[str, Any]:
@@ -62,7 +62,7 @@ def chat(text: str = "hello", **more: Any) -> dict[str, Any]:
 
 
 async def until(holds: Callable[[], object]) -> None:
-    async with asyncio.timeout(PATIENCE_S):
+    async with asyncio.timeout(TIMEOUT_S):
         while not holds():
             await asyncio.sleep(0.005)
 
@@ -158,8 +158,8 @@ class ScriptedEngine:
             self.die()
         elif self.restarts_of_chats:
             self.restart()
-        elif self.busy_for_s and self.busy_for_s > message.patience_s:
-            link.send(Failed(message.stream, "busy", self.busy_for_s - message.patience_s))
+        elif self.busy_for_s and self.busy_for_s > message.timeout_s:
+            link.send(Failed(message.stream, "busy", self.busy_for_s - message.timeout_s))
         elif self.refuses:
             link.send(Failed(message.stream, "full"))
         else:
@@ -210,22 +210,22 @@ class Rig:
         self.roles: list[SimpleNamespace] = []
         self.tasks: list[asyncio.Task[None]] = []
         self.fronts: list[Front] = []
-        self.heirs: list[Callable[..., None]] = []  # What each front itself would do with a bequest.
+        self.successors: list[Callable[..., None]] = []  # What each front itself would do with a handoff.
         self.urls: list[str] = []
         self.status: dict[str, Any] = {"uncovered_slices": 0}
         self._followers: list[Callable[[ClusterMap], None]] = []
 
     async def start(self, **settings: Any) -> None:
         self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
-        await self.store.real.put_if_absent(mark.KEY, b'{"id": "new", "is_upgraded": true}')
+        await self.store.real.put_if_absent(identity.KEY, b'{"id": "new", "is_upgraded": true}')
         self._processes = [await engine.listen() for engine in self.engines]
         for name in ("c0", "c1"):
             self.roles.append(self._role(name, settings))
             self.urls.append(self.roles[-1].settings.url)
             self.fronts.append(Front(self.roles[-1]))
-            self.heirs.append(self.fronts[-1]._gossip.on_bequest)
-            # An heir's write would come at a time that no test can know, and could undo its delete.
-            self.fronts[-1]._gossip.on_bequest = lambda unsaved, confirm: confirm()
+            self.successors.append(self.fronts[-1]._gossip.on_handoff)
+            # A successor's write would come at a time that no test can know, and could undo its delete.
+            self.fronts[-1]._gossip.on_handoff = lambda unsaved, confirm: confirm()
             self.tasks.append(asyncio.create_task(self.fronts[-1].run()))
         await until(lambda: len(self._followers) == 2)
         self.serve(self.models[0])
@@ -270,7 +270,7 @@ class Rig:
         await until(lambda: all(role.read_metrics()[name] == value for role in self.roles))
 
     async def next_stream(self) -> Stream:
-        return await asyncio.wait_for(self.started.get(), PATIENCE_S)
+        return await asyncio.wait_for(self.started.get(), TIMEOUT_S)
 
     async def post(
         self, body: Any, id: str | None = None, front: int = 0, **headers: str
@@ -298,7 +298,7 @@ class Rig:
         return sealing.content(request_key(ANONYMOUS.name, id), request).seal
 
     async def until_answers_kept(self, count: int) -> None:
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             while len(await self.store.real.scan("answer/")) != count:
                 await asyncio.sleep(0.01)
 

@@ -18,7 +18,7 @@ from shoal.front.cache import Cache
 from shoal.front.errors import ApiError
 from shoal.wire.credentials import Credentials
 from tests.front.jobs.clients import job, jsonl, line, once, sdk, submit
-from tests.front.scripted import PATIENCE_S, chat, earn, until
+from tests.front.scripted import TIMEOUT_S, chat, earn, until
 
 DEVICE = Credentials("11" * 32)
 FORM = b'--x\r\nContent-Disposition: form-data; name="file"; filename="a"\r\n\r\n%b\r\n--x--\r\n'
@@ -42,7 +42,7 @@ async def connection(rig):
     url = urlsplit(rig.urls[0])
     reader, writer = await asyncio.open_connection(url.hostname, url.port)
     with contextlib.closing(writer):
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             yield reader, writer
 
 
@@ -99,13 +99,13 @@ async def test_a_key_that_ends_while_its_body_is_held_open_has_no_power(rig):
 @pytest.mark.parametrize("route, body", [("chat/completions", chat()), ("responses", job())])
 async def test_a_key_that_ends_while_its_request_is_in_line_has_no_power(rig, monkeypatch, route, body):
     front = rig.fronts[0]
-    key, wait = await front._accounts.create(Account("eve")), front._line.wait
+    key, wait = await front._accounts.create(Account("eve")), front._queue.wait
 
     async def wait_until_revoked(place):
         await front._accounts.revoke("eve")
         await wait(place)
 
-    monkeypatch.setattr(front._line, "wait", wait_until_revoked)
+    monkeypatch.setattr(front._queue, "wait", wait_until_revoked)
     headers = {"Authorization": f"Bearer {key}"}
     assert (await rig.session.post(f"{rig.urls[0]}/v1/{route}", json=body, headers=headers)).status == 401
 
@@ -116,7 +116,7 @@ async def test_the_line_of_bodies_is_bounded_in_length_and_time(monkeypatch):
     limits, eve = quotas.Quotas(), Account("eve")
 
     async def read():
-        async with asyncio.timeout(PATIENCE_S), limits.reading(eve):
+        async with asyncio.timeout(TIMEOUT_S), limits.reading(eve):
             pass
 
     async with limits.reading(eve):

@@ -57,7 +57,7 @@ async def test_a_damaged_answer_is_computed_again(rig: Rig):
     _, first = await rig.ask(chat(), "id")
     await rig.until_answers_kept(1)
     ((key, record),) = await rig.store.real.scan("answer/")
-    await rig.store.real.cas(key, record.revision, record.value[:-1] + bytes([record.value[-1] ^ 1]))
+    await rig.store.real.cas(key, record.edition, record.value[:-1] + bytes([record.value[-1] ^ 1]))
     status, again = await rig.ask(chat(), "id")
     assert status == 200 and once_stored(again) == (200, first)  # Its count of cached tokens is lost.
     assert rig.started.qsize() == 2

@@ -4,9 +4,9 @@ from ipaddress import ip_address
 
 import pytest
 
-from shoal.addresses import forwarded_for
 from shoal.cluster.bans import Bans
 from shoal.ingress.forwarding import Forwarding
+from shoal.system.addresses import forwarded_for
 
 FORWARDING = Forwarding(["10.0.0.0/8"], b"secret")
 

@@ -11,7 +11,7 @@ import pytest
 import uvloop
 
 from shoal.front.http import as_last_response
-from shoal.front.queue.line import no_turn
+from shoal.front.queue.wait_queue import no_turn
 from shoal.ingress import shedding
 from shoal.ingress.shedding import Shedder
 from tests.clusters import eventually
@@ -22,8 +22,8 @@ def count_shed(herd, heard_per_s, have_keys=True):
     """They all come at once, and a refusal takes a third of a hearing's time."""
     shedder, now_s, shed = Shedder(), 0.0, 0
     shedder.showed_key.append(have_keys)
-    for number, ticket in enumerate([shedder.join(ahead, now_s) for ahead in range(herd)], 1):
-        is_shed = shedder.sheds(ticket, herd - number, now_s)
+    for number, snapshot in enumerate([shedder.join(ahead, now_s) for ahead in range(herd)], 1):
+        is_shed = shedder.sheds(snapshot, herd - number, now_s)
         now_s += (1 / 3 if is_shed else 1) / heard_per_s
         shed += is_shed
     return shed

@@ -22,12 +22,12 @@ from shoal.config import tls
 from shoal.config.ports import bind, reserve_ports
 from shoal.deploy.certificates import make_authority, make_certificate
 from shoal.deploy.local import plan_coordinator
-from shoal.durable import write_private
 from shoal.ingress import hello, pacer, strangers
 from shoal.ingress import port as public_port
 from shoal.ingress.forwarding import Forwarding
 from shoal.ingress.metered_tls import METER
 from shoal.origin import slice_routes
+from shoal.system.durable import write_private
 from tests.clusters import eventually
 from tests.ingress.test_strangers import GREEDY, OTHER, client_hello
 from tests.turns import Turns, counting_turns

@@ -1,4 +1,4 @@
-"""The CUDA backend's own code, with a CPU standing in for CuPy and the card. See benchmarks/model/gpu.py."""
+"""The CUDA backend's own code, with a CPU standing in for CuPy and the GPU. See benchmarks/model/gpu.py."""
 
 import contextlib
 import ctypes
@@ -19,7 +19,7 @@ from tests.model.expert_cases import random_slices, random_work, wild_work
 
 
 class Memory(bytearray):
-    """Begins as junk, like a card's."""
+    """Begins as junk, like a GPU's."""
 
     def __init__(self, size):
         super().__init__(b"\xa5" * size)
@@ -126,8 +126,8 @@ def test_a_slice_is_uploaded_once_and_dropped_with_its_owner(cuda):
 
 def test_memory_grows_to_fit_each_call(cuda, monkeypatch):
     monkeypatch.setattr(cuda, "_GROWTH_BYTES", 16)
-    card = cuda._Card()
-    monkeypatch.setattr(cuda, "_card", lambda: card)
+    gpu = cuda._Gpu()
+    monkeypatch.setattr(cuda, "_gpu", lambda: gpu)
     rng = np.random.default_rng(0)
     slices = random_slices(rng, 32, 16, count=1, experts=2)
     for rows, picks in [(1, 0), (1, 1), (3, 2), (1, 2)]:

@@ -57,14 +57,14 @@ def some_schema(rng, depth):
     )
 
 
-def mixed(rng, value, other):
+def expert_output(rng, value, other):
     """The value, with a few parts of the other."""
     if isinstance(value, Members):
-        return Members((key, mixed(rng, each, dict(other).get(key, each))) for key, each in value)
+        return Members((key, expert_output(rng, each, dict(other).get(key, each))) for key, each in value)
     if rng.random() < 0.15:
         return other if isinstance(value, list) or rng.random() < 0.5 else rng.choice(ANY_SCALAR)
     if isinstance(value, list):
-        return [mixed(rng, each, rng.choice(other or value)) for each in value]
+        return [expert_output(rng, each, rng.choice(other or value)) for each in value]
     return value
 
 
@@ -152,7 +152,7 @@ def outcome(seed):
     rng = random.Random(seed)
     schema, draw = some_schema(rng, rng.randrange(3))
     valid = draw()
-    wanted = misshapen(rng, mixed(rng, valid, draw()))
+    wanted = misshapen(rng, expert_output(rng, valid, draw()))
     first, second = spelled(rng, wanted, 0.2), spelled(rng, valid, 0)
     try:
         answer = reply_to(rng, schema, first, second)

@@ -21,19 +21,19 @@ ROWS = len(TOKENS) - 2
 def our_logits(model):
     """The module's after the model's rows, and after its own."""
     trunk, manifest = Trunk(model), model.manifest
-    cache, hidden, mixed = trunk.new_cache(ROWS), trunk.embed(TOKENS[:ROWS]), None
+    cache, hidden, expert_output = trunk.new_cache(ROWS), trunk.embed(TOKENS[:ROWS]), None
 
     def experts(layer, rows):
         slices = tuple(Slice.load(model.path(info.hash)) for info in manifest.slices[layer])
         return run_experts(slices, manifest.floors[layer], rows, manifest.architecture.top_k)
 
     for layer in range(manifest.architecture.layers):
-        mixed = experts(layer, *trunk.advance([(cache, hidden, 0, layer, mixed)]))
+        expert_output = experts(layer, *trunk.advance([(cache, hidden, 0, layer, expert_output)]))
     module = trunk.multi_token
     for ahead, follow in enumerate([module.follow_model, module.follow_itself], 1):
-        ((hidden, rows),) = follow([DraftStep(cache, 0, hidden, mixed, TOKENS[ahead:][:ROWS])])
-        mixed = experts(-1, rows)
-        yield module.logits([(hidden, mixed)])
+        ((hidden, rows),) = follow([DraftStep(cache, 0, hidden, expert_output, TOKENS[ahead:][:ROWS])])
+        expert_output = experts(-1, rows)
+        yield module.logits([(hidden, expert_output)])
 
 
 def their_logits(peer, rest, mistake=None):

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from shoal.errors import BadInput
 from shoal.model.text import grammar as grammar_module
-from shoal.model.text.body import REVISION
+from shoal.model.text.body import REPLY_REVISION
 from shoal.model.text.grammar import Follower, GrammarFailed, ParsersLost, Vocabulary
 from shoal.model.text.options import Options
 from shoal.model.text.parsing.messages import Tokens
@@ -79,10 +79,12 @@ class EarlierTokens(msgspec.Struct):
 
 def test_an_earlier_releases_parser_cannot_read_this_ones_tokens():
     with pytest.raises(msgspec.ValidationError):
-        msgspec.msgpack.decode(msgspec.msgpack.encode(Tokens([b"a"], [0], REVISION)), type=EarlierTokens)
+        msgspec.msgpack.decode(
+            msgspec.msgpack.encode(Tokens([b"a"], [0], REPLY_REVISION)), type=EarlierTokens
+        )
 
 
-@pytest.mark.parametrize("revision", [None, REVISION - 1, REVISION + 1])
+@pytest.mark.parametrize("revision", [None, REPLY_REVISION - 1, REPLY_REVISION + 1])
 def test_parsers_from_a_release_that_was_installed_meanwhile_give_no_mask(toy, monkeypatch, revision):
     tokens = grammar_module._tokens
 
@@ -109,7 +111,7 @@ def test_processes_that_are_killed_or_frozen_cost_only_time(toy, parsers, monkey
         vocabulary.parsers.start_over()
 
     if how == signal.SIGSTOP:
-        monkeypatch.setattr(grammar_module, "PATIENCE_S", 3.0)
+        monkeypatch.setattr(grammar_module, "TIMEOUT_S", 3.0)
         monkeypatch.setattr(vocabulary.parsers, "start_over", start_over)
     try:
         for process in victims:

@@ -97,7 +97,7 @@ def test_an_upload_without_a_key_or_an_address_is_refused(model, tmp_path, monke
 
 
 async def test_a_store_that_trickles_is_given_up(model, monkeypatch):
-    monkeypatch.setattr("shoal.model.slice_store.PATIENCE_S", 0.3)
+    monkeypatch.setattr("shoal.model.slice_store.TIMEOUT_S", 0.3)
     async with FaultyStore(model) as store, asyncio.timeout(30):
         store.fault = trickling
         with pytest.raises(BadInput, match="too slowly"):

@@ -7,7 +7,7 @@ from shoal.model.toy import make_toy
 from tests.model.test_parsers import GRAMMAR, REPLY, until
 
 
-def test_a_parser_that_computes_beyond_the_patience_is_not_begun_again(tmp_path, monkeypatch):
+def test_a_parser_that_computes_beyond_the_timeout_is_not_begun_again(tmp_path, monkeypatch):
     """Its process spins until the test lets it start."""
     spins, go, python = tmp_path / "spins", tmp_path / "go", tmp_path / "python"
     python.write_text(
@@ -21,7 +21,7 @@ def test_a_parser_that_computes_beyond_the_patience_is_not_begun_again(tmp_path,
     try:
         assert not follower.is_ready(REPLY, len(REPLY))
         until(lambda: spins.exists() and vocabulary.parsers.are_computing())
-        monkeypatch.setattr(grammar, "PATIENCE_S", 0.0)
+        monkeypatch.setattr(grammar, "TIMEOUT_S", 0.0)
         assert not follower.is_ready(REPLY, len(REPLY))
     finally:
         go.touch()

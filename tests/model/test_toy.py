@@ -20,7 +20,7 @@ from shoal.model.toy import make_toy, toy_words, vary_toy
 from shoal.model.trunk.forward import Trunk
 from shoal.model.trunk.sampling import FIRST_DIGEST, chain, sample
 
-# If these change, so does every answer: raise ARITHMETIC_REVISION.
+# If these change, so does every answer: raise ARITHMETIC_LEVEL.
 GOLDEN_VERSION = "95c81fe5aca4e7e4a6163a169fd823813731f8ad5d664f5091704cae6cea00f3"
 GOLDEN = {
     (0.0, 1.0): (
@@ -76,11 +76,11 @@ def test_the_engines_trunk_and_sampler_give_the_references_answer(toy):
     slices = [tuple(Slice.load(toy.path(info.hash)) for info in layer) for layer in manifest.slices]
     cache, tokens, position, digest = trunk.new_cache(15), list(asked.prompt), 0, FIRST_DIGEST
     while len(tokens) < 15:
-        hidden, mixed = trunk.embed(tokens[position:]), None
+        hidden, expert_output = trunk.embed(tokens[position:]), None
         for layer, floor in enumerate(manifest.floors):
-            (rows,) = trunk.advance([(cache, hidden, position, layer, mixed)])
-            mixed = run_experts(slices[layer], floor, rows, manifest.architecture.top_k)
-        (logits,) = trunk.logits([(hidden, mixed[-hidden[0].nbytes :])])
+            (rows,) = trunk.advance([(cache, hidden, position, layer, expert_output)])
+            expert_output = run_experts(slices[layer], floor, rows, manifest.architecture.top_k)
+        (logits,) = trunk.logits([(hidden, expert_output[-hidden[0].nbytes :])])
         position, digest = len(tokens), chain(digest, logits)
         tokens.append(sample(logits, asked.seed, position, asked.temperature, asked.top_p))
     answer = Reference(toy).generate(asked)

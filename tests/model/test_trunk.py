@@ -55,7 +55,7 @@ def random_shape(rng, **fixed):
     return Architecture(**drawn | fixed)
 
 
-def mixed_recipes(rng, **fixed):
+def expert_output_recipes(rng, **fixed):
     """Any of the recipes that DeepSeek-V3 has, with any of the others."""
     drawn = {
         "dense_layers": rng.choice([0, 1, 2]),
@@ -74,7 +74,7 @@ def mixed_recipes(rng, **fixed):
     return random_shape(rng, **drawn | fixed)
 
 
-every_kind = pytest.mark.parametrize("draw_shape", [random_shape, mixed_recipes])
+every_kind = pytest.mark.parametrize("draw_shape", [random_shape, expert_output_recipes])
 
 
 class Sequence:
@@ -84,15 +84,15 @@ class Sequence:
         self.shape, self.length = shape, length
         self.cache = KVCache(shape, length)
         self.hidden = float_noise(label, length, shape.hidden)
-        self.mixed = float_noise(f"{label} mixed", shape.layers, length, shape.hidden)
+        self.expert_output = float_noise(f"{label} mixed", shape.layers, length, shape.hidden)
         self.rows = [b""] * shape.layers
         self.done = [0] * shape.layers
 
     def step(self, layer, count):
         start = self.done[layer]
         self.done[layer] += count
-        mixed = self.mixed[layer, start : start + count].tobytes() if layer else None
-        return self.cache, self.hidden[start : start + count], start, layer, mixed
+        expert_output = self.expert_output[layer, start : start + count].tobytes() if layer else None
+        return self.cache, self.hidden[start : start + count], start, layer, expert_output
 
     def run(self, trunk, end=None):
         for layer in range(self.shape.layers):
@@ -100,7 +100,7 @@ class Sequence:
         return self
 
     def last(self):
-        return self.hidden, self.mixed[0, -1].tobytes()
+        return self.hidden, self.expert_output[0, -1].tobytes()
 
     def outcome(self, trunk):
         logits = trunk.logits([self.last()])
@@ -244,11 +244,11 @@ def test_a_shared_or_exported_prefix_gives_the_same_bits(build, draw_shape, seed
 def test_logits_of_several_rows_are_those_of_each(build):
     shape = random_shape(random.Random(0), vocab=33)
     trunk = make_trunk(random_weights("chain", shape), build)
-    hidden, mixed = float_noise("chain", 2, 80, shape.hidden)
-    each = trunk.logits([(hidden[: row + 1], mixed[row].tobytes()) for row in range(80)])
-    chains = trunk.logits([(hidden[:9], mixed[3:9].tobytes()), (hidden, mixed[9:].tobytes())])
+    hidden, expert_output = float_noise("chain", 2, 80, shape.hidden)
+    each = trunk.logits([(hidden[: row + 1], expert_output[row].tobytes()) for row in range(80)])
+    chains = trunk.logits([(hidden[:9], expert_output[3:9].tobytes()), (hidden, expert_output[9:].tobytes())])
     assert chains.shape == (77, 33) and chains.tobytes() == each[3:].tobytes()
-    for wrong in (None, b"", mixed[0].tobytes()[:-1], mixed[:3].tobytes()):
+    for wrong in (None, b"", expert_output[0].tobytes()[:-1], expert_output[:3].tobytes()):
         with pytest.raises(BadInput, match="`mixed`"):
             trunk.logits([(hidden[:2], wrong)])
 
@@ -256,7 +256,7 @@ def test_logits_of_several_rows_are_those_of_each(build):
 @pytest.mark.parametrize("seed", range(4))
 def test_a_model_without_experts_takes_one_step(seed):
     no_experts = {"layers": 0, "experts": 0, "top_k": 0, "intermediate": 0, "sigmoid_router": None}
-    shape = mixed_recipes(random.Random(seed), **no_experts, dense_layers=3)
+    shape = expert_output_recipes(random.Random(seed), **no_experts, dense_layers=3)
     weights, outcomes = random_weights("dense", shape), set()
     for build in ["numpy", *BUILDS]:
         for cuts in ([0, 100], [0, 1, 70, 100]):
@@ -292,10 +292,10 @@ def test_any_floats_in_mixed_give_valid_rows_and_can_be_undone(build, draw_shape
     trunk, specification = make_trunk(weights, build), NumpyTrunk(weights)
     lied_to, expected = Sequence(shape, "chat", 30), Sequence(shape, "chat", 30)
     for sequence in (lied_to, expected):
-        sequence.mixed.view(np.uint32)[:] = np.random.default_rng(seed).integers(
-            2**32, size=sequence.mixed.shape
+        sequence.expert_output.view(np.uint32)[:] = np.random.default_rng(seed).integers(
+            2**32, size=sequence.expert_output.shape
         )
-        sequence.mixed[1, :5] = np.array([[np.nan], [np.inf], [-np.inf], [3e38], [1e-44]])
+        sequence.expert_output[1, :5] = np.array([[np.nan], [np.inf], [-np.inf], [3e38], [1e-44]])
     assert lied_to.run(trunk).outcome(trunk) == expected.run(specification).outcome(specification)
     for row in read_rows(b"".join(lied_to.rows), shape.hidden):
         assert len({expert for expert, _ in row.picks if expert < shape.experts}) == shape.top_k
@@ -319,7 +319,7 @@ def test_router_ties_go_to_the_lowest_expert(build):
 
 @every_build
 @pytest.mark.parametrize(
-    ("position", "layer", "mixed_bytes", "cause"),
+    ("position", "layer", "expert_output_bytes", "cause"),
     [
         (PAGE_TOKENS - 1, 0, None, "fit its cache"),
         (-1, 0, None, "fit its cache"),
@@ -329,12 +329,12 @@ def test_router_ties_go_to_the_lowest_expert(build):
         (0, 1, 127, "one float32 for each"),
     ],
 )
-def test_a_bad_step_is_refused(build, position, layer, mixed_bytes, cause):
+def test_a_bad_step_is_refused(build, position, layer, expert_output_bytes, cause):
     shape = random_shape(random.Random(0), layers=2, hidden=16)
     trunk = make_trunk(random_weights("bad", shape), build)
-    mixed = mixed_bytes and bytes(mixed_bytes)
+    expert_output = expert_output_bytes and bytes(expert_output_bytes)
     with pytest.raises(BadInput, match=cause):
-        trunk.advance([(KVCache(shape, 10), np.ones((2, 16), np.float32), position, layer, mixed)])
+        trunk.advance([(KVCache(shape, 10), np.ones((2, 16), np.float32), position, layer, expert_output)])
 
 
 def test_a_cache_refuses_what_does_not_fit():

@@ -11,7 +11,7 @@ from shoal.market.far_market import FarMarket
 from shoal.steward import reachability
 from shoal.wire.cluster_map import Process
 from shoal.wire.market_messages import Report
-from shoal.worker.memory_shelf import MemoryShelf
+from shoal.worker.memory_cache import MemoryCache
 from tests.clusters import eventually
 from tests.dispatch.test_policy import throttle
 from tests.market.bazaar import STEP_S, Bazaar, layers, volunteer
@@ -19,9 +19,9 @@ from tests.market.test_detours import cut, first_slices
 from tests.market.test_service import Dispatcher
 from tests.promises.rig import Rig
 from tests.promises.toys import Reply
-from tests.worker import test_shelf
+from tests.worker import test_slice_cache
 
-origin = test_shelf.origin
+origin = test_slice_cache.origin
 
 
 def is_open(reason):
@@ -31,13 +31,15 @@ def is_open(reason):
 @is_open("journal/bugs/a-broken-download-cost-a-slice.md")
 async def test_a_device_without_files_keeps_its_slice_if_a_download_breaks_off(origin):
     old, new = origin.offers[:2]
-    assign, downloads = test_shelf.follow(origin, shelf := MemoryShelf(origin.session, None), old.size_bytes)
+    assign, downloads = test_slice_cache.follow(
+        origin, slice_cache := MemoryCache(origin.session, None), old.size_bytes
+    )
     assign(old)
-    await eventually(lambda: old.hash in shelf.slices)
+    await eventually(lambda: old.hash in slice_cache.slices)
     origin.faults, origin.lasting_faults = [None, "cut"], dict.fromkeys(origin.files, "busy")
     assign(new, old)
     await eventually(lambda: "Service Unavailable" in downloads.trouble)
-    assert list(shelf.slices) == [old.hash]
+    assert list(slice_cache.slices) == [old.hash]
 
 
 @is_open("journal/bugs/a-cut-left-new-devices-without-slices.md")

@@ -5,10 +5,10 @@ import secrets
 
 import pytest
 
-from shoal.store import mark
+from shoal.store import identity
 from shoal.store.replicas import gate
 from shoal.store.replicas.replica_set import OwnMember
-from tests.store.members import PATIENCE_S, founded, until
+from tests.store.members import TIMEOUT_S, founded, until
 from tests.store.test_gate import ALL, log, running, stopped
 from tests.store.test_replacing import server  # noqa: F401
 from tests.upgrade.old_calls import binds_anew
@@ -33,19 +33,19 @@ async def test_a_member_knows_its_store_after_a_refusal_that_filled_its_whole_lo
         return await members.log_begins_after(marked_at)
 
     async with founded(tmp_path, oplog_mb=1) as members, members.store() as store:
-        await until(lambda: store.put_if_absent(mark.KEY, mark.encode(mark.Mark("old"))))
+        await until(lambda: store.put_if_absent(identity.KEY, identity.encode(identity.StoreIdentity("old"))))
         marked_at = await members.now()
         await until(log_has_moved_on)
         settings = members.settings(await members.primary())
         async with contextlib.aclosing(OwnMember(settings, settings.address.mongod_port)) as own:
-            assert await own.last_written(mark.KEY, PATIENCE_S)
+            assert await own.last_written(identity.KEY, TIMEOUT_S)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier release left no note of the drop")
 def test_a_member_that_both_others_have_dropped_is_not_awaited():
     reports = stopped(a=log(1, 1)) | {"b": running("ab")}
     for name, report in reports.items():
-        report.config, report.seat = gate.Config("1", 3, list(reports)), name
+        report.config, report.home = gate.Config("1", 3, list(reports)), name
     assert gate.next_step("b", reports, "abc").name == "STOP"
 
 
@@ -53,7 +53,7 @@ def test_a_member_that_both_others_have_dropped_is_not_awaited():
 @pytest.mark.parametrize("outdated", "ab")
 def test_a_dropped_member_is_not_awaited_beside_an_empty_disk(outdated):
     reports = stopped(a=log(1, 1), b=gate.Disk())
-    reports["a"].config, reports["a"].seat, reports["a"].dropped = gate.Config("1", 3, ["a", "b"]), "a", ["c"]
+    reports["a"].config, reports["a"].home, reports["a"].dropped = gate.Config("1", 3, ["a", "b"]), "a", ["c"]
     assert gate.left_behind(outdated, reports, {name: name for name in ALL}) == ["c"]
 
 

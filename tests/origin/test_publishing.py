@@ -20,7 +20,7 @@ from shoal.origin.library_writer import Interrupted, LibraryWriter, hash_file
 from shoal.origin.publishing import publish
 from shoal.origin.replicator import Replicator
 from shoal.wire.bearer import bearer
-from tests.clusters import PATIENCE_S, chat, chat_body, eventually, reference_reply, status_when
+from tests.clusters import TIMEOUT_S, chat, chat_body, eventually, reference_reply, status_when
 
 
 async def chunks(*pieces):
@@ -99,7 +99,7 @@ async def test_rollout_and_rollback_under_load_fail_no_chat(up, tmp_path):
             replies[seed] = await chat(cluster.url, chat_body(seed))
             await asyncio.sleep(0.2)
 
-    async with asyncio.timeout(2 * PATIENCE_S), asyncio.TaskGroup() as tasks:
+    async with asyncio.timeout(2 * TIMEOUT_S), asyncio.TaskGroup() as tasks:
         chatters = [tasks.create_task(keep_chatting()) for _ in range(2)]
         for model in (new, old):
             await publish(folders[model.version], cluster.url, until_serving=True)
@@ -176,7 +176,7 @@ async def publish_while_told(folder, answers, take=lacks_nothing):
 
     app = web.Application()
     app.add_routes([web.get("/v1/status", status), web.put("/{path:.+}", take)])
-    async with TestServer(app) as server, asyncio.timeout(PATIENCE_S):
+    async with TestServer(app) as server, asyncio.timeout(TIMEOUT_S):
         url = str(server.make_url(""))
         return await publish(folder, url, until_serving=True)
 
@@ -241,7 +241,7 @@ async def test_a_proxys_word_for_a_dead_coordinator_is_tried_again(tmp_path, sta
 
 
 async def test_a_file_that_is_sent_and_never_arrives_is_no_progress(tmp_path, monkeypatch):
-    monkeypatch.setattr(publishing, "PATIENCE_S", 1.0)
+    monkeypatch.setattr(publishing, "TIMEOUT_S", 1.0)
     name = make_toy(tmp_path, layers=1, experts=8).manifest.ends.hash
 
     async def take(request):

@@ -13,7 +13,7 @@ from shoal.cluster.library import Library
 from shoal.model.toy import make_toy
 from shoal.origin.library_writer import DAY_S, SPARE_BYTES, LibraryWriter, ShortOfDisk
 from shoal.origin.publishing import publish
-from tests.clusters import PATIENCE_S, eventually, readiness_when, status_when
+from tests.clusters import TIMEOUT_S, eventually, readiness_when, status_when
 from tests.slice_stores import FaultyStore
 from tests.worker.test_runs import running
 
@@ -106,14 +106,14 @@ async def test_a_retired_slice_is_still_given_out(up, tmp_path, is_elsewhere):
         settings = {"slice_store": store.url} if is_elsewhere else {}
         cluster = await asyncio.to_thread(up, "--model", tmp_path / "old", "--workers", 0, **settings)
         library = Library(Path(cluster.coordinators[0]["dir"]) / "library")
-        async with running(cluster, tmp_path), asyncio.timeout(PATIENCE_S):
+        async with running(cluster, tmp_path), asyncio.timeout(TIMEOUT_S):
             await readiness_when(cluster.url, 200)  # A version that never served has no receipts.
             await publish(tmp_path / "new", cluster.url, until_serving=True)
             await eventually(lambda: not {name, old.version} & set(names(library.files)))
         [coordinator] = (await status_when(cluster.url))["coordinators"]
         origins = [] if is_elsewhere else [coordinator["publish_url"].removesuffix("/publish")]
         for source in f"{cluster.url}/slices", *origins:
-            async with asyncio.timeout(PATIENCE_S):  # The front may still have the older map.
+            async with asyncio.timeout(TIMEOUT_S):  # The front may still have the older map.
                 while await (await session.get(f"{source}/{name}")).read() != old.read(name):
                     await asyncio.sleep(0.05)
             async with session.head(f"{source}/{name}") as head:

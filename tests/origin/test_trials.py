@@ -11,7 +11,7 @@ from shoal.errors import BadInput
 from shoal.model.toy import make_toy
 from shoal.origin import uploads
 from shoal.origin.publishing import publish
-from tests.store.test_mark import used_store
+from tests.store.test_identity import used_store
 from tests.store.test_restores import restored_copy
 
 

@@ -14,7 +14,7 @@ from shoal.model.toy import vary_toy
 from shoal.origin.publishing import publish
 from shoal.process import liveness
 from shoal.store import sqlite_file
-from tests.clusters import PATIENCE_S, chat, chat_body, eventually, readiness_when, roles_of, status_when
+from tests.clusters import TIMEOUT_S, chat, chat_body, eventually, readiness_when, roles_of, status_when
 from tests.store.test_backup import shoal_store
 
 
@@ -50,7 +50,7 @@ async def test_hung_roles_of_every_kind_start_again(up):
     # Two members have just been killed. The leader's term, and so its status, outlasts the store by a moment.
     config = cluster.folder / "c0" / "shoal.toml"
     assert (
-        await asyncio.to_thread(shoal_store, "status", "--wait", PATIENCE_S, "--config", config)
+        await asyncio.to_thread(shoal_store, "status", "--wait", TIMEOUT_S, "--config", config)
     ).exit_code == 0
     await status_when(cluster.url, lambda status: status["settled"])
     for seed, url in enumerate(cluster.urls):
@@ -63,7 +63,7 @@ async def test_publishing_outlasts_a_hung_origin(up, tmp_path):
     cluster = up()
     new = vary_toy(Model.open(cluster.model_dir), tmp_path / "new", seed=2, changed=0.25)
     roles_of(cluster.coordinators[0], "origin")[0].suspend()
-    async with asyncio.timeout(PATIENCE_S):
+    async with asyncio.timeout(TIMEOUT_S):
         await publish(tmp_path / "new", cluster.url, until_serving=True)
     assert (await chat(cluster.url, chat_body(1))).version == new.version
 
@@ -81,7 +81,7 @@ async def test_what_nobody_restarts_is_routed_around_and_binds_no_retired_versio
         process.suspend()
     try:
         await status_when(third["url"], lambda status: len(status["coordinators"]) == 2)
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             await publish(tmp_path / "new", third["url"], until_serving=True)
         await status_when(third["url"], lambda status: status["versions"] == [new.version])
         assert (await chat(first["url"], chat_body(1))).version == new.version
@@ -99,7 +99,7 @@ async def test_a_real_process_that_sleeps_is_hung_and_one_that_computes_is_not()
     silent, other_end = socket.socketpair()
     sleeping, busy = (asyncio.create_task(liveness.until_hung(each.pid, silent)) for each in processes)
     try:
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             assert "done nothing" in await sleeping
         await asyncio.sleep(4 * liveness.PULSE_S)
         assert not busy.done()

@@ -8,17 +8,17 @@ import pytest
 from cryptography import x509
 from msgspec.structs import replace
 
-from shoal import renewal
 from shoal.cluster.stores import member_settings
 from shoal.config import tls
 from shoal.deploy.certificates import make_authority, make_certificate
 from shoal.deploy.deployment import add_coordinators
 from shoal.deploy.rotation import renew_certificates
-from shoal.durable import write_private
 from shoal.process import certificates
 from shoal.store.replicas import gate_http, mongod
 from shoal.store.replicas.member import Member
 from shoal.store.replicas.replica_set import OwnMember
+from shoal.system import renewal
+from shoal.system.durable import write_private
 
 
 async def look_once():

@@ -14,7 +14,7 @@ from shoal.config.secrets import admin_key
 from shoal.config.settings import load_settings
 from shoal.deploy.local import plan_coordinator
 from shoal.process.siblings import Siblings
-from tests.clusters import PATIENCE_S, Cluster, chat, chat_body, eventually, roles_of, signal_each
+from tests.clusters import TIMEOUT_S, Cluster, chat, chat_body, eventually, roles_of, signal_each
 
 FRONTS = 3
 
@@ -44,7 +44,7 @@ def frozen(processes):
 @contextlib.asynccontextmanager
 async def sessions_at_each(cluster):
     """Each keeps one connection, to another of the fronts."""
-    async with contextlib.AsyncExitStack() as stack, asyncio.timeout(PATIENCE_S):
+    async with contextlib.AsyncExitStack() as stack, asyncio.timeout(TIMEOUT_S):
         sessions = []
         for front in (fronts := await all_fronts(cluster)):
             sessions.append(await stack.enter_async_context(aiohttp.ClientSession(cluster.url)))

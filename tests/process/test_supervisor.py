@@ -14,7 +14,7 @@ from shoal.config.secrets import new_secret
 from shoal.deploy.local import LocalCoordinator, plan_cluster
 from shoal.errors import BadInput
 from shoal.process import supervisor
-from tests.clusters import PATIENCE_S, eventually, members_of
+from tests.clusters import TIMEOUT_S, eventually, members_of
 from tests.store.test_damage import store_without_checksums
 
 pytestmark = pytest.mark.cluster
@@ -60,7 +60,7 @@ async def test_a_crashed_role_starts_again_and_the_log_says_so(coordinator):
 def systemd(monkeypatch):
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as listener:
         listener.bind("")  # A name of the kernel's choice.
-        listener.settimeout(PATIENCE_S)
+        listener.settimeout(TIMEOUT_S)
         monkeypatch.setenv("NOTIFY_SOCKET", "@" + listener.getsockname()[1:].decode())
         yield listener
 

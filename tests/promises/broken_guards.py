@@ -8,8 +8,8 @@ import numpy as np
 
 from shoal.dispatch import _kernels
 from shoal.dispatch import service as dispatcher
+from shoal.dispatch.bundles import Bundles
 from shoal.dispatch.devices import leases
-from shoal.dispatch.jobs import Jobs
 from shoal.dispatch.judging.credit import Credit
 from shoal.dispatch.tables import Move, each_pick, pack_items
 from shoal.front import server as front
@@ -24,7 +24,7 @@ def check():
     def believe(self, row, picks):
         _kernels.move(self._tables.bound, pack_items([row], [picks]), Move.SUM_RIGHT)
 
-    Jobs.take_back = believe
+    Bundles.take_back = believe
     Credit.refuse = lambda self, slot, now, is_probe=False: None
 
 
@@ -67,21 +67,21 @@ def deadline():
 def waiting():
     """An expert without a holder adds nothing to its row."""
 
-    close_checked = Jobs.close_checked
+    close_checked = Bundles.close_checked
 
     def skip(self, now):
         rows = self._tables.rows
-        for job in rows.job[np.unique(rows.head[rows.unplaced != 0])].tolist():
-            span = slice(job.head, job.head + job.count)
+        for bundle in rows.bundle[np.unique(rows.head[rows.unplaced != 0])].tolist():
+            span = slice(bundle.head, bundle.head + bundle.count)
             lacking = rows.slices[span][each_pick(rows.unplaced[span], rows.width)]
-            if job.pool.ranking.unserved[lacking].any():
-                for row in job.head + np.flatnonzero(rows.unsummed[span]):
+            if bundle.pool.ranking.unserved[lacking].any():
+                for row in bundle.head + np.flatnonzero(rows.unsummed[span]):
                     first = each_pick(rows.unsummed[[row]], rows.width).argmax()
-                    rows.parts[row, first] = pack(np.zeros(job.pool.layer.hidden, np.int64))
+                    rows.parts[row, first] = pack(np.zeros(bundle.pool.layer.hidden, np.int64))
                 rows.unplaced[span] = rows.unsummed[span] = rows.unchecked[span] = 0
         close_checked(self, now)
 
-    Jobs.close_checked = skip
+    Bundles.close_checked = skip
 
 
 ROLES = {

@@ -17,8 +17,10 @@ def check_tables(dispatcher):
         dispatcher._lease_manager.devices.values(),
     )
     owed = tables.calls.owed[tables.calls.taken & (tables.calls.fate == Fate.OWED)].tolist()
-    jobs = [job for client in dispatcher._jobs.clients.values() for job in client.jobs.values()]
-    _check_jobs(tables.rows, jobs, dispatcher._roles.prover.orders)
+    bundles = [
+        bundle for client in dispatcher._bundles.clients.values() for bundle in client.bundles.values()
+    ]
+    _check_bundles(tables.rows, bundles, dispatcher._roles.prover.orders)
     away = [row for split in dispatcher._roles.splits.values() for row in split.away.values()]
     _check_calls(tables, owed, devices)
     _check_sums(tables, dispatcher._roles.prover.orders)
@@ -31,7 +33,9 @@ def is_empty(dispatcher):
     tables = dispatcher._tables
     return (
         not any(table.taken.any() for table in (tables.rows, tables.calls, tables.sums))
-        and not any(map(any, (tables.rows.data, tables.rows.job, tables.rows.parts.flat, tables.calls.owed)))
+        and not any(
+            map(any, (tables.rows.data, tables.rows.bundle, tables.rows.parts.flat, tables.calls.owed))
+        )
         and tables.seats.taken.sum() == len(dispatcher._lease_manager.devices)
     )
 
@@ -40,22 +44,22 @@ def _within(masks, others):
     return not (masks & ~others).any()
 
 
-def _check_jobs(rows, jobs, orders):
-    assert sorted([*(job.head for job in jobs), *orders]) == np.flatnonzero(rows.is_head).tolist()
-    has_job = np.zeros(rows.size, bool)
+def _check_bundles(rows, bundles, orders):
+    assert sorted([*(bundle.head for bundle in bundles), *orders]) == np.flatnonzero(rows.is_head).tolist()
+    has_bundle = np.zeros(rows.size, bool)
     for head, order in orders.items():
-        has_job[head : head + order.rows] = True
-    for job in jobs:
-        span = slice(job.head, job.head + job.count)
-        assert rows.job[job.head] is job and not has_job[span].any()
-        assert (rows.head[span] == job.head).all() and (rows.pool[span] == job.pool.number).all()
+        has_bundle[head : head + order.rows] = True
+    for bundle in bundles:
+        span = slice(bundle.head, bundle.head + bundle.count)
+        assert rows.bundle[bundle.head] is bundle and not has_bundle[span].any()
+        assert (rows.head[span] == bundle.head).all() and (rows.pool[span] == bundle.pool.number).all()
         unsummed = np.count_nonzero(rows.unsummed[span])
-        assert unsummed == rows.unsummed_rows[job.head]
-        assert job.answered == (job.may_run_ahead and not unsummed)
-        has_job[span] = True
-    assert rows.taken[has_job].all()
-    assert not rows.is_head[rows.head[rows.taken & ~has_job]].any(), "a row was adopted by another job"
-    assert not rows.unchecked[~has_job].any() and not rows.queued[~rows.taken].any()
+        assert unsummed == rows.unsummed_rows[bundle.head]
+        assert bundle.answered == (bundle.may_run_ahead and not unsummed)
+        has_bundle[span] = True
+    assert rows.taken[has_bundle].all()
+    assert not rows.is_head[rows.head[rows.taken & ~has_bundle]].any(), "a row was adopted by another job"
+    assert not rows.unchecked[~has_bundle].any() and not rows.queued[~rows.taken].any()
     assert _within(rows.unplaced, rows.unsummed) and _within(rows.unsummed, rows.unchecked)
     assert _within(rows.queued, rows.unproved)
 

@@ -38,7 +38,7 @@ class Device(Actor):
         self.name, self.slots, self.delay_s, self.chatter = name, slots, delay_s, chatter
         self.credentials = Credentials(hashlib.sha256(name.encode()).hexdigest())
         self.id = self.credentials.id
-        self.shelf = SimpleNamespace(slices={held: EVERY_SLICE[held] for _, held in slots})
+        self.slice_cache = SimpleNamespace(slices={held: EVERY_SLICE[held] for _, held in slots})
         self.receipts, self.wires, self.claims = Receipts(), {}, True
         self.lie = None  # From the work and its right sums and proofs, to those that are told.
         self.withholds, self.withheld = lambda wants: False, []
@@ -101,7 +101,7 @@ class Device(Actor):
     def _dial(self, station):
         line = Line(self, self.receipts, lambda assignment: None)
         wire = self.wires[station.name] = Wire(station, self, line)
-        holdings = messages.Holdings(list(self.shelf.slices))
+        holdings = messages.Holdings(list(self.slice_cache.slices))
         line.open(
             wire, self.credentials.hello(1 << 30, holdings), partial(self.credentials.sign, station.name)
         )

@@ -78,7 +78,7 @@ class Simulation:
         assert not rig.engine.load().chats
         for station in rig.stations.values():
             assert not any(map(station.barred_s, self.honest))
-            assert not station.jobs
+            assert not station.bundles
             check_tables(station.dispatcher)
             self.await_empty_tables(station)
             self.met += station.pieces_by_fate()
@@ -192,7 +192,7 @@ class Simulation:
 
     def fault_revoke(self, device=None):
         def restore():
-            device.slots = [(held.layer, name) for name, held in device.shelf.slices.items()]
+            device.slots = [(held.layer, name) for name, held in device.slice_cache.slices.items()]
             self.rig.grant(device)
 
         device = device or self.any_device()
@@ -235,7 +235,9 @@ class Simulation:
         self.rig.after(0.3, setattr, liar, "lie", self.lie_in_sums(liar, 1))
 
     def lie_in_sums(self, liar, amount):
-        return add_to_sums(amount, kinds=(SUMS, BOTH), hidden=next(iter(liar.shelf.slices.values())).hidden)
+        return add_to_sums(
+            amount, kinds=(SUMS, BOTH), hidden=next(iter(liar.slice_cache.slices.values())).hidden
+        )
 
     def fault_store(self):
         store, delay = self.any_station().store, Delay()

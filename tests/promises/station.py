@@ -12,7 +12,7 @@ from shoal.model.experts.proof import Checker
 from shoal.store.base import StoreAway
 from shoal.wire.cluster_map import ClusterMap, Coordinator, Process
 from shoal.wire.market_messages import Lead
-from shoal.wire.row_messages import Mixed
+from shoal.wire.row_messages import ExpertOutput
 from tests.engine.hosting import Link
 from tests.promises.toys import EVERY_SLICE, weights
 from tests.promises.wires import LEASE_S, NEAR_S, TICK_S, Actor
@@ -65,7 +65,7 @@ class Station(Actor):
         self.every(1.0, self.commit)
 
     @property
-    def jobs(self):
+    def bundles(self):
         """Those that it still works on."""
         return self.dispatcher.metrics()["jobs"]
 
@@ -87,7 +87,7 @@ class Station(Actor):
         rig = self.rig
 
         def to_engine(message):
-            self.answers += isinstance(message, Mixed)
+            self.answers += isinstance(message, ExpertOutput)
             self.witness.on_answer(link, message)
             if self.withholds(message):
                 self.withheld.append(message)

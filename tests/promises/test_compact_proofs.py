@@ -164,7 +164,7 @@ def test_devices_that_agree_on_other_weights_change_no_reply():
     }
     ring = [rig.gpu, *rig.provers[:SLICES]]
     for liar in ring:
-        liar.shelf.slices.update({name: others[name] for name in liar.shelf.slices})
+        liar.slice_cache.slices.update({name: others[name] for name in liar.slice_cache.slices})
         liar.wire.listener.forget_slices()
     rig.finish(chat(rig))
     assert rig.rollbacks and all(map(rig.station.barred_s, ring))
@@ -173,7 +173,7 @@ def test_devices_that_agree_on_other_weights_change_no_reply():
 
 def test_a_worker_of_the_first_revision_is_never_leased_a_rounded_slice(monkeypatch):
     """Even if a market grants it one. A browser would compute it unrounded, and be barred."""
-    monkeypatch.setattr("shoal.wire.credentials.ARITHMETIC_REVISION", 1)
+    monkeypatch.setattr("shoal.wire.credentials.ARITHMETIC_LEVEL", 1)
     rig = Rig(models=[toy(), rounded_toy()])
     with_old, with_new = rig.device(), rig.device(model=rounded_toy())
     rig.warm_up()

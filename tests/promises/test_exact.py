@@ -52,7 +52,7 @@ def test_another_versions_weights_are_never_used(proven_first):
     if proven_first:
         rig.warm_up()
     other = dict(zip(weights(toy()), weights(toy(1)).values(), strict=True))
-    stale.shelf.slices.update(other)
+    stale.slice_cache.slices.update(other)
     stale.wire.listener.forget_slices()
     rig.finish(rig.chat())
     assert rig.station.barred_s(stale)
@@ -178,12 +178,12 @@ def test_a_sum_that_overlaps_an_earlier_one_is_not_used_and_its_other_picks_are_
     rig.warm_up()
     for phone in phones:
         phone.pause()
-    job = asker.ask(asker.row([0, 2, 4, 6]))
+    bundle = asker.ask(asker.row([0, 2, 4, 6]))
     whole = rig.device(delay_s=0.05)
     rig.run_until(lambda: any(HEADER.unpack_from(work)[1::2] == (4, SUMS) for work in whole.works))
     phones[0].wake()
     rig.run(1)
-    assert job in asker.checked_at
+    assert bundle in asker.checked_at
     assert (3, SUMS) in {HEADER.unpack_from(work)[1::2] for work in whole.works}
 
 

@@ -68,7 +68,7 @@ def test_a_result_that_left_in_time_is_judged_after_the_revocation(rig):
 
 
 def answer_after_a_revocation(kind, may_run_ahead):
-    """The results of one kind come without their leases, and are all that a job still lacks."""
+    """The results of one kind come without their leases, and are all that a bundle still lacks."""
     rig = Rig()
     holder = rig.device()
     rig.warm_up()

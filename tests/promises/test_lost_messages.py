@@ -55,7 +55,7 @@ class MarketRig(Rig):
         super().__init__(2)
         self.fault, self.struck, self.messages = fault, struck, itertools.count()
 
-        def dial(name, *_, patience_s, **events):
+        def dial(name, *_, timeout_s, **events):
             return Dial(self, name, **events)
 
         monkeypatch.setattr(service, "Dialer", dial)

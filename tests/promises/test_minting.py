@@ -15,7 +15,7 @@ from tests.store.fakes import away
 
 def flap_holdings(device):
     device.wire.listener.say(messages.Holdings([]))
-    device.wire.listener.say(messages.Holdings(list(device.shelf.slices)))
+    device.wire.listener.say(messages.Holdings(list(device.slice_cache.slices)))
 
 
 def hang_up_before_the_fates(device):

@@ -43,7 +43,7 @@ def told(monkeypatch):
             def carry(to, link, message):
                 told[type(message)] += 1
                 if isinstance(message, Health):
-                    message = Health(message.cells, message.limp, other.offer(message.offer))
+                    message = Health(message.cells, message.starvation, other.offer(message.offer))
                 self.rig.after(NEAR_S, to.act, to._take, link, message)
 
             def hang_up():
@@ -133,7 +133,7 @@ def test_proofs_come_back_from_a_standby_that_has_lost_its_devices(told):
 @pytest.mark.parametrize(("grade", "stays_split"), [(1, True), (2, False)])
 def test_only_a_bad_limp_ends_a_split(name, grade, stays_split, told):
     rig, replies = busy_pair()
-    rig.stations[name].dispatcher.limp.grade = grade
+    rig.stations[name].dispatcher.starvation.grade = grade
     rig.run(0.5)
     replies.append(rig.chat([9] * 5, 150))
     rig.run(1)

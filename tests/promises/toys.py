@@ -52,8 +52,8 @@ class Reply:
         self.tokens, self.digest = [], FIRST_DIGEST
         self.cached_tokens = self.failure = self.waiting_for = None
         self.clock, self.heard_at, self.waits_s, self.waited_s = clock, [], [], 0.0
-        self.mirror, self.patience_s, self.options, self.retry_after_s = None, math.inf, b"", None
-        self.party, self.owner, self.read_tokens = "", "", 0
+        self.mirror, self.timeout_s, self.options, self.retry_after_s = None, math.inf, b"", None
+        self.tenant, self.owner, self.read_tokens = "", "", 0
         self.may_go_on, self.is_batch = False, False
 
     @property
@@ -70,9 +70,9 @@ class Reply:
             self.digest,
             self.mirror,
             self.options,
-            self.patience_s,
+            self.timeout_s,
             self.waited_s,
-            party=self.party,
+            tenant=self.tenant,
             owner=self.owner,
             may_go_on=self.may_go_on,
             is_batch=self.is_batch,

@@ -6,7 +6,7 @@ It reads only frames and messages, so it does not matter when, or in which step,
 import itertools
 
 from shoal.model.experts.work import COUNT, HEADER, PICK, PROOFS, SUMS, input_bytes
-from shoal.wire.row_messages import Keep, Mixed, Rows, Verdict
+from shoal.wire.row_messages import ExpertOutput, Keep, Rows, Verdict
 
 
 def pieces_by_row(data, hidden, start=0):
@@ -21,15 +21,15 @@ def pieces_by_row(data, hidden, start=0):
 class Witness:
     def __init__(self, hidden_of):
         self.moment = itertools.count().__next__
-        self._hidden_of, self._jobs = hidden_of, {}
+        self._hidden_of, self._bundles = hidden_of, {}
         self._called_at = {SUMS: {}, PROOFS: {}}  # For each piece, its latest call that was answered in time.
 
     def on_request(self, link, message):
         if isinstance(message, Rows):
             rows = list(pieces_by_row(message.rows, self._hidden_of(message.version)))
-            self._jobs[link, message.job] = self.moment(), rows
-        elif isinstance(message, Keep) and (link, message.job) in self._jobs:
-            del self._jobs[link, message.job][1][message.rows :]
+            self._bundles[link, message.bundle] = self.moment(), rows
+        elif isinstance(message, Keep) and (link, message.bundle) in self._bundles:
+            del self._bundles[link, message.bundle][1][message.rows :]
 
     def on_leased_result(self, work, hidden, called_at):
         wants = HEADER.unpack_from(work)[3]
@@ -39,15 +39,15 @@ class Witness:
                     latest[piece] = called_at
 
     def on_answer(self, link, message):
-        if isinstance(message, Mixed):
-            self._require(SUMS, link, message.job, "a sum was used without a lease")
-        if (isinstance(message, Mixed) and message.checked) or (
+        if isinstance(message, ExpertOutput):
+            self._require(SUMS, link, message.bundle, "a sum was used without a lease")
+        if (isinstance(message, ExpertOutput) and message.checked) or (
             isinstance(message, Verdict) and message.right
         ):
-            self._require(PROOFS, link, message.job, "a job was confirmed by a proof without a lease")
-            del self._jobs[link, message.job]
+            self._require(PROOFS, link, message.bundle, "a job was confirmed by a proof without a lease")
+            del self._bundles[link, message.bundle]
 
-    def _require(self, kind, link, job, complaint):
-        asked_at, rows = self._jobs[link, job]
+    def _require(self, kind, link, bundle, complaint):
+        asked_at, rows = self._bundles[link, bundle]
         latest = self._called_at[kind]
         assert all(latest.get(piece, -1) > asked_at for row in rows for piece in row), complaint

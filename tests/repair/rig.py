@@ -7,10 +7,10 @@ import uuid
 
 from shoal.cluster.stores import open_store
 from shoal.config.settings import load_settings
-from shoal.durable import write_private
-from shoal.store import mark, sqlite_file
+from shoal.store import identity, sqlite_file
 from shoal.store.base import closing
 from shoal.store.formats import TABLE
+from shoal.system.durable import write_private
 from tests.store.test_backup import lone_coordinator, shoal_store
 from tests.store.test_replacing import own_database
 
@@ -27,8 +27,8 @@ class Site:
         else:
             sqlite_file.connect(self.file, create=True).close()
         self.settings = load_settings(self.config)
-        self.put({mark.KEY: mark.encode(own := mark.Mark("live", beats={"c": 5}))})
-        asyncio.run(mark.Witness(self.file.parent).save(mark.seen_after(None, own)))
+        self.put({identity.KEY: identity.encode(own := identity.StoreIdentity("live", beats={"c": 5}))})
+        asyncio.run(identity.Witness(self.file.parent).save(identity.seen_after(None, own)))
 
     def use(self, work):
         async def run():
@@ -41,7 +41,7 @@ class Site:
         async def put_all(store):
             for key, value in values.items():
                 if (record := await store.put_if_absent(key, value)).value != value:
-                    await store.cas(key, record.revision, value)
+                    await store.cas(key, record.edition, value)
 
         self.use(put_all)
 

@@ -16,7 +16,7 @@ from shoal.errors import BadInput
 from shoal.front.ids.records import request_key
 from shoal.process.supervisor import own_folder
 from shoal.repair.kinds import UNKNOWN, kind_of
-from shoal.store import backup, mark
+from shoal.store import backup, identity
 from shoal.store.base import closing
 from shoal.store.sqlite import SqliteStore
 from tests.clusters import chat_body, readiness_when
@@ -29,7 +29,7 @@ MENDED = VALUES | {"request/1": b"lost"}
 
 
 def requests_of(site):
-    return {key: value for key, value in site.values().items() if key != mark.KEY}
+    return {key: value for key, value in site.values().items() if key != identity.KEY}
 
 
 def test_a_whole_store_is_left_as_it_is(site):
@@ -90,7 +90,7 @@ def test_it_asks_before_it_goes_on_without_what_it_cannot_name(lone, harm):
     assert declined.exit_code and "can void two promises" in declined.output
     assert lone.file.read_bytes() == damaged and not list(lone.settings.dir.glob("rep*"))
     lone.repair("--yes")
-    assert lone.use(mark.read).owed and "request/1" in lone.values()
+    assert lone.use(identity.read).owed and "request/1" in lone.values()
 
 
 @pytest.mark.cluster
@@ -160,7 +160,7 @@ async def test_a_cluster_keeps_its_credit_and_answers_and_a_lost_id_gets_410(up)
             "request/" + request_key("(anonymous)", "lost"),
             "cluster/state",
             "cluster/wanted",
-            mark.KEY,
+            identity.KEY,
         ):
             spoil(file, key)
         assert "is repaired" in (await asyncio.to_thread(shoal_store, "repair", *config)).output

@@ -14,10 +14,10 @@ from shoal.ledger.folding import Folder
 from shoal.ledger.writer import CreditWriter
 from shoal.repair.damage import Damage, Remains
 from shoal.repair.plan import plan
-from shoal.store import backup, mark
+from shoal.store import backup, identity
 from shoal.store.base import Record
 from tests.store.fakes import MemoryStore
-from tests.store.test_mark import Killed, killed_after
+from tests.store.test_identity import Killed, killed_after
 
 DEVICES = [f"device {number}" for number in range(4)]
 HOUR_S = 3600
@@ -26,7 +26,7 @@ HOUR_S = 3600
 class Ledger:
     def __init__(self):
         self.store, self.earned, self.calls = MemoryStore(), Counter(), []
-        self.store.records[mark.KEY] = Record(mark.encode(mark.Mark("live")), 1)
+        self.store.records[identity.KEY] = Record(identity.encode(identity.StoreIdentity("live")), 1)
         self.folder, self.now_s = Folder(self.store), 0
 
     async def work(self, is_undated=False):

@@ -14,17 +14,17 @@ from shoal.cluster.endings.entries import KeyEnded, Listed
 from shoal.cluster.endings.writer import Endings
 from shoal.front.accounts.keys import Account, Accounts
 from shoal.front.errors import ApiError, IdLost
-from shoal.front.ids.records import Binding, Records
+from shoal.front.ids.records import IdempotencyRecord, Records
 from shoal.ledger import attestations
 from shoal.model.text.body import Defaults
 from shoal.repair.kinds import UNKNOWN, kind_of
-from shoal.store import backup, election, mark
+from shoal.store import backup, election, identity
 from shoal.store.base import StoreAway
 from tests.repair.rig import spoil
 from tests.store.test_backup import shoal_store
 
-BOUND = Binding(b"content", "version", "model", 1, 0.0, "engine", None)
-RESERVED = Binding.reserved(b"content", 0.0, Defaults(), "")
+BOUND = IdempotencyRecord(b"content", "version", "model", 1, 0.0, "engine", None)
+RESERVED = IdempotencyRecord.reserved(b"content", 0.0, Defaults(), "")
 encode = msgspec.msgpack.encode
 
 
@@ -86,7 +86,7 @@ def test_a_backup_gives_an_id_only_if_it_was_bound_by_then(site):
 def test_a_backup_from_before_a_forced_start_gives_no_id_that_may_have_been_bound_anew(site):
     site.put({"request/1": encode(BOUND)})
     site.back_up()
-    site.use(lambda store: mark.set_back(store, "forced"))
+    site.use(lambda store: identity.set_back(store, "forced"))
     site.put({"request/1": encode(msgspec.structs.replace(BOUND, seed=2))})
     site.damage("request/1")
     assert "another history" in site.repair() and site.values()["request/1"] == b"lost"
@@ -125,7 +125,7 @@ def test_bans_and_lifts_outlast_the_damage_of_their_records(site, key):
     end(site, Listed("networks", held, True))
     site.damage(key)
     site.repair()
-    assert "live" in site.use(mark.read).past  # So each steward gives it the folder's log.
+    assert "live" in site.use(identity.read).past  # So each steward gives it the folder's log.
     site.use(lambda store: effects.repeat(site.settings.dir, store))
     assert site.use(bans.read).networks == {held}
     end(site, Listed("networks", held, False))
@@ -140,7 +140,7 @@ def test_nothing_that_was_deleted_or_has_changed_comes_back_from_a_backup(site):
     site.put({changed: b"cancelled", part + "0": b"later"})
     site.damage(changed, part + "0")
     said = site.repair()
-    assert set(site.values()) == {mark.KEY} and "gets 404" in said and "gets 410" in said
+    assert set(site.values()) == {identity.KEY} and "gets 404" in said and "gets 410" in said
 
 
 def test_the_small_records_of_a_cluster(site):
@@ -161,13 +161,13 @@ def test_the_small_records_of_a_cluster(site):
 def test_a_record_whose_key_is_damaged_too_is_left_out(site):
     site.put(junk := dict.fromkeys(["credit/runs/zz", "credit/shards/0x", "jobs/part/1", "leaders"], b"1"))
     site.damage(*junk)
-    assert site.repair().count("left out") == len(junk) and set(site.values()) == {mark.KEY}
+    assert site.repair().count("left out") == len(junk) and set(site.values()) == {identity.KEY}
 
 
-def test_a_lost_mark_suspends_the_keys_only_where_others_have_counted_in_it(site):
-    site.damage(mark.KEY)
+def test_a_lost_identity_suspends_the_keys_only_where_others_have_counted_in_it(site):
+    site.damage(identity.KEY)
     site.repair()
-    found, seen = site.use(mark.read), mark.Witness(site.settings.dir).read()
+    found, seen = site.use(identity.read), identity.Witness(site.settings.dir).read()
     assert found.follows(seen, shared=True, may_found=False) and found.owed == (site.records is not None)
 
 
@@ -188,7 +188,7 @@ def test_one_record_of_each_kind_in_a_released_store(tmp_path):
         done = shoal_store("repair", "--config", config, catch_exceptions=False)
         assert done.exit_code == 0 and key in done.output, done.output
         after = dict(backup.records_in(file, "", "~"))
-        others = {name for name in before if after.get(name) != before[name]} - {key, mark.KEY}
+        others = {name for name in before if after.get(name) != before[name]} - {key, identity.KEY}
         assert all(name.startswith("credit/") and key == "credit/head" for name in others)
         done = shoal_store("upgrade", "--fail-jobs", "--config", config, catch_exceptions=False)
         assert "is upgraded" in done.output, done.output

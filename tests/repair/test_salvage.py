@@ -21,12 +21,12 @@ def written(tmp_path_factory):
         async with closing(SqliteStore(path)) as store:
             sizes = (9000 if at % 40 == 30 else rng.randrange(200) for at in range(len(keys)))
             made = await asyncio.gather(*map(store.put_if_absent, keys, map(rng.randbytes, sizes)))
-            await asyncio.gather(*(store.cas(keys[at], made[at].revision, b"new") for at in range(1, 160, 8)))
+            await asyncio.gather(*(store.cas(keys[at], made[at].edition, b"new") for at in range(1, 160, 8)))
             await asyncio.gather(*map(store.delete, keys[::7]))
             return dict(await store.scan(""))
 
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("shoal.store.sqlite.first_revision", lambda: rng.getrandbits(52))
+        patch.setattr("shoal.store.sqlite.first_edition", lambda: rng.getrandbits(52))
         records = asyncio.run(write())
     return path.read_bytes(), records
 

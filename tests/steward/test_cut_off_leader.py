@@ -36,7 +36,7 @@ def world():
 
 
 @pytest.mark.parametrize(
-    ("links", "heir"),
+    ("links", "successor"),
     [
         ("", None),
         ("ab ba ac ca", "b"),
@@ -48,12 +48,12 @@ def world():
         ("ab ba ac ca bc cb", None),
     ],
 )
-def test_it_leaves_the_lead_to_one_that_has_long_reached_more(world, links, heir):
+def test_it_leaves_the_lead_to_one_that_has_long_reached_more(world, links, successor):
     cut(world, *links.split())
     world.run(OUTDONE_S - 1)
-    assert world.planner.heir is None
+    assert world.planner.successor is None
     world.run(2)
-    assert world.planner.heir == heir
+    assert world.planner.successor == successor
 
 
 @pytest.mark.parametrize("dead", ["b", "bc"])
@@ -62,15 +62,15 @@ def test_the_dead_count_for_nothing(world, dead):
     cut(world, "ab", "ac", "ca")
     for _ in range(60):
         world.run(1)
-        assert world.planner.heir is None
+        assert world.planner.successor is None
 
 
-@pytest.mark.parametrize(("links", "heir"), [("ab", "b"), ("ba", None), ("ab ba", None)])
-def test_of_two_the_one_leads_that_can_dial_the_other(world, links, heir):
+@pytest.mark.parametrize(("links", "successor"), [("ab", "b"), ("ba", None), ("ab ba", None)])
+def test_of_two_the_one_leads_that_can_dial_the_other(world, links, successor):
     world.beating.remove("c")
     cut(world, *links.split())
     world.run(LIVE_S + OUTDONE_S + 1)
-    assert world.planner.heir == heir
+    assert world.planner.successor == successor
 
 
 async def test_a_steward_knows_whose_working_dispatchers_it_cannot_dial(monkeypatch):
@@ -114,16 +114,16 @@ def test_short_cuts_do_not_add_up(world):
     for links in [("ab", "ac"), ()] * 5:
         cut(world, *links)
         world.run(OUTDONE_S - 1)
-        assert world.planner.heir is None
+        assert world.planner.successor is None
 
 
-def test_under_any_cuts_an_heir_keeps_the_lead(world):
+def test_under_any_cuts_a_successor_keeps_the_lead(world):
     links = ["".join(pair) for pair in itertools.permutations(NAMES, 2)]
     for chosen in itertools.product([False, True], repeat=len(links)):
         cut(world, *itertools.compress(links, chosen))
         world.run(1)
-        for heir in filter(None, map(world.planner.roster.better_linked_than, NAMES)):
-            assert world.planner.roster.better_linked_than(heir) is None
+        for successor in filter(None, map(world.planner.roster.better_linked_than, NAMES)):
+            assert world.planner.roster.better_linked_than(successor) is None
 
 
 def test_it_calls_no_slice_uncovered_while_one_that_it_does_not_hear_is_alive(world):

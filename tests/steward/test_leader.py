@@ -22,7 +22,7 @@ async def test_a_new_leader_has_no_status_until_it_has_taken_over_the_map(tmp_pa
     role = SimpleNamespace(settings=settings, library=SimpleNamespace(manifest=lambda version: None))
     leader = Leader(role, store, 2, MarketService(2, Security(bytes(32)), lambda: True), lambda state: None)
 
-    async def ask_meanwhile(key, revision, value):
+    async def ask_meanwhile(key, edition, value):
         said.append(leader.status())
         return len(said) > 1
 

@@ -31,8 +31,8 @@ def assert_even(cells, processes):
     for cell in cells:
         assert len({home(name) for name in cell.dispatchers}) == len(cell.dispatchers) == min(2, len(homes))
     for dead in homes if len(homes) > 1 else ():
-        heirs = Counter(cell.dispatchers[1] for cell in cells if home(cell.dispatchers[0]) == dead)
-        inherited = [heirs[process.name] for process in processes if process.coordinator != dead]
+        successors = Counter(cell.dispatchers[1] for cell in cells if home(cell.dispatchers[0]) == dead)
+        inherited = [successors[process.name] for process in processes if process.coordinator != dead]
         assert max(inherited) - min(inherited) <= 1
 
 

@@ -36,9 +36,9 @@ class Records(dict):
     async def put_if_absent(self, key, value):
         return self.setdefault(key, Record(value, 0))
 
-    async def cas(self, key, revision, value):
-        if is_current := self[key].revision == revision:
-            self[key] = Record(value, revision + 1)
+    async def cas(self, key, edition, value):
+        if is_current := self[key].edition == edition:
+            self[key] = Record(value, edition + 1)
         return is_current
 
     async def scan(self, prefix):

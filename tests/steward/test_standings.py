@@ -13,7 +13,7 @@ from shoal.steward.leader import Leader
 from shoal.store.base import StoreAway
 from shoal.wire.cluster_map import Cell, ClusterMap
 from shoal.wire.market_messages import Lead, Report
-from tests.clusters import PATIENCE_S
+from tests.clusters import TIMEOUT_S
 from tests.market.bazaar import layers
 from tests.market.test_service import SECURITY, Dispatcher
 from tests.store.fakes import MemoryStore
@@ -46,7 +46,7 @@ async def test_a_dispatcher_hears_of_folded_and_recent_work_and_of_no_other_devi
     cluster_map = ClusterMap(7, 1, "c", [], [], [await dispatcher.start("0")], [Cell(0, ("0",))], ["a"], "a")
     market.follow(cluster_map, {"a": SimpleNamespace(draft_layers=[], slices=layers(1, 2), arithmetic=1)})
     term = asyncio.create_task(Leader(None, store.client(network), 7, market, None).run())
-    async with asyncio.timeout(PATIENCE_S):
+    async with asyncio.timeout(TIMEOUT_S):
         assert await dispatcher.inbox.get() == Lead(7)
         while dispatcher.inbox.empty():
             dispatcher.link.send(Report([], [], [], on_probation=["veteran", "new id"]))

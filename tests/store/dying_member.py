@@ -6,7 +6,7 @@ import os
 import signal
 import sys
 
-from shoal.store import forcing, mark
+from shoal.store import forcing, identity
 from shoal.store.mongo import MongoStore
 from shoal.store.replicas.mongod import Mongod
 from shoal.store.replicas.replica_set import OwnMember
@@ -14,9 +14,9 @@ from tests.store.dying_serve import follow
 from tests.store.member_process import main
 
 
-def written(store, key, revision, value):
-    if key == mark.KEY:
-        return "owed" if mark.decode(value).owed else "settled"
+def written(store, key, edition, value):
+    if key == identity.KEY:
+        return "owed" if identity.decode(value).owed else "settled"
     return key
 
 

@@ -12,7 +12,7 @@ from pymongo.asynchronous.database import AsyncDatabase
 
 from shoal.cli.main import main
 from shoal.store.mongo import MongoStore
-from shoal.store.replicas import founding, replica_set, seat
+from shoal.store.replicas import founding, home, replica_set
 from shoal.store.replicas.mongod import Mongod
 
 CHANGES = ("replSetInitiate", "replSetReconfig", "createUser")
@@ -47,7 +47,7 @@ def die_after(owner, name, step_of=None):
 
 
 if __name__ == "__main__":
-    for owner, name in (founding, "allow"), (founding, "end"), (seat, "note"), (seat, "note_hosts"):
+    for owner, name in (founding, "allow"), (founding, "end"), (home, "note"), (home, "note_hosts"):
         die_after(owner, name)
     die_after(founding, "note_opened", lambda settings, opened: f"opened {opened}")
     die_after(Mongod, "start")
@@ -57,7 +57,7 @@ if __name__ == "__main__":
         replica_set, "_with_members", lambda config, *_: len(config["members"]) == 1 and "replSetInitiate"
     )
     die_after(MongoStore, "put_if_absent", lambda store, key, value: f"put {key}")
-    die_after(MongoStore, "put_all_if", lambda store, key, revision, values: " ".join(["put", *values]))
+    die_after(MongoStore, "put_all_if", lambda store, key, edition, values: " ".join(["put", *values]))
     die_after(MongoStore, "delete_if", lambda *_: "delete")
     die_after(Path, "rename")
     main(sys.argv[2:])

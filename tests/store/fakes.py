@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from shoal.store.base import Record, StoreAway, check_size, first_revision
+from shoal.store.base import Record, StoreAway, check_size, first_edition
 
 Effect = Callable[[], Any]
 Network = Callable[[str, str, Effect], Awaitable[Any]]  # The call's name, its key, and what it does.
@@ -34,14 +34,14 @@ class MemoryStore:
     async def put_if_absent(self, key, value):
         check_size(key, value)
         return await self.network(
-            "put", key, lambda: self.records.setdefault(key, Record(value, first_revision()))
+            "put", key, lambda: self.records.setdefault(key, Record(value, first_edition()))
         )
 
-    async def cas(self, key, revision, value):
+    async def cas(self, key, edition, value):
         def swap():
-            matches = self._has(key, revision)
+            matches = self._has(key, edition)
             if matches:
-                self.records[key] = Record(value, revision + 1)
+                self.records[key] = Record(value, edition + 1)
             return matches
 
         check_size(key, value)
@@ -63,21 +63,21 @@ class MemoryStore:
     async def delete(self, key):
         await self.network("delete", key, lambda: self.records.pop(key, None))
 
-    async def put_all_if(self, key, revision, values):
+    async def put_all_if(self, key, edition, values):
         def put():
-            if self._has(key, revision):
+            if self._has(key, edition):
                 for name, value in values.items():
-                    self.records.setdefault(name, Record(value, first_revision()))
+                    self.records.setdefault(name, Record(value, first_edition()))
 
         await self.network("put", max(values, default=key), put)
 
-    async def delete_if(self, key, revision):
+    async def delete_if(self, key, edition):
         return await self.network(
-            "delete", key, lambda: self._has(key, revision) and bool(self.records.pop(key))
+            "delete", key, lambda: self._has(key, edition) and bool(self.records.pop(key))
         )
 
-    def _has(self, key, revision):
-        return key in self.records and self.records[key].revision == revision
+    def _has(self, key, edition):
+        return key in self.records and self.records[key].edition == edition
 
     async def close(self):
         pass

@@ -27,11 +27,11 @@ from shoal.store.replicas.member import MemberAddress, MemberSettings, connect
 from shoal.store.replicas.repairs import survey
 from shoal.store.replicas.replica_set import ReplicaSet
 
-PATIENCE_S = 180
+TIMEOUT_S = 180
 
 
 async def until(condition: Callable[[], Awaitable[Any]]) -> None:
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while time.monotonic() < deadline:
         with contextlib.suppress(StoreAway):
             if await condition():

@@ -59,7 +59,7 @@ async def test_large_heads_are_backed_up_over_a_slow_link(tmp_path):
     assert copy.records.keys() == live.keys()
 
 
-async def test_a_response_that_ends_during_a_backup_is_not_there_without_its_binding(tmp_path):
+async def test_a_response_that_ends_during_a_backup_is_not_there_without_its_id_record(tmp_path):
     queued = stored("response/ada/1", b"open") | {"request/1": Record(b"reserved", 1)}
     ended = stored("response/ada/1", b"ended") | {"request/1": Record(b"bound", 2)}
 

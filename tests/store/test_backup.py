@@ -16,17 +16,17 @@ from shoal.cli.main import main
 from shoal.cluster import state
 from shoal.cluster.stores import take_bootstrap
 from shoal.config.settings import Address, load_settings
-from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.ledger import records
 from shoal.ledger.balances import Balances
 from shoal.ledger.folding import Folder
 from shoal.ledger.writer import CreditWriter
 from shoal.steward.planner import FIRST_STATE
-from shoal.store import holds, mark
+from shoal.store import holds, identity
 from shoal.store.backup import back_up, restore
 from shoal.store.base import StoreAway
 from shoal.store.sqlite import SqliteStore
+from shoal.system.durable import write_private
 from shoal.wire.cluster_map import Process
 from tests.store.fakes import Delay, MemoryStore, away, direct
 
@@ -50,8 +50,8 @@ async def put(store, key, value=None):
         await store.close()
 
 
-def mark_file(path):
-    asyncio.run(put(SqliteStore(path), mark.KEY, mark.encode(mark.Mark("store"))))
+def identity_file(path):
+    asyncio.run(put(SqliteStore(path), identity.KEY, identity.encode(identity.StoreIdentity("store"))))
 
 
 def put_in_file(path, key):
@@ -62,7 +62,7 @@ def test_the_commands_copy_a_store_and_warn_before_restoring(tmp_path):
     old, new, file = lone_coordinator(tmp_path, "old"), lone_coordinator(tmp_path, "new"), tmp_path / "backup"
     for key in "account", "credit/head", "request/1":
         put_in_file(tmp_path / "old" / "store.sqlite", key)
-    mark_file(tmp_path / "old" / "store.sqlite")
+    identity_file(tmp_path / "old" / "store.sqlite")
     assert "Wrote 3 records" in shoal_store("backup", file, "--config", old).output
     assert file.stat().st_mode & 0o077 == 0
     assert "exists already" in shoal_store("backup", file, "--config", old).output
@@ -151,7 +151,7 @@ async def test_a_day_that_leaves_its_shard_during_a_backup_keeps_its_figures(tmp
             heads.append(key)
         elif heads and result and result[0][0] == records.HEAD:
             await store.put_if_absent(records.days_prefix(0) + "day/1", b"yesterday")
-            await store.cas(records.shard_key(0), shard.revision, b"today")
+            await store.cas(records.shard_key(0), shard.edition, b"today")
         return result
 
     source = store.client(the_day_turns_once_the_head_is_copied)
@@ -279,7 +279,7 @@ async def test_a_backup_whose_folder_is_not_synced_leaves_its_file_only_if_it_sa
 
 def test_reinstating_all_leaves_a_key_that_was_withheld_after_an_earlier_restore(tmp_path):
     first, second, third = (("--config", lone_coordinator(tmp_path, name)) for name in "abc")
-    mark_file(tmp_path / "a" / "store.sqlite")
+    identity_file(tmp_path / "a" / "store.sqlite")
     for name in "ada", "mallory":
         asyncio.run(
             put(SqliteStore(tmp_path / "a" / "store.sqlite"), f"account/{name}", b'{"key_hash": "x"}')
@@ -306,7 +306,7 @@ def test_a_restored_store_has_no_address_of_the_cluster_that_it_came_from(tmp_pa
 
 def test_a_backup_leaves_the_store_room_on_its_own_disk(tmp_path, monkeypatch):
     put_in_file(tmp_path / "c" / "store.sqlite", "key")
-    mark_file(tmp_path / "c" / "store.sqlite")
+    identity_file(tmp_path / "c" / "store.sqlite")
     nearly_full = shutil.disk_usage(tmp_path)._replace(free=4 << 20)
     monkeypatch.setattr(shutil, "disk_usage", lambda path: nearly_full)
     done = shoal_store("backup", tmp_path / "out" / "backup", "--config", lone_coordinator(tmp_path, "c"))

@@ -12,16 +12,16 @@ from pathlib import Path
 import pytest
 
 from shoal.config.ports import reserve_ports
-from shoal.durable import write_private
 from shoal.store import backup
-from shoal.store.replicas import seat
+from shoal.store.replicas import home
 from shoal.store.sqlite import SqliteStore
-from tests.store.test_backup import mark_file, put, shoal_store
+from shoal.system.durable import write_private
+from tests.store.test_backup import identity_file, put, shoal_store
 from tests.store.test_replacing import contents, kept_in
 
 pytestmark = pytest.mark.cluster
 
-PATIENCE_S = 400  # A copy whose source is killed takes mongod 100 s to give up.
+TIMEOUT_S = 400  # A copy whose source is killed takes mongod 100 s to give up.
 
 
 def write_settings(folder, names):
@@ -74,12 +74,12 @@ def test_restore_into_a_new_replica_set_then_lose_a_member_and_force_the_start(t
     assert "not a readable backup" in shoal_store("set-aside", tmp_path / "a.toml", *config).output
     assert contents(tmp_path / "a" / "store") == before
     assert contents(kept_in(shoal_store("set-aside", tmp_path / "again", *config)) / "store") == before | {
-        Path(seat.LEFT): b""
+        Path(home.LEFT): b""
     }
     assert before and not (tmp_path / "a" / "store").exists()
 
 
-@pytest.mark.timeout(1800)  # Each of its steps has its own patience.
+@pytest.mark.timeout(1800)  # Each of its steps has its own timeout.
 @pytest.mark.parametrize(
     ("dying", "own_steps"),
     [("a", {"replSetInitiate", "replSetReconfig", "put request/1 mark", "delete", "rename"}), ("b", set())],
@@ -89,7 +89,7 @@ def test_a_serve_that_is_killed_after_each_of_its_steps_founds_the_store_and_los
 ):
     write_settings(tmp_path, "ab")
     asyncio.run(put(SqliteStore(tmp_path / "a" / "store.sqlite"), "request/1"))
-    mark_file(tmp_path / "a" / "store.sqlite")
+    identity_file(tmp_path / "a" / "store.sqlite")
     (steps := tmp_path / "steps").touch()
     config = ("--config", tmp_path / "a.toml")
 
@@ -104,15 +104,15 @@ def test_a_serve_that_is_killed_after_each_of_its_steps_founds_the_store_and_los
 
     running = {name: serve(name) for name in "ab"}
     try:
-        deadline = time.monotonic() + PATIENCE_S
+        deadline = time.monotonic() + TIMEOUT_S
         while True:
             with contextlib.suppress(subprocess.TimeoutExpired):
                 assert running[dying].wait(0.2) == -signal.SIGKILL
-                running[dying], deadline = serve(dying), time.monotonic() + PATIENCE_S
+                running[dying], deadline = serve(dying), time.monotonic() + TIMEOUT_S
                 if has_opened():
                     break
             assert time.monotonic() < deadline, f"it is stuck after {steps.read_text()}"
-        assert "is serving" in shoal_store("status", *config, "--wait", PATIENCE_S).output
+        assert "is serving" in shoal_store("status", *config, "--wait", TIMEOUT_S).output
         assert "Wrote 1 records" in shoal_store("backup", tmp_path / "backup", *config).output
     finally:
         for process in running.values():

@@ -70,13 +70,13 @@ async def test_racing_puts_agree_on_one_winner(stores, key):
     assert set(await asyncio.gather(*puts)) == {await stores[0].get(key)}
 
 
-async def test_cas_needs_the_current_revision(store, key):
+async def test_cas_needs_the_current_edition(store, key):
     assert not await store.cas(key, 1, b"no such record")
     assert await store.get(key) is None
-    revision = (await store.put_if_absent(key, b"")).revision
-    assert await store.cas(key, revision, b"")
-    assert not await store.cas(key, revision, b"stale")
-    assert await store.get(key) == (b"", revision + 1)
+    edition = (await store.put_if_absent(key, b"")).edition
+    assert await store.cas(key, edition, b"")
+    assert not await store.cas(key, edition, b"stale")
+    assert await store.get(key) == (b"", edition + 1)
 
 
 async def test_racing_increments_are_all_counted(stores, key):
@@ -84,20 +84,20 @@ async def test_racing_increments_are_all_counted(stores, key):
         done = 0
         while done < 10:
             record = await store.get(key)
-            done += await store.cas(key, record.revision, record.value + b"+")
+            done += await store.cas(key, record.edition, record.value + b"+")
 
     await stores[0].put_if_absent(key, b"")
     await asyncio.gather(*map(count_to_ten, stores))
     assert (await stores[0].get(key)).value == b"+" * 40
 
 
-async def test_a_revision_does_not_outlive_a_delete(store, key):
+async def test_an_edition_does_not_outlive_a_delete(store, key):
     old = await store.put_if_absent(key, b"old")
     await store.delete(key)
     await store.delete(key)
     assert await store.get(key) is None
     await store.put_if_absent(key, b"new")
-    assert not await store.cas(key, old.revision, b"late")
+    assert not await store.cas(key, old.edition, b"late")
 
 
 async def test_scan_is_ordered_bounded_and_literal(stores, key):
@@ -164,19 +164,19 @@ async def test_an_sqlite_write_waits_for_another_process_s_turn_and_a_read_does_
 
 
 @pytest.mark.parametrize("size", [0, MAX_VALUE_BYTES])
-async def test_fenced_writes_happen_only_at_the_records_revision(store, key, size):
+async def test_fenced_writes_happen_only_at_the_records_edition(store, key, size):
     if isinstance(store, SqliteStore):
         return  # It cannot go back under a running command.
-    _, revision = await store.put_if_absent(key, b"claim")
+    _, edition = await store.put_if_absent(key, b"claim")
     first = await store.put_if_absent(key + "old", b"first")
     values = {key + "old": b"second", key + "$new": bytes(size)}
-    for fence in (key, revision + 1), (key + "absent", revision):
+    for fence in (key, edition + 1), (key + "absent", edition):
         await store.put_all_if(*fence, values)
         assert not await store.delete_if(*fence)
     assert await store.get(key + "$new") is None
     for some in {}, values:
-        await store.put_all_if(key, revision, some)
+        await store.put_all_if(key, edition, some)
     new = await store.get(key + "$new")
-    assert new.value == bytes(size) and await store.cas(key + "$new", new.revision, b"")
+    assert new.value == bytes(size) and await store.cas(key + "$new", new.edition, b"")
     assert await store.get(key + "old") == first
-    assert await store.delete_if(key, revision) and await store.get(key) is None
+    assert await store.delete_if(key, edition) and await store.get(key) is None

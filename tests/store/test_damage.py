@@ -30,7 +30,7 @@ async def fill(store):
 
 
 async def test_no_flipped_bit_in_the_pages_of_records_changes_hides_or_adds_one(tmp_path, monkeypatch):
-    monkeypatch.setattr("shoal.store.sqlite.first_revision", lambda: 0x123456789ABCD)
+    monkeypatch.setattr("shoal.store.sqlite.first_edition", lambda: 0x123456789ABCD)
     path = tmp_path / "store.sqlite"
     async with opened(path) as store:
         written = await fill(store)

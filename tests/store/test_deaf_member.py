@@ -21,7 +21,7 @@ async def lone(tmp_path, monkeypatch):
     await asyncio.to_thread(subprocess.run, command, check=True)
     monkeypatch.setenv("DEAF", str(folder))
     monkeypatch.setenv("LD_PRELOAD", str(library))
-    monkeypatch.setattr(mongod, "STOP_PATIENCE_S", 0.1)
+    monkeypatch.setattr(mongod, "STOP_TIMEOUT_S", 0.1)
     members = Members(tmp_path, "a", bootstrap=True)
     gate = asyncio.create_task(member.run_member(members.settings()))
     try:
@@ -39,7 +39,7 @@ async def test_calls_go_on_over_the_connections_that_a_client_has(lone):
         deafness.touch()
         keys = [f"id/{index}" for index in range(6)]
         records = await asyncio.gather(*(store.put_if_absent(key, b"bound") for key in keys))
-        changes = [store.cas(key, each.revision, b"changed") for key, each in zip(keys, records, strict=True)]
+        changes = [store.cas(key, each.edition, b"changed") for key, each in zip(keys, records, strict=True)]
         assert all(await asyncio.gather(*changes))
         assert [record.value for _, record in await store.scan("id/")] == [b"changed"] * len(keys)
 

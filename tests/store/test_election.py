@@ -31,9 +31,9 @@ def play(story):
         runner.run(story())
 
 
-def start(store, name, heir=lambda: None):
+def start(store, name, successor=lambda: None):
     election = Election(store, name, asyncio.get_running_loop().time)
-    return election, asyncio.create_task(election.run(heir))
+    return election, asyncio.create_task(election.run(successor))
 
 
 def test_a_leader_stays_until_it_stops_and_its_successor_has_a_new_epoch():
@@ -49,24 +49,24 @@ def test_a_leader_stays_until_it_stops_and_its_successor_has_a_new_epoch():
     play(story)
 
 
-@pytest.mark.parametrize("heir", "bc")
-def test_a_leader_leaves_the_seat_to_its_heir_and_to_nobody_else(heir):
+@pytest.mark.parametrize("successor", "bc")
+def test_a_leader_leaves_the_leadership_to_its_successor_and_to_nobody_else(successor):
     async def story():
         store, named = MemoryStore(), None
         first, _ = start(store, "a", lambda: named)
         others = {name: start(store, name)[0] for name in "bc"}
         await asyncio.sleep(2)
-        named = heir
+        named = successor
         await asyncio.sleep(1)
         assert first.epoch is None
         for wait_s in 4, 60:
             await asyncio.sleep(wait_s)
-            assert (first.epoch, first.leader, others[heir].epoch) == (None, heir, 2)
+            assert (first.epoch, first.leader, others[successor].epoch) == (None, successor, 2)
 
     play(story)
 
 
-def test_a_leader_whose_heir_never_comes_leads_again():
+def test_a_leader_whose_successor_never_comes_leads_again():
     async def story():
         election, _ = start(MemoryStore(), "a", lambda: "dead" if election.epoch == 1 else None)
         await asyncio.sleep(12)
@@ -119,13 +119,13 @@ def test_a_leader_frozen_in_a_renewal_wakes_deposed():
     play(story)
 
 
-@pytest.mark.parametrize("has_heirs", [False, True])
+@pytest.mark.parametrize("has_successors", [False, True])
 @pytest.mark.parametrize("seed", range(10))
-def test_there_are_never_two_leaders_nor_two_under_one_epoch(seed, has_heirs):
+def test_there_are_never_two_leaders_nor_two_under_one_epoch(seed, has_successors):
     rng = random.Random(seed)
 
-    def heir():
-        return rng.choice("abcd") if has_heirs and rng.random() < 0.2 else None
+    def successor():
+        return rng.choice("abcd") if has_successors and rng.random() < 0.2 else None
 
     async def rough(call, key, effect):
         await asyncio.sleep(rng.choice([0, 0, 0, 0.01, 0.3, 5]) * rng.random())
@@ -138,7 +138,7 @@ def test_there_are_never_two_leaders_nor_two_under_one_epoch(seed, has_heirs):
 
     async def story():
         store = MemoryStore(network=rough)
-        candidates = [start(store, name, heir) for name in "abc"]
+        candidates = [start(store, name, successor) for name in "abc"]
         holders, latest = {}, 0
         for _ in range(12_000):
             await asyncio.sleep(0.05)

@@ -11,21 +11,21 @@ from shoal.cluster.endings.entries import Deleted, Entry
 from shoal.cluster.endings.folder import Folder
 from shoal.config.secrets import Secrets
 from shoal.config.settings import load_settings
-from shoal.durable import write_private
 from shoal.front.accounts.attestations import Attestations
 from shoal.front.jobs.records import Name
 from shoal.front.jobs.storage import Storage
 from shoal.ledger import attestations
-from shoal.store import mark
+from shoal.store import identity
 from shoal.store.backup import back_up
 from shoal.store.base import Record
+from shoal.system.durable import write_private
 from shoal.wire.credentials import id_of_secret
 from tests.clusters import eventually
 from tests.store.fakes import MemoryStore
 from tests.store.logs import endings_in
 from tests.store.test_backed_up_jobs import stored
 from tests.store.test_backup import lone_coordinator, shoal_store
-from tests.store.test_mark import Coordinator, every_call_is_checked, used_store  # noqa: F401
+from tests.store.test_identity import Coordinator, every_call_is_checked, used_store  # noqa: F401
 from tests.store.test_orders import TERMS, accounts, store_with_a_key, works_after_a_restore
 from tests.store.test_restores import is_served, restored_copy
 
@@ -70,7 +70,7 @@ async def test_new_terms_in_another_store_revive_no_ended_key(tmp_path):
     on_detour = await Coordinator(tmp_path, "a", detour := MemoryStore(), bootstrap=True).serve()
     await accounts(detour).set_terms(TERMS)
     await on_detour.copy()
-    await mark.set_back(restored, "in its place", on_detour.witness.read())
+    await identity.set_back(restored, "in its place", on_detour.witness.read())
     assert not await works_after_a_restore(key, tmp_path, restored)
 
 
@@ -87,7 +87,7 @@ async def test_a_forced_store_learns_of_a_rotation_again_and_its_backup_refuses_
     )
     for forced_start in "first", "second":
         store.records = dict(before)
-        await mark.set_back(store, forced_start, secret="")
+        await identity.set_back(store, forced_start, secret="")
         await eventually(lambda: store.records.keys() >= set(admin_keys.notes_against(STOLEN)))
     noting.cancel()
     assert await admin_keys.is_replaced(store, STOLEN.admin_key)

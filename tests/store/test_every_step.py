@@ -15,12 +15,12 @@ import pytest
 from shoal.cluster import stores, trials
 from shoal.config.settings import load_settings
 from shoal.deploy import replacing
-from shoal.durable import write_private
 from shoal.errors import BadInput
-from shoal.steward.mark_sync import MarkSync
+from shoal.steward.identity_sync import IdentitySync
 from shoal.store.formats import TABLE
 from shoal.store.guard import Refused
 from shoal.store.mongo import MongoStore
+from shoal.system.durable import write_private
 from tests.store.test_backup import lone_coordinator, shoal_store
 from tests.store.test_host_orders import Stopped
 from tests.store.test_replacing import contents, server  # noqa: F401
@@ -35,7 +35,7 @@ def served(config, *new):
     async def serve():
         store = stores.open_guarded(settings, may_name=True)
         try:
-            sync = MarkSync(store, settings, 0)
+            sync = IdentitySync(store, settings, 0)
             while not await sync.vouches():
                 pass
             await sync.beat()

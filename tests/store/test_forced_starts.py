@@ -9,19 +9,19 @@ import pytest
 
 from shoal.cluster import stores
 from shoal.config.settings import parse_settings
-from shoal.durable import write_private
 from shoal.errors import BadInput
-from shoal.store import election, forcing, keys, mark
+from shoal.store import election, forcing, identity, keys
 from shoal.store.replicas import repairs
 from shoal.store.replicas.member import connect
-from tests.store.members import PATIENCE_S, founded, until
-from tests.store.test_mark import ACCOUNT
+from shoal.system.durable import write_private
+from tests.store.members import TIMEOUT_S, founded, until
+from tests.store.test_identity import ACCOUNT
 from tests.store.test_members import assert_kept, write
 
 pytestmark = pytest.mark.cluster
 
 ADA = keys.PREFIX + "ada"
-SEAT = msgspec.json.encode(election.Seat(7, "a", "a"))
+LEADERSHIP = msgspec.json.encode(election.Leadership(7, "a", "a"))
 UNTIL_IT_SERVES = ["note", "start"]
 WHILE_IT_SERVES = ["impose", "owed", ADA, election.KEY, "settled", "end"]
 
@@ -31,9 +31,11 @@ async def stopped_with_a_key(folder):
     """Yields two members, and the keys of what they have acknowledged."""
     async with founded(folder, "ab") as members:
         async with members.store() as store:
-            await until(lambda: store.put_if_absent(mark.KEY, mark.encode(mark.Mark("first"))))
+            await until(
+                lambda: store.put_if_absent(identity.KEY, identity.encode(identity.StoreIdentity("first")))
+            )
             await until(lambda: store.put_if_absent(ADA, ACCOUNT))
-            await until(lambda: store.put_if_absent(election.KEY, SEAT))
+            await until(lambda: store.put_if_absent(election.KEY, LEADERSHIP))
             written = await write(store, "id", 3)
         members.kill("ab")
         yield members, written
@@ -102,7 +104,9 @@ async def test_the_members_finish_it_although_their_next_start_needs_no_force(tm
         async with members.store() as store:
             await until(lambda: store.get(ADA))
             assert await keys.suspended_accounts(store) == ["ada"]
-            assert msgspec.json.decode((await store.get(election.KEY)).value, type=election.Seat).epoch > 7
+            assert (
+                msgspec.json.decode((await store.get(election.KEY)).value, type=election.Leadership).epoch > 7
+            )
 
 
 @pytest.mark.parametrize(("dying", "other"), ["ab", "ba"])
@@ -126,7 +130,7 @@ async def test_a_member_that_crashed_in_a_forced_start_suspends_no_key_when_it_r
         members.program = whole
         await members.waiting("ab")
         await repairs.force_start(members.settings(other))
-        assert await asyncio.to_thread(members.processes.pop(dying).wait, PATIENCE_S) == -signal.SIGKILL
+        assert await asyncio.to_thread(members.processes.pop(dying).wait, TIMEOUT_S) == -signal.SIGKILL
         async with members.store() as store:
             await until(lambda: keys.suspended_accounts(store))
             await until(has_told(other))

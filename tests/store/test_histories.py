@@ -1,4 +1,4 @@
-"""The invariants of `shoal.store.mark`, over drawn histories of writes, backups, restores and old disks.
+"""The invariants of `shoal.store.identity`, over drawn histories of writes, backups, restores and old disks.
 
 The coordinators are the real guards and witnesses. What they must do is worked out from the history alone.
 """
@@ -16,11 +16,11 @@ import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
-from shoal.store import guard, mark
+from shoal.store import guard, identity
 from shoal.store.backup import back_up, restore
 from shoal.store.base import StoreAway
 from tests.store.fakes import MemoryStore
-from tests.store.test_mark import Coordinator
+from tests.store.test_identity import Coordinator
 
 NAMES, KINDS = st.sampled_from("abc"), st.sampled_from(["real", "trial"])
 WHICH = st.integers(0, 3)  # Counts back from the latest store, or backup.
@@ -99,7 +99,7 @@ class World:
         file = self.backups[-1 - which % len(self.backups)]
         known = with_forebears(self.origins[file], in_its_folder and self.last.get(name))
         self.disks.append(disk := Disk(kind, succeeds=known))
-        seen = mark.Witness(self.folder / name).read() if in_its_folder else None
+        seen = identity.Witness(self.folder / name).read() if in_its_folder else None
         await restore(disk.store, file, seen, trial=kind == "trial")
         await self.serve(name, 0, 1)
 
@@ -107,7 +107,7 @@ class World:
         old = self.disk(which)
         self.disks.append(disk := Disk(old.kind, MemoryStore(dict(old.store.records))))
         disk.succeeds = with_forebears(old, self.last.get(name))
-        await mark.set_back(disk.store, mark.new_id(), mark.Witness(self.folder / name).read())
+        await identity.set_back(disk.store, identity.new_id(), identity.Witness(self.folder / name).read())
         await self.serve(name, 0, 1)
 
     async def stray(self, which, bootstrap):
@@ -130,7 +130,7 @@ def with_forebears(*disks):
 
 
 async def is_doubted(disk):
-    found = await mark.read(disk.store)
+    found = await identity.read(disk.store)
     return bool(found and found.doubted)
 
 
@@ -171,7 +171,7 @@ def test_no_history_has_a_store_served_that_lacks_writes_or_a_sound_one_stopped(
     with (
         tempfile.TemporaryDirectory() as folder,
         mock.patch.object(guard, "TRUSTED_S", 0),
-        mock.patch.object(mark, "time", clock),
+        mock.patch.object(identity, "time", clock),
         mock.patch("os.fsync"),
     ):
         asyncio.run(live_through(Path(folder), history))

@@ -15,12 +15,12 @@ import pytest
 
 from shoal.cluster import stores
 from shoal.config.settings import load_settings
-from shoal.durable import write_private
-from shoal.steward.mark_sync import MarkSync
-from shoal.store import backup, mark, sqlite_file
+from shoal.steward.identity_sync import IdentitySync
+from shoal.store import backup, identity, sqlite_file
 from shoal.store.base import StoreAway
-from shoal.store.replicas import gate, seat
+from shoal.store.replicas import gate, home
 from shoal.store.sqlite import SqliteStore
+from shoal.system.durable import write_private
 from tests.store.test_backup import shoal_store
 
 HOSTS, LATE = "abc", "request/late"
@@ -84,7 +84,7 @@ class Site:
             if not (self.data(host).exists() and self.data(host).read_text() == "new"):
                 self.run(host, "set-aside")
         self.found("new", order)
-        if self.has("new", mark.RESTORING) or not self.has("new", mark.KEY):
+        if self.has("new", identity.RESTORING) or not self.has("new", identity.KEY):
             self.run(order[0], "restore", "--replace", "--yes")
 
     def restore_and_undo(self, order, back):
@@ -113,7 +113,7 @@ class Site:
         store = stores.open_guarded(settings, may_name=True)
         try:
             with contextlib.suppress(StoreAway):
-                sync = MarkSync(store, settings, 0)
+                sync = IdentitySync(store, settings, 0)
                 while not await sync.vouches():
                     pass
                 await sync.beat()
@@ -128,9 +128,9 @@ class Site:
             if self.data(host).exists():
                 report.store = self.data(host).read_text()
                 report.disk, report.config = gate.Disk((1, 1, 0)), gate.Config(report.store, 1, list(HOSTS))
-                if self.has(report.store, mark.KEY):
-                    report.mark = mark.decode(backup.read(self.folder / report.store, mark.KEY))
-                report.put_back = seat.is_put_back(self.settings(host).dir / "store")
+                if self.has(report.store, identity.KEY):
+                    report.identity = identity.decode(backup.read(self.folder / report.store, identity.KEY))
+                report.put_back = home.is_put_back(self.settings(host).dir / "store")
                 if report.store == running:
                     report.phase, report.voters = gate.Phase.RUNNING, list(HOSTS)
         return reports
@@ -152,7 +152,7 @@ class Site:
 
     def check(self, order):
         live = [host for host in order if self.settings(host).dir.name == host]
-        is_whole = self.has("new", "request/early") and not self.has("new", mark.RESTORING)
+        is_whole = self.has("new", "request/early") and not self.has("new", identity.RESTORING)
         serving = {self.start(), self.start(running="new")} - {None}
         assert len(serving) <= 1
         if serving:

@@ -7,11 +7,11 @@ import pytest
 from shoal.cli.store import accounts as commands
 from shoal.cluster import bans, rebinding
 from shoal.ledger import attestations
-from shoal.store import keys, mark
+from shoal.store import identity, keys
 from shoal.wire.credentials import attestation_name
 from tests.store.fakes import MemoryStore
 from tests.store.logs import endings_in
-from tests.store.test_mark import ACCOUNT, Killed, killed_after, used_store
+from tests.store.test_identity import ACCOUNT, Killed, killed_after, used_store
 
 
 async def stores_left_by_kills(store, command):
@@ -48,10 +48,10 @@ async def test_reinstating_all_that_is_killed_at_any_step_ends_when_run_again_an
         await keys.reinstate(store, await commands._lately_suspended(store))
 
     store, _ = await used_store(tmp_path)
-    await mark.set_back(store, "first")
+    await identity.set_back(store, "first")
     for name in "bob", "eve":
         await store.put_if_absent(keys.PREFIX + name, ACCOUNT)
-    await mark.set_back(store, "second")
+    await identity.set_back(store, "second")
     async for left in stores_left_by_kills(store, reinstate_all):
         await reinstate_all(left)
         assert await keys.suspended_accounts(left) == ["ada"]

@@ -10,11 +10,11 @@ from shoal.cli import store as cli
 from shoal.cluster import stores
 from shoal.config.secrets import Secrets
 from shoal.config.settings import parse_settings
-from shoal.durable import write_private
-from shoal.steward import mark_sync
-from shoal.store import guard, mark
+from shoal.steward import identity_sync
+from shoal.store import guard, identity
 from shoal.store.backup import back_up, restore
 from shoal.store.base import StoreAway
+from shoal.system.durable import write_private
 from tests.store.fakes import MemoryStore
 
 FIRST = Secrets.unchanged("a" * 32)
@@ -50,7 +50,7 @@ def start(tmp_path, monkeypatch, clock):
         guarded = stores.open_guarded(settings, may_name=not is_command)
         await guarded.get("id")
         if not is_command:
-            witness = mark_sync.MarkSync(guarded, settings, 0)
+            witness = identity_sync.IdentitySync(guarded, settings, 0)
             while not await witness.vouches():
                 pass
             await witness.beat()
@@ -114,14 +114,14 @@ async def test_a_forced_start_replaces_a_lost_secret_but_only_with_a_new_one(sta
     await start("a", store, fork)
     with refused():
         await start("c", store, SECOND)
-    assert not await mark.latest_setback(store)
+    assert not await identity.latest_rollback(store)
 
 
 async def test_a_forced_start_ousts_a_stray_secret_that_came_first_after_a_restore(start, force, tmp_path):
     await start("a", store := MemoryStore(), FIRST)
     await back_up(store, tmp_path / "backup", "credit/", "credit/head")
     await start("a", store, SECOND)
-    await restore(copy := MemoryStore(), tmp_path / "backup", mark.Witness(tmp_path / "a").read())
+    await restore(copy := MemoryStore(), tmp_path / "backup", identity.Witness(tmp_path / "a").read())
     stray = await start("b", copy, FIRST.rotated())
     with refused():
         await start("a", copy, SECOND)
@@ -136,7 +136,7 @@ async def test_a_backup_from_before_a_rotation_is_served_under_either_secret(sta
     await start("a", store := MemoryStore(), then)
     await back_up(store, tmp_path / "backup", "credit/", "credit/head")
     await start("a", store, latest := SECOND.rotated())
-    await restore(copy := MemoryStore(), tmp_path / "backup", mark.Witness(tmp_path / "a").read())
+    await restore(copy := MemoryStore(), tmp_path / "backup", identity.Witness(tmp_path / "a").read())
     await start("b", copy, then)
     await start("a", copy, latest)
     with refused():
@@ -146,5 +146,5 @@ async def test_a_backup_from_before_a_rotation_is_served_under_either_secret(sta
 async def test_a_forced_start_under_another_clusters_secret_can_be_taken_back(start):
     await start("a", store := MemoryStore(), SECOND)
     for name, secrets in ("away", Secrets.unchanged("b" * 32).rotated()), ("back", SECOND):
-        await mark.set_back(store, name, secret=secrets.derive("store mark")[:8].hex())
+        await identity.set_back(store, name, secret=secrets.derive("store mark")[:8].hex())
         await start("a", store, secrets)

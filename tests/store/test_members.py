@@ -17,7 +17,6 @@ from shoal.cluster import stores
 from shoal.config.ports import reserve_ports
 from shoal.config.settings import parse_settings
 from shoal.deploy.certificates import make_authority, make_certificate
-from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.store.base import StoreAway
 from shoal.store.keys import reinstate, suspended_accounts
@@ -26,8 +25,9 @@ from shoal.store.replicas import mongod, repairs
 from shoal.store.replicas.gate_http import Gates
 from shoal.store.replicas.member import Member, MemberAddress, TlsFiles, connect, run_member
 from shoal.store.replicas.replica_set import OwnMember
+from shoal.system.durable import write_private
 from tests.store.members import Members, founded, until
-from tests.store.test_mark import upgraded
+from tests.store.test_identity import upgraded
 
 pytestmark = pytest.mark.cluster
 
@@ -361,7 +361,7 @@ async def test_mongod_restarts_when_the_clock_goes_back_although_a_member_is_dea
 async def test_a_mongod_that_runs_but_never_answers_is_restarted(tmp_path, monkeypatch):
     """A stopped one that is not seen to be stopped stands in for a deadlock."""
     monkeypatch.setattr(mongod, "MAX_STOPPED_LOOKS", math.inf)
-    monkeypatch.setattr(mongod, "STOP_PATIENCE_S", 1)
+    monkeypatch.setattr(mongod, "STOP_TIMEOUT_S", 1)
     monkeypatch.setattr("shoal.store.replicas.member.DEAF_S", 6)
     async with founded(tmp_path) as members, members.store() as store:
         await members.stop("a")

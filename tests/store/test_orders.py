@@ -29,7 +29,7 @@ from shoal.store.base import StoreAway
 from tests.clusters import eventually
 from tests.store.fakes import MemoryStore
 from tests.store.logs import endings_in
-from tests.store.test_mark import Coordinator
+from tests.store.test_identity import Coordinator
 from tests.store.test_restores import accounts, restored_copy
 
 TERMS = ShareTerms(credit=1)
@@ -43,7 +43,11 @@ def every_call_is_checked(monkeypatch):
 
 @pytest.fixture
 def patient(monkeypatch):
-    for name in "steward.hub.COPY_PATIENCE_S", "process.steward_link.ANSWER_TIMEOUT_S", "disk.PATIENCE_S":
+    for name in (
+        "steward.hub.COPY_TIMEOUT_S",
+        "process.steward_link.ANSWER_TIMEOUT_S",
+        "system.disk.TIMEOUT_S",
+    ):
         monkeypatch.setattr(f"shoal.{name}", 3600)
 
 
@@ -168,7 +172,7 @@ async def test_a_delete_is_confirmed_once_two_folders_have_it(tmp_path, monkeypa
 
 async def test_a_delete_that_no_disk_takes_gets_an_answer_and_is_not_confirmed(tmp_path, monkeypatch):
     store, _ = await store_with_a_key(tmp_path)
-    monkeypatch.setattr("shoal.disk.PATIENCE_S", 0.05)
+    monkeypatch.setattr("shoal.system.disk.TIMEOUT_S", 0.05)
     link, mended = await hubs_of(tmp_path, store, "ab"), threading.Event()
     monkeypatch.setattr("os.fsync", lambda _: mended.wait())
     endings = Endings(store, tmp_path / "a", link.have_copied)
@@ -181,7 +185,7 @@ async def test_a_delete_that_no_disk_takes_gets_an_answer_and_is_not_confirmed(t
 
 
 async def test_an_order_succeeds_although_no_steward_saves_it(tmp_path, monkeypatch):
-    monkeypatch.setattr("shoal.steward.hub.COPY_PATIENCE_S", 0.05)
+    monkeypatch.setattr("shoal.steward.hub.COPY_TIMEOUT_S", 0.05)
     store, _ = await store_with_a_key(tmp_path)
     link = await hubs_of(tmp_path, store, "ab")
     monkeypatch.setattr(Copier, "_try", lambda *_, **__: asyncio.Event().wait())

@@ -14,7 +14,7 @@ from shoal.store.base import StoreAway
 async def store(tmp_path, monkeypatch):
     store = sqlite.SqliteStore(tmp_path / "store.sqlite")
     await store.get("key")
-    monkeypatch.setattr(sqlite, "PATIENCE_S", 1.5)
+    monkeypatch.setattr(sqlite, "TIMEOUT_S", 1.5)
     yield store
     await store.close()
 

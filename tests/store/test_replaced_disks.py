@@ -7,27 +7,27 @@ import pymongo
 import pytest
 from msgspec.structs import replace
 
-from shoal.store import backup, mark
+from shoal.store import backup, identity
 from shoal.store.formats import TABLE
-from shoal.store.mark import Mark
+from shoal.store.identity import StoreIdentity
 from shoal.store.replicas import gate
 from shoal.store.replicas.gate import Phase, Step
 from shoal.store.replicas.replica_set import OwnMember
 from shoal.store.replicas.settings import DATABASE
-from tests.store.members import PATIENCE_S, founded, until
+from tests.store.members import TIMEOUT_S, founded, until
 from tests.store.test_gate import ALL, EMPTY, log, steps, stopped
-from tests.store.test_mark import Coordinator
+from tests.store.test_identity import Coordinator
 from tests.store.test_members import assert_kept, write
 
-OLD = Mark("old", beats={"a": 90})
-NEW = Mark("new", past=frozenset({"old"}), beats={"a": 1})
+OLD = StoreIdentity("old", beats={"a": 90})
+NEW = StoreIdentity("new", past=frozenset({"old"}), beats={"a": 1})
 
 
 def holding(running="", **marks):
     reports = stopped(**{name: log(1, 1) if each else EMPTY for name, each in marks.items()})
     for name, report in reports.items():
         if marks[name]:
-            report.mark, report.config = marks[name], gate.Config(f"set of {marks[name].id}", 1, [])
+            report.identity, report.config = marks[name], gate.Config(f"set of {marks[name].id}", 1, [])
         if name in running:
             report.phase, report.voters = Phase.RUNNING, list(ALL)
     return reports
@@ -72,8 +72,8 @@ async def test_a_disk_from_before_a_restore_is_kept_aside_and_its_member_catches
         shutil.rmtree(tmp_path / "c")
         shutil.copytree(tmp_path / "c-old", tmp_path / "c")
 
-    async def all_have_read_their_marks():
-        return sum(bool(each.mark) for each in (await members.reports(ALL)).values()) == len(ALL)
+    async def all_have_read_their_identities():
+        return sum(bool(each.identity) for each in (await members.reports(ALL)).values()) == len(ALL)
 
     async with founded(tmp_path) as members:
         async with members.store() as store:
@@ -81,7 +81,7 @@ async def test_a_disk_from_before_a_restore_is_kept_aside_and_its_member_catches
             await until(lambda: backup.back_up(store, tmp_path / "backup", "ledger/", "ledger/head"))
         await members.stop("c")
         members.start("c")
-        await members.whole()  # So it has the mark.
+        await members.whole()  # So it has the identity.
         await members.stop("c")
         members.kill("ab")
         (tmp_path / "c").rename(tmp_path / "c-old")
@@ -96,7 +96,7 @@ async def test_a_disk_from_before_a_restore_is_kept_aside_and_its_member_catches
         members.kill("c")
         put_old_disk_back()
         members.start("c")
-        await until(all_have_read_their_marks)
+        await until(all_have_read_their_identities)
         assert not (tmp_path / "c" / "set-aside").exists()
         async with members.store() as store:
             await until(Coordinator(tmp_path, "coordinator", store).serve)
@@ -115,18 +115,18 @@ async def test_a_disk_from_before_a_restore_is_kept_aside_and_its_member_catches
 
 @pytest.mark.cluster
 @pytest.mark.parametrize(("doubts", "thousands"), [(3, 0), (1, 25)], ids=["doubted again", "a long refusal"])
-async def test_a_member_finds_the_mark_of_a_store_that_was_refused(tmp_path, doubts, thousands):
+async def test_a_member_finds_the_identity_of_a_store_that_was_refused(tmp_path, doubts, thousands):
     async with founded(tmp_path) as members, members.store() as store:
-        await until(lambda: store.put_if_absent(mark.KEY, mark.encode(OLD)))
+        await until(lambda: store.put_if_absent(identity.KEY, identity.encode(OLD)))
         for _ in range(doubts):
-            await mark.doubt(store, lambda _: True)
+            await identity.doubt(store, lambda _: True)
         settings = members.settings(await members.primary())
         async with contextlib.aclosing(OwnMember(settings, settings.address.mongod_port)) as own:
-            with pymongo.timeout(PATIENCE_S):
+            with pymongo.timeout(TIMEOUT_S):
                 filler = own._client[DATABASE]["filler"]
                 await filler.insert_many({"n": 0} for _ in range(1000))
                 for _ in range(thousands):
                     await filler.update_many({}, {"$inc": {"n": 1}})
-                assert await own.last_written(mark.KEY) == mark.encode(replace(OLD, doubted=True))
-                await own._client[DATABASE][TABLE].delete_one({"_id": mark.KEY})
-                assert await own.last_written(mark.KEY) is None
+                assert await own.last_written(identity.KEY) == identity.encode(replace(OLD, doubted=True))
+                await own._client[DATABASE][TABLE].delete_one({"_id": identity.KEY})
+                assert await own.last_written(identity.KEY) is None

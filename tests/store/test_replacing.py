@@ -13,16 +13,16 @@ import pytest
 
 from shoal.config.ports import reserve_ports
 from shoal.deploy import replacing
-from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.process.supervisor import own_folder
-from shoal.store import mark
+from shoal.store import identity
 from shoal.store.backup import back_up
 from shoal.store.base import upsert
 from shoal.store.formats import TABLE
 from shoal.store.mongo import MongoStore
 from shoal.store.replicas.mongod import find_mongod
 from shoal.store.sqlite import SqliteStore
+from shoal.system.durable import write_private
 from tests.store.fakes import MemoryStore
 from tests.store.test_backup import lone_coordinator, put, shoal_store
 
@@ -144,7 +144,7 @@ class TestUnderStoreUri:
         assert [each["value"] for each in server[name or "shoal"][kept.name].find()] == [b"old"]
         assert asyncio.run(put(MongoStore(uri), "request/1")) == b"backed up"
 
-    @pytest.mark.parametrize("sign", [mark.KEY, "leader", "tally/other/of/front-0"])
+    @pytest.mark.parametrize("sign", [identity.KEY, "leader", "tally/other/of/front-0"])
     async def test_a_store_that_another_coordinator_serves_stays(self, tmp_path, file, server, sign):
         uri, options = own_database(tmp_path, server, "served")
         await (store := MongoStore(uri)).put_if_absent("request/1", b"old")
@@ -180,7 +180,11 @@ def test_a_database_that_cannot_hold_a_store_is_refused_by_name(name):
 def test_another_clusters_backup_moves_no_store_aside(tmp_path, crashed):
     write_private(tmp_path / "secret", "s" * 32)
     theirs, file = MemoryStore(), tmp_path / "theirs"
-    asyncio.run(theirs.put_if_absent(mark.KEY, mark.encode(mark.Mark("theirs", secret="another"))))
+    asyncio.run(
+        theirs.put_if_absent(
+            identity.KEY, identity.encode(identity.StoreIdentity("theirs", secret="another"))
+        )
+    )
     asyncio.run(back_up(theirs, file, "credit/", "credit/head"))
     before = contents(tmp_path)
     for done in (

@@ -24,14 +24,14 @@ from shoal.origin.replicator import Replicator
 from shoal.steward.planner import FIRST_STATE
 from shoal.steward.saved_state import SavedState
 from shoal.steward.service import Steward, saved_bans
-from shoal.store import election, guard, keys, mark
+from shoal.store import election, guard, identity, keys
 from shoal.store.backup import back_up, restore, verify
 from shoal.store.base import StoreAway, upsert
 from shoal.store.sqlite import SqliteStore
 from tests.store.fakes import Hold, MemoryStore
 from tests.store.logs import endings_in
 from tests.store.test_backup import lone_coordinator, put, shoal_store
-from tests.store.test_mark import Coordinator, used_store
+from tests.store.test_identity import Coordinator, used_store
 
 
 @pytest.fixture(autouse=True)
@@ -51,7 +51,7 @@ async def is_served(coordinator):
 
 async def serve_as_before(coordinator):
     """Release 0.3.0 let a live folder follow a trial, and such folders are still about."""
-    with patch.object(mark.Mark, "is_trial_to", return_value=False):
+    with patch.object(identity.StoreIdentity, "is_trial_to", return_value=False):
         await coordinator.serve()
 
 
@@ -162,10 +162,10 @@ async def test_ended_terms_outlast_a_store_that_had_none(tmp_path):
 
 
 @pytest.mark.parametrize("leapt_s", [-3600, 0, 86_400])
-async def test_a_store_without_a_mark_is_refused_by_a_folder_that_has_seen_one(tmp_path, leapt_s):
+async def test_a_store_without_an_identity_is_refused_by_a_folder_that_has_seen_one(tmp_path, leapt_s):
     await used_store(tmp_path)
-    seat = election.Seat(int(time.time()) + leapt_s, "a", "")
-    await (copy := MemoryStore()).put_if_absent(election.KEY, msgspec.json.encode(seat))
+    leadership = election.Leadership(int(time.time()) + leapt_s, "a", "")
+    await (copy := MemoryStore()).put_if_absent(election.KEY, msgspec.json.encode(leadership))
     assert not await is_served(Coordinator(tmp_path, "a", copy))
 
 
@@ -194,7 +194,7 @@ async def test_a_second_drill_in_a_live_coordinators_folder_stops_nobody_else(tm
         await each.serve()
     for _ in range(2):
         await restore(
-            copy := MemoryStore(), tmp_path / "backup", mark.Witness(tmp_path / "a").read(), trial=True
+            copy := MemoryStore(), tmp_path / "backup", identity.Witness(tmp_path / "a").read(), trial=True
         )
         for _ in range(5):
             await serve_as_before(Coordinator(tmp_path, "a", copy, host="spare"))
@@ -209,7 +209,7 @@ async def test_two_drills_at_different_places_stop_no_other_coordinator(tmp_path
     await back_up(live, tmp_path / "backup", "credit/", "credit/head")
     for host in "spare", "another":
         await restore(
-            copy := MemoryStore(), tmp_path / "backup", mark.Witness(tmp_path / "a").read(), trial=True
+            copy := MemoryStore(), tmp_path / "backup", identity.Witness(tmp_path / "a").read(), trial=True
         )
         for _ in range(5):
             await serve_as_before(Coordinator(tmp_path, "a", copy, host=host))
@@ -225,7 +225,7 @@ async def test_a_second_real_restore_does_not_make_the_first_pass_for_a_drill(tm
     for _ in range(5):
         await absent.serve()
     for beats in 40, 2:
-        await restore(copy := MemoryStore(), tmp_path / "backup", mark.Witness(tmp_path / "a").read())
+        await restore(copy := MemoryStore(), tmp_path / "backup", identity.Witness(tmp_path / "a").read())
         for _ in range(beats):
             await Coordinator(tmp_path, "a", copy, host="new").serve()
     assert not await is_served(Coordinator(tmp_path, "a", old))
@@ -243,10 +243,10 @@ def state_with(version, serial):
 def test_a_restore_keeps_a_later_publish_that_the_folder_has_seen_in_that_store(
     tmp_path, folders_store, folders_serial, version
 ):
-    assert served_after_a_restore(tmp_path, mark.Mark(folders_store), folders_serial) == version
+    assert served_after_a_restore(tmp_path, identity.StoreIdentity(folders_store), folders_serial) == version
 
 
-RESTORED_BEFORE = mark.Mark("restored", begun=1, past=frozenset({"live"}))
+RESTORED_BEFORE = identity.StoreIdentity("restored", begun=1, past=frozenset({"live"}))
 
 
 @pytest.mark.parametrize(
@@ -257,7 +257,7 @@ RESTORED_BEFORE = mark.Mark("restored", begun=1, past=frozenset({"live"}))
         (RESTORED_BEFORE, 4, ["v1", "v2"], "v1"),
         (RESTORED_BEFORE, 6, [], "v1"),
         (msgspec.structs.replace(RESTORED_BEFORE, founded=True), 6, ["v2"], "v1"),
-        (mark.Mark("trial", begun=1), 6, ["v2"], "v1"),
+        (identity.StoreIdentity("trial", begun=1), 6, ["v2"], "v1"),
         (None, 6, ["v2"], "v2"),
     ],
 )
@@ -269,12 +269,12 @@ def test_a_restore_keeps_the_model_of_a_store_that_succeeded_the_backups(
 
 
 def served_after_a_restore(tmp_path, seen, folders_serial):
-    """The backup has v1 and the folder v2. With nothing `seen`, both are from before marks."""
+    """The backup has v1 and the folder v2. With nothing `seen`, both are from before identities."""
     records = {STATE_KEY: state_with("v1", 5), WANTED_KEY: b"v1"}
     (folder := tmp_path / "c").mkdir()
     if seen:
-        records[mark.KEY] = mark.encode(mark.Mark("live"))
-        asyncio.run(mark.Witness(folder).save(seen))
+        records[identity.KEY] = identity.encode(identity.StoreIdentity("live"))
+        asyncio.run(identity.Witness(folder).save(seen))
     for key, value in records.items():
         asyncio.run(put(SqliteStore(tmp_path / "backup"), key, value))
     (folder / "state").write_bytes(state_with("v2", folders_serial))
@@ -294,15 +294,15 @@ async def test_a_copy_of_a_stores_file_is_restored_without_a_write_to_its_folder
     await live.put_if_absent("request/1", b"first answer")
     if not crashed:
         await live.close()
-    (shelf := tmp_path / "shelf").mkdir()
+    (slice_cache := tmp_path / "shelf").mkdir()
     for name in ("store.sqlite", "store.sqlite-wal")[: 1 + crashed]:
-        shutil.copy(tmp_path / name, shelf)
+        shutil.copy(tmp_path / name, slice_cache)
     if crashed:
         await live.close()
-    before = {path: path.read_bytes() for path in shelf.iterdir()}
-    await restore(restored := MemoryStore(), shelf / "store.sqlite")
+    before = {path: path.read_bytes() for path in slice_cache.iterdir()}
+    await restore(restored := MemoryStore(), slice_cache / "store.sqlite")
     assert restored.records["request/1"].value == b"first answer"
-    assert {path: path.read_bytes() for path in shelf.iterdir()} == before
+    assert {path: path.read_bytes() for path in slice_cache.iterdir()} == before
 
 
 def state_in_epoch(version, epoch, serial, begun=0):
@@ -313,7 +313,7 @@ def state_in_epoch(version, epoch, serial, begun=0):
 async def steward_without_its_store(folder, epoch):
     steward = Steward.__new__(Steward)
     steward._saved, steward._state, steward._store_answers = SavedState(folder), None, False
-    steward._mark_sync = (await used_store(folder))[1]._mark_sync
+    steward._identity_sync = (await used_store(folder))[1]._identity_sync
     steward._adopt_stored(state_in_epoch("serving", epoch, 11))
     return steward
 
@@ -350,15 +350,15 @@ async def test_a_model_is_deleted_on_the_stores_word_and_not_on_a_peers(tmp_path
     assert library.ready_versions() == []
 
 
-@pytest.mark.parametrize("key", ["account/ada", election.KEY, mark.KEY])
+@pytest.mark.parametrize("key", ["account/ada", election.KEY, identity.KEY])
 @pytest.mark.parametrize("call", ["get", "cas"])
 async def test_a_paused_restore_changes_nothing_in_a_store_that_another_has_finished(tmp_path, call, key):
     old, _ = await used_store(tmp_path)
     await election.outrank(old, 1)
     await back_up(old, file := tmp_path / "backup", "credit/", "credit/head")
     store, hold = MemoryStore(), Hold(call, key)
-    await store.put_if_absent(mark.RESTORING, verify(file).encode())
-    for each in "account/ada", election.KEY, mark.KEY:  # As an interrupted try leaves them.
+    await store.put_if_absent(identity.RESTORING, verify(file).encode())
+    for each in "account/ada", election.KEY, identity.KEY:  # As an interrupted try leaves them.
         await store.put_if_absent(each, old.records[each].value)
     paused = asyncio.create_task(restore(store.client(hold), file))
     await hold.reached.wait()

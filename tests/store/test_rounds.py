@@ -9,12 +9,12 @@ from msgspec.structs import replace
 
 from shoal.cluster.state import round_s
 from shoal.steward.planner import FIRST_STATE
-from shoal.store import cadence, election, guard, mark
+from shoal.store import cadence, election, guard, identity
 from shoal.store.base import Record, StoreAway
 from shoal.store.turns import Turns
 from tests.store.fakes import MemoryStore
 from tests.store.test_election import play, start
-from tests.store.test_mark import used_store
+from tests.store.test_identity import used_store
 
 KEYS = ["account/ada", "absent"]
 
@@ -30,24 +30,27 @@ async def test_a_visit_that_finds_no_news_reads_in_one_batch(tmp_path):
         return [store.records.get(key) for key in keys]
 
     (store, coordinator), batches, turns = await used_store(tmp_path), [], Turns(read, 8)
-    known = await coordinator._mark_sync.read(KEYS)
+    known = await coordinator._identity_sync.read(KEYS)
     store.get = lambda key: turns.ask(key, share=0)
-    assert await coordinator._mark_sync.read(KEYS) == known == [store.records[KEYS[0]], None]
+    assert await coordinator._identity_sync.read(KEYS) == known == [store.records[KEYS[0]], None]
     assert len(batches) == 1
 
 
-async def test_news_from_a_store_that_came_just_after_the_mark_was_read_is_not_believed(tmp_path):
+async def test_news_from_a_store_that_came_just_after_the_identity_was_read_is_not_believed(tmp_path):
     async def swapping(call, key, effect):
         if key == KEYS[0]:
             await asyncio.sleep(0.01)
-            store.records |= {key: Record(b"stray", 1), mark.KEY: Record(mark.encode(mark.Mark("other")), 1)}
+            store.records |= {
+                key: Record(b"stray", 1),
+                identity.KEY: Record(identity.encode(identity.StoreIdentity("other")), 1),
+            }
         return effect()
 
     store, coordinator = await used_store(tmp_path)
-    await coordinator._mark_sync.read(KEYS)
+    await coordinator._identity_sync.read(KEYS)
     store.network = swapping
     with pytest.raises(StoreAway, match="another store"):
-        await coordinator._mark_sync.read(KEYS)
+        await coordinator._identity_sync.read(KEYS)
 
 
 def test_a_follower_peeks_at_renewals_but_takes_no_stale_peek_for_silence():
@@ -71,9 +74,11 @@ def test_a_follower_peeks_at_renewals_but_takes_no_stale_peek_for_silence():
 
 
 @pytest.mark.parametrize(("count", "period_s"), [(3, 0.5), (80, 8.0)])
-async def test_the_marks_beats_are_spread_evenly_over_their_period(tmp_path, monkeypatch, count, period_s):
+async def test_the_identities_beats_are_spread_evenly_over_their_period(
+    tmp_path, monkeypatch, count, period_s
+):
     _, coordinator = await used_store(tmp_path)
-    sync, sleep = coordinator._mark_sync, AsyncMock()
+    sync, sleep = coordinator._identity_sync, AsyncMock()
     monkeypatch.setattr(cadence, "asyncio", Mock(sleep=sleep))
     monkeypatch.setattr(cadence, "time", Mock(time=lambda: 1000.01))
     sync.coordinators = [f"c{number}" for number in range(count)]

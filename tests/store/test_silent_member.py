@@ -12,7 +12,7 @@ from tests.store.members import founded
 
 pytestmark = pytest.mark.cluster
 
-PATIENCE_S = 20  # mongod waits 30 s for the silent member, however quick the machine is.
+TIMEOUT_S = 20  # mongod waits 30 s for the silent member, however quick the machine is.
 
 
 async def test_writes_go_on_soon_after_a_mongod_behind_nat_restarts_beside_a_silent_member(tmp_path):
@@ -24,7 +24,7 @@ async def test_writes_go_on_soon_after_a_mongod_behind_nat_restarts_beside_a_sil
         await restarted.start(settings.address.mongod_port)
         try:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(PATIENCE_S):
+                async with asyncio.timeout(TIMEOUT_S):
                     while not written:
                         with contextlib.suppress(StoreAway):
                             written = await store.put_if_absent("id", b"answer")
@@ -40,5 +40,5 @@ async def test_a_member_reads_its_disk_without_waiting_for_the_silent_ones(tmp_p
         await members.stop("a")
         members.signal("bc", signal.SIGSTOP)
         members.start("a")
-        async with asyncio.timeout(PATIENCE_S + 30):  # There are two.
+        async with asyncio.timeout(TIMEOUT_S + 30):  # There are two.
             await members.waiting("a")

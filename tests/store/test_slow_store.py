@@ -9,7 +9,7 @@ from pymongo import monitoring
 
 from shoal.store import mongo
 from shoal.store.mongo import MongoStore
-from tests.store.members import PATIENCE_S, founded
+from tests.store.members import TIMEOUT_S, founded
 
 pytestmark = pytest.mark.cluster
 
@@ -26,7 +26,7 @@ class Commands(monitoring.CommandListener):
 
 @pytest.fixture
 async def watched(tmp_path, monkeypatch):
-    monkeypatch.setattr(mongo, "PATIENCE_S", PATIENCE_S)
+    monkeypatch.setattr(mongo, "TIMEOUT_S", TIMEOUT_S)
     async with founded(tmp_path) as members:
         commands, settings = Commands(), members.settings()
         hosts = ",".join(address.mongod for address in members.addresses.values())

@@ -14,8 +14,8 @@ import pytest
 
 from shoal.config.ports import reserve_ports
 from shoal.config.secrets import Secrets
-from shoal.durable import write_private
 from shoal.origin import publishing
+from shoal.system.durable import write_private
 from shoal.wire.messages import Directory
 from shoal.worker import machine
 from tests.clusters import chat, chat_body, eventually, status_when

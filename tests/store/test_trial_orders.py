@@ -11,10 +11,10 @@ from click.testing import CliRunner
 from shoal.cli import ban
 from shoal.cluster import stores
 from shoal.config.secrets import Secrets
-from shoal.durable import write_private
 from shoal.front.accounts.admin import AdminRoutes
+from shoal.system.durable import write_private
 from shoal.wire.messages import Directory
-from tests.store.test_mark import used_store
+from tests.store.test_identity import used_store
 from tests.store.test_orders import accounts, is_banned
 from tests.store.test_restores import restored_copy
 

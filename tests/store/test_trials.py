@@ -8,10 +8,10 @@ import pytest
 from click.testing import CliRunner
 
 from shoal.cli import keys
-from shoal.store import guard, mark, summed
+from shoal.store import guard, identity, summed
 from shoal.wire.messages import Directory
 from shoal.worker import machine
-from tests.store.test_mark import Coordinator, used_store
+from tests.store.test_identity import Coordinator, used_store
 from tests.store.test_restores import is_served, restored_copy, serve_as_before
 
 
@@ -22,9 +22,9 @@ def every_call_is_checked(monkeypatch):
 
 async def test_a_clock_that_was_ahead_makes_no_drill_of_a_real_restore(tmp_path, monkeypatch):
     old, _ = await used_store(tmp_path)
-    other, tomorrow_s = Coordinator(tmp_path, "b", old), mark.time.time() + 86_400
+    other, tomorrow_s = Coordinator(tmp_path, "b", old), identity.time.time() + 86_400
     with monkeypatch.context() as patch:
-        patch.setattr(mark, "time", SimpleNamespace(time=lambda: tomorrow_s))
+        patch.setattr(identity, "time", SimpleNamespace(time=lambda: tomorrow_s))
         for _ in range(5):
             await other.serve()
     await Coordinator(tmp_path, "a", await restored_copy(old, tmp_path), host="new").serve()
@@ -43,7 +43,7 @@ async def test_only_a_declared_trial_leaves_the_old_store_in_force(
     other = await Coordinator(tmp_path, "b", live).serve()
     copy = await restored_copy(live, tmp_path, trial)
     if forced:
-        await mark.set_back(copy, "forced")
+        await identity.set_back(copy, "forced")
     for each in [Coordinator(tmp_path, "a", copy, host=host)] * 3 + [other] * beats_meanwhile:
         await serve_as_before(each)
     assert not await is_served(Coordinator(tmp_path, "a", live))
@@ -70,9 +70,9 @@ async def test_a_restore_that_a_folder_served_before_trials_were_declared_is_rea
     old, first = await used_store(tmp_path)
     other = await Coordinator(tmp_path, "b", old).serve()
     await Coordinator(tmp_path, "a", copy := await restored_copy(old, tmp_path)).serve()
-    left = msgspec.to_builtins(await mark.read(old))
+    left = msgspec.to_builtins(await identity.read(old))
     earlier = {"stays": [left | {"place": "home", "since_s": 1}], "left": left}[layout]
-    written = msgspec.to_builtins(await mark.read(copy)) | {"place": place, layout: earlier}
+    written = msgspec.to_builtins(await identity.read(copy)) | {"place": place, layout: earlier}
     first.witness.path.write_bytes(summed.with_sum(msgspec.json.encode(written | {"paces": {"a": [1, []]}})))
     if serves_next == "a trial":
         copy = await restored_copy(copy, tmp_path / "next", trial=True)

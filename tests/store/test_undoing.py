@@ -21,18 +21,18 @@ from shoal.cluster.publication import PUBLICATIONS_PREFIX, Publication
 from shoal.cluster.state import SAVED_NAME, STATE_KEY
 from shoal.config.settings import Address, load_settings, parse_settings
 from shoal.deploy import replacing
-from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.ledger import records
 from shoal.steward.planner import FIRST_STATE
-from shoal.store import backup, mark, sqlite_file
+from shoal.store import backup, identity, sqlite_file
 from shoal.store.base import Record, StoreAway
 from shoal.store.replicas.mongod import Mongod
 from shoal.store.sqlite import SqliteStore
+from shoal.system.durable import write_private
 from tests.store.fakes import MemoryStore
 from tests.store.members import Members
 from tests.store.test_backup import lone_coordinator, put, put_in_file, shoal_store
-from tests.store.test_mark import Coordinator, upgraded, used_store
+from tests.store.test_identity import Coordinator, upgraded, used_store
 from tests.store.test_replacing import answer_in, contents, crashed, file  # noqa: F401
 from tests.store.test_restores import restored_copy
 
@@ -116,12 +116,12 @@ def test_a_copy_whose_wal_is_damaged_fails_verify_and_a_restore_names_the_loss(t
 
 
 @pytest.mark.parametrize(("salt", "is_taken"), [(b"ours", True), (b"theirs", False), (None, False)])
-def test_a_backup_without_a_mark_replaces_only_the_store_that_it_is_of(tmp_path, salt, is_taken):
+def test_a_backup_without_an_identity_replaces_only_the_store_that_it_is_of(tmp_path, salt, is_taken):
     def head(salt):
         return msgspec.msgpack.encode(records.Head(salt))
 
     asyncio.run(put(SqliteStore(tmp_path / "c" / "store.sqlite"), records.HEAD, head(b"ours")))
-    asyncio.run(mark.Witness(tmp_path / "c").save(mark.Mark("ours", founded=salt is None)))
+    asyncio.run(identity.Witness(tmp_path / "c").save(identity.StoreIdentity("ours", founded=salt is None)))
     asyncio.run(put(old := MemoryStore(), *((records.HEAD, head(salt)) if salt else ["request/1"])))
     asyncio.run(backup.back_up(old, tmp_path / "backup", records.PREFIX, records.HEAD))
     done = shoal_store(
@@ -206,21 +206,21 @@ def test_a_trial_that_has_not_started_rotates_no_live_key(tmp_path, file, monkey
 
 def test_a_real_restore_refuses_the_folder_of_a_trial(tmp_path, file):
     (tmp_path / "c").mkdir()
-    asyncio.run(mark.Witness(tmp_path / "c").save(mark.Mark("rehearsed").as_trial()))
+    asyncio.run(identity.Witness(tmp_path / "c").save(identity.StoreIdentity("rehearsed").as_trial()))
     done = shoal_store("restore", "--replace", file, "--yes", "--config", lone_coordinator(tmp_path, "c"))
     assert done.exit_code and "has served a trial" in done.output
 
 
 async def test_the_folder_of_a_trial_that_was_forced_onto_a_live_store_serves_live_devices(tmp_path):
     store, _ = await used_store(tmp_path)
-    await mark.Witness(tmp_path).save(mark.Mark("rehearsed").as_trial())
+    await identity.Witness(tmp_path).save(identity.StoreIdentity("rehearsed").as_trial())
     assert not await trials.is_trial(tmp_path, store)
 
 
 @pytest.mark.parametrize("command", [("set-aside",), ("restore", "--replace", "--yes")])
 @pytest.mark.parametrize("has_noted_its_ledger", [True, False])
 @pytest.mark.parametrize("origin", ["ours", "theirs"])
-async def test_a_folder_knows_a_foreign_backup_without_a_mark_though_its_store_is_unreadable(
+async def test_a_folder_knows_a_foreign_backup_without_an_identity_though_its_store_is_unreadable(
     tmp_path, origin, has_noted_its_ledger, command
 ):
     def records_of(host):
@@ -232,7 +232,7 @@ async def test_a_folder_knows_a_foreign_backup_without_a_mark_though_its_store_i
         tmp_path, "a", await upgraded(MemoryStore(ours := records_of("ours")))
     ).serve()
     if has_noted_its_ledger:
-        await coordinator._mark_sync._note_ledger()
+        await coordinator._identity_sync._note_ledger()
     else:
         (tmp_path / "a" / SAVED_NAME).write_bytes(ours[STATE_KEY].value)
     (tmp_path / "a" / "store.sqlite").write_bytes(b"damaged" * 1000)
@@ -282,7 +282,7 @@ async def test_no_folder_of_a_trial_follows_the_real_restore_that_takes_its_plac
     live, _ = await used_store(tmp_path)
     await Coordinator(tmp_path, "b", trial := await restored_copy(live, tmp_path, True)).serve()
     await backup.back_up(live, tmp_path / "last", records.PREFIX, records.HEAD)
-    await backup.restore(real := MemoryStore(), tmp_path / "last", ousted=await mark.read(trial))
+    await backup.restore(real := MemoryStore(), tmp_path / "last", ousted=await identity.read(trial))
     before = dict(real.records)
     with pytest.raises(StoreAway, match="empty the folder"):
         await Coordinator(tmp_path, "b", real).serve()

@@ -13,8 +13,8 @@ from shoal.config.settings import parse_settings
 from shoal.store import guard, mongo
 from shoal.store.base import StoreAway
 from shoal.store.replicas import member
-from tests.store.members import PATIENCE_S, Members
-from tests.store.test_mark import used_store
+from tests.store.members import TIMEOUT_S, Members
+from tests.store.test_identity import used_store
 
 
 @pytest.mark.parametrize(("usual_wait_s", "warnings"), [(3600, 0), (0, 1)])
@@ -36,7 +36,7 @@ async def test_only_an_unusual_wait_is_warned_of_and_only_once(
 async def test_callers_that_give_up_on_an_absent_store_neither_jam_the_driver_nor_log(
     tmp_path, monkeypatch, caplog
 ):
-    for name in "ATTEMPT_S", "PATIENCE_S":
+    for name in "ATTEMPT_S", "TIMEOUT_S":
         monkeypatch.setattr(mongo, name, 0.2)
     store = member.connect(Members(tmp_path).settings())
     callers = [asyncio.create_task(store.get("key")) for _ in range(50)]
@@ -48,7 +48,7 @@ async def test_callers_that_give_up_on_an_absent_store_neither_jam_the_driver_no
     await asyncio.wait(callers)
     assert all(caller.cancelled() for caller in callers)
     with pytest.raises(StoreAway):
-        await asyncio.wait_for(store.get("key"), PATIENCE_S)
+        await asyncio.wait_for(store.get("key"), TIMEOUT_S)
     await store.close()
     del callers, caller
     gc.collect()
@@ -56,13 +56,13 @@ async def test_callers_that_give_up_on_an_absent_store_neither_jam_the_driver_no
 
 
 async def test_a_call_gives_up_although_the_driver_hangs_past_its_timeout(tmp_path, monkeypatch):
-    for name in "ATTEMPT_S", "PATIENCE_S":
+    for name in "ATTEMPT_S", "TIMEOUT_S":
         monkeypatch.setattr(mongo, name, 0.2)
     handshake = asyncio.Event()
     monkeypatch.setattr(AsyncCollection, "find_one", lambda *_: handshake.wait())
     store = member.connect(Members(tmp_path).settings())
     with pytest.raises(StoreAway):
-        await asyncio.wait_for(store.get("key"), PATIENCE_S)
+        await asyncio.wait_for(store.get("key"), TIMEOUT_S)
     handshake.set()
     await store.close()
 
@@ -83,13 +83,13 @@ async def test_a_refusal_is_not_called_an_absence(monkeypatch, error, said):
     async def attempt():
         raise error
 
-    monkeypatch.setattr(mongo, "PATIENCE_S", 0.01)
+    monkeypatch.setattr(mongo, "TIMEOUT_S", 0.01)
     with pytest.raises(StoreAway, match=f"^{said}"):
         await mongo._persist(attempt)
 
 
 async def test_a_call_leaves_a_silent_primary_once_there_is_another(tmp_path, monkeypatch):
-    monkeypatch.setattr(mongo, "PATIENCE_S", 2 * PATIENCE_S)
+    monkeypatch.setattr(mongo, "TIMEOUT_S", 2 * TIMEOUT_S)
     primary, asked, woken = "frozen", asyncio.Event(), asyncio.Event()
 
     async def find_one(*_):
@@ -104,7 +104,7 @@ async def test_a_call_leaves_a_silent_primary_once_there_is_another(tmp_path, mo
     call = asyncio.create_task(store.get("key"))
     await asked.wait()
     primary = "next"
-    assert (await asyncio.wait_for(call, PATIENCE_S)).value == b"next"
+    assert (await asyncio.wait_for(call, TIMEOUT_S)).value == b"next"
     woken.set()
     await store.close()
 
@@ -121,8 +121,8 @@ async def test_an_insert_is_not_tried_again_on_a_store_that_has_returned_empty(t
         return [True]
 
     monkeypatch.setattr(guard, "TRUSTED_S", 0)
-    monkeypatch.setattr(mongo, "PATIENCE_S", PATIENCE_S)
-    monkeypatch.setattr(mongo, "ATTEMPT_S", PATIENCE_S)
+    monkeypatch.setattr(mongo, "TIMEOUT_S", TIMEOUT_S)
+    monkeypatch.setattr(mongo, "ATTEMPT_S", TIMEOUT_S)
     monkeypatch.setattr(mongo.MongoStore, "_insert", insert)
     for name in "get", "scan":
         monkeypatch.setattr(mongo.MongoStore, name, getattr(kept, name))

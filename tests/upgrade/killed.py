@@ -8,7 +8,7 @@ from pymongo.asynchronous.collection import AsyncCollection
 
 from shoal.cli.main import main
 from shoal.cluster import folders
-from shoal.store import backup, checksums, mark, sqlite_file
+from shoal.store import backup, checksums, identity, sqlite_file
 from shoal.store.mongo import MongoStore
 from shoal.upgrade import procedure
 from tests.store.dying_serve import follow
@@ -20,7 +20,7 @@ STEPS = {
     "backup written": [(backup, "back_up")],
     "backup noted": [(procedure.Upgrade, "_begin")],
     "migrated": [(procedure, "migrate")],
-    "format raised": [(mark, "raise_format")],
+    "format raised": [(identity, "raise_format")],
 }
 
 if __name__ == "__main__":

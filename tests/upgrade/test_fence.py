@@ -25,7 +25,7 @@ from shoal.config.tls import peer_security
 from shoal.errors import BadInput
 from shoal.front.jobs import unfinishable
 from shoal.process.supervisor import own_folder
-from shoal.store import backup, formats, mark
+from shoal.store import backup, formats, identity
 from shoal.store.base import StoreAway, closing, scan_all, update, upsert
 from shoal.store.sound import scan_sound
 from shoal.upgrade import migrations, procedure
@@ -124,9 +124,9 @@ def test_it_keeps_every_record_and_shuts_out_a_release_that_slept(site, monkeypa
     assert "The store is upgraded" in site.upgrade().output
     site.assert_is_upgraded()
     served = site.served()
-    found = mark.decode(served[mark.KEY])
-    assert found == replace(mark.decode(site.records[mark.KEY]), format=formats.FORMAT)
-    assert served == site.records | {mark.KEY: served[mark.KEY]}
+    found = identity.decode(served[identity.KEY])
+    assert found == replace(identity.decode(site.records[identity.KEY]), format=formats.FORMAT)
+    assert served == site.records | {identity.KEY: served[identity.KEY]}
     assert "has this release's format" in site.upgrade().output and site.served() == served
 
 
@@ -217,7 +217,7 @@ def test_it_names_the_jobs_that_it_would_fail_and_leaves_the_store_to_the_old_re
 
 def test_a_rehearsal_beside_a_coordinator_migrates_a_copy_and_changes_nothing(site, tmp_path, monkeypatch):
     async def step(store, secrets):
-        migrated.append(await store.get(mark.KEY))
+        migrated.append(await store.get(identity.KEY))
 
     migrated, file = [], shutil.copy(FIXTURES / "bd8e9b3f-1.backup", tmp_path)
     monkeypatch.setitem(migrations.MIGRATIONS, formats.FORMAT, [*migrations.MIGRATIONS[formats.FORMAT], step])
@@ -232,8 +232,8 @@ def test_one_that_cannot_go_on_leaves_the_store_to_the_old_release(site, fault):
     if fault == "secret":
         site.settings.secret_file.write_text("x" * 32)
     if fault == "restoring":
-        site.old.insert(mark.RESTORING, b"")
-        site.records[mark.RESTORING] = b""
+        site.old.insert(identity.RESTORING, b"")
+        site.records[identity.RESTORING] = b""
     done = site.upgrade(*["--backup", site.config / "backup"] * (fault == "backup"))
     assert done.exit_code and "the old release can use it" in done.output
     site.assert_is_the_old_releases()
@@ -278,7 +278,9 @@ def test_nor_beside_one_on_another_machine(site, monkeypatch):
 
 def test_a_later_releases_store_folder_and_backup_are_refused(site, tmp_path):
     async def upgrade_again(store):
-        await update(store, mark.KEY, lambda old: mark.encode(replace(mark.decode(old), format=later)))
+        await update(
+            store, identity.KEY, lambda old: identity.encode(replace(identity.decode(old), format=later))
+        )
         await backup.back_up(store, tmp_path / "later", "credit/", "credit/head")
 
     later = formats.FORMAT + 1
@@ -296,7 +298,7 @@ def test_a_later_releases_store_folder_and_backup_are_refused(site, tmp_path):
 def test_an_old_backup_is_migrated_and_fenced_and_no_old_release_reads_a_new_one(site, tmp_path, monkeypatch):
     async def step(store, secrets):
         await upsert(store, "migrations", lambda runs: runs + b".")
-        assert await store.get(mark.RESTORING)  # So nothing serves a restore that is killed here.
+        assert await store.get(identity.RESTORING)  # So nothing serves a restore that is killed here.
 
     monkeypatch.setattr("shoal.deploy.replacing.QUIET_S", 0)
     site.upgrade()
@@ -327,14 +329,14 @@ def test_a_new_store_never_was_an_old_releases(site, has_old_table):
             site.database.create_collection("records")
         assert site.upgrade().exit_code == 0
     stores.take_bootstrap(site.settings, flag=True)
-    assert mark.KEY in site.served()
+    assert identity.KEY in site.served()
     if site.database is None:
         site.old = OldSqlite(site.data / "store.sqlite")
     site.assert_is_fenced()
 
 
 def test_whoever_holds_a_folder_still_does_while_its_fence_comes_and_goes(tmp_path, monkeypatch):
-    monkeypatch.setattr("shoal.process.supervisor.ORPHANS_PATIENCE_S", 0)
+    monkeypatch.setattr("shoal.process.supervisor.ORPHANS_TIMEOUT_S", 0)
     with own_folder(tmp_path) as orphans_lock:
         orphans_lock.close()
         for change, is_open in (folders.make_current, False), (folders.unfence, True):

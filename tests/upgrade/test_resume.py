@@ -29,7 +29,7 @@ from shoal.deploy.local import SHOAL
 from shoal.errors import BadInput
 from shoal.front.jobs import unfinishable
 from shoal.model.toy import make_toy
-from tests.clusters import PATIENCE_S, Cluster, chat, chat_body, eventually
+from tests.clusters import TIMEOUT_S, Cluster, chat, chat_body, eventually
 from tests.upgrade.old_calls import opens_folder
 
 pytestmark = pytest.mark.cluster
@@ -111,7 +111,7 @@ async def assert_still_ended(url, recorded, admin_key):
 
 async def until_replayed(url):
     """A reply that was computed again would be the same."""
-    async with asyncio.timeout(PATIENCE_S), aiohttp.ClientSession() as session:
+    async with asyncio.timeout(TIMEOUT_S), aiohttp.ClientSession() as session:
         while True:
             async with session.get(f"{url}/metrics") as response:
                 if "replayed" in await response.text():
@@ -162,7 +162,7 @@ def restore(backup, folder):
             shutil.rmtree(data)
             serve = [*SHOAL, "store", "serve", "--bootstrap", "--config", data.parents[1] / "shoal.toml"]
             members.callback(members.enter_context(subprocess.Popen(serve)).terminate)
-        wait = [("status", "--wait", str(PATIENCE_S))] if (folder / "c1").exists() else []
+        wait = [("status", "--wait", str(TIMEOUT_S))] if (folder / "c1").exists() else []
         for step in *wait, ("restore", "--replace", backup, "--yes"), ("reinstate", "ada"):
             subprocess.run([*SHOAL, "store", *step, "--config", folder / "c0" / "shoal.toml"], check=True)
 
@@ -182,7 +182,7 @@ async def assert_goes_on(folder, recorded):
             await assert_jobs_are_whole(url, recorded)
             await assert_still_ended(url, recorded, (folder / "admin.key").read_text())
             assert await chat(url, chat_body(1)) == cluster.expected(chat_body(1))
-        async with asyncio.timeout(PATIENCE_S):  # The same ids go on earning.
+        async with asyncio.timeout(TIMEOUT_S):  # The same ids go on earning.
             while sum((now := await read_credits(cluster.url)).values()) == sum(credits.values()):
                 await asyncio.sleep(0.2)
         assert now.keys() <= set(recorded["workers"])

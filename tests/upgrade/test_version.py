@@ -23,12 +23,13 @@ from shoal.ledger import records as ledger
 from shoal.model import format as model_format
 from shoal.model.experts import work
 from shoal.model.text import transcript
-from shoal.model.text.body import REVISION
-from shoal.store import election, mark, tally
+from shoal.model.text.body import REPLY_REVISION
+from shoal.store import election, identity, watermark
 from shoal.store.formats import FORMAT
 from shoal.version import __version__
 from shoal.wire import frames, messages
-from shoal.worker import identity, memory
+from shoal.worker import identity as device_identity
+from shoal.worker import memory
 
 RECORDED = Path(__file__).with_name("formats.json")
 CHANGELOG = Path(__file__).parents[2] / "CHANGELOG.md"
@@ -39,9 +40,9 @@ FORMATS = {
     "accounts": [accounts, shares, charges],
     "ledger": [ledger],
     "cluster": [state.State, state.CoordinatorRecord, election, bans, secrets],
-    "store": [mark, tally],
+    "store": [identity, watermark],
     "endings": [entries],
-    "device": [identity, memory],
+    "device": [device_identity, memory],
     "model": [model_format.Manifest],
 }
 
@@ -98,7 +99,7 @@ def test_a_release_has_one_format(name):
 
 def test_a_format_has_one_revision_of_replies():
     """Only the format keeps two releases apart, and together they could give an id two answers."""
-    assert {2: 9}[FORMAT] == REVISION
+    assert {2: 9}[FORMAT] == REPLY_REVISION
 
 
 def test_a_changed_field_changes_the_digest_and_a_renamed_class_does_not():

@@ -10,7 +10,7 @@ import pytest
 from shoal.deploy.certificates import make_authority, make_certificate
 from shoal.wire import peers
 from shoal.wire.chat_messages import Failed, FromEngine, Start, Stop, ToEngine, Token
-from shoal.wire.row_messages import Drop, Mixed
+from shoal.wire.row_messages import Drop, ExpertOutput
 from tests.clusters import eventually
 
 SECURITY = peers.Security(b"t" * 32)
@@ -31,7 +31,7 @@ async def server(monkeypatch):
         heard.append(message)
         link.send(message)
 
-    listening = await peers.serve("127.0.0.1", 0, SECURITY, Drop | Mixed, echo, lost.append)
+    listening = await peers.serve("127.0.0.1", 0, SECURITY, Drop | ExpertOutput, echo, lost.append)
     yield listening.sockets[0].getsockname(), heard, lost
     listening.close()
 
@@ -47,7 +47,7 @@ async def say_until_closed(address, data):
 @pytest.mark.parametrize("chunk_bytes", [1, 3, 37, 10_000])
 async def test_messages_arrive_whole_and_in_order_however_the_bytes_are_cut(server, chunk_bytes):
     address, heard, _ = server
-    said = [Drop(1), Mixed(2, True, bytes(range(200))), Drop(3)]
+    said = [Drop(1), ExpertOutput(2, True, bytes(range(200))), Drop(3)]
     data = SECURITY.token + frame() + frame(*said[:2]) + frame() + frame(said[2])
     _, writer = await asyncio.open_connection(*address)
     for start in range(0, len(data), chunk_bytes):
@@ -74,7 +74,7 @@ async def test_a_bad_peer_is_cut_off_unheard(server, data):
 
 @pytest.mark.parametrize("data", [b"", SECURITY.token + frame()])
 async def test_a_silent_peer_is_cut_off(server, monkeypatch, data):
-    monkeypatch.setattr(peers, "SERVER_PATIENCE_S", 0.2)
+    monkeypatch.setattr(peers, "SERVER_TIMEOUT_S", 0.2)
     address, _, lost = server
     await say_until_closed(address, data)
     await eventually(lambda: len(lost) == bool(data))
@@ -86,14 +86,14 @@ async def test_an_idle_link_lasts_and_a_lost_one_is_dialled_again(server):
     dialer = peers.Dialer(
         *address,
         SECURITY,
-        Drop | Mixed,
+        Drop | ExpertOutput,
         lambda _, message: echoes.append(message),
         links.append,
-        patience_s=0.5,
+        timeout_s=0.5,
     )
     await eventually(lambda: dialer.link)
     await asyncio.sleep(1.5)
-    large = Mixed(1, True, bytes(5 << 20))
+    large = ExpertOutput(1, True, bytes(5 << 20))
     dialer.link.send(large)
     await eventually(lambda: echoes == [large])
     assert len(links) == 1
@@ -144,7 +144,7 @@ async def test_a_message_that_cannot_be_encoded_fails_only_its_stream():
 
     engine = await peers.serve("127.0.0.1", 0, SECURITY, ToEngine, answer, lost.append)
     address = engine.sockets[0].getsockname()
-    front = peers.Dialer(*address, SECURITY, FromEngine, lambda _, said: at_front.append(said), patience_s=60)
+    front = peers.Dialer(*address, SECURITY, FromEngine, lambda _, said: at_front.append(said), timeout_s=60)
     with contextlib.closing(engine), contextlib.closing(front):
         await eventually(lambda: front.link)
         for stream, seed in enumerate([1 << 64, 0, 0]):

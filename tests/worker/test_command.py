@@ -20,7 +20,7 @@ from shoal.cli.main import main
 from shoal.deploy.local import SHOAL
 from shoal.worker.identity import Identity, load_identity, read_identity, save_identity
 from shoal.worker.memory import Memory, load_memory, save_memory
-from tests.clusters import PATIENCE_S, chat, chat_body, eventually, status_when
+from tests.clusters import TIMEOUT_S, chat, chat_body, eventually, status_when
 
 
 @pytest.fixture
@@ -181,9 +181,9 @@ async def test_it_serves_and_can_be_stopped_whatever_becomes_of_its_output(up, t
                 await status_when(cluster.url, lambda status: status["uncovered_slices"] == 0, ready=True)
                 assert await chat(cluster.url, chat_body(1)) == cluster.expected(chat_body(1))
                 worker.terminate()
-                await asyncio.to_thread(FileLock(tmp_path / "worker" / "lock", PATIENCE_S).acquire)
+                await asyncio.to_thread(FileLock(tmp_path / "worker" / "lock", TIMEOUT_S).acquire)
                 worker.terminate()
-                await asyncio.to_thread(worker.wait, PATIENCE_S)
+                await asyncio.to_thread(worker.wait, TIMEOUT_S)
             finally:
                 worker.kill()
 
@@ -213,7 +213,7 @@ async def test_ctrl_c_or_a_closed_terminal_settles_the_credit_and_then_stops(up,
         await eventually(lambda: "serving" in log.read_text())
         assert await chat(cluster.url, chat_body(1)) == cluster.expected(chat_body(1))
         worker.send_signal(stop)
-        assert await asyncio.to_thread(worker.wait, PATIENCE_S) == 0
+        assert await asyncio.to_thread(worker.wait, TIMEOUT_S) == 0
     finally:
         worker.kill()
     credited = int(re.search(r"Stopped, with ([\d,]+) pieces", log.read_text())[1].replace(",", ""))

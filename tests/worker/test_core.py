@@ -25,7 +25,7 @@ class Volunteer(Device):
     def __init__(self, rig, receipts=None):
         slots = [(info.layer, info.hash) for layer in toy().manifest.slices for info in layer]
         super().__init__(rig, "volunteer", slots, NEAR_S)
-        self.dialled_at, self.shelf.recheck = [], AsyncMock()
+        self.dialled_at, self.slice_cache.recheck = [], AsyncMock()
         self.worker = Worker(self, self.credentials, 1 << 30, rng=random.Random(0), receipts=receipts)
         self.receipts, self.running = self.worker.receipts, asyncio.create_task(self.worker.run())
         rig.devices.append(self)
@@ -183,7 +183,7 @@ async def test_turned_away_it_says_how_to_upgrade_and_serves_where_it_can(volunt
     refused.listener.on_frame(messages.encode(messages.Refusal("too old", retry_after_s, upgrade_to="9.0")))
     await volunteer.play(30)
     assert volunteer.wires["d0"] is refused and volunteer.worker.lines["d1"].welcomed
-    display = Display(volunteer.shelf, volunteer.receipts)
+    display = Display(volunteer.slice_cache, volunteer.receipts)
     display.worker, showing = volunteer.worker, asyncio.create_task(display.show())
     await asyncio.sleep(0)
     showing.cancel()
@@ -220,7 +220,7 @@ async def orphan_a_chats_calls(volunteer):
 
 async def test_it_claims_without_the_slices(volunteer):
     await orphan_a_chats_calls(volunteer)
-    volunteer.shelf.slices, volunteer.slots, volunteer.compute = {}, [], None
+    volunteer.slice_cache.slices, volunteer.slots, volunteer.compute = {}, [], None
     volunteer.rig.restart("d0")
     await volunteer.drain()
 
@@ -228,12 +228,12 @@ async def test_it_claims_without_the_slices(volunteer):
 async def test_a_receipt_without_its_result_waits_for_its_slices_and_holds_up_no_stop():
     volunteer = Volunteer(Rig(), Receipts(max_result_bytes=0))
     await orphan_a_chats_calls(volunteer)
-    held, count = volunteer.shelf.slices, volunteer.receipts.count
-    volunteer.shelf.slices, volunteer.slots = {}, []
+    held, count = volunteer.slice_cache.slices, volunteer.receipts.count
+    volunteer.slice_cache.slices, volunteer.slots = {}, []
     volunteer.rig.restart("d0")
     await volunteer.play(until=asyncio.create_task(volunteer.worker.drain()).done)
     assert len(volunteer.receipts.stranded) == volunteer.receipts.count == count
-    volunteer.shelf.slices = held
+    volunteer.slice_cache.slices = held
     volunteer.receipts.retry_stranded()
     await volunteer.drain()
     volunteer.running.cancel()
@@ -259,7 +259,7 @@ def test_it_shows_no_credit_twice_for_receipts_that_were_loaded_after_the_total_
 
 
 async def test_it_shows_no_credit_twice_that_the_ledger_had_before_its_fate_came(volunteer):
-    display = Display(volunteer.shelf, volunteer.receipts)
+    display = Display(volunteer.slice_cache, volunteer.receipts)
     await volunteer.serve_a_chat()
     volunteer.rig.station.dispatcher.sweep(volunteer.rig.now)
     volunteer.rig.station.commit()
@@ -336,11 +336,11 @@ async def test_real_claims_are_put_together_from_their_parts(volunteer, monkeypa
 async def test_a_long_list_of_slices_is_reported_seldom_and_its_last_state_always(volunteer):
     del volunteer.sent[:]
     for number in range(1500):
-        volunteer.shelf.slices[f"{number:064x}"] = None
+        volunteer.slice_cache.slices[f"{number:064x}"] = None
         volunteer.worker._report_holdings()
     await volunteer.play(3)
     lists = [messages.decode_from_device(frame).cached for frame in volunteer.sent if b'"holdings"' in frame]
-    assert sum(map(len, lists)) < 20 * 1500 and lists[-1] == list(volunteer.shelf.slices)
+    assert sum(map(len, lists)) < 20 * 1500 and lists[-1] == list(volunteer.slice_cache.slices)
 
 
 async def test_a_claim_that_never_gets_through_is_tried_ever_more_seldom(volunteer):

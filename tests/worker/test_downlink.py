@@ -13,7 +13,7 @@ from aiohttp.test_utils import TestServer as Server
 
 from shoal.model.experts.work import HEADER
 from shoal.wire.messages import Offer
-from shoal.worker.disk_shelf import DiskShelf
+from shoal.worker.disk_cache import DiskCache
 from shoal.worker.downlink import LEAST_SHARE, TOLERATED_DELAY_S, Downlink, Throttle
 from shoal.worker.machine import Machine, Uplink
 from tests.clusters import eventually
@@ -103,11 +103,11 @@ async def test_a_real_download_slows_once_the_device_serves(tmp_path):
     app.add_routes([web.get("/line", link.line), web.get("/{hash}", link.slice)])
     async with Server(app) as server, aiohttp.ClientSession() as session:
         url, loaded = f"http://{server.host}:{server.port}", []
-        shelf = DiskShelf(tmp_path, 1 << 31, session, downlink)
-        machine = Machine([], session, shelf, lambda slices, work: (b"", b""), Uplink(None), downlink)
+        slice_cache = DiskCache(tmp_path, 1 << 31, session, downlink)
+        machine = Machine([], session, slice_cache, lambda slices, work: (b"", b""), Uplink(None), downlink)
         connection = await machine.dial(f"{url}/line", Mock())
         await eventually(lambda: link.pings)
-        fetching = asyncio.create_task(shelf.fetch(Offer("0" * 64, 1 << 31), url, loaded.append))
+        fetching = asyncio.create_task(slice_cache.fetch(Offer("0" * 64, 1 << 31), url, loaded.append))
         await eventually(lambda: len(loaded) > 100)
         assert (link.pings, downlink.throttle.bytes_per_s) == (1, math.inf)
 

@@ -96,7 +96,7 @@ async def test_at_rest_an_unpaid_try_costs_one_claim_and_its_slices(up, tmp_path
 
         def note_the_end(awaiting):
             if awaiting.claims:
-                tries.append((list(awaiting.claims.values()), set(device._shelf.slices)))
+                tries.append((list(awaiting.claims.values()), set(device._slice_cache.slices)))
             orphan(awaiting)
 
         device.receipts.orphan = note_the_end

@@ -17,7 +17,7 @@ from shoal.worker.identity import load_identity
 from shoal.worker.lending import Lending, Terms
 from shoal.worker.machine import Machine
 from shoal.worker.receipts import Receipts
-from tests.clusters import PATIENCE_S, eventually
+from tests.clusters import TIMEOUT_S, eventually
 from tests.worker.test_runs import running, serve_a_chat
 
 
@@ -25,7 +25,7 @@ async def retire_the_model(cluster, folder):
     folder.mkdir()
     new = vary_toy(Model.open(cluster.model_dir), folder / "new", seed=2, changed=1.0)
     library = Library(Path(cluster.coordinators[0]["dir"]) / "library")
-    async with running(cluster, folder), asyncio.timeout(PATIENCE_S):
+    async with running(cluster, folder), asyncio.timeout(TIMEOUT_S):
         await publish(folder / "new", cluster.url, until_serving=True)
         await eventually(lambda: set(library.ready_versions()) == {new.version})
 

@@ -30,7 +30,7 @@ from shoal.worker.lending import Lending, Terms
 from shoal.worker.memory import load_memory
 from shoal.worker.receipts import Receipts, split_hashes
 from shoal.worker.traffic import Caps
-from tests.clusters import PATIENCE_S, chat, chat_body, eventually, status_when
+from tests.clusters import TIMEOUT_S, chat, chat_body, eventually, status_when
 
 pytestmark = pytest.mark.cluster
 
@@ -48,7 +48,7 @@ async def running(cluster, folder, *options):
     try:
         yield log.read_text
         worker.send_signal(signal.SIGINT)
-        await asyncio.to_thread(worker.wait, PATIENCE_S)
+        await asyncio.to_thread(worker.wait, TIMEOUT_S)
     finally:
         worker.kill()
 
@@ -173,7 +173,7 @@ async def test_at_rest_it_holds_no_slice_and_claims_what_is_left(up, tmp_path, m
         with monkeypatch.context() as deaf:
             deaf.setattr(receipts, "settle", lambda *_: None)
             await serve_a_chat(cluster, lambda: "serving", 1)
-            slices = weakref.WeakSet(lending._machine.shelf.slices.values())
+            slices = weakref.WeakSet(lending._machine.slice_cache.slices.values())
             assert slices and receipts.count
             control.write_pause(tmp_path, math.inf)
             await eventually(lambda: lending._status().resting)
@@ -197,7 +197,7 @@ async def test_at_rest_it_claims_receipts_that_have_no_result(up, tmp_path, monk
         with monkeypatch.context() as deaf:
             deaf.setattr(receipts, "settle", lambda *_: None)
             await serve_a_chat(cluster, lambda: "serving", 1)
-            slices = weakref.WeakSet(lending._machine.shelf.slices.values())
+            slices = weakref.WeakSet(lending._machine.slice_cache.slices.values())
             assert receipts.needed_slices()
             control.write_pause(tmp_path, math.inf)
             await eventually(lambda: lending._status().resting)

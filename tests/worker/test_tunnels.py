@@ -21,7 +21,7 @@ from shoal.worker.identity import load_identity
 from shoal.worker.lending import Lending, Terms
 from shoal.worker.machine import Machine, Uplink
 from shoal.worker.memory import load_memory
-from tests.clusters import PATIENCE_S, working_dispatcher
+from tests.clusters import TIMEOUT_S, working_dispatcher
 
 TUNNEL, LISTED = "http://127.0.0.1:9000", "http://127.0.0.1:8000"
 
@@ -57,7 +57,7 @@ async def test_a_worker_leaves_another_clusters_dispatcher_and_remembers_its_own
 
     app, identity = web.Application(), load_identity(tmp_path)
     app.add_routes([web.get("/v1/directory", directory), web.get("/", dispatcher)])
-    async with Server(app) as server, aiohttp.ClientSession() as session, asyncio.timeout(PATIENCE_S):
+    async with Server(app) as server, aiohttp.ClientSession() as session, asyncio.timeout(TIMEOUT_S):
         terms = Terms([f"http://127.0.0.1:{server.port}"], tmp_path, 10**6)
         lending = Lending(terms, identity, compute, session)
         run = asyncio.create_task(lending.run())

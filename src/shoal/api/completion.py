@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-from shoal.model.text.body import REVISION, Request
+from shoal.model.text.body import REPLY_REVISION, Request
 from shoal.model.text.fields import Json
 from shoal.model.text.markup import Markup, Splitter, TextPart
 from shoal.model.text.transcript import ChoiceAnswer, Scored, characters_begun
@@ -42,7 +42,7 @@ class Heading:
     model_name: str
     version: str
     seed: int
-    revision: int = REVISION  # That its id is bound under.
+    revision: int = REPLY_REVISION  # That its id is bound under.
     listing: Callable[[Iterator[Any]], Iterable[Any]] = list  # `iter` leaves the long lists to be made later.
 
     def receipt(self, digest: bytes) -> Json:

@@ -7,7 +7,7 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from shoal.api.response_request import as_chat_body, as_sent, echoed, has_chat_names
-from shoal.model.text.body import REVISION, Extras, Kind, Request, Tools, Verbosity, with_options
+from shoal.model.text.body import REPLY_REVISION, Extras, Kind, Request, Tools, Verbosity, with_options
 from shoal.model.text.chat_types import (
     ResponseFormat,
     SentMessage,
@@ -95,7 +95,7 @@ def parse_request(body: bytes, kind: Kind) -> Request:
     request = parse_as_sent(given := decode_body(body), kind)
     if kind == "chat" and given.get("max_tokens") not in (None, request.max_tokens):
         raise RequestError("'max_tokens' and 'max_completion_tokens' differ: give only one", "max_tokens")
-    return with_long_decimals(request, body, REVISION)
+    return with_long_decimals(request, body, REPLY_REVISION)
 
 
 def with_long_decimals(request: Request, body: bytes, revision: int) -> Request:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from shoal.terminal import printable
+from shoal.system.terminal import printable
 
 QUIET_S = 15.0  # Any start has some waits and failed dials.
 

@@ -7,7 +7,7 @@ from urllib.parse import quote
 import click
 
 from shoal.cli.remote import ca_option, call, echo_table, json_option, url_option
-from shoal.terminal import printable
+from shoal.system.terminal import printable
 
 
 @click.command("credits")

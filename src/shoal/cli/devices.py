@@ -8,7 +8,7 @@ import click
 
 from shoal.cli.keys import Send, as_admin
 from shoal.cli.remote import echo_table, json_option
-from shoal.terminal import printable
+from shoal.system.terminal import printable
 from shoal.wire.listing_messages import SORTS, STATES
 
 TABLE_ROWS = 50

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from typing import cast
 
 from shoal.errors import BadInput
-from shoal.texts import NOT_TEXT, decoded
+from shoal.system.texts import NOT_TEXT, decoded
 
 _STRING = re.compile(rb'"(?:[^"\\]++|\\.)*+"?')
 

@@ -17,7 +17,7 @@ from shoal.cli.complaints import passing_on_complaints
 from shoal.cli.reaper import Reaper
 from shoal.cli.resuming import (
     KEY_NAME,
-    OWN_MARK,
+    OWN_FILE,
     Choices,
     check_room_for_toy,
     check_unused,
@@ -31,7 +31,6 @@ from shoal.cluster.library import Library
 from shoal.config import secrets
 from shoal.config.engine_plan import has_wide_trunk
 from shoal.config.ports import check_free
-from shoal.cores import usable_cores
 from shoal.deploy.local import (
     SHOAL,
     LocalCoordinator,
@@ -40,12 +39,13 @@ from shoal.deploy.local import (
     wait_for_status,
     wait_until_ready,
 )
-from shoal.durable import write_private, write_whole
 from shoal.errors import BadInput
 from shoal.model.format import Damaged, Model
 from shoal.model.toy import make_toy
 from shoal.origin.publishing import publish
 from shoal.store.replicas.mongod import find_mongod
+from shoal.system.cores import usable_cores
+from shoal.system.durable import write_private, write_whole
 from shoal.upgrade.local import keep_earlier_settings, start_upgraded
 from shoal.worker.attestation import move_id
 from shoal.worker.identity import load_identity
@@ -210,7 +210,7 @@ class LoopbackCluster:
     def _choose(self) -> Choices:
         wishes, last = self._wishes, Choices(self._wishes.coordinators or 1, DEFAULT_WORKERS, "")
         if self._resumed:
-            write_private(self._folder / OWN_MARK, b"")  # Damaged choices may have to be removed.
+            write_private(self._folder / OWN_FILE, b"")  # Damaged choices may have to be removed.
             last = read_choices(self._choices_file)
         else:
             check_unused(self._folder)
@@ -258,7 +258,7 @@ class LoopbackCluster:
         for settings in plan:
             check_free(settings.listen, [settings.port, *settings.ports])
         secret = last_secret(plan, self._folder / "admin.key")
-        write_private(self._folder / OWN_MARK, b"")
+        write_private(self._folder / OWN_FILE, b"")
         write_private(self._folder / "admin.key", secret.admin_key)  # First: no other key fits a new secret.
         if plan[0].private:
             self.key = secret.cluster_key

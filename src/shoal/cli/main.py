@@ -7,7 +7,7 @@ from typing import Any
 import click
 
 from shoal.errors import BadInput
-from shoal.terminal import printable, shortened, without_secrets
+from shoal.system.terminal import printable, shortened, without_secrets
 from shoal.version import __version__
 
 COMMANDS = {

@@ -24,7 +24,7 @@ from shoal.model.toy import make_seeded, make_toy
 from shoal.model.toy_text import toy_sample
 from shoal.model.toy_trunk import DEEPSEEK_V3
 from shoal.model.uploading import Uploader
-from shoal.texts import NOT_TEXT, decoded
+from shoal.system.texts import NOT_TEXT, decoded
 
 _SHARE = Number(0, 1)
 _FOLDER = GivenPath(file_okay=False)

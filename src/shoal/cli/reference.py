@@ -21,7 +21,6 @@ from shoal.api.response import format_of
 from shoal.cli.json_input import read_objects
 from shoal.cli.paths import GivenPath
 from shoal.cli.recorded import Record, Response
-from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.model.experts import expert, expert_numpy
 from shoal.model.experts.slices import Slice, view_tensors
@@ -38,6 +37,7 @@ from shoal.model.text.request import Resolved, check_grammar, choices, resolve_b
 from shoal.model.toy_slices import ToySlice, is_seeded
 from shoal.model.trunk.forward import fastest_kernels
 from shoal.model.trunk.spec import NumpyTrunk
+from shoal.system.cores import usable_cores
 
 MAX_RECORD_BYTES = 1 << 28
 

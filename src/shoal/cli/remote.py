@@ -13,7 +13,7 @@ import msgspec
 
 from shoal.cli.paths import GivenPath
 from shoal.client import DEFAULT_URL, refusal
-from shoal.terminal import printable
+from shoal.system.terminal import printable
 from shoal.wire.bearer import bearer
 from shoal.wire.tls import client_context
 from shoal.worker.network import proxy_for

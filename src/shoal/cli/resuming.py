@@ -12,7 +12,7 @@ from shoal.errors import BadInput
 from shoal.model.format import MANIFEST_NAME, Model
 
 KEY_NAME = "cluster.key"
-OWN_MARK = ".made-by-shoal-up"  # Tells the files of a run that was cut short from the user's own.
+OWN_FILE = ".made-by-shoal-up"  # Tells the files of a run that was cut short from the user's own.
 
 
 class Choices(msgspec.Struct):
@@ -66,7 +66,7 @@ def check_unused(folder: Path) -> None:
     """Before a first run, which would write over what has the names that it uses."""
     if (folder / "ca.key").exists() or (folder / "secret").exists() or any(folder.glob("c*/coordinator.pem")):
         raise BadInput(f"{folder} holds a deployment's secrets: use another --dir")
-    if not (folder / OWN_MARK).exists():
+    if not (folder / OWN_FILE).exists():
         coordinators = [path for name in ("shoal.toml", "secret") for path in folder.glob(f"c[0-9]*/{name}")]
         for path in (folder / "admin.key", folder / KEY_NAME, folder / "cluster.json", *coordinators):
             if path.exists():

@@ -9,7 +9,7 @@ from typing import Any
 import click
 
 from shoal.cli.remote import admin_key_option, ca_option, call, echo_table, json_option, url_option
-from shoal.terminal import printable
+from shoal.system.terminal import printable
 
 SHORT_VERSION = 12
 

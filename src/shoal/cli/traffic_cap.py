@@ -5,9 +5,9 @@ from pathlib import Path
 import click
 
 from shoal.cli.sizes import ByteSize
-from shoal.durable import write_whole
 from shoal.errors import BadInput
-from shoal.texts import read_text
+from shoal.system.durable import write_whole
+from shoal.system.texts import read_text
 
 FILE_NAME = "monthly-traffic.txt"
 SUGGESTED, NO_CAP = "50GB", "none"  # A browser's tab begins with the same.

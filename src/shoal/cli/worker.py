@@ -19,8 +19,8 @@ from shoal.cli.remote import ca_option, coordinator_url, linked_key, open_sessio
 from shoal.cli.sizes import ByteSize
 from shoal.cli.traffic_cap import CAP, ask_for_cap, kept_cap_bytes
 from shoal.cli.worker_controls import CONTROLS
-from shoal.cores import usable_cores
 from shoal.errors import BadInput
+from shoal.system.cores import usable_cores
 from shoal.wire.messages import MAX_NAME_CHARS, Directory
 from shoal.wire.tls import client_context
 from shoal.worker import login_service

@@ -9,7 +9,7 @@ import contextlib
 from shoal.config.secrets import Secrets, followed, is_unordered, key_digest
 from shoal.config.settings import Settings
 from shoal.errors import BadInput
-from shoal.store import mark
+from shoal.store import identity
 from shoal.store.base import Store, StoreAway
 
 PREFIX = "replaced-admin-key/"  # Before the key's digest, or the trace of a whole secret.
@@ -37,15 +37,15 @@ def notes_against(secrets: Secrets) -> list[str]:
 async def note_replaced_forever(store: Store, settings: Settings) -> None:
     """So that a key ends for good even if nobody uses the next one."""
     noted: set[str] = set()
-    identity = ""
+    store_id = ""
     while True:
         # Whoever next gives a key is told of a bad file. A store that is away must not hold up the next look.
         with contextlib.suppress(BadInput, StoreAway, TimeoutError):
             notes = notes_of(followed(settings))
             async with asyncio.timeout(LOOK_S):
-                marked = await store.peek(mark.KEY) if notes else None
-                if marked and (found := mark.decode(marked.value).id) != identity:
-                    identity, noted = found, set()  # A restore or a forced start may have lost them.
+                marked = await store.peek(identity.KEY) if notes else None
+                if marked and (found := identity.decode(marked.value).id) != store_id:
+                    store_id, noted = found, set()  # A restore or a forced start may have lost them.
                 new = notes - noted
                 await asyncio.gather(*(store.put_if_absent(PREFIX + name, b"") for name in new))
             noted |= new

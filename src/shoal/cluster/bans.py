@@ -9,10 +9,10 @@ from typing import Annotated, Literal, Self, get_args
 import msgspec
 from msgspec.structs import replace
 
-from shoal.addresses import UNKNOWN, Address, Ambiguous
 from shoal.errors import BadInput
 from shoal.ledger.labels import likeness, tidy
 from shoal.store.base import Store
+from shoal.system.addresses import UNKNOWN, Address, Ambiguous
 from shoal.wire.messages import ID_CHARS, MAX_NAME_CHARS
 
 KEY = "cluster/bans"

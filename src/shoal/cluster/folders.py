@@ -8,9 +8,9 @@ import os
 import shutil
 from pathlib import Path
 
-from shoal.durable import sync_names, write_whole
 from shoal.errors import BadInput
 from shoal.store.formats import FORMAT, NEEDS
+from shoal.system.durable import sync_names, write_whole
 
 LOCK, _DRAFT = "owner.lock", "owner.lock.partial"
 _INNER_LOCK, _NOTE, _SIGN = "lock", "format", f"this folder {NEEDS}"

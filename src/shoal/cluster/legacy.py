@@ -10,10 +10,10 @@ import msgspec
 from shoal.cluster import admin_keys
 from shoal.cluster.library import SEAL_BYTES, Library
 from shoal.config.secrets import Secrets
-from shoal.disk import Disk
-from shoal.durable import write_whole
 from shoal.ledger import records
 from shoal.store.base import Store
+from shoal.system.disk import Disk
+from shoal.system.durable import write_whole
 
 LEDGERS_NOTE = "known-ledgers"
 

@@ -16,9 +16,9 @@ from collections.abc import Iterator
 from functools import lru_cache
 from pathlib import Path
 
-from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.model.format import Manifest, Model, read_verified
+from shoal.system.durable import write_private
 
 SEAL_BYTES = 32
 CACHED_MODELS = 8

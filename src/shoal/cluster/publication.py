@@ -63,5 +63,5 @@ class Commit:
 
     async def _swap(self, key: str, value: bytes) -> bool:
         if seen := self._seen[key]:
-            return await self._store.cas(key, seen.revision, value)
+            return await self._store.cas(key, seen.edition, value)
         return (await self._store.put_if_absent(key, value)).value == value

@@ -180,4 +180,4 @@ async def overwrite(store: Store, key: str, value: bytes) -> bool:
     record = await store.peek(key)  # If it is stale, the write fails.
     if record is None:
         return (await store.put_if_absent(key, value)).value == value
-    return await store.cas(key, record.revision, value)
+    return await store.cas(key, record.edition, value)

@@ -12,18 +12,18 @@ from shoal.cluster import folders, trials
 from shoal.cluster.state import MEMBERS_PREFIX, SAVED_NAME
 from shoal.config.secrets import derive, in_use
 from shoal.config.settings import GATE, MONGOD, Settings
-from shoal.durable import sync, write_private
 from shoal.errors import BadInput
-from shoal.store import election, forcing, formats, mark, sqlite_file
+from shoal.store import election, forcing, formats, identity, sqlite_file
 from shoal.store.base import Store, StoreAway, closing
 from shoal.store.guard import Expectation, Guarded
-from shoal.store.mark import Witness
-from shoal.store.replicas import founding, seat
+from shoal.store.identity import Witness
+from shoal.store.replicas import founding, home
 from shoal.store.replicas.mongod import MIN_FREE_BYTES
 from shoal.store.replicas.settings import MemberAddress, MemberSettings, TlsFiles
 from shoal.store.sqlite import SqliteStore
-from shoal.store.tally import Tally
-from shoal.watchdog import ask_for_time
+from shoal.store.watermark import Watermark
+from shoal.system.durable import sync, write_private
+from shoal.system.watchdog import ask_for_time
 
 if TYPE_CHECKING:
     from shoal.store.mongo import MongoStore
@@ -34,7 +34,7 @@ EMBEDDED_NAME, MEMBER_FOLDER = "store.sqlite", "store"
 RESTORE_NOTE = "restore-begun"
 EMBEDDED_SPARE_BYTES, MEMBER_SPARE_BYTES = 64 << 20, 2 * MIN_FREE_BYTES
 GLANCE_S = 2.0
-BEATS = mark.KEY, election.KEY, MEMBERS_PREFIX
+BEATS = identity.KEY, election.KEY, MEMBERS_PREFIX
 
 
 def open_store(settings: Settings) -> Store:
@@ -64,8 +64,8 @@ async def format_of_store(settings: Settings) -> int:
     """An empty store has this release's, and so has one that this release is restoring."""
     async with closing(open_own_or_shared(settings)) as store:
         try:
-            is_new = not await store.scan("", limit=1) or await store.get(mark.RESTORING)
-            found = await mark.read(store)
+            is_new = not await store.scan("", limit=1) or await store.get(identity.RESTORING)
+            found = await identity.read(store)
         except formats.Unfenced:
             return formats.FIRST
     return found.format if found else formats.FORMAT if is_new else formats.FIRST
@@ -83,11 +83,13 @@ def open_guarded(settings: Settings, *, may_name: bool, process: str = "command"
         Witness(settings.dir),
         shared=not is_embedded(settings),
         is_new=lambda: _is_new(settings),
-        secret=lambda: secret_mark(settings),
+        secret=lambda: secret_tag(settings),
         is_forced=lambda: bool(settings.count("store") and forcing.owed(settings.dir / MEMBER_FOLDER)),
-        is_put_back=lambda: bool(settings.count("store") and seat.is_put_back(settings.dir / MEMBER_FOLDER)),
+        is_put_back=lambda: bool(settings.count("store") and home.is_put_back(settings.dir / MEMBER_FOLDER)),
         forced_start=lambda: forcing.named_by(store),
-        tally=None if is_embedded(settings) else Tally(store, settings.dir, settings.name, process, BEATS),
+        watermark=None
+        if is_embedded(settings)
+        else Watermark(store, settings.dir, settings.name, process, BEATS),
         traces=lambda: in_use(settings.secret_file).traces if settings.store_uri else (),
     )
     guarded = Guarded(store, expected, may_name=may_name)
@@ -96,7 +98,7 @@ def open_guarded(settings: Settings, *, may_name: bool, process: str = "command"
     return guarded
 
 
-def secret_mark(settings: Settings) -> str:
+def secret_tag(settings: Settings) -> str:
     return derive(settings.secret_file, "store mark")[:8].hex()
 
 

@@ -10,9 +10,9 @@ import contextlib
 import os
 from pathlib import Path
 
-from shoal.durable import write_private
-from shoal.store import mark
+from shoal.store import identity
 from shoal.store.base import Store, StoreAway
+from shoal.system.durable import write_private
 
 PATH = "/trial"
 RETRY_S = 0.1
@@ -30,15 +30,15 @@ def note_restore(folder: Path, is_trial: bool) -> None:
 
 def is_trials_folder(folder: Path) -> bool | None:
     """None if it can't tell. It has a mark only once it has served."""
-    seen = mark.Witness(folder).read()
+    seen = identity.Witness(folder).read()
     return seen.is_trial if seen else os.access(folder / _NOTE, os.F_OK) or None
 
 
 async def is_trial(folder: Path, store: Store) -> bool:
     """A live folder follows no trial, so it need not ask the store."""
-    if (seen := mark.Witness(folder).read()) and not seen.is_trial:
+    if (seen := identity.Witness(folder).read()) and not seen.is_trial:
         return False
-    return bool((found := await mark.read(store)) and found.is_trial)
+    return bool((found := await identity.read(store)) and found.is_trial)
 
 
 async def path_once_known(folder: Path, store: Store) -> str:

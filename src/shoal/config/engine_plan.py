@@ -32,7 +32,7 @@ def runs_wide_trunk(ready: Mapping[str, Manifest | None], in_use: Set[str]) -> b
 
 
 def plan_engines(settings: Settings, is_wide: bool) -> EnginePlan:
-    """What the operator has set stays as it is, except that a card has one owner."""
+    """What the operator has set stays as it is, except that a GPU has one owner."""
     engines, threads, kv_cache_bytes = (
         settings.count("engine"),
         settings.engine_threads,

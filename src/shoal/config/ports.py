@@ -5,8 +5,8 @@ import random
 import socket
 from collections.abc import Collection, Iterable, Iterator
 
-from shoal.addresses import EVERY_ADDRESS
 from shoal.errors import BadInput
+from shoal.system.addresses import EVERY_ADDRESS
 
 # Below Linux's ephemeral range, so that no outgoing connection takes a stopped server's port.
 # Above the ports of the recorded clusters in tests/upgrade, and those that browsers refuse.

@@ -6,11 +6,11 @@ import time
 from functools import lru_cache
 from pathlib import Path
 
-from shoal import renewal
 from shoal.config.secrets import derive, read_private
 from shoal.config.settings import Settings
 from shoal.errors import BadInput
 from shoal.store.formats import label
+from shoal.system import renewal
 from shoal.wire.peers import Security
 
 

@@ -9,14 +9,14 @@ from typing import Any
 import msgspec
 import tomli_w
 
-from shoal.addresses import parse_host
 from shoal.config import secrets
 from shoal.config.settings import STORE_MEMBERS, Address, Settings, load_settings, parse_settings
 from shoal.deploy import copies
 from shoal.deploy.certificates import is_key_of, make_authority, make_certificate
-from shoal.durable import write_private, write_whole
 from shoal.errors import BadInput
-from shoal.texts import read_text
+from shoal.system.addresses import parse_host
+from shoal.system.durable import write_private, write_whole
+from shoal.system.texts import read_text
 
 DATA_DIR = "/var/lib/shoal"
 UNFINISHED = "put both back from a backup, or run `shoal rotate certificates --new-authority` to its end"
@@ -31,17 +31,17 @@ def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, An
     """Each host is `HOST` or `PEER_HOST,PUBLIC_HOST`. The first call founds the deployment."""
     homes = homes_in(folder)
     existing = list(homes.values())
-    seats = existing[0].store_members if existing else {}
+    listed = existing[0].store_members if existing else {}
     numbered = (f"c{index}" for index in itertools.count())
-    names = (name for name in numbered if name not in seats and not (folder / name).exists())
+    names = (name for name in numbered if name not in listed and not (folder / name).exists())
     shared = {"tls": existing[0].uses_tls, "cells_per_layer": existing[0].cells_per_layer} if existing else {}
     drafts = [_draft(name, host) | shared | overrides for host, name in zip(hosts, names, strict=False)]
     vacant = {
-        name: seat
-        for name, seat in seats.items()
+        name: member
+        for name, member in listed.items()
         if folder / name not in homes and all(each.name != name for each in existing)
     }
-    drafts = [_seated(values, vacant, folder) for values in drafts]
+    drafts = [_as_member(values, vacant, folder) for values in drafts]
     planned = [parse_settings(values, folder / str(values["name"])) for values in drafts]
     for key, values in (
         ("name", [each.name for each in existing + planned]),
@@ -88,13 +88,17 @@ def _draft(name: str, hosts: str) -> dict[str, Any]:
     }
 
 
-def _seated(values: dict[str, Any], vacant: dict[str, Address], folder: Path) -> dict[str, Any]:
+def _as_member(values: dict[str, Any], vacant: dict[str, Address], folder: Path) -> dict[str, Any]:
     """A store member without a folder was removed, or never finished. Its name goes with its address."""
     settings = parse_settings(values, folder)
     address = Address(settings.peer_host, settings.first_port)
-    if (seat := vacant.get(settings.name, address)) != address:
-        raise BadInput(f"`store_members` has {settings.name} at {seat.host}: change that first, or the name")
-    return values | {"name": next((name for name, seat in vacant.items() if seat == address), settings.name)}
+    if (member := vacant.get(settings.name, address)) != address:
+        raise BadInput(
+            f"`store_members` has {settings.name} at {member.host}: change that first, or the name"
+        )
+    return values | {
+        "name": next((name for name, member in vacant.items() if member == address), settings.name)
+    }
 
 
 def _store_settings(existing: Sequence[Settings], planned: Sequence[Settings]) -> dict[str, Any]:

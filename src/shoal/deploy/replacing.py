@@ -13,13 +13,13 @@ import msgspec
 
 from shoal.cluster.stores import EMBEDDED_NAME, MEMBER_FOLDER, is_embedded, open_store
 from shoal.config.settings import Settings
-from shoal.durable import sync
 from shoal.errors import BadInput
-from shoal.store import backup, drafts, election, mark, sqlite_file, tally
+from shoal.store import backup, drafts, election, identity, sqlite_file, watermark
 from shoal.store.base import Store
-from shoal.store.replicas import seat
+from shoal.store.replicas import home
 from shoal.store.sound import scan_sound
 from shoal.store.sqlite import SqliteStore
+from shoal.system.durable import sync
 
 QUIET_S = 20.0  # A steward writes twice a second, and one that hangs is restarted within this.
 LOOK_S = 0.5
@@ -62,9 +62,9 @@ async def read_present(settings: Settings, key: str) -> bytes | None:
         await store.close()
 
 
-async def present_mark(settings: Settings) -> mark.Mark | None:
+async def present_identity(settings: Settings) -> identity.StoreIdentity | None:
     with contextlib.suppress(msgspec.DecodeError):
-        return mark.decode(await read_present(settings, mark.KEY) or b"")
+        return identity.decode(await read_present(settings, identity.KEY) or b"")
     return None
 
 
@@ -74,7 +74,7 @@ async def is_in_the_way(settings: Settings, digest: str) -> bool:
         return not _takes_restore(settings.dir / EMBEDDED_NAME, digest)
     store = open_store(settings)
     try:
-        if claim := await store.get(mark.RESTORING):
+        if claim := await store.get(identity.RESTORING):
             return claim.value != digest.encode()
         return bool(await store.scan("", limit=1))
     finally:
@@ -85,9 +85,11 @@ def _takes_restore(path: Path, digest: str) -> bool:
     """It only reads: SQLite would delete the WAL of a damaged store that it may write to."""
     with contextlib.suppress(BadInput):
         if sqlite_file.exists(path):
-            if claim := backup.read(path, mark.RESTORING):
+            if claim := backup.read(path, identity.RESTORING):
                 return claim == digest.encode()
-            return not (sqlite_file.noted_count(path) or backup.read(path, mark.KEY) or backup.count_in(path))
+            return not (
+                sqlite_file.noted_count(path) or backup.read(path, identity.KEY) or backup.count_in(path)
+            )
     return False
 
 
@@ -100,7 +102,7 @@ async def set_aside(settings: Settings) -> str | None:
         paths.append(settings.dir / MEMBER_FOLDER)
     try:
         if settings.store_members and paths[-1].exists():
-            seat.note_set_aside(paths[-1])
+            home.note_set_aside(paths[-1])
         return _move_files(settings.dir, [path for path in paths if path.exists()])
     except OSError as error:
         raise BadInput(f"cannot move the old store aside: {error}") from None
@@ -141,10 +143,13 @@ async def _rename_records(uri: str) -> str | None:
 
 
 async def is_in_use(store: Store, quiet_s: float) -> bool:
-    """Every confirmed write raises a tally, whatever the steward does. Release 0.2.0 only renews its lead."""
+    """Every confirmed write raises a watermark, whatever the steward does.
+
+    Release 0.2.0 only renews its lead.
+    """
 
     async def signs() -> list[object]:
-        prefixes = mark.KEY, mark.RESTORING, election.KEY, tally.PREFIX
+        prefixes = identity.KEY, identity.RESTORING, election.KEY, watermark.PREFIX
         return [each for prefix in prefixes async for each in scan_sound(store, prefix)]
 
     before = await signs()

@@ -7,8 +7,8 @@ from shoal.config.secrets import Secrets, add_known
 from shoal.config.settings import Settings
 from shoal.deploy.copies import check_admin_key, check_finished, data_dirs, latest_secret, secret_copies
 from shoal.deploy.deployment import check_one_authority, homes_in, write_authority, write_certificate
-from shoal.durable import write_private
 from shoal.errors import BadInput
+from shoal.system.durable import write_private
 
 
 def rotate(folder: Path, change: Callable[[Secrets], Secrets]) -> None:

@@ -8,7 +8,7 @@ from array import array
 from collections.abc import Callable
 from typing import NewType
 
-from shoal.dispatch.jobs import Job
+from shoal.dispatch.bundles import Bundle
 from shoal.dispatch.planning.calls import Call
 from shoal.dispatch.tables import Ints, Move, Wait
 
@@ -26,11 +26,11 @@ def load(
     head: int,
     data: bytes,
     order: float,
-    job: Job | None,
+    bundle: Bundle | None,
     is_reply: bool,
     /,
 ) -> None:
-    """Fills the rows from `head` on. Those without a job are a probe's, and need no sums."""
+    """Fills the rows from `head` on. Those without a bundle are a probe's, and need no sums."""
 
 def move(tables: BoundTables, items: bytes, move: Move, /) -> None: ...
 def move_rows(tables: BoundTables, first: int, count: int, move: Move, /) -> None: ...
@@ -46,8 +46,8 @@ def take_totals(tables: BoundTables, head: int, count: int, add: Callable[..., b
 def judge_sums(tables: BoundTables, /) -> list[tuple[int, int, int]]:
     """Frees the sums whose proofs are in. Returns each wrong one's call, row, and picks if it was used."""
 
-def take_checked(tables: BoundTables, /) -> list[Job]:
-    """The jobs that have a right sum for every pick that matters. They leave the table."""
+def take_checked(tables: BoundTables, /) -> list[Bundle]:
+    """The bundles that have a right sum for every pick that matters. They leave the table."""
 
 def cover(
     tables: BoundTables,
@@ -113,9 +113,9 @@ def note_sums(
     parts: list[tuple[bytes, int]],
     usable: bool,
     /,
-) -> tuple[list[Job], bool, bool]:
+) -> tuple[list[Bundle], bool, bool]:
     """Logs each sum for judging, and uses it if it is `usable` and none of its picks has one.
 
-    Returns the jobs that now have all their sums, whether any sum was used, and whether any
+    Returns the bundles that now have all their sums, whether any sum was used, and whether any
     of the picks still lacks one.
     """

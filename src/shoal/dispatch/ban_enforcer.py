@@ -3,10 +3,10 @@
 from collections.abc import Callable
 from weakref import WeakKeyDictionary
 
-from shoal.addresses import Address
 from shoal.cluster.bans import Bans
 from shoal.dispatch.devices.handshake import banned, rebound
 from shoal.dispatch.session import Session
+from shoal.system.addresses import Address
 from shoal.wire.credentials import attestation_name
 
 

@@ -22,13 +22,13 @@ import msgspec
 
 from shoal.dispatch.dispatcher import Dispatcher
 from shoal.dispatch.judging.credit import Checked
-from shoal.durable import sync_names
+from shoal.system.durable import sync_names
 
 log = logging.getLogger(__name__)
 
 PAGE_PREFIX = "checked-credit"
 PAUSE_S = 0.04  # Between writes, which spares the disk.
-PATIENCE_S = 0.25  # After a slower write, no verdict waits until one is quick again.
+TIMEOUT_S = 0.25  # After a slower write, no verdict waits until one is quick again.
 MOST_UNWRITTEN = 2000  # Lots of calls that wait for a disk that hangs.
 _HEAD = struct.Struct("<II")
 # The devices and runs new to the page. Then for each call: which of those, its first piece and its count.
@@ -112,7 +112,7 @@ class CreditLog:
                 self._due.clear()
                 if writing is None or writing.done():
                     writing = asyncio.ensure_future(asyncio.to_thread(self._next_write()))
-                    await asyncio.wait([writing], timeout=PAUSE_S if is_slow else PATIENCE_S)
+                    await asyncio.wait([writing], timeout=PAUSE_S if is_slow else TIMEOUT_S)
                     is_slow = not writing.done()
                 self._dispatcher.release_verdicts()
                 await asyncio.sleep(PAUSE_S)

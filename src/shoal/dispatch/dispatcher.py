@@ -9,14 +9,13 @@ from math import inf
 
 import numpy as np
 
-from shoal.allowance import Allowance
 from shoal.dispatch import limits
+from shoal.dispatch.bundles import Bundles, EngineClient
 from shoal.dispatch.clock import earlier
 from shoal.dispatch.devices.handshake import Venue
-from shoal.dispatch.devices.health import Patience
+from shoal.dispatch.devices.health import Timeouts
 from shoal.dispatch.devices.pace import learn
 from shoal.dispatch.duties import Duties
-from shoal.dispatch.jobs import EngineClient, Jobs
 from shoal.dispatch.judging.credit import Checked, Credit
 from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.judging.results import Results
@@ -36,7 +35,8 @@ from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
 from shoal.dispatch.tables import Tables
 from shoal.ledger.writer import CreditWriter
-from shoal.process.limp import Limp
+from shoal.process.starvation import Starvation
+from shoal.runtime.allowance import Allowance
 from shoal.wire.connection import Connection
 from shoal.wire.listing_messages import ListDevices
 from shoal.wire.market_messages import FromMarket, Grants, Lead
@@ -61,10 +61,10 @@ class Dispatcher:
         cpu_clock: Callable[[], float] = float,
         past_secrets: Sequence[bytes] = (),
     ) -> None:
-        self.due_at, self.lag, self.limp = -inf, Lag(rules), Limp()
+        self.due_at, self.lag, self.starvation = -inf, Lag(rules), Starvation()
         self._keyring, self._venue, self._rules = keyring, venue, rules
-        tables, patience = self._tables, self._patience = Tables(), Patience(rules)
-        self._jobs, self._jams = Jobs(tables, rules), Jams()
+        tables, timeouts = self._tables, self._timeouts = Tables(), Timeouts(rules)
+        self._bundles, self._jams = Bundles(tables, rules), Jams()
         planner = self._planner = Planner(tables, Caller(tables, writer.issue, self.lag), rules, make_policy)
         self._credit = Credit(
             tables, writer, keyring, ticket_secrets, lambda *its: lease_manager.on_lie(*its), past_secrets
@@ -72,18 +72,18 @@ class Dispatcher:
         results = self._results = Results(
             tables,
             planner,
-            self._jobs,
+            self._bundles,
             self._credit,
-            patience,
+            timeouts,
             rules,
             lambda *its: lease_manager.on_proven(*its),
         )
         lease_manager: LeaseManager = LeaseManager(
-            tables, planner, results, patience, ticket_secrets[0], lease_s, rules
+            tables, planner, results, timeouts, ticket_secrets[0], lease_s, rules
         )
         self._lease_manager, self._reports = lease_manager, Reports(lease_manager, planner, rules)
         self.register, writer.connected = lease_manager.register, lease_manager.devices
-        self._rounds = Rounds(tables.seats, lease_manager, planner, results, self._reports, patience, rules)
+        self._rounds = Rounds(tables.seats, lease_manager, planner, results, self._reports, timeouts, rules)
         self._roles = Roles(tables, planner, lease_manager.devices, keyring.name, rules)
 
         self._chores = 0
@@ -92,8 +92,8 @@ class Dispatcher:
         self._step_at = self._learn_at = self._chore_at = -inf
         self._timer_at = inf  # When the last tick asked for this one.
         self._unit_s = rules.least_unit_s  # Of the quickest pool that has work.
-        self._strain = 0.0  # From 0 to 1: how far it saves work, at the cost of slower checks.
-        self._long_unit_s = self._unit_s  # It grows with the strain, as batches of proofs do.
+        self._overload = 0.0  # From 0 to 1: how far it saves work, at the cost of slower checks.
+        self._long_unit_s = self._unit_s  # It grows with the overload, as batches of proofs do.
         self._cpu_clock, self._cpu_s, self._busy, self._reported_at = cpu_clock, cpu_clock(), 0.0, 0.0
 
     @property
@@ -114,21 +114,21 @@ class Dispatcher:
 
     def on_message(self, link: Link, message: FromPeer, now: float) -> None:
         if type(message) is Rows:
-            client = self._jobs.clients[link]
+            client = self._bundles.clients[link]
             if policy := self._planner.policies.get((message.cell, message.version)):
-                opened = self._jobs.open(client, message, policy.pool, now)
+                opened = self._bundles.open(client, message, policy.pool, now)
                 self._planner.place(policy, opened.head, opened.count, opened.is_reply)
                 self.due_at = -inf
             else:
-                client.send(Stuck(message.job, "", dropped=True))
+                client.send(Stuck(message.bundle, "", dropped=True))
             return
         match message:
-            case Keep(job_id, rows) if job := self._jobs.clients[link].jobs.get(job_id):
-                self._jobs.keep(job, rows)
-            case Drop(job_id) if job := self._jobs.clients[link].jobs.get(job_id):
-                self._jobs.drop(job)
+            case Keep(bundle_id, rows) if bundle := self._bundles.clients[link].bundles.get(bundle_id):
+                self._bundles.keep(bundle, rows)
+            case Drop(bundle_id) if bundle := self._bundles.clients[link].bundles.get(bundle_id):
+                self._bundles.drop(bundle)
             case Attach():
-                self._jobs.clients[link] = EngineClient(link)
+                self._bundles.clients[link] = EngineClient(link)
                 link.send(self._health())
             case Lead():
                 self._reports.follow(link, message, now)
@@ -142,7 +142,7 @@ class Dispatcher:
     def on_link_closed(self, link: Link) -> None:
         if link is self._reports.market:
             self._reports.market = None
-        self._jobs.detach(link)
+        self._bundles.detach(link)
         self.register.on_link_closed(link)
         self._roles.on_link_closed(link)
 
@@ -200,17 +200,20 @@ class Dispatcher:
         return self._credit.sweeps
 
     def hold_verdicts(self, on_checked: Callable[[], None] | None) -> None:
-        """From now on, engines hear that a job is right only through `release_verdicts`. None ends that."""
-        self._jobs.on_write()
-        self._jobs.release_verdicts()
-        self._on_checked, self._jobs.holds_verdicts = on_checked, bool(on_checked)
+        """From now on, engines hear that a bundle is right only through `release_verdicts`.
+
+        None ends that.
+        """
+        self._bundles.on_write()
+        self._bundles.release_verdicts()
+        self._on_checked, self._bundles.holds_verdicts = on_checked, bool(on_checked)
         self._credit.checked = [] if on_checked else None
 
     def take_checked(self) -> list[Checked]:
         """The calls that have earned credit since the last time, and the new ones that have yet to."""
         self._credit.note_checked()
         self._credit.list_unpaid(np.flatnonzero(self._credit.unlisted()))
-        self._jobs.on_write()
+        self._bundles.on_write()
         checked, self._credit.checked = self._credit.checked, []
         return checked or []
 
@@ -221,7 +224,7 @@ class Dispatcher:
 
     def release_verdicts(self) -> None:
         """Those that rest on the calls that have been taken."""
-        self._jobs.release_verdicts()
+        self._bundles.release_verdicts()
 
     def hang_up(self) -> None:
         """Before stopping. Devices hear their fates, and the ledger's writer gets all that they may claim."""
@@ -235,21 +238,21 @@ class Dispatcher:
         return self._lease_manager.bars.left_s(device_id, now)
 
     def metrics(self) -> dict[str, float]:
-        jobs, pieces = self._jobs, self._credit.pieces
+        bundles, pieces = self._bundles, self._credit.pieces
         fates = "used", "late", "stale", "probes", "wrong"
         return {
             "devices": len(self._lease_manager.devices),
-            "jobs": sum(len(client.jobs) for client in jobs.clients.values()),
-            "crowding": jobs.crowding.network.level,
-            "strain": self._strain,
+            "jobs": sum(len(client.bundles) for client in bundles.clients.values()),
+            "crowding": bundles.queueing_delay.network.level,
+            "strain": self._overload,
             "split_cells": sum(split.is_on for split in self._roles.splits.values()),
-            "limp": self.limp.grade,
+            "limp": self.starvation.grade,
             "on_probation": len(self._planner.on_probation()),
             "jammed_cells": len(self._jams.since),
             **{f"pieces_{fate}_total": float(pieces[fate]) for fate in fates},
-            "reply_jobs_total": jobs.replies,
-            "reply_seconds_total": jobs.replies_s + jobs.batcher.held_s,
-            "reply_queued_seconds_total": self._planner.queued_s + jobs.batcher.held_s,
+            "reply_jobs_total": bundles.replies,
+            "reply_seconds_total": bundles.replies_s + bundles.batcher.held_s,
+            "reply_queued_seconds_total": self._planner.queued_s + bundles.batcher.held_s,
             "sum_calls_total": self._tables.sum_calls.item(0),
             "sum_call_seconds_total": self._tables.sum_calls.item(1),
         }
@@ -259,7 +262,7 @@ class Dispatcher:
         if now > self._timer_at + rules.least_slack_s:
             overdue_by = self._timer_at  # Results may lie unread, and their calls are not late.
             if now > self._timer_at + rules.review_s / 2:
-                self._patience.stalled_until = now
+                self._timeouts.stalled_until = now
         overdue_by = earlier(overdue_by, self.lag.read_until) - self.lag.grace_s
         if overdue_by >= self._planner.caller.alarm_at:
             self._results.hedge_overdue(overdue_by, now)
@@ -268,7 +271,7 @@ class Dispatcher:
         """Batches of answers that are due leave first. A tick or a step may have begun others."""
         if self._roles.prover.primary and not self._work:
             self._roles.prover.tell_bookings(now)
-        due_at = self._jobs.batcher.release_due(now)
+        due_at = self._bundles.batcher.release_due(now)
         if (alarm_at := self._planner.caller.alarm_at + self.lag.grace_s) < due_at:
             due_at = alarm_at
         if (work_at := self._work_at()) < due_at:
@@ -301,12 +304,12 @@ class Dispatcher:
         if now >= self._learn_at:
             self._learn(now)
             now = yield
-        judge_sums(self._tables, self._jobs, self._credit, now)
+        judge_sums(self._tables, self._bundles, self._credit, now)
         now = yield
-        self._jobs.close_checked(now)
+        self._bundles.close_checked(now)
         self._roles.prover.tell_terms()
         if self._on_checked and (
-            self._credit.checked or self._jobs.has_unwritten() or self._credit.unlisted().any()
+            self._credit.checked or self._bundles.has_unwritten() or self._credit.unlisted().any()
         ):
             self._on_checked()
         now = yield
@@ -329,7 +332,7 @@ class Dispatcher:
     def _learn(self, now: float) -> None:
         calls, self._learn_at = self._tables.calls, now + self._long_unit_s
         if len(answered := np.flatnonzero(calls.took_s > 0)):
-            is_fair = (calls.sent_at[answered] > self._patience.stalled_until) & ~calls.misleads[answered]
+            is_fair = (calls.sent_at[answered] > self._timeouts.stalled_until) & ~calls.misleads[answered]
             fair = answered[is_fair]
             self.lag.on_answers(calls.seat[fair], calls.took_s[fair] - calls.expected_s[fair])
             self.lag.sound(self._tables.seats.device[calls.seat[fair]], now)
@@ -337,7 +340,7 @@ class Dispatcher:
             calls.took_s[answered], calls.misleads[answered] = 0.0, False
 
     def _do_chore(self, now: float) -> Parts:
-        rules, crowding, probation = self._rules, self._jobs.crowding, self._planner.probation
+        rules, queueing_delay, probation = self._rules, self._bundles.queueing_delay, self._planner.probation
         self._chores += 1
         self._chore_at = now + rules.review_s / CHORES_A_REVIEW
         if self._chores % CHORES_A_VISIT == CHORES_A_VISIT - 1:
@@ -351,8 +354,10 @@ class Dispatcher:
                 or now > pool.arranged_at + rules.round_s
             )
             if is_urgent or (at % CHORES_A_REVIEW == 0 and (is_due or lacks_holders)):
-                pool.arrange(now, max(crowding.network.level, self.lag.level), self._strain, probation)
-                policy.trials.review(now - self._lease_manager.heartbeat_s, now)
+                pool.arrange(
+                    now, max(queueing_delay.network.level, self.lag.level), self._overload, probation
+                )
+                policy.canaries.review(now - self._lease_manager.heartbeat_s, now)
         if self._chores % CHORES_A_REVIEW == CHORES_A_REVIEW // 2:
             yield from self._sweep()
         elif self._chores % CHORES_A_REVIEW == 1 or now > self._reported_at + LATE_REVIEWS * rules.review_s:
@@ -363,23 +368,25 @@ class Dispatcher:
         rules, held = self._rules, [pool for pool in pools if pool.ranking.holders]
         self._unit_s = min([rules.review_s, *(pool.ranking.unit_s for pool in held)])
         row_s = min((pool.ranking.reply_s for pool in held), default=0.0)
-        self._jobs.crowding.review([client.trips for client in self._jobs.clients.values()], row_s)
+        self._bundles.queueing_delay.review(
+            [client.trips for client in self._bundles.clients.values()], row_s
+        )
         self.lag.review(row_s)
         cpu_s, elapsed_s = self._cpu_clock(), now - self._reported_at
         share = min((cpu_s - self._cpu_s) / max(elapsed_s, self._rules.tick_s), 1.0)
         self._busy += elapsed_s / (elapsed_s + self._rules.round_s) * (share - self._busy)
         self._cpu_s, self._reported_at = cpu_s, now
-        own_strain = float(np.interp(self._busy, rules.straining_busy, (0.0, 1.0)))
-        self._strain = max(own_strain, self._jobs.crowding.anywhere.level)
-        self._long_unit_s = self._unit_s * (1 + rules.strained_steps * self._strain)
+        own_overload = float(np.interp(self._busy, rules.straining_busy, (0.0, 1.0)))
+        self._overload = max(own_overload, self._bundles.queueing_delay.anywhere.level)
+        self._long_unit_s = self._unit_s * (1 + rules.overloaded_steps * self._overload)
         self._reports.send(now)
         health = self._health()
-        self._roles.review(health, self._jobs.replies, self._busy, now)
-        for client in self._jobs.clients.values():
+        self._roles.review(health, self._bundles.replies, self._busy, now)
+        for client in self._bundles.clients.values():
             client.send_news(health)
-        if self._jobs.has_stuck or any(pool.ranking.lacks_holders for pool in pools):
-            self._jobs.tell_stuck(now)
-        self._jams.watch(pools, self._tables.rows, self._patience.seconds, now)
+        if self._bundles.has_stuck or any(pool.ranking.lacks_holders for pool in pools):
+            self._bundles.tell_stuck(now)
+        self._jams.watch(pools, self._tables.rows, self._timeouts.seconds, now)
 
     def _health(self) -> Health:
         """Of each covered cell. New chats meet the serving version's load, and a staged one has none."""
@@ -388,16 +395,16 @@ class Dispatcher:
         covered.sort(key=lambda pool: pool.ranking.strength)
         strongest = {pool.key[0]: pool for pool in covered}
         told = strongest | {pool.key[0]: pool for pool in covered if pool.key[1] == serving}
-        cells = read_health(list(told.values()), self._busy, self._jobs.crowding.anywhere.mean_s)
+        cells = read_health(list(told.values()), self._busy, self._bundles.queueing_delay.anywhere.mean_s)
         for cell in cells:
             cell.strength = strongest[cell.cell].ranking.strength
-        return Health(cells, self.limp.grade)
+        return Health(cells, self.starvation.grade)
 
     def _retire(self, keys: set[PoolKey]) -> None:
         self._keyring.forget()
         for key in keys:
             self._planner.close(key)
-        for client in self._jobs.clients.values():
-            for job in [job for job in client.jobs.values() if job.pool.key in keys]:
-                self._jobs.drop(job)
-                client.send(Stuck(job.id, "", dropped=True))
+        for client in self._bundles.clients.values():
+            for bundle in [bundle for bundle in client.bundles.values() if bundle.pool.key in keys]:
+                self._bundles.drop(bundle)
+                client.send(Stuck(bundle.id, "", dropped=True))

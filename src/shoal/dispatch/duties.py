@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from shoal.dispatch.devices.shelf import marks_of
+from shoal.dispatch.devices.slice_cache import short_hashes_of
 from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.planning.layer import ServedLayer
 from shoal.model.format import Manifest
@@ -24,7 +24,7 @@ class Duties:
         self._manifests = {version: manifest_of(version) for version in cluster.versions}
         infos = [info for each in self._manifests.values() for layer in each.slices for info in layer]
         self._offers = {info.hash: Offer(info.hash, info.size_bytes) for info in infos}
-        self.offered = marks_of(self._offers)
+        self.offered = short_hashes_of(self._offers)
         self.slice_names = {info.hash: info.name for info in infos}
         urls = {process.name: process.device_url for process in cluster.dispatchers}
         self._urls = {

@@ -6,8 +6,8 @@ Blaming devices for either would split rows and hedge calls, and so load what is
 from collections.abc import Callable, Iterable
 from math import inf
 
-from shoal.dispatch.crowding import Queueing
 from shoal.dispatch.devices.device import ConnectedDevice
+from shoal.dispatch.queueing_delay import Queueing
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Floats, Ints
 
@@ -27,7 +27,7 @@ class Shared:
             shared_s = sorted(self._late_s.values())[len(self._late_s) // 4]
             self._late_s.clear()
             self.fade()
-            self.seconds = min(max(rules.alike_grace * shared_s, self.seconds), rules.most_patience_s)
+            self.seconds = min(max(rules.alike_grace * shared_s, self.seconds), rules.most_timeout_s)
 
     def fade(self) -> None:
         self.seconds *= 1 - self._rules.behind_gain
@@ -61,7 +61,7 @@ class Lag:
 
     def next_wait_s(self, waited_s: float) -> float:
         """For a hedge's hedge. So these are few even while no answer comes to show that all are late."""
-        return min(self._rules.hedge_backoff * waited_s, self._rules.most_patience_s)
+        return min(self._rules.hedge_backoff * waited_s, self._rules.most_timeout_s)
 
     def on_answers(self, seats: Ints, late_s: Floats) -> None:
         self._answers.add(zip(seats.tolist(), late_s.tolist(), strict=True))

@@ -8,7 +8,7 @@ import numpy as np
 from shoal.dispatch import limits
 from shoal.dispatch.devices.bars import Bars
 from shoal.dispatch.devices.device import ConnectedDevice
-from shoal.dispatch.devices.health import COUNTING, Conduct, Event, Patience
+from shoal.dispatch.devices.health import COUNTING, Conduct, Event, Timeouts
 from shoal.dispatch.devices.leases import LeaseSet
 from shoal.dispatch.duties import Duties
 from shoal.dispatch.judging.results import Results
@@ -33,7 +33,7 @@ class LeaseManager:
         tables: Tables,
         planner: Planner,
         results: Results,
-        patience: Patience,
+        timeouts: Timeouts,
         ticket_secret: bytes,
         lease_s: float,
         rules: Rules,
@@ -47,7 +47,7 @@ class LeaseManager:
         self.turned_away: dict[str, str] = {}  # Those too, each with the cause.
         self.newly_barred: OrderedDict[str, None] = OrderedDict()  # And those, connected or not.
         self.lease_s, self.heartbeat_s = lease_s, lease_s / rules.heartbeats_a_term
-        self._tables, self._planner, self._results, self._patience = tables, planner, results, patience
+        self._tables, self._planner, self._results, self._timeouts = tables, planner, results, timeouts
         self._secret, self._rules = ticket_secret, rules
         self._left_seats: list[int] = []
         self._doubted: OrderedDict[str, Conduct] = OrderedDict()  # A redial does not clear a doubt.
@@ -59,7 +59,7 @@ class LeaseManager:
         self, hello: messages.Hello, connection: Connection, domain: str, now: float
     ) -> ConnectedDevice:
         leases, seats = LeaseSet(self.lease_s, now), self._tables.seats
-        device = ConnectedDevice(hello, connection, domain, leases, seats, self._patience, self._rules, now)
+        device = ConnectedDevice(hello, connection, domain, leases, seats, self._timeouts, self._rules, now)
         if earlier := self.devices.get(device.id):
             earlier.say(messages.Refusal("this identity has connected again from elsewhere", 30.0))
             earlier.connection.close()
@@ -173,7 +173,7 @@ class LeaseManager:
             return {}
         if device.leases.expired(now) or self.bars.left_s(device.id, now):
             return {}
-        cached = set(device.shelf.cached_among(device.granted))
+        cached = set(device.slice_cache.cached_among(device.granted))
         slots = {slot for slot in device.grant.slots if slot[1] in cached}
         cells = {cell for cell, _ in slots}
         return {

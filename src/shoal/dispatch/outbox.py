@@ -9,7 +9,7 @@ from collections import deque
 from math import inf
 from typing import Protocol
 
-from shoal.dispatch.crowding import Queueing
+from shoal.dispatch.queueing_delay import Queueing
 from shoal.dispatch.rules import Rules
 from shoal.wire.peers import Message
 
@@ -59,12 +59,14 @@ class AnswerBatcher:
 
     def join(self, engine: Outbox, row_s: float, now: float) -> None:
         """A reply's answer has been put in its outbox. `row_s` is what an idle row takes."""
-        crowding = self._network.level
+        queueing_delay = self._network.level
         engine.batch.append(now)
-        if not (crowding and engine.replies_owed and len(engine.batch) < self._rules.most_batched_answers):
+        if not (
+            queueing_delay and engine.replies_owed and len(engine.batch) < self._rules.most_batched_answers
+        ):
             self.release(engine, now)
         elif engine.held_until == inf:
-            engine.held_until = now + crowding * self._rules.hold_rows * row_s
+            engine.held_until = now + queueing_delay * self._rules.hold_rows * row_s
             self._waiting.append((engine.held_until, engine))
 
     def release(self, engine: Outbox, now: float) -> None:

@@ -114,9 +114,11 @@ class Reports:
         """As many as one report may hold: those at work first, and then those that list the least."""
         duties, room = self._lease_manager.duties, limits.HASHES_A_REPORT
         described: list[DeviceReport] = []
-        for device in sorted(devices, key=lambda device: (not device.proven, len(device.shelf.marks))):
+        for device in sorted(
+            devices, key=lambda device: (not device.proven, len(device.slice_cache.short_hashes))
+        ):
             if duties and room > 0 and len(described) < devices_a_report(duties.dispatcher_count):
-                room -= len(device.shelf.marks) + len(device.grant.slots if device.grant else ())
+                room -= len(device.slice_cache.short_hashes) + len(device.grant.slots if device.grant else ())
                 described.append(self._describe(device, duties, now))
             else:
                 self._lease_manager.changed.add(device.id)
@@ -128,9 +130,9 @@ class Reports:
             device=device.id,
             domain=device.domain,
             budget_bytes=device.budget_bytes,
-            cached=device.shelf.cached_among(duties.offered, device.granted),  # Its map may be behind.
-            loading=device.shelf.loading,
-            loaded_bytes=device.shelf.loaded_bytes,
+            cached=device.slice_cache.cached_among(duties.offered, device.granted),  # Its map may be behind.
+            loading=device.slice_cache.loading,
+            loaded_bytes=device.slice_cache.loaded_bytes,
             granted=device.grant.slots if device.grant and device.grant_order else None,
             proven=[
                 slice_hash for slice_hash, lease in device.leases.by_hash.items() if lease in device.proven

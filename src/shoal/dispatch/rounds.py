@@ -9,7 +9,7 @@ import numpy as np
 
 from shoal.dispatch import limits
 from shoal.dispatch.devices.device import ConnectedDevice
-from shoal.dispatch.devices.health import COUNTING, IN_DOUBT, TAKING_CALLS, Event, Patience, State
+from shoal.dispatch.devices.health import COUNTING, IN_DOUBT, TAKING_CALLS, Event, State, Timeouts
 from shoal.dispatch.judging.results import Results
 from shoal.dispatch.lease_manager import LeaseManager
 from shoal.dispatch.planning.planner import Planner
@@ -28,7 +28,7 @@ class Rounds:
         planner: Planner,
         results: Results,
         reports: Reports,
-        patience: Patience,
+        timeouts: Timeouts,
         rules: Rules,
     ) -> None:
         self._seats, self._lease_manager, self._planner, self._results = (
@@ -37,7 +37,7 @@ class Rounds:
             planner,
             results,
         )
-        self._reports, self._patience, self._rules = reports, patience, rules
+        self._reports, self._timeouts, self._rules = reports, timeouts, rules
         self._greeting: dict[Session, None] = {}
         self._sessions: dict[ConnectedDevice, Session] = {}
         self._unvisited: list[ConnectedDevice] = []
@@ -59,12 +59,12 @@ class Rounds:
 
     def visit(self, next_in_s: float, now: float) -> None:
         seats, rules = self._seats, self._rules
-        quiet_s = now - np.maximum(seats.heard_at, self._patience.stalled_until)
+        quiet_s = now - np.maximum(seats.heard_at, self._timeouts.stalled_until)
         are_late = np.abs(quiet_s - self._lease_manager.heartbeat_s - rules.round_s) < rules.round_s / 2
         if np.count_nonzero(are_late & seats.taken) > max(3, rules.roll_call_share * len(self._sessions)):
             if now > self._roll_call_until:
                 self._round_ends_at, self._unvisited = now, []
-            self._roll_call_until = now + rules.most_patience_s + rules.round_s
+            self._roll_call_until = now + rules.most_timeout_s + rules.round_s
         if now >= self._round_ends_at and not self._unvisited:
             self._begin_round(quiet_s, now)
         share = next_in_s / max(self._round_ends_at - now, next_in_s)
@@ -80,8 +80,8 @@ class Rounds:
         seat = np.flatnonzero(seats.taken)
         units_s = (seats.trip_s + seats.proof_s + seats.expert_s)[seat[seats.trip_s[seat] < math.inf]]
         if len(units_s):
-            patience_s = rules.patience_units * float(np.median(units_s))
-            self._patience.seconds = min(max(patience_s, rules.least_patience_s), rules.most_patience_s)
+            timeout_s = rules.timeout_units * float(np.median(units_s))
+            self._timeouts.seconds = min(max(timeout_s, rules.least_timeout_s), rules.most_timeout_s)
 
         pools = (policy.pool for policy in self._planner.policies.values())
         watches_all = now < self._roll_call_until or any(map(self._is_thin, pools))
@@ -108,17 +108,19 @@ class Rounds:
             if device.outdated or (unproven and not device.owed) or (leases.expired(now) and leases.by_hash):
                 device.outdated = False
                 self._lease_manager.reconcile(device, now)
-            self._watch_silence(device, now - max(heard_at, self._patience.stalled_until), now)
+            self._watch_silence(device, now - max(heard_at, self._timeouts.stalled_until), now)
             device.grade(now)
             is_probed = device.state in TAKING_CALLS and self._keep_measured(device, now)
             self._reports.notice(device, now)
-            is_pending = unproven or is_probed or device.ping or device.shelf.loading or device.conduct.misses
+            is_pending = (
+                unproven or is_probed or device.ping or device.slice_cache.loading or device.conduct.misses
+            )
             self._seats.restless[device.seat] = bool(is_pending) or device.state is not State.SERVING
 
     def _is_stranded(self, device: ConnectedDevice, now: float) -> bool:
         """A device looks for no other dispatcher while one keeps it, unless it is told of its cells'."""
         waited_s = now - max(
-            self._reports.led_at, self._sessions[device].opened_at, self._patience.stalled_until
+            self._reports.led_at, self._sessions[device].opened_at, self._timeouts.stalled_until
         )
         is_placed = device.leases.by_hash or (device.assignment and device.assignment.slices)
         return waited_s > limits.UNPLACED_S and not is_placed and not device.owed
@@ -129,23 +131,23 @@ class Rounds:
         if is_unheard:
             device.on(Event.SILENT, now)
         if not lags and self._is_watched(device, quiet_s, now):
-            if device.ping and min(now - device.ping[1], quiet_s) > self._patience.seconds:
+            if device.ping and min(now - device.ping[1], quiet_s) > self._timeouts.seconds:
                 device.on(Event.LOST, now)
             device.send_ping(now)
         if device.state not in TAKING_CALLS:
-            silent_s = now - max(device.state_since, self._patience.stalled_until)
+            silent_s = now - max(device.state_since, self._timeouts.stalled_until)
             if device.ping is None:  # One that is doubted waits for this, and so gets few calls to miss.
                 self._results.resume(device, now)
                 self._ask_if_lost(device, now)
-            elif silent_s > rules.most_patience_s and (is_unheard or not lags):
+            elif silent_s > rules.most_timeout_s and (is_unheard or not lags):
                 device.on(Event.LOST, now)
 
     def _ask_if_lost(self, device: ConnectedDevice, now: float) -> None:
         """A probe queues behind calls that are being computed, and overtakes those that were dropped."""
         if (call := self._results.stuck_at(device)) and self._lease_manager.holders[device]:
             called_at = self._seats.called_at.item(device.seat)
-            if now - called_at > max(self._patience.seconds, called_at - self._results.sent_at(call)):
-                if self._patience.is_over(
+            if now - called_at > max(self._timeouts.seconds, called_at - self._results.sent_at(call)):
+                if self._timeouts.is_over(
                     called_at, 0.0, now
                 ):  # Or one that only pongs would go on counting.
                     device.conduct.on_missed(call.wants, called_at, now)
@@ -157,7 +159,7 @@ class Rounds:
 
     def _is_watched(self, device: ConnectedDevice, quiet_s: float, now: float) -> bool:
         """Whether the market should hear of its loss before its heartbeat is missed."""
-        if device.shelf.loading and quiet_s > self._rules.loading_quiet_s:
+        if device.slice_cache.loading and quiet_s > self._rules.loading_quiet_s:
             return True
         if quiet_s <= self._rules.thin_quiet_s:
             return False
@@ -184,10 +186,10 @@ class Rounds:
         if device.state not in COUNTING:
             for pool, holder in holders.items():
                 if policy := self._planner.policy_of(pool):
-                    policy.trials.press(holder)
+                    policy.canaries.press(holder)
         if not (holders and device.pace.wants_probe):
             return False
-        if idle_s > self._rules.least_patience_s:
+        if idle_s > self._rules.least_timeout_s:
             device.pace.probes_left -= 1
             self._probe(device, now)
         return True

@@ -42,7 +42,7 @@ class Rules:
     # Work waits in order of arrival, and a long prompt's as if it had come this much later.
     long_prompt_tokens: int = 256
     long_prompt_units: float = 240.0
-    batch_job_units: float = 480.0  # The same, for work that nobody waits for.
+    batch_bundle_units: float = 480.0  # The same, for work that nobody waits for.
     passing_rows: int = 3  # For so many rows of shorter prompts, one of a long prompt goes along.
     most_rows_a_serve: int = 128
     most_passed_over: int = 32
@@ -54,8 +54,8 @@ class Rules:
     call_cost_rows: float = 0.2  # It waits this share of an idle row's time longer, to share a call.
 
     # The network is crowded once frames queue for this share of an idle row's time, and wholly at twice that.
-    crowding_rows: float = 0.05
-    crowding_gain: float = 0.1
+    queueing_delay_rows: float = 0.05
+    queueing_delay_gain: float = 0.1
     clock_drift: float = 2e-4  # Seconds a second, between two machines.
     # Then the three rules above move to these, so that rows share calls, and answers wait for their batches.
     crowded_stretch: float = 1.6
@@ -88,10 +88,10 @@ class Rules:
     batch_gaps: float = 0.5
     most_batch_units: float = 8.0
     # It also grows once frames queue anywhere for this share of an idle row's time; wholly at twice that.
-    strain_rows: float = 0.1
+    overload_rows: float = 0.1
     straining_busy: tuple[float, float] = 0.65, 0.8  # Or as its own core fills, before frames queue for it.
-    strained_batch_s: float = 1 / 3  # With longer ones, checks outlast the engines' release buffer.
-    strained_steps: float = 1.0  # Steps and learning then take up to so much longer to come round.
+    overloaded_batch_s: float = 1 / 3  # With longer ones, checks outlast the engines' release buffer.
+    overloaded_steps: float = 1.0  # Steps and learning then take up to so much longer to come round.
     linger_batches: float = 0.25  # Proofs wait this long for a batch to fill.
     kept_for_sums: float = 3.0  # The largest holders, up to so many times what sums have lately needed.
     rank_units: float = 4.0  # Proofs wait this long, times its rank, before one of those is asked.
@@ -105,19 +105,19 @@ class Rules:
     growing_fullness: tuple[float, float] = 0.5, 0.8
     full_proof_growth: float = 3.0
 
-    # A holder counts unless it keeps missing calls, or its smallest call is slower than the patience.
+    # A holder counts unless it keeps missing calls, or its smallest call is slower than the timeout.
     # That is so many of the median device's units, within what is of use to a person who waits.
-    patience_units: float = 16.0
-    least_patience_s: float = 0.5
-    most_patience_s: float = 2.0
+    timeout_units: float = 16.0
+    least_timeout_s: float = 0.5
+    most_timeout_s: float = 2.0
     slow_holder_s: float = 10.0  # For so long after a sign of work, its slices are not called missing.
     most_misses: float = 3.0
     miss_decay: float = 0.75  # For each call that is answered in time.
-    mending_share: float = 0.75  # A trial that takes less of its prediction is followed by another at once.
-    rows_a_trial: int = 32  # For idle holders.
+    mending_share: float = 0.75  # A canary that takes less of its prediction is followed by another at once.
+    rows_a_canary: int = 32  # For idle holders.
     speed_change: float = 1.5  # The market is told of one this large.
 
-    # After failures, a device gets only trials until it has done so many right pieces. Each failure by one
+    # After failures, a device gets only canaries until it has done so many right pieces. Each failure by one
     # that had done enough raises that, from one piece.
     probation_s: float = 600.0
     probation_growth: int = 4
@@ -136,7 +136,7 @@ class Rules:
     split_busy: float = 0.6
     split_strength: float = 0.85
     split_hold_s: float = 10.0
-    split_patience_s: float = 0.5  # With a standby that does not report.
+    split_timeout_s: float = 0.5  # With a standby that does not report.
 
     # What is waited for, and how long. After that, a device claims its credit.
     heartbeats_a_term: int = 6

@@ -252,7 +252,7 @@ async def main(
         await asyncio.gather(
             service.commit_forever(unstored, credit_log.on_saved),
             credit_log.run(),
-            dispatcher.limp.watch_forever(),
+            dispatcher.starvation.watch_forever(),
             ticker.failure,
             end_once_corrected(role.library, corrected_at),
         )

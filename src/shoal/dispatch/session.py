@@ -4,16 +4,16 @@ from collections.abc import Callable
 
 import msgspec
 
-from shoal.allowance import Allowance
 from shoal.dispatch import limits
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.handshake import Handshake, TurnedAway, Venue
-from shoal.dispatch.devices.shelf import Shelf
+from shoal.dispatch.devices.slice_cache import SliceCache
 from shoal.dispatch.judging.credit import Credit
 from shoal.dispatch.judging.results import Results
 from shoal.dispatch.lease_manager import LeaseManager
 from shoal.dispatch.register import Sighting, seen
 from shoal.errors import BadInput
+from shoal.runtime.allowance import Allowance
 from shoal.wire import frames, messages
 from shoal.wire.connection import Connection
 
@@ -161,10 +161,10 @@ class Session:
             case messages.Pong(nonce):
                 return self._on_pong(device, nonce, now)
             case messages.Holdings():
-                before, device.shelf = device.shelf, Shelf(message)
+                before, device.slice_cache = device.slice_cache, SliceCache(message)
                 lease_manager.changed.add(device.id)
                 device.needs_a_visit()
-                if device.shelf.marks != before.marks:
+                if device.slice_cache.short_hashes != before.short_hashes:
                     self._spend(limits.NEW_HOLDINGS_UNITS, now)
                     lease_manager.reconcile(device, now)
             case messages.Decline(call):

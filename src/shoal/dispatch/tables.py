@@ -194,7 +194,7 @@ class Move(IntEnum):
     PROOF_PLACED = 10
     PROOF_LOST = 11
     PROVED = 12
-    SPARED = 13  # Its job's verdict need not wait for it.
+    SPARED = 13  # Its bundle's verdict need not wait for it.
     DROPPED = 14
 
 
@@ -207,16 +207,19 @@ class Wait(IntEnum):
 
 
 class Rows(Table):
-    """A job's rows lie in a run, and the first is its head. A row outlives its job while credit needs it."""
+    """A bundle's rows lie in a run, and the first is its head.
 
-    job: Objects = column(object, None)  # These four are the head's.
-    job_rows: Ints = column(np.int32)
+    A row outlives its bundle while credit needs it.
+    """
+
+    bundle: Objects = column(object, None)  # These four are the head's.
+    bundle_rows: Ints = column(np.int32)
     is_head: Flags = column(bool)
     unsummed_rows: Ints = column(np.int32)
 
     head: Ints = column(np.int32)
     pool: Ints = column(np.int32)
-    data: Objects = column(object, None)  # The job's bytes, and where the row is in them.
+    data: Objects = column(object, None)  # The bundle's bytes, and where the row is in them.
     offset: Ints = column(np.int64)
     order: Floats = column(float)
     is_reply: Flags = column(bool)
@@ -264,7 +267,7 @@ class Tables:
             _kernels.move(self.bound, pack_items(slots, [(1 << self.width) - 1]), move)
 
     def sweep(self) -> None:
-        """Frees the rows that no job, call or sum names. So nothing counts references."""
+        """Frees the rows that no bundle, call or sum names. So nothing counts references."""
         rows, calls, sums = self.rows, self.calls, self.sums
         named = rows.is_head[rows.head] & rows.taken
         jobless = np.flatnonzero(rows.taken & ~named)

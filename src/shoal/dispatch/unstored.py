@@ -15,11 +15,11 @@ from pathlib import Path
 
 import msgspec
 
-from shoal.disk import Disk
 from shoal.dispatch.credit_log import PAGE_PREFIX, read_page
-from shoal.durable import write_private
 from shoal.ledger.records import CreditBatch, encode
 from shoal.ledger.writer import CreditWriter
+from shoal.system.disk import Disk
+from shoal.system.durable import write_private
 
 log = logging.getLogger(__name__)
 

@@ -37,7 +37,7 @@ class Turn(NamedTuple):
     kind: Kind = Kind.SHORT
     due: float = 0.0  # On its queue's clock.
     since: float = 0.0  # When it began to wait, at any engine.
-    party_due: float = 0.0  # On its party's clock, if it has a party.
+    tenant_due: float = 0.0  # On its tenant's clock, if it has a tenant.
 
 
 class GuessRecord:
@@ -73,7 +73,7 @@ class DraftState:
     def __init__(self) -> None:
         self.is_open = False  # The drafter has been told of the chat.
         self.guesser: Guesser | None = None
-        self.chances: dict[int, float] = {}  # Of the drafts on the tape, by position.
+        self.chances: dict[int, float] = {}  # Of the drafts on the token buffer, by position.
         self.allowance = 0.0  # For the present decode. Its fraction is carried to the next.
         self.count = 0  # How many that decode has.
         self.record = GuessRecord()
@@ -92,7 +92,8 @@ class Timing(msgspec.Struct, gc=False):
 
 
 class Chat:
-    """While it runs, sequence.settled <= fed <= tape.drafted, and its passes end at `fed` without a hole.
+    """While it runs, sequence.settled <= fed <= token buffer.drafted, and its passes end at `fed` without a
+    hole.
 
     `prefill_until` stays as it was when the chat was let in. Admission feeds it up to `feed_until`, which is
     the same, except in batch work: there each token of the reply waits for admission too.
@@ -100,7 +101,7 @@ class Chat:
 
     def __init__(self, request: Start, sequence: Sequence) -> None:
         self.request, self.sequence = request, sequence
-        self.tape, self.version = sequence.tape, sequence.version
+        self.token_buffer, self.version = sequence.token_buffer, sequence.version
         self.most_tokens = len(request.prompt) + request.max_tokens
         self.sampler = Sampler(
             self.version.vocabulary,
@@ -131,15 +132,17 @@ class Chat:
     @property
     def is_under_way(self) -> bool:
         """Whether its reader has had, or can have, some of the reply."""
-        return self.tape.checked > len(self.sequence.given)
+        return self.token_buffer.checked > len(self.sequence.given)
 
     @property
     def sampled_all(self) -> bool:
-        return bool(self.tape.picks) and (self.tape.sampled >= self.most_tokens or self._has_stopped)
+        return bool(self.token_buffer.picks) and (
+            self.token_buffer.sampled >= self.most_tokens or self._has_stopped
+        )
 
     @property
     def _has_stopped(self) -> bool:
-        return self.sampler.ends(self.tape.picks[-1].token, self.tape.sampled - 1)
+        return self.sampler.ends(self.token_buffer.picks[-1].token, self.token_buffer.sampled - 1)
 
     @property
     def uncomputed_tokens(self) -> int:
@@ -176,7 +179,10 @@ class Chat:
 
     def tell(self) -> None:
         """Sends each listener the released tokens that it lacks."""
-        picks, released = self.tape.picks, self.tape.released - self.tape.prompt_tokens
+        picks, released = (
+            self.token_buffer.picks,
+            self.token_buffer.released - self.token_buffer.prompt_tokens,
+        )
         for listener, has in self.listeners.items():
             for at in range(has, released):
                 listener.link.send(Token(listener.stream, *picks[at]))
@@ -198,9 +204,9 @@ class Pass(msgspec.Struct, eq=False):
     scored: int  # How many of its last rows need logits.
     weight: float  # Its work at one layer, in rows without attention.
     layer: int = 0  # Its next. The head counts as the layer after the last.
-    mixed: bytes | None = None  # The experts' output for the layer before, once it has come,
+    expert_output: bytes | None = None  # The experts' output for the layer before, once it has come,
     answered_at: float = 0.0  # and when that was.
-    jobs: set[int] = set()  # Those that are unanswered or unchecked.
+    bundles: set[int] = set()  # Those that are unanswered or unchecked.
     finished_at: float | None = None
     failed: bool = False  # Its grammar did. That counts only once the logits are checked.
     is_engines_fault: bool = False  # If it failed, then for another cause.
@@ -213,9 +219,9 @@ class Pass(msgspec.Struct, eq=False):
 
     @classmethod
     def of(cls, chat: Chat, start: int, end: int) -> "Pass":
-        tape, version = chat.tape, chat.version
-        hidden = version.trunk.embed(tape.tokens[start:end])
-        scored = max(end - max(start, tape.sampled - 1), 0)
+        token_buffer, version = chat.token_buffer, chat.version
+        hidden = version.trunk.embed(token_buffer.tokens[start:end])
+        scored = max(end - max(start, token_buffer.sampled - 1), 0)
         weight = 2 + (end - start) * (1 + start / version.width)  # Reading the weights costs about two rows.
         return cls(
             chat, version, chat.sequence.cache, start, end, hidden, start >= chat.feed_until, scored, weight

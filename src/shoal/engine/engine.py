@@ -4,8 +4,9 @@ Its host passes in links, messages and ticks. Then it schedules a batch, runs it
 engine with it, as plan/scheduler.py tells. Replies and prompts have a thread each, so a reply waits for no
 prompt. A quick batch runs on the loop.
 
-It runs ahead on unchecked sums. A lie and a rejected draft both truncate a chat's tape, and only what is
-checked is released, shared or mirrored. A silent dispatcher's jobs go to the standby too.
+It runs ahead on unchecked sums.
+A lie and a rejected draft both truncate a chat's token buffer, and only what is
+checked is released, shared or mirrored. A silent dispatcher's bundles go to the standby too.
 """
 
 import math
@@ -50,9 +51,9 @@ class Engine:
         self._rules = rules
         self._routes = Routes()
         self._chats = chats = Chats(kv_bytes, rules, self._routes, drafter, wake)
-        self.limp = chats.pace.limp
+        self.starvation = chats.pace.starvation
         scheduler = chats.scheduler
-        self._budget, self._jobs = scheduler.budget, scheduler.jobs
+        self._budget, self._bundles = scheduler.budget, scheduler.bundles
         self._peers: dict[Link, Peer] = {}
         self._watchers = Watchers()
         self._others: dict[Link, Load] = {}  # The other engines' last reports.
@@ -93,7 +94,7 @@ class Engine:
         peer = self._peers[link] = self._routes.peers[name] = Peer(link.send)
         self._routes.changed()
         link.send(Attach())
-        return partial(self._jobs.take, peer)
+        return partial(self._bundles.take, peer)
 
     def on_engine(self, name: str, link: Link) -> None:
         self._chats.mirrors.links[name] = link
@@ -102,7 +103,7 @@ class Engine:
     def on_close(self, link: Link, now: float) -> None:
         if peer := self._peers.pop(link, None):
             self._routes.remove(peer)
-            self._jobs.on_lost(peer)
+            self._bundles.on_lost(peer)
         else:
             self._watchers.remove(link)
             self._others.pop(link, None)
@@ -110,7 +111,7 @@ class Engine:
 
     def handle(self, link: Link, message: Incoming, now: float) -> None:
         if peer := self._peers.get(link):
-            self._jobs.take(peer, [cast(FromDispatcher, message)], now)
+            self._bundles.take(peer, [cast(FromDispatcher, message)], now)
         else:
             self._handlers[type(message)](link, message, now)
 
@@ -125,7 +126,7 @@ class Engine:
         """Every TICK_S. `busy` is the share of its processors' time that the process has just used."""
         self._busy += (min(busy, 1.0) - self._busy) * TICK_S
         for peer in self._routes.tick():
-            self._jobs.on_quiet(peer)
+            self._bundles.on_quiet(peer)
         self._chats.send_copies()
         self._ticks += 1
         if self._ticks % 2 == 0:
@@ -144,7 +145,7 @@ class Engine:
             retry_after_s=admission.headroom.wait_s(admission.room),
             work_tokens=chats.scheduler.passes.work_tokens,
             capacity_tokens_per_s=self._gauge.tokens_per_s,
-            layer_s=[self._jobs.layer_s[layer] for layer in range(self._gauge.layers)],
+            layer_s=[self._bundles.layer_s[layer] for layer in range(self._gauge.layers)],
             busy=self._busy,
             of_idle=self._budget.slowdown,
             is_holding=self._budget.is_holding,
@@ -162,7 +163,7 @@ class Engine:
             ],
             stalled=sorted({chat.version.id for chat in chats.by_key.values() if chat.waiting_for}),
             batch_chats=len(chats.by_key) - len(chats.interactive),
-            limps=self.limp.is_bad,
+            is_starved=self.starvation.is_bad,
         )
 
     def metrics(self) -> dict[str, float]:
@@ -172,7 +173,7 @@ class Engine:
         elapsed_s = now - (now if self._reviewed_at is None else self._reviewed_at)
         self._reviewed_at = now
         self._gauge = FleetUnits.read(self._routes.health())
-        self._jobs.offer_stuck()
+        self._bundles.offer_stuck()
         self._chats.review(self._gauge, self._busy, self._others.values(), elapsed_s, now)
         self._chats.even_out(self._others, elapsed_s, now)
         self._leave_if_stranded(elapsed_s, now)

@@ -6,7 +6,7 @@ One frame can start hundreds of long chats, and a front gives up on an engine th
 from collections import deque
 from functools import partial
 
-from shoal.chores import Chores
+from shoal.runtime.chores import Chores
 from shoal.wire.peers import Link, Message, OnLink, OnMessage
 
 

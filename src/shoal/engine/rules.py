@@ -77,7 +77,7 @@ class Rules:
     least_bar: float = 0.05  # The chance that a whole chain is right, on an idle fleet.
     loaded_bar: float = 0.36  # Less likely drafts yield only what they cost, and make bursts longer.
     bar_loads: tuple[float, float] = 0.2, 0.45  # Between these, the least bar grows to that.
-    split_trunk_share: float = 1 / 100  # With so light a trunk, each draft has its own job,
+    split_trunk_share: float = 1 / 100  # With so light a trunk, each draft has its own bundle,
     split_load: float = 0.75  # while dispatchers' load and the engine's are below this,
     split_slowdown: float = 2.5  # and a pass takes under so many times an idle one.
     split_growth: float = 1.7  # It begins only with room for that load to grow by this factor.
@@ -98,14 +98,16 @@ class Rules:
     moving_gain: float = 0.5  # each decode, this share of them times the excess.
     most_lateness: float = 0.4  # Relief shows two decodes later, so more would overshoot.
     lateness_decodes: float = 4.0  # Its memory.
-    limping_decodes: float = 2.0  # An engine that has limped badly for so long gives all its replies away.
+    starved_decodes: float = 2.0  # An engine that has limped badly for so long gives all its replies away.
 
 
 TICK_S = 0.1  # Every other one is a review.
 TIMER_S = 0.001  # The event loop's resolution.
-PATIENCE_S = 3.0  # With a silent link. A quiet dispatcher's rows go to its standby long before.
+TIMEOUT_S = 3.0  # With a silent link. A quiet dispatcher's rows go to its standby long before.
 QUIET_TICKS = 4  # A dispatcher reports about every other tick. One that misses its turn is passed over.
-UNREPORTED_TICKS = 15  # Unless it goes on answering jobs, as one with a full core does. It then has so long.
+UNREPORTED_TICKS = (
+    15  # Unless it goes on answering bundles, as one with a full core does. It then has so long.
+)
 ENOUGH_STRENGTH = 0.85  # A primary that has just started takes over once it has this share of the devices.
 HUNG_S, HUNG_FACTOR = 120.0, 100  # A batch has hung after so long, plus so many times its expected time.
 JAM_S = 10.0

@@ -8,18 +8,18 @@ from functools import partial
 from time import monotonic, process_time
 
 from shoal.config.engine_plan import EnginePlan, has_wide_trunk, plan_engines
-from shoal.cores import unpin
 from shoal.engine.drafter import Drafter
 from shoal.engine.drafts.lookup import LookupDrafter
 from shoal.engine.engine import Engine, Incoming
 from shoal.engine.inboxes import Inboxes
 from shoal.engine.kv.mirror import FirstCopy, Holds, NextCopy
-from shoal.engine.rules import PATIENCE_S, TICK_S, TIMER_S, Rules
+from shoal.engine.rules import TICK_S, TIMEOUT_S, TIMER_S, Rules
 from shoal.engine.run.batch import Batch, compute
 from shoal.engine.run.cpu import CpuRunner
 from shoal.engine.troubles import Troubles
 from shoal.engine.version import Version
 from shoal.process.role import Role
+from shoal.system.cores import unpin
 from shoal.wire import peers
 from shoal.wire.chat_messages import Changes, GossipMessage, Load, ToEngine
 from shoal.wire.cluster_map import ClusterMap, Process
@@ -53,7 +53,7 @@ class EngineService:
         accepts = ToEngine | FirstCopy | NextCopy
         take = Inboxes(self._on_message, self._on_close).add
         await peers.serve(role.settings.listen, role.peer_port, role.security, accepts, take, take)
-        self._watching = asyncio.create_task(self._engine.limp.watch_forever())
+        self._watching = asyncio.create_task(self._engine.starvation.watch_forever())
         while self._crash is None:
             began, cpu_s = monotonic(), process_time()
             await asyncio.sleep(TICK_S)
@@ -118,7 +118,7 @@ class EngineService:
             self._on_message,
             on_open,
             self._on_close,
-            PATIENCE_S,
+            TIMEOUT_S,
         )
 
     def _dial_dispatcher(self, process: Process) -> peers.Dialer:
@@ -131,14 +131,14 @@ class EngineService:
                 try:
                     take(messages, monotonic())
                 except Exception as error:
-                    self._on_crash(error)  # As in a step: the job's chat would hang.
+                    self._on_crash(error)  # As in a step: the bundle's chat would hang.
                 if not self._step_due:
                     self._step_soon()
 
             take, link.on_frame = self._engine.on_dispatcher(process.name, link), on_frame
 
         address = process.host, process.port, self._role.security
-        return peers.Dialer(*address, FromDispatcher, self._on_message, on_open, on_close, PATIENCE_S)
+        return peers.Dialer(*address, FromDispatcher, self._on_message, on_open, on_close, TIMEOUT_S)
 
     def _step_soon(self) -> None:
         """After all the messages that have come by now, so that their rows make one batch."""

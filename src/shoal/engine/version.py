@@ -27,9 +27,9 @@ class Version:
         self.id = model.version
         self.shape = model.manifest.architecture
         self.layers, self.width = self.shape.layers, self.shape.hidden
-        on_card = _open_on_card(model, threads, gpu_cache_bytes) if gpu_cache_bytes else None
-        self.trunk = on_card or Trunk(model, threads)
-        self.is_wide = on_card is not None or has_wide_trunk(model.manifest)
+        on_gpu = _open_on_gpu(model, threads, gpu_cache_bytes) if gpu_cache_bytes else None
+        self.trunk = on_gpu or Trunk(model, threads)
+        self.is_wide = on_gpu is not None or has_wide_trunk(model.manifest)
         self.vocabulary = Vocabulary(model)
         self.head_weight = self.shape.vocab / (3 * self.shape.hidden)  # The head's work, in layers.
         self._openings = [_opening(self.vocabulary.text, prompt) for prompt in shared_prompts]
@@ -43,15 +43,15 @@ class Version:
         return max(named - self.shape.draft_layers, 0)  # A module's KV depends on the next token too.
 
 
-def _open_on_card(model: Model, threads: int, cache_bytes: int) -> Trunk | None:
+def _open_on_gpu(model: Model, threads: int, cache_bytes: int) -> Trunk | None:
     try:
         check_shape(model.manifest.architecture)
     except BadInput as refusal:  # Were the engine to stop, a publish could end the version that is serving.
         log.warning("%s runs on the CPU, since %s", model.manifest.name, refusal)
         return None
-    from shoal.model.trunk.gpu.forward import TrunkOnCard  # It needs the `gpu-trunk` extra.
+    from shoal.model.trunk.gpu.forward import TrunkOnGpu  # It needs the `gpu-trunk` extra.
 
-    return TrunkOnCard(model, threads, cache_bytes)
+    return TrunkOnGpu(model, threads, cache_bytes)
 
 
 def _opening(text: Text, system_prompt: str) -> list[int]:

@@ -17,10 +17,10 @@ from shoal.front.errors import ApiError
 from shoal.ingress.sites import Sites
 from shoal.model.format import Damaged
 from shoal.model.text.fields import MAX_BODY_BYTES, RequestError
-from shoal.patience import patience
 from shoal.process.logs import without_quotes
+from shoal.runtime.silence import silence_timeout
+from shoal.runtime.tracebacks import drop_locals
 from shoal.store.base import StoreAway
-from shoal.tracebacks import drop_locals
 
 log = logging.getLogger(__name__)
 
@@ -94,7 +94,7 @@ async def read_body(request: web.Request, max_bytes: int = MAX_BODY_BYTES) -> by
     is_whole = request.content.is_eof
     was_whole = is_whole()
     try:
-        async with contextlib.nullcontext() if was_whole else patience(BODY_TIMEOUT_S, is_whole):
+        async with contextlib.nullcontext() if was_whole else silence_timeout(BODY_TIMEOUT_S, is_whole):
             async for chunk in request.content.iter_any():
                 if len(body) + len(chunk) > max_bytes:
                     raise too_large

@@ -12,13 +12,13 @@ import aiohttp
 from aiohttp import web
 from aiohttp.abc import AbstractResolver, ResolveResult
 
-from shoal.addresses import Address, block_of
 from shoal.ingress.fair_queue import has_room
 from shoal.ingress.forwarding import Forwarding
 from shoal.ingress.strangers import Stranger, Visit
 from shoal.model.slice_store import SliceStore
 from shoal.origin.slice_routes import FILE, proxy_to_stranger, send_to_stranger
 from shoal.process.role import Role
+from shoal.system.addresses import Address, block_of
 from shoal.wire.cluster_map import Process
 from shoal.wire.frames import MAX_FRAME_BYTES
 from shoal.wire.names import resolve

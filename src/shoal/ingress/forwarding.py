@@ -3,7 +3,7 @@
 import hmac
 from ipaddress import ip_network
 
-from shoal.addresses import UNKNOWN, Address, read_address, read_hop
+from shoal.system.addresses import UNKNOWN, Address, read_address, read_hop
 
 
 class Forwarding:

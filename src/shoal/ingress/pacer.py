@@ -18,7 +18,7 @@ Step = Callable[[], object]
 
 
 class Debtor:
-    """A party that must rest after its work, so that it has no more than its share of the core."""
+    """A tenant that must rest after its work, so that it has no more than its share of the core."""
 
     def __init__(self) -> None:
         self.due_s = 0.0
@@ -27,8 +27,8 @@ class Debtor:
         self.due_s = max(self.due_s, now_s - BURST_S) + cpu_s / CORE_SHARE
 
 
-def _due_s(party: Hashable) -> float:
-    return party.due_s if isinstance(party, Debtor) else -math.inf
+def _due_s(tenant: Hashable) -> float:
+    return tenant.due_s if isinstance(tenant, Debtor) else -math.inf
 
 
 class Pacer:
@@ -46,28 +46,28 @@ class Pacer:
     def resize(self, slots: int) -> None:
         self._queue.resize(slots)
 
-    def let(self, step: Step, party: Hashable) -> bool:
+    def let(self, step: Step, tenant: Hashable) -> bool:
         """Takes the step now, and says so, or else in a later turn."""
-        if self._try_take(party):
+        if self._try_take(tenant):
             step()
             return True
-        self._queue.join(party, step)
+        self._queue.join(tenant, step)
         return False
 
-    async def wait(self, party: Hashable) -> None:
-        if not self._try_take(party):
+    async def wait(self, tenant: Hashable) -> None:
+        if not self._try_take(tenant):
             is_through = asyncio.Event()
-            self._queue.join(party, is_through.set)
+            self._queue.join(tenant, is_through.set)
             try:
                 await is_through.wait()
             finally:
                 if not is_through.is_set():
-                    self._queue.leave(party, is_through.set)
+                    self._queue.leave(tenant, is_through.set)
 
-    def _try_take(self, party: Hashable) -> bool:
+    def _try_take(self, tenant: Hashable) -> bool:
         self._look_soon()
-        if has_slot := self._queue.try_take(party, time.monotonic()):
-            self._holders.append(party)
+        if has_slot := self._queue.try_take(tenant, time.monotonic()):
+            self._holders.append(tenant)
         return has_slot
 
     def _look_soon(self) -> None:
@@ -81,8 +81,8 @@ class Pacer:
         while self._holders:
             self._queue.release(self._holders.pop())
         while self._queue.waiting and (taken := self._queue.take_next(now_s)):
-            party, step = taken
-            self._holders.append(party)
+            tenant, step = taken
+            self._holders.append(tenant)
             self._look_soon()
             step()
         if self._alarm:

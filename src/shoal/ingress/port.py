@@ -13,7 +13,6 @@ from http import HTTPStatus
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from shoal.addresses import Address, block_of, forwarded_for
 from shoal.ingress.arrival import check_open, dialled_s
 from shoal.ingress.forwarding import Forwarding
 from shoal.ingress.hello import gains_by_x25519, until_hello
@@ -21,6 +20,7 @@ from shoal.ingress.metered_tls import METER, MeteredTls
 from shoal.ingress.pacer import Pacer
 from shoal.ingress.shedding import Shedder, shed
 from shoal.ingress.strangers import MAX_CONNECTIONS, ORDINARY_REQUEST_BYTES, Stranger, Visit
+from shoal.system.addresses import Address, block_of, forwarded_for
 
 log = logging.getLogger(__name__)
 
@@ -191,12 +191,12 @@ class PublicPort:
     async def _shake_hands(self, accepted: socket.socket, visit: Visit) -> None:
         async with asyncio.timeout(HANDSHAKE_S):
             hello = await until_hello(accepted)  # Or handshakes that began in turn could all come at once.
-        ticket = self._shedder.join(self._handshakes.backlog, time.monotonic())
+        snapshot = self._shedder.join(self._handshakes.backlog, time.monotonic())
         await self._handshakes.wait(visit.stranger or visit)  # A proxy's may each be another client's.
         check_open(accepted)  # Or a line that is longer than its clients wait would serve nobody.
         visit.pay_for_opening(HANDSHAKE_CPU_S)
         METER.set(visit)
-        is_shed = self.refusal and self._shedder.sheds(ticket, self._handshakes.backlog, time.monotonic())
+        is_shed = self.refusal and self._shedder.sheds(snapshot, self._handshakes.backlog, time.monotonic())
         self._handshakes.resize(SHEDS_A_TURN if is_shed else HANDSHAKES_A_TURN)
         with self._context_for(hello, visit) as tls:
             if is_shed:

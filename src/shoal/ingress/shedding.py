@@ -19,7 +19,7 @@ READ_BYTES = 64 << 10
 MOST_READS = 256  # Of a request that is thrown away.
 
 
-class Ticket(NamedTuple):
+class Snapshot(NamedTuple):
     """How things stood when a connection began to wait for its handshake."""
 
     at_s: float
@@ -34,13 +34,13 @@ class Shedder:
         self.showed_key = deque[bool](maxlen=SAMPLED_CONNECTIONS)  # In their first requests, if any.
         self._heard = 0  # Connections that were not shed.
 
-    def join(self, backlog: int, now_s: float) -> Ticket:
-        return Ticket(now_s, backlog, self._heard)
+    def join(self, backlog: int, now_s: float) -> Snapshot:
+        return Snapshot(now_s, backlog, self._heard)
 
-    def sheds(self, ticket: Ticket, backlog: int, now_s: float) -> bool:
-        waited_s, herd = now_s - ticket.at_s, max(backlog, ticket.backlog)
+    def sheds(self, snapshot: Snapshot, backlog: int, now_s: float) -> bool:
+        waited_s, herd = now_s - snapshot.at_s, max(backlog, snapshot.backlog)
         if waited_s >= LEAST_WAIT_S and herd >= HERD and self._is_of_requests():
-            heard_per_s = (self._heard - ticket.heard) / waited_s
+            heard_per_s = (self._heard - snapshot.heard) / waited_s
             if herd > MAX_HEARING_S * heard_per_s:
                 return True
         self._heard += 1

@@ -9,8 +9,8 @@ import ipaddress
 from collections.abc import Callable, Iterable
 from urllib.parse import urlsplit
 
-from shoal.addresses import forwarded_for, is_loopback, read_address
 from shoal.config.settings import Settings
+from shoal.system.addresses import forwarded_for, is_loopback, read_address
 from shoal.wire.cluster_map import ClusterMap
 
 # No stranger can register a name that ends so, nor one without a dot.

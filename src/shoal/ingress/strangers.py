@@ -14,10 +14,10 @@ from typing import Any, TypeVar, cast
 
 from aiohttp import web
 
-from shoal.addresses import Address, block_of
 from shoal.ingress.arrival import sent_s, taken_bytes
 from shoal.ingress.own_cpu import own_cpu_s
 from shoal.ingress.pacer import BURST_S, Debtor, Pacer
+from shoal.system.addresses import Address, block_of
 
 MOST_STRETCH = 8  # On a shared core a step holds the loop for longer than its CPU time. A pause is no step's.
 A_TURN_OWED_S = 0.009
@@ -138,7 +138,7 @@ class Visit(asyncio.Protocol):
         self.opening_cpu_s = 0.0  # What its address has paid for it, and gets back if it shows a key.
         self.is_asked_for_x25519 = False  # Then its second hello is cheap, and none of its own doing.
         self._inner, self._steps = inner, steps
-        self._block = block_of(address)  # Its party for reads, which owes nothing, as they may show a key.
+        self._block = block_of(address)  # Its tenant for reads, which owes nothing, as they may show a key.
         self._decrypted_bytes = 0  # Since its last whole message.
         self._taken_bytes = 0  # By its client, when it last seemed idle.
         self._has_record = self._awaits_record = False  # A slot for decrypting one.

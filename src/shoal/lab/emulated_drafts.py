@@ -89,11 +89,13 @@ class Oracle:
     def _read(self, cache: KVCache, tokens: list[int], position: int) -> Floats:
         """Returns the logits after them."""
         cache.reserve(position + len(tokens))
-        hidden, mixed = self._trunk.embed(tokens), None
+        hidden, expert_output = self._trunk.embed(tokens), None
         for layer, slices in enumerate(self._layers):
-            (rows,) = self._trunk.advance([(cache, hidden, position, layer, mixed)])
-            mixed = run_experts(slices, self._manifest.floors[layer], rows, self._manifest.architecture.top_k)
-        logits: Floats = self._trunk.logits([(hidden, mixed)])[-1]
+            (rows,) = self._trunk.advance([(cache, hidden, position, layer, expert_output)])
+            expert_output = run_experts(
+                slices, self._manifest.floors[layer], rows, self._manifest.architecture.top_k
+            )
+        logits: Floats = self._trunk.logits([(hidden, expert_output)])[-1]
         return logits
 
 

@@ -10,7 +10,7 @@ import msgspec
 
 from shoal.errors import BadInput
 from shoal.lab.fields import LIMITABLE_FIELDS
-from shoal.texts import read_text
+from shoal.system.texts import read_text
 
 Z_95 = 1.6448536269514722  # the 95th percentile of the standard normal distribution
 MAX_EXTENDS_DEPTH = 8

@@ -71,7 +71,7 @@ class Folded:
     """All that stays the same for as long as the head does."""
 
     head: Head
-    revision: int
+    edition: int
     shards: dict[str, TotalsShard]
     totals: dict[str, int]
     labels: dict[str, Label]
@@ -287,11 +287,11 @@ class Balances:
     async def _read(self) -> BalanceView:
         """If the head is the same afterwards, no fold moved pieces between the records read."""
         for _ in range(MAX_ATTEMPTS):
-            head, revision = await settled_head(self._store)
-            if self._view and self._view.folded.revision == revision:
+            head, edition = await settled_head(self._store)
+            if self._view and self._view.folded.edition == edition:
                 folded = replace(self._view.folded, runs=dict(self._view.folded.runs))
             else:
-                folded = await self._read_folded(head, revision)
+                folded = await self._read_folded(head, edition)
             batches = {}
             async for key, record in scan_all(self._store, records.BATCHES):
                 batch = batches[key] = decode(record, CreditBatch)
@@ -304,12 +304,12 @@ class Balances:
             counted = await for_each(missing, lambda run: read_run(self._store, run))
             folded.runs.update(zip(missing, counted, strict=True))
             after = await self._store.get(records.HEAD)
-            if after and after.revision == revision:
+            if after and after.edition == edition:
                 return BalanceView(folded, recent, until, self._shown)
         raise StoreAway("folding overtook every attempt to read the balances")
 
-    async def _read_folded(self, head: Head, revision: int) -> Folded:
-        folded = Folded(head, revision, {}, {}, {}, [])
+    async def _read_folded(self, head: Head, edition: int) -> Folded:
+        folded = Folded(head, edition, {}, {}, {}, [])
         async for key, record in scan_all(self._store, records.SHARDS, page=32):
             shard = folded.shards[key] = decode(record, TotalsShard)
             folded.totals |= shard.totals

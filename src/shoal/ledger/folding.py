@@ -3,7 +3,7 @@
 A fold touches many records, and the store has no transactions. So it is first decided, by one
 compare-and-swap on the head, and then carried out in steps that may each be repeated.
 
-The leader raises the horizon, and seals each earlier batch by changing its revision, so that its writer must
+The leader raises the horizon, and seals each earlier batch by changing its edition, so that its writer must
 open a new one and read the clock again. It decides the fold, extends the runs, adds to the shards and deletes
 the batches. Anyone may finish those steps. Last, it deletes the runs below the horizon.
 """
@@ -76,17 +76,17 @@ class Folder:
             return
         conflicts = 0
         while conflicts < MAX_CONFLICTS:  # A fold that succeeds leaves fewer batches of earlier rounds.
-            head, revision = await settled_head(self._store)
+            head, edition = await settled_head(self._store)
             if days := by_day(await self._seal_batches(clock.round), today):
                 head.serial += 1
                 day, earliest = min(days.items())
                 head.fold = await self._plan(head, earliest, day)
             else:
                 head.floor_s = max(head.floor_s, clock.horizon_s)
-            if not await self._store.cas(records.HEAD, revision, encode(head)):
+            if not await self._store.cas(records.HEAD, edition, encode(head)):
                 conflicts += 1
             elif head.fold:
-                await _carry_out(self._store, head, head.fold, revision + 1)
+                await _carry_out(self._store, head, head.fold, edition + 1)
             else:
                 await self._forget_runs(head.floor_s)
                 return
@@ -142,14 +142,14 @@ class Folder:
 
 
 async def settled_head(store: Store) -> tuple[Head, int]:
-    """The head and its revision, after carrying out any fold that was decided."""
+    """The head and its edition, after carrying out any fold that was decided."""
     for _ in range(MAX_CONFLICTS):
         record = await store.get(records.HEAD)
         record = record or await store.put_if_absent(records.HEAD, encode(Head(secrets.token_bytes(16))))
         head = decode(record, Head)
         if head.fold is None:
-            return head, record.revision
-        await _carry_out(store, head, head.fold, record.revision)
+            return head, record.edition
+        await _carry_out(store, head, head.fold, record.edition)
     raise StoreAway("the ledger is being folded without a break")
 
 
@@ -199,7 +199,7 @@ async def _in_turns(items: Iterable[T], count: int) -> AsyncIterator[T]:
             await asyncio.sleep(0)
 
 
-async def _carry_out(store: Store, head: Head, fold: Fold, revision: int) -> None:
+async def _carry_out(store: Store, head: Head, fold: Fold, edition: int) -> None:
     # A batch that is gone was deleted below, after its pieces had reached their runs.
     batches = await for_each(fold.batches, store.get)
     united = await unite_batches(store, (decode(record, CreditBatch) for record in batches), head)
@@ -211,7 +211,7 @@ async def _carry_out(store: Store, head: Head, fold: Fold, revision: int) -> Non
         devices, lambda index: _add_to_shard(store, index, head.serial, fold, devices[index]), LARGE_AT_ONCE
     )
     await for_each(fold.batches, store.delete)
-    await store.cas(records.HEAD, revision, encode(msgspec.structs.replace(head, fold=None)))
+    await store.cas(records.HEAD, edition, encode(msgspec.structs.replace(head, fold=None)))
 
 
 async def _extend_run(store: Store, run: bytes, pieces: Pieces) -> None:
@@ -266,6 +266,6 @@ async def update(
             record = await store.put_if_absent(key, value)
             if record.value == value:
                 return record
-        elif await store.cas(key, record.revision, value):
-            return Record(value, record.revision + 1)
+        elif await store.cas(key, record.edition, value):
+            return Record(value, record.edition + 1)
     raise StoreAway(f"others kept changing {key!r}")

@@ -29,7 +29,7 @@ class CreditWriter:
     """Commit about once a second, also when idle, and best once before the first `issue`.
 
     A commit is one write: it replaces this writer's open batch with a larger one. A folder seals
-    the batch by changing its revision, so a write that succeeds is one that folding will count.
+    the batch by changing its edition, so a write that succeeds is one that folding will count.
     """
 
     def __init__(self, store: Store, monotonic: Callable[[], float] = time.monotonic) -> None:
@@ -39,7 +39,7 @@ class CreditWriter:
         self._batch = CreditBatch()
         self._changed = False
         self._waiting_labels: dict[str, Label] = {}
-        self._key: str | None = None  # Of the open batch, while its revision is known.
+        self._key: str | None = None  # Of the open batch, while its edition is known.
         self._durable: Record | None = None  # The part of `_batch` that is known to be stored.
         self._undated: set[bytes] = set()
         self._dates: dict[bytes, int] = {}  # Of the runs that were undated.
@@ -148,9 +148,9 @@ class CreditWriter:
         if self._batch.day != (today := records.day_of(time.time())):
             self._batch.day, key = today, None
         if key and self._durable and len(value := encode(self._batch)) <= MAX_BATCH_BYTES:
-            revision = self._durable.revision
-            if await self._store.cas(key, revision, value):
-                self._key, self._durable = key, Record(value, revision + 1)
+            edition = self._durable.edition
+            if await self._store.cas(key, edition, value):
+                self._key, self._durable = key, Record(value, edition + 1)
                 return
         while True:
             self._batch.forget(decode(self._durable, CreditBatch))

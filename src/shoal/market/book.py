@@ -106,9 +106,9 @@ class Book:
             self.catalogue.offering.is_staged or not is_rolling_out
         )
         # By size: what a slot would have for each such holder, if all other sizes were spread alike.
-        seats = self.holders_by_size[:, self.takes_requests].sum(axis=1)
+        holders = self.holders_by_size[:, self.takes_requests].sum(axis=1)
         capacity = max(sum(slot.capacity for slot in slots if slot.takes_requests), IDLE_DEMAND)
-        self._seat_capacity = np.where(seats, capacity / np.maximum(seats, 1), math.inf)
+        self._holder_capacity = np.where(holders, capacity / np.maximum(holders, 1), math.inf)
         for slot in slots:
             self._post(slot)
 
@@ -169,10 +169,12 @@ class Book:
         if slot.outgoing and not self.catalogue.offering.is_staged:
             value /= self._rules.move_gain  # It will be replaced anyway, so leaving it needs no margin.
         elif self._is_in_wave and slot.takes_requests:
-            seats = self.holders_by_size.item(device.size_class, slot.index)
+            holders = self.holders_by_size.item(device.size_class, slot.index)
             value = max(
                 value,
-                self._load_price(slot.demand, (seats - 0.5) * self._seat_capacity.item(device.size_class)),
+                self._load_price(
+                    slot.demand, (holders - 0.5) * self._holder_capacity.item(device.size_class)
+                ),
             )
         if slot.coming_heat:
             value = max(value, self._coming_price(slot, slot.live_capacity - holding.capacity))
@@ -212,8 +214,8 @@ class Book:
         """What load pays for a move. It goes by counts, and by speeds only for a bottleneck's next holder."""
         if not self._is_in_wave:
             return np.zeros(len(self.load))
-        sizes = [device.size_class] if device else np.flatnonzero(self._seat_capacity < math.inf)
-        capacity = (self.holders_by_size[sizes] + 0.5) * self._seat_capacity[sizes, None]
+        sizes = [device.size_class] if device else np.flatnonzero(self._holder_capacity < math.inf)
+        capacity = (self.holders_by_size[sizes] + 0.5) * self._holder_capacity[sizes, None]
         fullness = self.asked / (capacity.min(axis=0, initial=math.inf) + self._awaited_capacity)
         by_counts = self._rules.load_weight * fullness**2
         by_speeds = self._rules.move_gain * self.load  # Its waits are the proof that a margin would ask for.
@@ -259,7 +261,7 @@ class Book:
             holders += slot.away
             independence += 1
             networks += 1
-        if slot.live and self.demand.longest_wait_s < self._rules.patience_s:
+        if slot.live and self.demand.longest_wait_s < self._rules.timeout_s:
             capacity += slot.away_capacity
         if slot.filling:  # The switch awaits the hottest, so they go before the spare holders of cold ones.
             independence /= max(slot.heat, 1.0)

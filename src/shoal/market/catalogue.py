@@ -26,7 +26,7 @@ class Offering(NamedTuple):
     cells: list[int]
     versions: dict[str, Layers]
     serving: str | None
-    arithmetic: Mapping[str, int] = {}  # The revision that each version needs. The first, if it is left out.
+    arithmetic: Mapping[str, int] = {}  # The level that each version needs. The first, if it is left out.
     picks: Mapping[str, Picks] = {}  # By version, layer and slice: what its calibration counted, if any.
     is_staged: bool = False  # The wanted version is not to serve yet.
     drafting: frozenset[str] = frozenset()  # The versions whose last layer only drafts.
@@ -59,7 +59,7 @@ class Slot:
     cell: int
     info: SliceInfo
     key: tuple[int, str]  # As in a grant.
-    arithmetic: int = 1  # No device that knows only an earlier revision may hold it.
+    arithmetic: int = 1  # No device that knows only an earlier level may hold it.
     only_drafts: bool = False  # Then no chat and no rollout waits for it.
 
     incoming: bool = False  # A rollout adds it.

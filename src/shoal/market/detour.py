@@ -1,6 +1,6 @@
 """A link between the market and a dispatcher that goes through the store, for while a cut parts them.
 
-The two ends take turns to write one record. Each write names the revision before it, so nothing is lost,
+The two ends take turns to write one record. Each write names the edition before it, so nothing is lost,
 repeated or taken from another link. After any failure the link ends, and a new one starts afresh.
 """
 
@@ -15,7 +15,7 @@ from shoal.wire.peers import Message
 
 PREFIX = "detours/"
 POLL_S = 0.2
-PATIENCE_S = 10.0
+TIMEOUT_S = 10.0
 PART_BYTES = 4 << 20
 _OPENING, _PART, _LAST_PART = b"o", b"p", b"l"
 
@@ -23,15 +23,15 @@ _OPENING, _PART, _LAST_PART = b"o", b"p", b"l"
 class Detour:
     """Its calls raise StoreAway or OSError when it has ended."""
 
-    def __init__(self, store: Store, key: str, revision: int) -> None:
-        self._store, self._key, self._revision = store, key, revision
-        self._opened_as = revision
+    def __init__(self, store: Store, key: str, edition: int) -> None:
+        self._store, self._key, self._edition = store, key, edition
+        self._opened_as = edition
         self.outbox: list[Message] = []
 
     @classmethod
     async def open(cls, store: Store, dispatcher: str, epoch: int) -> Self:
         await store.delete(key := PREFIX + dispatcher)
-        return cls(store, key, (await store.put_if_absent(key, _opening(epoch))).revision)
+        return cls(store, key, (await store.put_if_absent(key, _opening(epoch))).edition)
 
     @staticmethod
     def awaits(record: Record, epoch: int) -> bool:
@@ -59,19 +59,19 @@ class Detour:
             on_message(message)
 
     async def _write(self, value: bytes) -> None:
-        if not await self._store.cas(self._key, self._revision, value):
+        if not await self._store.cas(self._key, self._edition, value):
             raise ConnectionResetError
-        self._revision += 1
+        self._edition += 1
 
     async def _read(self) -> bytes:
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             while True:
                 await asyncio.sleep(POLL_S)
                 record = await self._store.peek(self._key)
-                if record and record.revision == self._revision + 1:
-                    self._revision += 1
+                if record and record.edition == self._edition + 1:
+                    self._edition += 1
                     return record.value
-                if record and record.value.startswith(_OPENING) and record.revision != self._opened_as:
+                if record and record.value.startswith(_OPENING) and record.edition != self._opened_as:
                     raise ConnectionResetError
 
 

@@ -29,7 +29,7 @@ class Rules:
     wait_over_usual: float = 2.0
     wait_s: float = 6.0  # For at least so long.
     wave_s: float = 20.0  # Moves go on for so long after it, since a device changes one slice at a time.
-    patience_s: float = 60.0  # Before holders that vanished are replaced for their capacity alone.
+    timeout_s: float = 60.0  # Before holders that vanished are replaced for their capacity alone.
     doubt_s: float = 20.0  # Waits show nothing for this long after a dispatcher or a slice was missing.
 
     move_gain: float = 2.0

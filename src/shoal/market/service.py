@@ -24,7 +24,7 @@ ROUND_S = 0.05
 BUSY_ROUND_S = 0.005
 QUIET_S = 0.5  # After the last dispatcher's first report.
 UNREACHABLE_S = 3.0  # A dispatcher that has not answered by then is not waited for.
-PATIENCE_S = 5.0
+TIMEOUT_S = 5.0
 DETOURS_SOUGHT_EVERY_S = 1.0
 SIDE_AWAITED_S = 60.0  # For a side of a cut to serve, before a new version may take over without it.
 FULLY_COLLECTED_DEVICES = 5000
@@ -123,7 +123,7 @@ class MarketService:
                     for key, record in records:
                         name = key.removeprefix(PREFIX)
                         if name in self._unlinked() and Detour.awaits(record, self._epoch):
-                            detour = Detour(store, key, record.revision)
+                            detour = Detour(store, key, record.edition)
                             self._link(name, detour, is_told_sure=False)
                             if self._dials_every_layer():
                                 self._beyond.add(name)
@@ -237,7 +237,7 @@ class MarketService:
                 on_message=partial(self._hear, name),
                 on_open=partial(self._opened, name),
                 on_close=partial(self._closed, name),
-                patience_s=PATIENCE_S,
+                timeout_s=TIMEOUT_S,
             )
 
     def _opened(self, name: str, link: Link) -> None:

@@ -11,7 +11,7 @@ from functools import partial
 from shoal.market.catalogue import Catalogue, Offering
 from shoal.market.confirming import confirmations, has_ungranted
 from shoal.market.detour import Detour
-from shoal.market.service import PATIENCE_S
+from shoal.market.service import TIMEOUT_S
 from shoal.store.base import Store, StoreAway
 from shoal.wire.cluster_map import ClusterMap, Process, cells_by_id
 from shoal.wire.market_messages import STAND_IN_SERIAL, DeviceReport, Grants, Lead, Report
@@ -42,7 +42,7 @@ class StandIn:
                 on_message=partial(self._answer, process.name),
                 on_open=partial(self._greet, cluster_map.epoch),
                 on_close=self._end_detour,
-                patience_s=PATIENCE_S,
+                timeout_s=TIMEOUT_S,
             )
             for process in dispatchers
         ]

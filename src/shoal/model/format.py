@@ -8,9 +8,9 @@ from typing import Annotated, Self, TypeVar
 
 import msgspec
 
-from shoal.durable import write_whole
 from shoal.errors import BadInput
-from shoal.version import ARITHMETIC_REVISION as ARITHMETIC_REVISION
+from shoal.system.durable import write_whole
+from shoal.version import ARITHMETIC_LEVEL as ARITHMETIC_LEVEL
 
 MANIFEST_NAME = "manifest.json"
 MAX_MANIFEST_BYTES = 16 * 2**20
@@ -186,10 +186,10 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     draft_layers: list[FileInfo] = []  # The trunk's part of the multi-token module.
 
     def __post_init__(self) -> None:
-        if not 1 <= self.arithmetic <= ARITHMETIC_REVISION:
+        if not 1 <= self.arithmetic <= ARITHMETIC_LEVEL:
             raise BadInput(
                 f"it needs revision {self.arithmetic} of the arithmetic, "
-                f"and this Shoal has revisions 1 to {ARITHMETIC_REVISION}"
+                f"and this Shoal has revisions 1 to {ARITHMETIC_LEVEL}"
             )
         shape = self.architecture
         counts = dict.fromkeys(("slices", "floors"), shape.served_layers)

@@ -9,11 +9,11 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
-from shoal.durable import write_whole
 from shoal.errors import BadInput
 from shoal.model.experts.work import read_rows
 from shoal.model.format import Architecture, Model
-from shoal.texts import read_text
+from shoal.system.durable import write_whole
+from shoal.system.texts import read_text
 
 PICKS_NAME = "picks.json"
 

@@ -90,13 +90,13 @@ class Reference:
     def _extend(self, tokens: Sequence[int], first: int) -> Floats:
         """Appends the tokens to the remembered sequence, and returns the logits after `tokens[first:]`."""
         hidden, position = self._weights.ends.embedding.take(tokens, axis=0), len(self._tokens)
-        (rows,), mixed = self._trunk.advance([(self._cache, hidden, position, 0, None)]), None
+        (rows,), expert_output = self._trunk.advance([(self._cache, hidden, position, 0, None)]), None
         for layer, slices in enumerate(self._slices):
             if layer:
-                (rows,) = self._trunk.advance([(self._cache, hidden, position, layer, mixed)])
-            mixed = run_experts(slices, self._floors[layer], rows, self._shape.top_k, self._compute)
+                (rows,) = self._trunk.advance([(self._cache, hidden, position, layer, expert_output)])
+            expert_output = run_experts(slices, self._floors[layer], rows, self._shape.top_k, self._compute)
         self._tokens += tokens
-        wanted = (hidden[first:], mixed and mixed[hidden[:first].nbytes :])
+        wanted = (hidden[first:], expert_output and expert_output[hidden[:first].nbytes :])
         return self._trunk.logits([wanted] if first < len(tokens) else [])
 
     def _keep_prefix(self, tokens: Sequence[int], capacity: int) -> None:
@@ -141,7 +141,7 @@ def run_experts(
     top_k: int,
     compute: expert.Compute = expert.compute,
 ) -> bytes:
-    """What the fleet does for one step: from the trunk's rows to `mixed`."""
+    """What the fleet does for one step: from the trunk's rows to `expert_output`."""
     hidden = slices[0].hidden
     count = len(rows) // row_bytes(hidden, top_k)
     sums, _ = compute(slices, HEADER.pack(count, count * top_k, floor, SUMS) + rows)

@@ -15,8 +15,8 @@ import aiohttp
 from shoal.errors import BadInput
 from shoal.model.format import SliceInfo
 
-PATIENCE_S = 30.0
-TIMEOUT = aiohttp.ClientTimeout(connect=6, sock_read=PATIENCE_S)
+TIMEOUT_S = 30.0
+TIMEOUT = aiohttp.ClientTimeout(connect=6, sock_read=TIMEOUT_S)
 LEAST_BYTES_PER_S = 250_000  # A slice that comes more slowly is given up.
 BUFFER_BYTES = 1 << 20
 PARALLEL_CHECKS = 16
@@ -63,11 +63,11 @@ class SliceStore:
 
         waiting = iter(infos)
         while batch := list(itertools.islice(waiting, PARALLEL_CHECKS)):
-            await asyncio.gather(*(self._insist(info, partial(check, info), PATIENCE_S) for info in batch))
+            await asyncio.gather(*(self._insist(info, partial(check, info), TIMEOUT_S) for info in batch))
 
     async def read(self, info: SliceInfo) -> mmap.mmap:
         """The whole slice, verified. It may come in any number of parts."""
-        data, limit_s = mmap.mmap(-1, info.size_bytes), PATIENCE_S + info.size_bytes / LEAST_BYTES_PER_S
+        data, limit_s = mmap.mmap(-1, info.size_bytes), TIMEOUT_S + info.size_bytes / LEAST_BYTES_PER_S
         await self._insist(info, partial(self._read_rest, info, data), limit_s, data.tell)
         if (await asyncio.to_thread(hashlib.sha256, data)).hexdigest() != info.hash:
             raise self._wrong(info)

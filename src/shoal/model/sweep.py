@@ -7,7 +7,6 @@ from concurrent.futures import Executor
 
 import numpy as np
 
-from shoal.cores import usable_cores
 from shoal.model.arithmetic import Floats
 from shoal.model.experts import expert
 from shoal.model.experts.slices import Slice
@@ -21,6 +20,7 @@ from shoal.model.trunk.native import NativeTrunk
 from shoal.model.trunk.sampling import sample_numpy
 from shoal.model.trunk.spec import NumpyTrunk, add_experts
 from shoal.model.trunk.weights import Weights, load_ends, load_layer
+from shoal.system.cores import usable_cores
 
 Kernels = Callable[[Weights], NumpyTrunk | NativeTrunk]
 
@@ -29,16 +29,16 @@ class Swept:
     """A sequence after its last layer. Logits are made when asked for, since they are far larger."""
 
     def __init__(
-        self, tokens: list[int], last: NumpyTrunk | NativeTrunk, hidden: Floats, mixed: Floats
+        self, tokens: list[int], last: NumpyTrunk | NativeTrunk, hidden: Floats, expert_output: Floats
     ) -> None:
         self.tokens = tokens
-        self._last, self._hidden, self._mixed = last, hidden, mixed
+        self._last, self._hidden, self._expert_output = last, hidden, expert_output
 
     def logits(self, first: int) -> Iterator[Floats]:
         """Those that follow each of `tokens[first:]`."""
         for start in range(first, len(self.tokens), ROWS_PER_PASS):
             part = slice(start, start + ROWS_PER_PASS)
-            yield from self._last.logits([(self._hidden[part], self._mixed[part].tobytes())])
+            yield from self._last.logits([(self._hidden[part], self._expert_output[part].tobytes())])
 
 
 class Sweeper:
@@ -76,13 +76,16 @@ class Sweeper:
             rows = b"".join(_advance(trunk, weights, part) for part in np.split(hidden, cuts))
             if layer.routing:
                 on_rows(rows)
-                mixed = self._run_experts(index - self._shape.dense_layers, rows)
+                expert_output = self._run_experts(index - self._shape.dense_layers, rows)
                 if index < self._shape.depth - 1:  # The logits add the last layer's.
-                    hidden = add_experts(hidden, mixed, layer.routing)
+                    hidden = add_experts(hidden, expert_output, layer.routing)
             self._on_layer()
-        last_mixed = np.frombuffer(mixed, np.float32).reshape(hidden.shape)
-        parts = zip(sequences, np.split(hidden, cuts), np.split(last_mixed, cuts), strict=True)
-        return [Swept(tokens, trunk, own_hidden, own_mixed) for tokens, own_hidden, own_mixed in parts]
+        last_expert_output = np.frombuffer(expert_output, np.float32).reshape(hidden.shape)
+        parts = zip(sequences, np.split(hidden, cuts), np.split(last_expert_output, cuts), strict=True)
+        return [
+            Swept(tokens, trunk, own_hidden, own_expert_output)
+            for tokens, own_hidden, own_expert_output in parts
+        ]
 
     def _run_experts(self, layer: int, rows: bytes) -> bytes:
         manifest, top_k = self._model.manifest, self._shape.top_k

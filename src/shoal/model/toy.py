@@ -9,11 +9,10 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.model.arithmetic import hadamard_block
 from shoal.model.format import (
-    ARITHMETIC_REVISION,
+    ARITHMETIC_LEVEL,
     Architecture,
     FileInfo,
     FolderWriter,
@@ -28,6 +27,7 @@ from shoal.model.toy_text import CHAT, toy_tokenizer, toy_vocabulary, toy_words
 from shoal.model.toy_trunk import DEEPSEEK_V3, ROUTER_GAIN, SWIGLU_RMS, toy_draft_layer, toy_ends, toy_layer
 from shoal.model.trunk.noise import NOISE_RMS, noise, shuffled
 from shoal.model.trunk.weights import Layer, Weights, encode_weights
+from shoal.system.cores import usable_cores
 
 __all__ = ["make_seeded", "make_toy", "toy_words", "vary_toy"]
 
@@ -139,7 +139,7 @@ def make_seeded(
         intermediate=DEEPSEEK_V3.intermediate,
         architecture="deepseek_v3_trunk",
         with_slices=False,
-        arithmetic=ARITHMETIC_REVISION,
+        arithmetic=ARITHMETIC_LEVEL,
     )
 
 

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from shoal.model.arithmetic import hadamard_block, sigmoid_table
-from shoal.model.experts.slices import ROUNDING_REVISION, layout_tensor
+from shoal.model.experts.slices import ROUNDING_LEVEL, layout_tensor
 from shoal.model.format import Architecture, Manifest, SliceInfo
 from shoal.model.trunk.noise import NOISE_RMS, noise_chunks
 
@@ -32,7 +32,7 @@ class ToySlice:
             ("down_scales", "F32", np.ones(count, np.float32)),
             ("gate_up_scales", "F32", np.full((count, 2 * width), scale, np.float32)),
             ("sigmoid", "F32", sigmoid_table()),
-            ("layout", "I32", layout_tensor((*self.place, hidden, width), arithmetic >= ROUNDING_REVISION)),
+            ("layout", "I32", layout_tensor((*self.place, hidden, width), arithmetic >= ROUNDING_LEVEL)),
         ):
             self._add(name, dtype, tensor.shape, tensor.nbytes, partial(_rest, tensor.tobytes()))
         for name, size in (("down", (count, hidden, width)), ("gate_up", (count, 2 * width, hidden))):

@@ -9,7 +9,6 @@ import aiohttp
 from aiohttp import web
 from aiohttp.typedefs import Middleware
 
-from shoal.addresses import bind_host
 from shoal.cluster.state import ORIGIN_LIMIT_METRIC, Follow
 from shoal.cluster.stores import spare_bytes
 from shoal.ingress.forwarding import Forwarding
@@ -24,6 +23,7 @@ from shoal.origin.uploads import Uploads, require_key
 from shoal.process.metrics import metrics_page
 from shoal.process.role import Role
 from shoal.store.formats import label
+from shoal.system.addresses import bind_host
 from shoal.wire import local_key
 
 PEER_TIMEOUT = aiohttp.ClientTimeout(sock_connect=2, sock_read=5)

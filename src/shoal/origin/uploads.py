@@ -24,8 +24,8 @@ from shoal.origin.library_writer import CHUNK_BYTES, Interrupted, LibraryWriter
 from shoal.origin.replicator import Replicator
 from shoal.origin.retired_slices import DROP_RETIRED
 from shoal.origin.slice_routes import FILE
-from shoal.patience import patience
 from shoal.process.role import Role
+from shoal.runtime.silence import silence_timeout
 from shoal.store.base import StoreAway
 
 VERSION = "{version:[0-9a-f]{64}}"
@@ -93,7 +93,7 @@ class Uploads:
         return web.Response()
 
     async def _commit(self, request: web.Request) -> web.Response:
-        async with patience(COMMIT_BODY_S):
+        async with silence_timeout(COMMIT_BODY_S):
             body = await request.read()
         await self._authorize(request)
         version, manifest = request.match_info["version"], self._manifest(request)

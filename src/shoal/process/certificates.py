@@ -14,9 +14,9 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from shoal import renewal
 from shoal.config.settings import Settings
-from shoal.durable import write_private
+from shoal.system import renewal
+from shoal.system.durable import write_private
 
 log = logging.getLogger(__name__)
 
@@ -89,8 +89,8 @@ def _copy_all(settings: Settings, folder: Path) -> tuple[Settings, list[Copy]]:
         return settings, []
     write_private(authority := folder / "authority" / settings.ca_file.name, settings.ca_file.read_bytes())
     hosts = {settings.peer_host}
-    if seat := settings.store_members.get(settings.name):
-        hosts.add(seat.host)
+    if member := settings.store_members.get(settings.name):
+        hosts.add(member.host)
     copies = []
     if (public := settings.public_cert_file) and (key := settings.public_key_file):
         copies.append(

@@ -17,7 +17,7 @@ from datetime import UTC, datetime
 
 import msgspec
 
-from shoal.allowance import Allowance
+from shoal.runtime.allowance import Allowance
 
 STDERR = 2
 GATHER_S, LAST_WRITE_S = 0.1, 1.0

@@ -6,7 +6,7 @@ import traceback
 from datetime import UTC, datetime
 
 from shoal.process.event_log import events
-from shoal.terminal import without_secrets
+from shoal.system.terminal import without_secrets
 
 
 class JsonFormatter(logging.Formatter):

@@ -28,7 +28,6 @@ from shoal.cluster.stores import open_guarded
 from shoal.config import secrets, tls
 from shoal.config.ports import bind
 from shoal.config.settings import Kind, Settings
-from shoal.cores import pin_to
 from shoal.process import handover, siblings
 from shoal.process.event_log import events
 from shoal.process.fitness import cluster_obstacle
@@ -37,9 +36,10 @@ from shoal.process.logs import start_logging
 from shoal.process.shared_counts import SharedCounts
 from shoal.process.steward_link import News, StewardLink
 from shoal.process.versions import Versions
-from shoal.renewal import renew_forever
+from shoal.runtime.threads import LOOK_S, look_at_threads
 from shoal.store.base import Store, StoreAway
-from shoal.threads import LOOK_S, look_at_threads
+from shoal.system.cores import pin_to
+from shoal.system.renewal import renew_forever
 from shoal.wire.cluster_map import ClusterMap
 
 log = logging.getLogger(__name__)

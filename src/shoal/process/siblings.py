@@ -11,10 +11,10 @@ import tempfile
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from shoal import libc
 from shoal.config.ports import bind
 from shoal.config.settings import Settings
 from shoal.process.shared_counts import HELD_BYTES, PROCESS_BYTES
+from shoal.system import libc
 
 VARIABLE = "SHOAL_FRONT_FILES"
 MFD_CLOEXEC = 1

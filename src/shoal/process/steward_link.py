@@ -20,7 +20,7 @@ from shoal.cluster.state import (
 )
 from shoal.wire.peers import Dialer, Link, Security
 
-PATIENCE_S = 5.0
+TIMEOUT_S = 5.0
 ANSWER_TIMEOUT_S = 3.0
 
 News = State | View | Confirmed | Uncovered | Banned
@@ -40,7 +40,7 @@ class StewardLink:
             FromSteward,
             self._receive,
             on_open=lambda link: link.send(follow),
-            patience_s=PATIENCE_S,
+            timeout_s=TIMEOUT_S,
         )
 
     @property

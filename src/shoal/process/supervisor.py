@@ -22,7 +22,6 @@ from shoal.cluster.stores import EMBEDDED_NAME, open_store, take_bootstrap, tidy
 from shoal.config import secrets, tls
 from shoal.config.ports import check_free
 from shoal.config.settings import Kind, Settings, load_settings
-from shoal.cores import check_pinnable
 from shoal.errors import BadInput
 from shoal.process import certificates, format_check, handover
 from shoal.process.liveness import until_hung
@@ -30,7 +29,8 @@ from shoal.process.logs import start_logging
 from shoal.process.siblings import Siblings
 from shoal.store.replicas.mongod import find_mongod
 from shoal.store.sqlite_file import holds_turn
-from shoal.watchdog import pulse_to_systemd
+from shoal.system.cores import check_pinnable
+from shoal.system.watchdog import pulse_to_systemd
 from shoal.wire import local_key
 
 log = logging.getLogger(__name__)
@@ -47,7 +47,7 @@ MODULES: dict[Kind, str] = {
 STOP_ORDER: tuple[tuple[Kind, ...], ...] = (("engine", "dispatcher", "origin", "steward"), ("store",))
 STOP_GRACE_S = 20.0
 LAST_ERRORS_S = 10.0  # After `drain_s`, for a front that is still telling its clients.
-ORPHANS_PATIENCE_S = 60.0
+ORPHANS_TIMEOUT_S = 60.0
 FIRST_BACKOFF_S, MAX_BACKOFF_S = 0.1, 10.0
 HEALTHY_AFTER_S = 30.0
 MAX_OPEN_FILES = 1 << 20
@@ -240,13 +240,13 @@ def own_folder(folder: Path) -> Iterator[IO[str]]:
     except OSError as error:
         raise BadInput(f"cannot use the folder {folder}: {error.strerror}") from None
     with owner, lock:
-        if not (_take(owner, 0) and _take(lock, ORPHANS_PATIENCE_S)):
+        if not (_take(owner, 0) and _take(lock, ORPHANS_TIMEOUT_S)):
             raise BadInput(f"{folder} is in use: Shoal is already running on it")
         yield lock
 
 
-def _take(lock: IO[str], patience_s: float) -> bool:
-    deadline_s = time.monotonic() + patience_s
+def _take(lock: IO[str], timeout_s: float) -> bool:
+    deadline_s = time.monotonic() + timeout_s
     while True:
         with contextlib.suppress(BlockingIOError):
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -9,15 +9,15 @@ from pathlib import Path
 from shoal.cluster.stores import EMBEDDED_NAME
 from shoal.config.settings import Settings
 from shoal.deploy import replacing
-from shoal.durable import sync, write_private
 from shoal.errors import BadInput
 from shoal.repair.damage import Damage
 from shoal.repair.pages import Pages
 from shoal.repair.plan import plan
 from shoal.repair.salvage import salvage
-from shoal.store import backup, checksums, drafts, formats, mark, sqlite_file
-from shoal.store.base import Record, closing, first_revision
+from shoal.store import backup, checksums, drafts, formats, identity, sqlite_file
+from shoal.store.base import Record, closing, first_edition
 from shoal.store.sqlite import SqliteStore
+from shoal.system.durable import sync, write_private
 from shoal.upgrade.procedure import BEGUN
 
 DRAFT_FOLDER = "repairing" + drafts.SUFFIX
@@ -58,7 +58,7 @@ async def _make_draft(
         db.execute("COMMIT")
         async with closing(SqliteStore(draft)) as sound:
             mending = await plan(sound, damage, settings, file)
-            stored, is_upgrading = await mending.get(mark.KEY), await mending.get(BEGUN) is not None
+            stored, is_upgrading = await mending.get(identity.KEY), await mending.get(BEGUN) is not None
         if not (damage.records or damage.voids_promises) and _passes(store):
             return False
         agree(damage)
@@ -66,9 +66,9 @@ async def _make_draft(
         for key, change in mending.changes.items():
             db.execute(f"DELETE FROM {formats.TABLE} WHERE key = ?", [key])
             if change is not None:
-                _put(db, key, change if isinstance(change, Record) else Record(change, first_revision()))
+                _put(db, key, change if isinstance(change, Record) else Record(change, first_edition()))
         db.execute("COMMIT")
-    if not (is_upgrading or (stored and mark.decode(stored).format > formats.FIRST)):
+    if not (is_upgrading or (stored and identity.decode(stored).format > formats.FIRST)):
         sqlite_file.take_down_fence(draft)  # Its own release may have jobs to finish before the upgrade.
     backup.verify(draft)
     sync(draft)

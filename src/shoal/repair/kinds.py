@@ -25,7 +25,7 @@ from shoal.ledger import attestations
 from shoal.ledger import records as ledger
 from shoal.market import detour
 from shoal.repair.mending import Mending
-from shoal.store import election, holds, keys, lineage, mark, tally
+from shoal.store import election, holds, identity, keys, lineage, watermark
 from shoal.upgrade.procedure import BEGUN
 
 ANSWERS = "answer/"
@@ -109,7 +109,7 @@ async def _answers_clock(mending: Mending, key: str) -> bytes:
 
 
 async def _leader(mending: Mending, key: str) -> bytes:
-    return election.leapt(msgspec.json.encode(election.Seat(0, "", "")))
+    return election.leapt(msgspec.json.encode(election.Leadership(0, "", "")))
 
 
 async def _state(mending: Mending, key: str) -> bytes | None:
@@ -166,18 +166,20 @@ KINDS = (
     Kind(use_records.PAGES, _dropped("that minute's use may be miscounted, and its retries pay again")),
     Kind(jobs.HEADS, _dropped("that job or file is lost, and gets 404")),
     Kind(jobs.PARTS, _part),
-    Kind(jobs.TICKETS, _dropped("if that job has not ended, it goes on when its owner next asks for it")),
+    Kind(
+        jobs.QUEUE_ENTRIES, _dropped("if that job has not ended, it goes on when its owner next asks for it")
+    ),
     Kind(pausing.KEY, _dropped("jobs are no longer paused")),
     Kind(attestations.PREFIX, _deed, is_logged=True),
     *(Kind(key, None, lasts=True) for key in (ledger.HEAD, ledger.CLOCK, ledger.SHARDS, ledger.DATES)),
     *(Kind(prefix, None) for prefix in (ledger.BATCHES, ledger.RUNS, ledger.DAYS)),
-    Kind(mark.KEY, None, lasts=True),
+    Kind(identity.KEY, None, lasts=True),
     Kind(election.KEY, _leader, lasts=True),
-    Kind(tally.PREFIX, _count),
+    Kind(watermark.PREFIX, _count),
     Kind(state.STATE_KEY, _state, lasts=True),
     *(Kind(key, _choice, lasts=True) for key in (publication.WANTED_KEY, publication.STAGED_KEY)),
     Kind(publication.PUBLICATIONS_PREFIX, _publication),
-    *(Kind(key, _present) for key in (mark.RESTORING, BEGUN)),
+    *(Kind(key, _present) for key in (identity.RESTORING, BEGUN)),
     # The cluster makes these again, or can do without them.
     *(
         Kind(prefix, _dropped())

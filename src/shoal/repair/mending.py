@@ -15,7 +15,7 @@ class Mending:
         self._store, self.damage, self.settings = store, damage, settings
         self.history: Path | None = None  # A backup of this very store, which has lost nothing since.
         self.lost: set[str] = set()  # The keys of the records of which there is no sure copy.
-        self.changes: dict[str, Record | bytes | None] = {}  # None deletes. A `Record` keeps its revision.
+        self.changes: dict[str, Record | bytes | None] = {}  # None deletes. A `Record` keeps its edition.
         self.report: list[str] = []
         self.told: set[str] = set()  # The keys that it names.
 

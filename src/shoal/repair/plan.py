@@ -4,16 +4,16 @@ from pathlib import Path
 
 from msgspec.structs import asdict, replace
 
-from shoal.cluster.stores import is_embedded, secret_mark
+from shoal.cluster.stores import is_embedded, secret_tag
 from shoal.config.settings import Settings
 from shoal.ledger import records as ledger
 from shoal.repair import credit
 from shoal.repair.damage import Damage, Remains
 from shoal.repair.kinds import KINDS, UNKNOWN, kind_of
 from shoal.repair.mending import Mending
-from shoal.store import backup, election, formats, mark
+from shoal.store import backup, election, formats, identity
 from shoal.store.base import Store
-from shoal.store.mark import Mark
+from shoal.store.identity import StoreIdentity
 from shoal.upgrade.procedure import BEGUN
 
 
@@ -23,15 +23,15 @@ async def plan(store: Store, damage: Damage, settings: Settings, file: Path | No
     for key, record in damage.mislaid.items():
         mending.changes[key] = record
         mending.tell(key, "only its key was damaged, and nothing is lost")
-    seen = mark.Witness(settings.dir).read()
-    stored = await mending.get(mark.KEY)
+    seen = identity.Witness(settings.dir).read()
+    stored = await mending.get(identity.KEY)
     is_current = damage.is_fenced and await mending.get(BEGUN) is None
     likely = formats.FORMAT if is_current else formats.FIRST
-    own = mark.decode(stored) if stored else seen and replace(_as_stored(seen), format=likely)
+    own = identity.decode(stored) if stored else seen and replace(_as_stored(seen), format=likely)
     if file and _is_earlier_state(file, own):
         mending.history = file
         await _note_vanished(mending, file)
-    for key in (mark.KEY, election.KEY, ledger.HEAD, ledger.CLOCK) if damage.has_unnamed else ():
+    for key in (identity.KEY, election.KEY, ledger.HEAD, ledger.CLOCK) if damage.has_unnamed else ():
         if await mending.get(key) is None:
             damage.records.setdefault(key, Remains())
     for key, remains in damage.records.items():
@@ -49,7 +49,7 @@ async def plan(store: Store, damage: Damage, settings: Settings, file: Path | No
         if mend := kind_of(key).mend:
             mending.changes[key] = await mend(mending, key)
     await credit.mend(mending)
-    _mend_mark(mending, own, seen, likely)
+    _mend_identity(mending, own, seen, likely)
     for key in sorted(mending.lost - mending.told):
         mending.tell(key, "mended, and nothing is lost")
     if file and damage.records and not mending.history:
@@ -57,15 +57,17 @@ async def plan(store: Store, damage: Damage, settings: Settings, file: Path | No
     return mending
 
 
-def _as_stored(seen: Mark) -> Mark:
-    return Mark(**{name: value for name, value in asdict(seen).items() if name in Mark.__struct_fields__})
+def _as_stored(seen: StoreIdentity) -> StoreIdentity:
+    return StoreIdentity(
+        **{name: value for name, value in asdict(seen).items() if name in StoreIdentity.__struct_fields__}
+    )
 
 
-def _is_earlier_state(file: Path, own: Mark | None) -> bool:
+def _is_earlier_state(file: Path, own: StoreIdentity | None) -> bool:
     """Not across a restore or a forced start, after which an id may have been bound anew."""
-    if not (own and (value := backup.read(file, mark.KEY))):
+    if not (own and (value := backup.read(file, identity.KEY))):
         return False
-    theirs = mark.decode(value)
+    theirs = identity.decode(value)
     return (theirs.id, theirs.format) == (own.id, own.format) and not own.is_behind(theirs)
 
 
@@ -77,23 +79,27 @@ async def _note_vanished(mending: Mending, file: Path) -> None:
                 mending.damage.records.setdefault(key, Remains())
 
 
-def _mend_mark(mending: Mending, own: Mark | None, seen: Mark | None, likely_format: int) -> None:
+def _mend_identity(
+    mending: Mending, own: StoreIdentity | None, seen: StoreIdentity | None, likely_format: int
+) -> None:
     """A store gets the log of endings again from every folder, once it has a new identity."""
-    is_lost = mark.KEY in mending.lost
-    # A lone coordinator's copy of the mark can only lag. Nobody knows how far the others had come.
+    is_lost = identity.KEY in mending.lost
+    # A lone coordinator's copy of the identity can only lag. Nobody knows how far the others had come.
     has_gone_back = mending.damage.voids_promises or (
         is_lost and not (seen and is_embedded(mending.settings))
     )
     if has_gone_back or any(kind_of(key).is_logged for key in mending.lost):
         new = replace(
-            mark.successor(mark.new_id(), own, seen),
-            secret=own.secret if own else secret_mark(mending.settings),
+            identity.successor(identity.new_id(), own, seen),
+            secret=own.secret if own else secret_tag(mending.settings),
             format=own.format if own else likely_format,
             owed=has_gone_back or bool(own and own.owed),
             doubted=bool(own and own.doubted),
         )
-        mending.changes[mark.KEY] = mark.encode(new.as_trial() if own and own.is_trial else new)
+        mending.changes[identity.KEY] = identity.encode(new.as_trial() if own and own.is_trial else new)
     elif is_lost and own:
-        mending.changes[mark.KEY] = mark.encode(own)
+        mending.changes[identity.KEY] = identity.encode(own)
     if has_gone_back:
-        mending.tell(mark.KEY, "every API key is suspended, as after a restore: see `shoal store reinstate`")
+        mending.tell(
+            identity.KEY, "every API key is suspended, as after a restore: see `shoal store reinstate`"
+        )

@@ -14,7 +14,7 @@ from shoal.store import checksums
 from shoal.store.base import Record, prefix_end
 from shoal.store.formats import FIRST_TABLE, TABLE
 
-_REVISIONS = 1 << 53
+_EDITIONS = 1 << 53
 _TABLES = FIRST_TABLE, TABLE
 
 
@@ -78,7 +78,7 @@ def salvage(pages: Pages, confirmed: int, keep: Callable[[str, Record], None]) -
         if take(key, record):  # Only the row's copy of its key was damaged.
             continue
         is_unchecked = key == own_key and key not in wanted and key not in kept and index.may_have(key)
-        if is_unchecked and 0 < record.revision < _REVISIONS:  # It comes last, after any page of the value.
+        if is_unchecked and 0 < record.edition < _EDITIONS:  # It comes last, after any page of the value.
             kept.add(key)  # Only its checksum is lost, or it is from before there were any.
             keep(key, record)
         else:
@@ -114,8 +114,8 @@ class _Row(NamedTuple):
 
 def _row(cell: Cell | None) -> _Row | None:
     match cell:
-        case Cell(rowid, [str(key), bytes(value), int(revision)]):
-            return _Row(rowid, key, Record(value, revision))
+        case Cell(rowid, [str(key), bytes(value), int(edition)]):
+            return _Row(rowid, key, Record(value, edition))
     return None
 
 

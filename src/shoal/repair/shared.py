@@ -11,14 +11,14 @@ from pymongo.errors import PyMongoError
 from shoal.cluster.stores import open_mongo
 from shoal.config.settings import Settings
 from shoal.deploy import replacing
-from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.repair.damage import Damage, Remains
 from shoal.repair.embedded import REPORT_NAME
 from shoal.repair.plan import plan
 from shoal.store import checksums, formats, mongo
-from shoal.store.base import Record, closing, first_revision
+from shoal.store.base import Record, closing, first_edition
 from shoal.store.mongo import Document, MongoStore
+from shoal.system.durable import write_private
 
 _ANY_BYTES: "CodecOptions[Document]" = CodecOptions(unicode_decode_error_handler="surrogateescape")
 
@@ -54,7 +54,7 @@ async def _repair(store: MongoStore, settings: Settings, file: Path | None) -> l
     for key, change in mending.changes.items():
         if change is not None:
             new = mongo.document_of(
-                key, change if isinstance(change, Record) else Record(change, first_revision())
+                key, change if isinstance(change, Record) else Record(change, first_edition())
             )
             if records.name == formats.FIRST_TABLE:  # Its release would not keep that up to date.
                 del new[mongo.CHECKSUM]

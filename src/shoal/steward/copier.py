@@ -12,10 +12,10 @@ from shoal.cluster import bans
 from shoal.cluster.endings import pages
 from shoal.cluster.endings.entries import Entry, Latest, Page
 from shoal.cluster.endings.folder import DAY_S, Folder
-from shoal.disk import Disk
-from shoal.store import cadence, keys, mark
+from shoal.store import cadence, identity, keys
 from shoal.store.base import Store, StoreAway
 from shoal.store.turns import Turns
+from shoal.system.disk import Disk
 
 log = logging.getLogger(__name__)
 
@@ -96,7 +96,7 @@ class Copier:
 
     async def compare(self, now_s: float) -> bool:
         """Gives each side what it lacks, and drops what neither needs. False if the store is not greeted."""
-        store, found = self._store, await mark.read(self._store)
+        store, found = self._store, await identity.read(self._store)
         if found is None or found.id != self._greeted():
             return False
         # These come before the log, which so has the entries of all that they show.

@@ -18,7 +18,7 @@ from shoal.cluster.state import (
 from shoal.config.engine_plan import plan_engines, runs_wide_trunk
 from shoal.config.settings import WORKING_KINDS, Address, Kind, load_settings
 from shoal.errors import BadInput
-from shoal.model.text.body import REVISION
+from shoal.model.text.body import REPLY_REVISION
 from shoal.process.role import Role
 from shoal.steward.hub import Hub
 from shoal.steward.reachability import Reachability
@@ -88,7 +88,7 @@ class CoordinatorHeartbeat:
             unfit=unfit,
             serving=serving if all(each.serving == serving for each in working) else None,
             closing=state.map.closing if state else (),
-            revision=REVISION,
+            revision=REPLY_REVISION,
             reaches=tuple(sorted(set(self._hub.reached()) - self._reachability.cut_from(state))),
             slice_store=(settings.slice_store or "").rstrip("/"),
         )

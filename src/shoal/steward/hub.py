@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from shoal.cluster.endings.writer import COPY_PATIENCE_S
+from shoal.cluster.endings.writer import COPY_TIMEOUT_S
 from shoal.cluster.state import (
     Answer,
     Ask,
@@ -164,7 +164,7 @@ class Hub:
             asyncio.ensure_future(each) for each in (self._copy(question.stamp), *map(has_copied, peers))
         ]
         with contextlib.suppress(TimeoutError):
-            for answer in asyncio.as_completed(asked, timeout=COPY_PATIENCE_S):
+            for answer in asyncio.as_completed(asked, timeout=COPY_TIMEOUT_S):
                 copies += await answer
                 if copies == COPIES and question.what == "copy":
                     break

@@ -59,8 +59,8 @@ class Leader:
                 await cadence.rest(round_s(self._state))
 
     @property
-    def heir(self) -> str | None:
-        return self._planner.heir if self._planner else None
+    def successor(self) -> str | None:
+        return self._planner.successor if self._planner else None
 
     def uncovered(self) -> list[str] | None:
         """None until the market has heard from the dispatchers: before that, all would look uncovered."""
@@ -126,7 +126,7 @@ class Leader:
         )
         beats = {
             key.removeprefix(MEMBERS_PREFIX): (
-                beat.revision,
+                beat.edition,
                 msgspec.msgpack.decode(beat.value, type=CoordinatorRecord),
             )
             for key, beat in members
@@ -137,7 +137,7 @@ class Leader:
             )
         planned = self._planner.step(state, beats, wanted, elapsed_s, is_staged)
         if planned is not state:
-            if not await self._store.cas(STATE_KEY, record.revision, msgspec.msgpack.encode(planned)):
+            if not await self._store.cas(STATE_KEY, record.edition, msgspec.msgpack.encode(planned)):
                 return
             _log_changes(state, planned)
         self._state = planned

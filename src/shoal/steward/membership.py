@@ -18,7 +18,7 @@ class Membership:
         """The `expected` count as just heard. Any other record may be old, until it changes."""
         self.members: dict[str, CoordinatorRecord] = {}
         self._away_s = away_s
-        self._revisions: dict[str, int] = {}
+        self._editions: dict[str, int] = {}
         self._reached: dict[str, set[str]] = {}  # By each member.
         self._silent_s = dict.fromkeys(expected, 0.0)
         self._unfit_s = dict.fromkeys(expected, 0.0)
@@ -27,17 +27,17 @@ class Membership:
     def observe(
         self, beats: Mapping[str, tuple[int, CoordinatorRecord]], serving: str | None, elapsed_s: float
     ) -> None:
-        """Take in one reading of all heartbeats, each with its record's revision."""
+        """Take in one reading of all heartbeats, each with its record's edition."""
         for waited in (self._silent_s, self._unfit_s):
             for name in waited:
                 waited[name] += elapsed_s
-        for name, (revision, member) in beats.items():
+        for name, (edition, member) in beats.items():
             self._silent_s.setdefault(name, LIVE_S)
-            if self._revisions.get(name, revision) != revision:
+            if self._editions.get(name, edition) != edition:
                 self._silent_s[name] = 0.0
                 if serving is None or serving in member.ready:
                     self._unfit_s[name] = 0.0
-        self._revisions = {name: revision for name, (revision, _) in beats.items()}
+        self._editions = {name: edition for name, (edition, _) in beats.items()}
         self.members = {name: member for name, (_, member) in sorted(beats.items())}
         self._reached = {name: set(member.reaches) for name, member in self.members.items()}
         self._ailing_s = {

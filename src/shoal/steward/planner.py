@@ -43,7 +43,9 @@ class Planner:
         self.roster = Membership(inherited.members or list(settings.store_members), settings.away_s)
         self._rollout = Rollout()
         self._settled_s = self._outdone_s = 0.0
-        self.heir: str | None = None  # Who should lead instead, since it has long reached more of the others.
+        self.successor: str | None = (
+            None  # Who should lead instead, since it has long reached more of the others.
+        )
 
     @property
     def unused(self) -> frozenset[str]:
@@ -64,7 +66,7 @@ class Planner:
         roster.observe(beats, before.serving, elapsed_s)
         rival = roster.better_linked_than(self._settings.name)
         self._outdone_s = self._outdone_s + elapsed_s if rival else 0.0
-        self.heir = rival if self._outdone_s >= OUTDONE_S else None
+        self.successor = rival if self._outdone_s >= OUTDONE_S else None
         # When none is fit, as while all check their disks after a power cut, the layout waits for them.
         names = roster.mapped or [name for name in state.members if name in roster.members]
         members = [roster.members[name] for name in names]

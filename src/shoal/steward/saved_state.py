@@ -6,8 +6,8 @@ from pathlib import Path
 import msgspec
 
 from shoal.cluster.state import SAVED_NAME, State
-from shoal.disk import Disk
-from shoal.durable import write_whole
+from shoal.system.disk import Disk
+from shoal.system.durable import write_whole
 
 log = logging.getLogger(__name__)
 

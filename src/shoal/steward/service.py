@@ -31,8 +31,8 @@ from shoal.process.role import Role
 from shoal.steward.copier import Copier
 from shoal.steward.heartbeat import CoordinatorHeartbeat
 from shoal.steward.hub import Hub
+from shoal.steward.identity_sync import IdentitySync
 from shoal.steward.leader import Leader
-from shoal.steward.mark_sync import MarkSync
 from shoal.steward.planner import as_dialled
 from shoal.steward.saved_state import SavedState
 from shoal.store import cadence
@@ -58,8 +58,10 @@ class Steward:
         self._store = role.open_store()
         self._election = Election(self._store, role.settings.name)
         self._saved, self._state = SavedState(role.settings.dir), read_saved(role.settings.dir)
-        self._mark_sync = MarkSync(self._store, role.settings, self._state.map.epoch if self._state else 0)
-        self._copier = Copier(self._store, role.settings.dir, lambda: self._mark_sync.greeted)
+        self._identity_sync = IdentitySync(
+            self._store, role.settings, self._state.map.epoch if self._state else 0
+        )
+        self._copier = Copier(self._store, role.settings.dir, lambda: self._identity_sync.greeted)
         self._hub = Hub(role, self._hear_rumour, self._status, self._copier.copy)
         self._heartbeat = CoordinatorHeartbeat(role, self._store, self._hub)
         self._leader: Leader | None = None
@@ -70,9 +72,9 @@ class Steward:
     async def run(self) -> None:
         with contextlib.closing(await self._hub.serve()):
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._election.run(self._heir, cadence.rest))
+                tasks.create_task(self._election.run(self._successor, cadence.rest))
                 tasks.create_task(self._visit_store())
-                tasks.create_task(self._mark_sync.run())
+                tasks.create_task(self._identity_sync.run())
                 tasks.create_task(self._save_state_forever())
                 tasks.create_task(self._copier.run())
                 tasks.create_task(self._spread_news())
@@ -95,7 +97,7 @@ class Steward:
     async def _follow_store(self) -> bool:
         """False if the store was new to this folder, and must be read again."""
         known, asked_at = self._state, time.monotonic()
-        if (records := await self._mark_sync.read([STATE_KEY, bans.KEY])) is None:
+        if (records := await self._identity_sync.read([STATE_KEY, bans.KEY])) is None:
             return False
         record, banned = records
         if not self._store_answers:
@@ -114,7 +116,7 @@ class Steward:
             self._adopt(msgspec.structs.replace(state, is_hearsay=True))
 
     def _adopt_stored(self, state: State) -> None:
-        self._adopt(msgspec.structs.replace(state, begun=self._mark_sync.begun))
+        self._adopt(msgspec.structs.replace(state, begun=self._identity_sync.begun))
 
     def _adopt(self, state: State) -> None:
         if state != self._state:
@@ -131,7 +133,7 @@ class Steward:
 
     def _announce(self) -> None:
         if self._state:
-            self._mark_sync.coordinators = self._state.members
+            self._identity_sync.coordinators = self._state.members
             self._hub.announce(self._state, self._role.library.ready_versions())
 
     async def _spread_news(self) -> None:
@@ -215,9 +217,9 @@ class Steward:
     def _sure_leader(self) -> Leader | None:
         return self._leader if self._leader and self._election.epoch == self._leader.epoch else None
 
-    def _heir(self) -> str | None:
+    def _successor(self) -> str | None:
         leader = self._sure_leader()
-        return leader.heir if leader else None
+        return leader.successor if leader else None
 
     def _status(self) -> dict[str, Any] | None:
         leader = self._sure_leader()

@@ -14,10 +14,10 @@ from pathlib import Path
 import msgspec
 
 from shoal.errors import BadInput
-from shoal.store import checksums, election, forcing, formats, holds, keys, mark, sqlite_file
+from shoal.store import checksums, election, forcing, formats, holds, identity, keys, sqlite_file
 from shoal.store.base import Fenced, Record, Store, StoreAway, prefix_end, scan_large
 from shoal.store.drafts import drafting
-from shoal.store.mark import RESTORING, Mark
+from shoal.store.identity import RESTORING, StoreIdentity
 from shoal.store.sqlite_file import commit_count, has_table, noted_count
 
 MAX_ATTEMPTS = 5
@@ -39,7 +39,7 @@ class Copied:
     def __init__(self, db: sqlite3.Connection, write: Callable[[str, Record], None]) -> None:
         self._db, self.write = db, write
 
-    def revisions(self, prefix: str) -> dict[str, int]:
+    def editions(self, prefix: str) -> dict[str, int]:
         query = "SELECT key, revision FROM records WHERE key >= ? AND key < ?"
         return dict(self._db.execute(query, (prefix, prefix_end(prefix))))
 
@@ -56,7 +56,7 @@ async def back_up(
     last: str = "",
     reconcile: Callable[[Store, Copied], Awaitable[None]] | None = None,
 ) -> int:
-    """Copy every record, and return how many there were, without the mark.
+    """Copy every record, and return how many there were, without the identity.
 
     Records are independent, but for those under `prefix`. Those agree with each other if the
     record `guard` did not change while they were read, and if those under `last` were read after the rest.
@@ -104,43 +104,47 @@ def read(path: Path, key: str) -> bytes | None:
 def records_in(path: Path, first: str, last: str) -> Iterator[tuple[str, Record]]:
     with _reading(path) as db:
         query = "SELECT key, value, revision FROM records WHERE key BETWEEN ? AND ?"
-        for key, value, revision in db.execute(query, (first, last)):
-            yield key, Record(value, revision)
+        for key, value, edition in db.execute(query, (first, last)):
+            yield key, Record(value, edition)
 
 
-def is_of(path: Path, seen: Mark) -> bool:
-    """Whether it is a backup of that very store. One without a mark is of a store that was upgraded since."""
-    own = read(path, mark.KEY)
-    return mark.decode(own).id == seen.id if own else not (seen.founded or seen.begun)
+def is_of(path: Path, seen: StoreIdentity) -> bool:
+    """Whether it is a backup of that very store.
+
+    One without an identity is of a store that was upgraded since.
+    """
+    own = read(path, identity.KEY)
+    return identity.decode(own).id == seen.id if own else not (seen.founded or seen.begun)
 
 
-def may_precede(path: Path, seen: Mark | None) -> bool:
+def may_precede(path: Path, seen: StoreIdentity | None) -> bool:
     """Whether restores or forced starts may have led from the backup's store to that one."""
-    own = read(path, mark.KEY)
+    own = read(path, identity.KEY)
     if seen and seen.founded:
         return False
-    return own is None or bool(seen and mark.decode(own).id in seen.past)
+    return own is None or bool(seen and identity.decode(own).id in seen.past)
 
 
 async def restore(
     store: Store,
     path: Path,
-    seen: Mark | None = None,
+    seen: StoreIdentity | None = None,
     change: Change = _unchanged,
     later: Callable[[], dict[str, bytes]] = dict,
     trial: bool = False,
-    ousted: Mark | None = None,
+    ousted: StoreIdentity | None = None,
     migrate: Callable[[Store, int], Awaitable[None]] | None = None,
 ) -> int:
-    """`seen` is the last mark of the store that this one succeeds. `later` records replace the backup's.
+    """`seen` is the last identity of the store that this one succeeds. `later` records replace the backup's.
 
-    `ousted` is the mark of a store that was set aside for this one. `migrate` gets an older backup's format.
+    `ousted` is the identity of a store that was set aside for this one.
+    `migrate` gets an older backup's format.
     Each try begins an identity of its own, since an earlier one may have served before the store went back.
     """
     await _claim_empty(store, path)
-    own, replaced = read(path, mark.KEY), later()
-    earlier = mark.decode(own) if own else None, seen, await mark.read(store)
-    new = mark.successor(mark.new_id(), *earlier)
+    own, replaced = read(path, identity.KEY), later()
+    earlier = identity.decode(own) if own else None, seen, await identity.read(store)
+    new = identity.successor(identity.new_id(), *earlier)
     if ousted and not ousted.is_trial:  # Or a trial's folders would follow, and bring its bans and deletes.
         new = msgspec.structs.replace(new, past=new.past | ousted.past | {ousted.id})
     if seen and seen.founded and not own:  # The backup is older than that store, and its secret may be too.
@@ -148,8 +152,8 @@ async def restore(
     if trial:
         new = new.as_trial()
 
-    def after_setback(key: str, value: bytes) -> bytes | None:
-        if key == mark.KEY:
+    def after_rollback(key: str, value: bytes) -> bytes | None:
+        if key == identity.KEY:
             return None
         if key == election.KEY:
             return election.leapt(value)
@@ -157,13 +161,13 @@ async def restore(
 
     def batches() -> Iterator[Batch]:
         for some in itertools.chain([replaced], _batches(path)):
-            yield _changed(some, after_setback)
+            yield _changed(some, after_rollback)
         start = forcing.named_by(store)  # It owes nothing that this restore has not done.
         past = new.past | {start} if start else new.past
-        yield {mark.KEY: mark.encode(msgspec.structs.replace(new, past=past))}
+        yield {identity.KEY: identity.encode(msgspec.structs.replace(new, past=past))}
 
     finish = partial(migrate, store, format_of(path)) if migrate else None
-    await _fill(store, batches, (keys.PREFIX, election.KEY, mark.KEY), finish)
+    await _fill(store, batches, (keys.PREFIX, election.KEY, identity.KEY), finish)
     return count_in(path)
 
 
@@ -202,8 +206,8 @@ def format_of(path: Path) -> int:
 
 
 def _format(db: sqlite3.Connection) -> int:
-    marks = db.execute("SELECT value FROM records WHERE key = ?", [mark.KEY]).fetchall()
-    return mark.decode(marks[0][0]).format if marks else formats.FIRST
+    marks = db.execute("SELECT value FROM records WHERE key = ?", [identity.KEY]).fetchall()
+    return identity.decode(marks[0][0]).format if marks else formats.FIRST
 
 
 def _digest(db: sqlite3.Connection) -> str:
@@ -269,13 +273,13 @@ async def _fill(
         while key.startswith(rewritten) and (record := await store.get(key)) and record.value != value:
             if await store.get(RESTORING) != claim:  # Another try may have ended, and the store be in use.
                 raise StoreAway(_LOST)
-            if await store.cas(key, record.revision, value):
+            if await store.cas(key, record.edition, value):
                 break
 
     async def renewed_claim(claim: Record | None) -> Record:
-        if not (claim and await store.cas(RESTORING, claim.revision, claim.value)):
+        if not (claim and await store.cas(RESTORING, claim.edition, claim.value)):
             raise StoreAway(_LOST)
-        return Record(claim.value, claim.revision + 1)
+        return Record(claim.value, claim.edition + 1)
 
     claim = await store.get(RESTORING)
     for some in batches():
@@ -294,7 +298,7 @@ async def _fill(
 
 async def _put_under(claim: Record, store: Store, some: Batch) -> None:
     if isinstance(store, Fenced):
-        await store.put_all_if(RESTORING, claim.revision, some)
+        await store.put_all_if(RESTORING, claim.edition, some)
     else:
         await asyncio.gather(*itertools.starmap(store.put_if_absent, some.items()))
 
@@ -302,7 +306,7 @@ async def _put_under(claim: Record, store: Store, some: Batch) -> None:
 async def _end(claim: Record, store: Store) -> None:
     if not isinstance(store, Fenced):
         await store.delete(RESTORING)
-    elif not await store.delete_if(RESTORING, claim.revision) and (
+    elif not await store.delete_if(RESTORING, claim.edition) and (
         await store.get(RESTORING) or not await store.scan("", limit=1)
     ):
         raise StoreAway(_LOST)
@@ -313,7 +317,7 @@ def _changed(some: Batch, change: Change) -> Batch:
 
 
 def _count(db: sqlite3.Connection) -> int:
-    return int(db.execute("SELECT count(*) FROM records WHERE key != ?", [mark.KEY]).fetchone()[0])
+    return int(db.execute("SELECT count(*) FROM records WHERE key != ?", [identity.KEY]).fetchone()[0])
 
 
 def count_in(path: Path) -> int:

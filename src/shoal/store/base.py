@@ -17,7 +17,7 @@ MAX_PAGE = 200
 
 class Record(NamedTuple):
     value: bytes
-    revision: int
+    edition: int
 
 
 class StoreAway(Exception):
@@ -35,8 +35,8 @@ class Store(Protocol):
     async def put_if_absent(self, key: str, value: bytes) -> Record:
         """Return the record that the key now has, whoever wrote it."""
 
-    async def cas(self, key: str, revision: int, value: bytes) -> bool:
-        """Replace the value if the record has this revision. It then has the next one."""
+    async def cas(self, key: str, edition: int, value: bytes) -> bool:
+        """Replace the value if the record has this edition. It then has the next one."""
 
     async def scan(self, prefix: str, after: str = "", limit: int = 1000) -> list[tuple[str, Record]]:
         """Records in order of key, above the whole key `after`.
@@ -53,10 +53,10 @@ class Store(Protocol):
 class Fenced(Protocol):
     """A store that can go back in time between two calls has these too. Each checks and writes at once."""
 
-    async def put_all_if(self, key: str, revision: int, values: dict[str, bytes]) -> None:
-        """Adds those that are absent, if the record `key` has this revision. They must fit in one record."""
+    async def put_all_if(self, key: str, edition: int, values: dict[str, bytes]) -> None:
+        """Adds those that are absent, if the record `key` has this edition. They must fit in one record."""
 
-    async def delete_if(self, key: str, revision: int) -> bool:
+    async def delete_if(self, key: str, edition: int) -> bool:
         """It may say False although an attempt that timed out has deleted it."""
 
 
@@ -104,7 +104,7 @@ async def scan_large(store: Store, prefix: str, after: str = "") -> AsyncIterato
 async def update(store: Store, key: str, change: Callable[[bytes], bytes]) -> None:
     """Changes the record, if there is one, whoever else writes it meanwhile."""
     while record := await store.get(key):
-        if await store.cas(key, record.revision, change(record.value)):
+        if await store.cas(key, record.edition, change(record.value)):
             return
 
 
@@ -112,12 +112,12 @@ async def upsert(store: Store, key: str, change: Callable[[bytes], bytes]) -> No
     """Like `update`, where a missing record is an empty one."""
     while True:
         record = await store.get(key) or await store.put_if_absent(key, b"")
-        if await store.cas(key, record.revision, change(record.value)):
+        if await store.cas(key, record.edition, change(record.value)):
             return
 
 
-def first_revision() -> int:
-    """Random, so that a revision from before a delete does not match the key's next record."""
+def first_edition() -> int:
+    """Random, so that an edition from before a delete does not match the key's next record."""
     return secrets.randbits(52)
 
 

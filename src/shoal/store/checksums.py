@@ -44,8 +44,8 @@ def verify(db: sqlite3.Connection, rows: list[tuple[str, Record]], where: str, *
 
 def verify_all(db: sqlite3.Connection) -> None:
     pairs = "SELECT key, value, revision, checksum FROM checksums LEFT JOIN records USING (key)"
-    for key, value, revision, checksum in db.execute(pairs):
-        if of(key, value, revision) != checksum:
+    for key, value, edition, checksum in db.execute(pairs):
+        if of(key, value, edition) != checksum:
             raise Damaged(key)
 
 
@@ -70,5 +70,5 @@ def fill_in(db: sqlite3.Connection, on_progress: Callable[[], None]) -> None:
             on_progress()
 
 
-def of(key: str, value: bytes | memoryview, revision: int) -> int:
-    return zlib.crc32(msgspec.msgpack.encode((key, value, revision)))
+def of(key: str, value: bytes | memoryview, edition: int) -> int:
+    return zlib.crc32(msgspec.msgpack.encode((key, value, edition)))

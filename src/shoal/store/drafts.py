@@ -7,8 +7,8 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from shoal.durable import make_folder, sync_names
 from shoal.errors import BadInput
+from shoal.system.durable import make_folder, sync_names
 
 SUFFIX = ".shoal-draft"
 

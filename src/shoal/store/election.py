@@ -1,8 +1,8 @@
 """One leader at a time, by compare-and-swap on one record. No two machines' clocks are compared.
 
 The leader renews the record twice a second, and is sure of itself for 2.5 s from before its last renewal. A
-rival takes over, under the next epoch, after six beats with no change. A leader may leave the seat to
-an heir, and then all others wait longer, itself included.
+rival takes over, under the next epoch, after six beats with no change. A leader may leave the leadership to
+a successor, and then all others wait longer, itself included.
 """
 
 import asyncio
@@ -22,33 +22,37 @@ BEAT_S = 0.5
 TERM_BEATS = 5
 # Beats are counted, not timed, so time in which the store was away does not count against a leader.
 TAKEOVER_BEATS = TERM_BEATS + 1
-HEIR_AWAITED_BEATS = 3 * TAKEOVER_BEATS
+SUCCESSOR_AWAITED_BEATS = 3 * TAKEOVER_BEATS
 
 
-class Seat(msgspec.Struct, omit_defaults=True):
+class Leadership(msgspec.Struct, omit_defaults=True, rename={"successor": "heir"}):
     epoch: int
     name: str
     candidate: str  # Tells a process from its predecessor of the same name.
-    heir: str | None = None
+    successor: str | None = None
 
 
-def leapt(seat: bytes) -> bytes:
+def leapt(leadership: bytes) -> bytes:
     """For a store that has gone back in time. Dispatchers may remember later epochs, and refuse earlier ones.
 
     Epochs begin seconds apart, so none can have passed the count of seconds since 1970.
     """
-    old = msgspec.json.decode(seat, type=Seat)
-    return msgspec.json.encode(Seat(max(old.epoch + 1, int(time.time())), old.name, old.candidate))
+    old = msgspec.json.decode(leadership, type=Leadership)
+    return msgspec.json.encode(Leadership(max(old.epoch + 1, int(time.time())), old.name, old.candidate))
 
 
 async def outrank(store: Store, epoch: int) -> None:
     """For a new store. Dispatchers may remember this epoch, from the last one."""
 
-    def raised(seat: bytes) -> bytes:
-        old = msgspec.json.decode(seat, type=Seat)
-        return seat if old.epoch > epoch else leapt(msgspec.json.encode(Seat(epoch, old.name, old.candidate)))
+    def raised(leadership: bytes) -> bytes:
+        old = msgspec.json.decode(leadership, type=Leadership)
+        return (
+            leadership
+            if old.epoch > epoch
+            else leapt(msgspec.json.encode(Leadership(epoch, old.name, old.candidate)))
+        )
 
-    await store.put_if_absent(KEY, msgspec.json.encode(Seat(0, "", "")))
+    await store.put_if_absent(KEY, msgspec.json.encode(Leadership(0, "", "")))
     await update(store, KEY, raised)
 
 
@@ -56,27 +60,27 @@ class Election:
     def __init__(self, store: Store, name: str, monotonic: Callable[[], float] = time.monotonic) -> None:
         self._store, self._name, self._monotonic = store, name, monotonic
         self._candidate = secrets.token_hex(8)
-        self._seat: Seat | None = None
-        self._revision: int | None = None
+        self._leadership: Leadership | None = None
+        self._edition: int | None = None
         self._quiet_beats = 0
         self._sure_until = 0.0
 
     @property
     def epoch(self) -> int | None:
         """Set only while surely leading. After a lapse it comes back unchanged if nobody took over."""
-        return self._seat.epoch if self._seat and self._monotonic() < self._sure_until else None
+        return self._leadership.epoch if self._leadership and self._monotonic() < self._sure_until else None
 
     @property
     def leader(self) -> str | None:
         """Who led when the store last answered."""
-        return self._seat.name if self._seat else None
+        return self._leadership.name if self._leadership else None
 
     async def run(
         self,
-        heir: Callable[[], str | None] = lambda: None,
+        successor: Callable[[], str | None] = lambda: None,
         rest: Callable[[float], Awaitable[None]] = asyncio.sleep,
     ) -> None:
-        """`heir` is asked while it leads, and names whoever should do so in its place.
+        """`successor` is asked while it leads, and names whoever should do so in its place.
 
         `rest` is a leader's pause. A follower counts its beats as time, so it always sleeps a whole one.
         """
@@ -84,7 +88,7 @@ class Election:
         try:
             while True:
                 try:
-                    await self._beat(heir)
+                    await self._beat(successor)
                     complaint = None
                 except StoreAway as error:
                     if complaint != str(error):
@@ -94,56 +98,68 @@ class Election:
         finally:
             self._sure_until = 0.0
 
-    async def _beat(self, heir: Callable[[], str | None]) -> None:
-        if self._seat and self.epoch is not None:
-            if name := heir():
-                await self._leave(Seat(self._seat.epoch, self._name, "", name))
-            elif await self._hold(self._seat):
+    async def _beat(self, successor: Callable[[], str | None]) -> None:
+        if self._leadership and self.epoch is not None:
+            if name := successor():
+                await self._leave(Leadership(self._leadership.epoch, self._name, "", name))
+            elif await self._hold(self._leadership):
                 return
         elif await self._sees_renewal():
             return
         record = await self._store.get(KEY)
-        seat = self._observe(record or await self._store.put_if_absent(KEY, self._encode_first_seat()))
-        patience = TAKEOVER_BEATS if seat.heir in (None, self._name) else HEIR_AWAITED_BEATS
-        if seat.candidate == self._candidate:
-            await self._hold(seat)
-        elif self._quiet_beats >= patience:
-            await self._hold(Seat(seat.epoch + 1, self._name, self._candidate))
+        leadership = self._observe(
+            record or await self._store.put_if_absent(KEY, self._encode_first_leadership())
+        )
+        silence_timeout = (
+            TAKEOVER_BEATS if leadership.successor in (None, self._name) else SUCCESSOR_AWAITED_BEATS
+        )
+        if leadership.candidate == self._candidate:
+            await self._hold(leadership)
+        elif self._quiet_beats >= silence_timeout:
+            await self._hold(Leadership(leadership.epoch + 1, self._name, self._candidate))
 
     async def _sees_renewal(self) -> bool:
         """By the leader that it follows. A peek costs no write, but may be stale, so it proves no silence."""
-        seat, revision = self._seat, self._revision
-        if seat is None or revision is None or seat.candidate == self._candidate or self._quiet_beats:
+        leadership, edition = self._leadership, self._edition
+        if (
+            leadership is None
+            or edition is None
+            or leadership.candidate == self._candidate
+            or self._quiet_beats
+        ):
             return False
         record = await self._store.peek(KEY)
-        if record and record.revision > revision and record.value == msgspec.json.encode(seat):
-            self._revision = record.revision
+        if record and record.edition > edition and record.value == msgspec.json.encode(leadership):
+            self._edition = record.edition
             return True
         return False
 
-    def _encode_first_seat(self) -> bytes:
-        return msgspec.json.encode(Seat(1, self._name, self._candidate))
+    def _encode_first_leadership(self) -> bytes:
+        return msgspec.json.encode(Leadership(1, self._name, self._candidate))
 
-    def _observe(self, record: Record) -> Seat:
-        self._quiet_beats = self._quiet_beats + 1 if record.revision == self._revision else 0
-        self._revision = record.revision
-        self._seat = msgspec.json.decode(record.value, type=Seat)
-        if self._seat.candidate != self._candidate:
+    def _observe(self, record: Record) -> Leadership:
+        self._quiet_beats = self._quiet_beats + 1 if record.edition == self._edition else 0
+        self._edition = record.edition
+        self._leadership = msgspec.json.decode(record.value, type=Leadership)
+        if self._leadership.candidate != self._candidate:
             self._sure_until = 0.0
-        return self._seat
+        return self._leadership
 
-    async def _leave(self, seat: Seat) -> None:
-        assert self._revision is not None
-        log.warning("leaving the lead to %s", seat.heir)
+    async def _leave(self, leadership: Leadership) -> None:
+        assert self._edition is not None
+        log.warning("leaving the lead to %s", leadership.successor)
         self._sure_until = 0.0
-        await self._store.cas(KEY, self._revision, msgspec.json.encode(seat))
+        await self._store.cas(KEY, self._edition, msgspec.json.encode(leadership))
 
-    async def _hold(self, seat: Seat) -> bool:
-        """Take or renew the seat. The term counts from before the write, so it ends before any takeover."""
-        assert self._revision is not None
+    async def _hold(self, leadership: Leadership) -> bool:
+        """Take or renew the leadership.
+
+        The term counts from before the write, so it ends before any takeover.
+        """
+        assert self._edition is not None
         began = self._monotonic()
-        if not await self._store.cas(KEY, self._revision, msgspec.json.encode(seat)):
+        if not await self._store.cas(KEY, self._edition, msgspec.json.encode(leadership)):
             return False
-        self._seat, self._revision = seat, self._revision + 1
+        self._leadership, self._edition = leadership, self._edition + 1
         self._sure_until = began + TERM_BEATS * BEAT_S
         return True

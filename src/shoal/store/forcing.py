@@ -9,8 +9,8 @@ import contextlib
 from collections.abc import Iterable
 from pathlib import Path
 
-from shoal.durable import sync, write_private
 from shoal.store.base import Store
+from shoal.system.durable import sync, write_private
 
 NOTE, TRIES, STOPS = "forced", "forced-tries", "stops"
 STOPS_KEPT = 8

@@ -1,6 +1,6 @@
 """A store has one format, and a release serves only its own.
 
-The mark names the format. Releases before 0.4 don't look, but they all need `records`. So the records
+The identity names the format. Releases before 0.4 don't look, but they all need `records`. So the records
 have another name now, and `records` is a view that fails every read and write: the fence.
 """
 

@@ -10,10 +10,10 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from shoal.store import formats, lineage, mark
+from shoal.store import formats, identity, lineage
 from shoal.store.base import Record, Store, StoreAway
-from shoal.store.mark import RESTORING, Mark, Witness
-from shoal.store.tally import Tally
+from shoal.store.identity import RESTORING, StoreIdentity, Witness
+from shoal.store.watermark import Watermark
 
 TRUSTED_S = 1.0  # Less than it takes to put another store in the place of a running one.
 DELETED_BY_USERS = "jobs/head/"
@@ -44,11 +44,11 @@ class Expectation:
     witness: Witness
     shared: bool  # With other coordinators.
     is_new: Callable[[], bool]  # This coordinator has never had a store.
-    secret: Callable[[], str] = lambda: ""  # As a mark has it.
+    secret: Callable[[], str] = lambda: ""  # As an identity has it.
     is_forced: Callable[[], bool] = lambda: False  # Its member has yet to tell the store of a forced start.
     forced_start: Callable[[], str | None] = lambda: None  # As the store's primary names it.
     is_put_back: Callable[[], bool] = lambda: False  # Its member's folder was, to undo a restore.
-    tally: Tally | None = None
+    watermark: Watermark | None = None
     traces: Callable[[], Sequence[str]] = tuple  # As a lineage has them, if the store needs one.
 
 
@@ -60,7 +60,7 @@ class Guarded:
         self._trusted_until: float | None = None  # None until it is accepted, and after a refusal.
         self._checking: asyncio.Task[None] | None = None
         self._identity = ""  # Of the store that it last accepted.
-        self._accepted: Mark | None = None  # That one's mark, without its beats.
+        self._accepted: StoreIdentity | None = None  # That one's identity, without its beats.
 
     async def get(self, key: str) -> Record | None:
         return await self._call(lambda: self._store.get(key))
@@ -72,8 +72,8 @@ class Guarded:
         await self._check_first()
         return await self._write(key, lambda: self._store.put_if_absent(key, value))
 
-    async def cas(self, key: str, revision: int, value: bytes) -> bool:
-        return await self._write(key, lambda: self._store.cas(key, revision, value))
+    async def cas(self, key: str, edition: int, value: bytes) -> bool:
+        return await self._write(key, lambda: self._store.cas(key, edition, value))
 
     async def scan(self, prefix: str, after: str = "", limit: int = 1000) -> list[tuple[str, Record]]:
         return await self._call(lambda: self._store.scan(prefix, after, limit))
@@ -93,7 +93,7 @@ class Guarded:
         """For a store that tries an insert again by itself, by when another may have taken its place."""
         if key.startswith(lineage.PREFIX):
             raise StoreAway("the store did not answer in time")  # The next check tries again.
-        if key != mark.KEY:  # The check writes that one.
+        if key != identity.KEY:  # The check writes that one.
             await self._check_first()
 
     async def _check_first(self) -> None:
@@ -105,9 +105,9 @@ class Guarded:
             await asyncio.shield(self._shared_check())
 
     async def _write(self, key: str, call: Callable[[], Awaitable[T]]) -> T:
-        answer, tally = await self._call(call), self._expected.tally
-        if tally and not key.startswith(tally.beats):
-            while self._identity and not await tally.count(self._identity):
+        answer, watermark = await self._call(call), self._expected.watermark
+        if watermark and not key.startswith(watermark.beats):
+            while self._identity and not await watermark.count(self._identity):
                 await asyncio.shield(self._shared_check())
         return answer
 
@@ -151,23 +151,23 @@ class Guarded:
             return False
         seen = expected.witness.read()
         has_counts, record, restoring = await asyncio.gather(  # In this order they share one command.
-            self._seems_to_have_counts(), store.peek(mark.KEY), store.peek(RESTORING)
+            self._seems_to_have_counts(), store.peek(identity.KEY), store.peek(RESTORING)
         )
         if record is None or restoring or not has_counts:
             return False
-        found, start = mark.decode(record.value), expected.forced_start()
+        found, start = identity.decode(record.value), expected.forced_start()
         is_as_seen = seen is None or (seen.id == found.id and not found.is_behind(seen))
         return is_as_seen and found.without_beats() == accepted and (not start or found.has_had(start))
 
     async def _seems_to_have_counts(self) -> bool:
-        return self._expected.tally is None or await self._expected.tally.seems_whole(self._identity)
+        return self._expected.watermark is None or await self._expected.watermark.seems_whole(self._identity)
 
     async def _compare(self) -> None:
         store, expected = self._store, self._expected
         # These come first, so that whatever they know of is in the store's answer.
         may_found, seen, is_forced = expected.witness.may_found, expected.witness.read(), expected.is_forced()
         found, restoring, lacking, secrets = await asyncio.gather(
-            mark.read(store), store.get(RESTORING), self._lacking(), self._lineage()
+            identity.read(store), store.get(RESTORING), self._lacking(), self._lineage()
         )
         if restoring:
             raise Refused("the store holds only part of a backup: run `shoal store restore` again")
@@ -184,17 +184,17 @@ class Guarded:
         if seen and found.id != seen.id and expected.is_put_back():
             raise Refused("this member's old `store` folder was put back: do that on every member")
         if (start := expected.forced_start()) and not found.has_had(start):
-            await mark.set_back(store, start)  # Its members do so too, but clients get in before that.
-            found = await mark.read(store) or found
+            await identity.set_back(store, start)  # Its members do so too, but clients get in before that.
+            found = await identity.read(store) or found
         if seen and found.is_behind(seen) and expected.shared and not found.doubted:
             if not seen.may_accuse(found, expected.name):
                 raise NotTheLatest(
                     f"the store is behind {expected.witness.path}. If that folder comes from a clone or "
                     f"a trial, stop this coordinator and empty it. Otherwise put the latest back, or {FORCE}"
                 )
-            await mark.doubt(store, lambda now: now.is_behind(seen))
+            await identity.doubt(store, lambda now: now.is_behind(seen))
         if lacks_writes := found.id in lacking:
-            await mark.doubt(store, lambda now: now.id == found.id)
+            await identity.doubt(store, lambda now: now.id == found.id)
         if found.doubted or lacks_writes or (seen and found.is_behind(seen)):
             raise NotTheLatest(
                 "the store has gone back in time, or a coordinator has served another in its place. "
@@ -202,7 +202,7 @@ class Guarded:
             )
         if seen and not found.follows(seen, expected.shared, may_found):
             if expected.shared and seen.may_accuse(found, expected.name):
-                await mark.doubt(store, lambda now: now.id == found.id)
+                await identity.doubt(store, lambda now: now.id == found.id)
             raise self._another()
         if found.secret and found.secret != expected.secret():
             raise NotTheLatest(
@@ -211,7 +211,7 @@ class Guarded:
             )
         await self._compare_secrets(secrets)
         if found.owed:
-            await mark.settle(store)
+            await identity.settle(store)
         self._identity, self._accepted = found.id, None if found.owed else found.without_beats()
 
     async def _compare_secrets(self, record: Record | None) -> None:
@@ -241,13 +241,13 @@ class Guarded:
         return lineage.PREFIX + self._expected.secret()
 
     async def _lacking(self) -> set[str]:
-        return await self._expected.tally.lacking() if self._expected.tally else set()
+        return await self._expected.watermark.lacking() if self._expected.watermark else set()
 
-    async def _name(self, seen: Mark | None, may_found: bool) -> Mark:
-        """A store without a mark is empty, or from before release 0.2.1."""
+    async def _name(self, seen: StoreIdentity | None, may_found: bool) -> StoreIdentity:
+        """A store without an identity is empty, or from before release 0.2.1."""
         store, is_new = self._store, self._expected.is_new()
         is_empty = not await store.scan("", limit=1)
-        if named := await mark.read(store):  # By another process, meanwhile.
+        if named := await identity.read(store):  # By another process, meanwhile.
             return named
         if is_empty and not (self._may_name and (may_found or is_new)):
             raise Refused(
@@ -256,10 +256,10 @@ class Guarded:
             )
         if not is_empty:
             raise self._another() if seen else Refused(formats.refusal(formats.FIRST))
-        first = Mark(mark.new_id(), founded=True, secret=self._expected.secret())
+        first = StoreIdentity(identity.new_id(), founded=True, secret=self._expected.secret())
         if may_found:
-            first = replace(mark.successor(first.id, seen), founded=True, secret=first.secret)
-        return mark.decode((await store.put_if_absent(mark.KEY, mark.encode(first))).value)
+            first = replace(identity.successor(first.id, seen), founded=True, secret=first.secret)
+        return identity.decode((await store.put_if_absent(identity.KEY, identity.encode(first))).value)
 
     def _another(self) -> NotTheLatest:
         return NotTheLatest(

@@ -17,12 +17,12 @@ PREFIX = "account/"
 VOLUNTEERS = "device-"  # Begins their accounts' names.
 ENDED = "ended"  # The hash of no key. Unlike a revoked one, it lets its volunteer ask again.
 _VALID, _SUSPENDED = "key_hash", "suspended_key_hash"
-_SETBACK = "suspended_in"  # The identity that the store got with the setback that suspended it.
+_ROLLBACK = "suspended_in"  # The identity that the store got with the rollback that suspended it.
 
 
-def suspended(value: bytes, setback: str) -> bytes:
+def suspended(value: bytes, rollback: str) -> bytes:
     """An account's record, with its key suspended."""
-    return _move(value, _VALID, _SUSPENDED, {_SETBACK: setback})
+    return _move(value, _VALID, _SUSPENDED, {_ROLLBACK: rollback})
 
 
 def revoked(name: str) -> bytes:
@@ -56,13 +56,13 @@ async def revoked_accounts(store: Store) -> list[str]:
     ]
 
 
-async def suspended_accounts(store: Store, setback: str | None = None) -> list[str]:
-    """All, or those of one setback. That of a release before 0.2.1 has an empty name."""
+async def suspended_accounts(store: Store, rollback: str | None = None) -> list[str]:
+    """All, or those of one rollback. That of a release before 0.2.1 has an empty name."""
     accounts = {key: _fields(record.value) async for key, record in scan_all(store, PREFIX)}
     return [
         key.removeprefix(PREFIX)
         for key, fields in accounts.items()
-        if fields.get(_SUSPENDED) and setback in (None, fields.get(_SETBACK, ""))
+        if fields.get(_SUSPENDED) and rollback in (None, fields.get(_ROLLBACK, ""))
     ]
 
 
@@ -70,7 +70,7 @@ async def reinstate(store: Store, names: Collection[str]) -> None:
     if unknown := set(names).difference(await suspended_accounts(store)):
         raise BadInput(f"the account {min(unknown)!r} has no suspended key")
     for name in names:
-        await update(store, PREFIX + name, lambda value: _move(value, _SUSPENDED, _VALID, {_SETBACK: ""}))
+        await update(store, PREFIX + name, lambda value: _move(value, _SUSPENDED, _VALID, {_ROLLBACK: ""}))
 
 
 def _fields(value: bytes) -> dict[str, object]:

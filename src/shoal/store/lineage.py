@@ -7,7 +7,7 @@ from collections.abc import Sequence
 
 from shoal.store.base import Record, Store
 
-PREFIX = "lineage/"  # Before the cluster, as a mark has it.
+PREFIX = "lineage/"  # Before the cluster, as an identity has it.
 
 
 def traces(record: Record | None) -> list[str]:
@@ -18,6 +18,6 @@ async def extend(store: Store, key: str, record: Record | None, own: Sequence[st
     """It does nothing if another has written since `record` was read."""
     value = " ".join(dict.fromkeys([*traces(record), *own])).encode()
     if record:
-        await store.cas(key, record.revision, value)
+        await store.cas(key, record.edition, value)
     else:
         await store.put_if_absent(key, value)

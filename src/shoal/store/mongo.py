@@ -26,16 +26,16 @@ from pymongo.errors import (
 from pymongo.read_concern import ReadConcern
 
 from shoal.errors import BadInput
-from shoal.renewal import load_certificate
-from shoal.store import checksums, mark, mongo_fence
-from shoal.store.base import Record, StoreAway, check_size, first_revision, prefix_end
+from shoal.store import checksums, identity, mongo_fence
+from shoal.store.base import Record, StoreAway, check_size, first_edition, prefix_end
 from shoal.store.checksums import ADVICE, Damaged
 from shoal.store.dials import Dials
 from shoal.store.formats import TABLE, Unfenced
 from shoal.store.turns import Turns
+from shoal.system.renewal import load_certificate
 
-PATIENCE_S = 7.0
-ATTEMPT_S = 1.0  # While no primary is known. With one, an attempt has the whole patience.
+TIMEOUT_S = 7.0
+ATTEMPT_S = 1.0  # While no primary is known. With one, an attempt has the whole timeout.
 DIAL_S = 0.5  # An attempt that has no new connection by then is left, for one that may get an old one.
 RETRY_PAUSE_S = 0.1
 DRIVER_GRACE_S = 0.25
@@ -152,13 +152,13 @@ class MongoStore:
     async def put_if_absent(self, key: str, value: bytes) -> Record:
         check_size(key, value)
         attempts = itertools.count()
-        if key in (mark.KEY, mark.RESTORING):  # One of these is every store's first record.
+        if key in (identity.KEY, identity.RESTORING):  # One of these is every store's first record.
             await self._alone(lambda: mongo_fence.set_view(self._records.database))
 
         async def attempt() -> Record:
             if next(attempts) and self.before_retry:
                 await self.before_retry(key)
-            record = Record(value, first_revision())
+            record = Record(value, first_edition())
             if await self._inserts.ask(document_of(key, record), _share(key, value)):
                 return record
             if found := _sound(await self._reads.ask(key, _share(key))):
@@ -167,21 +167,21 @@ class MongoStore:
 
         return await _persist(attempt)
 
-    async def cas(self, key: str, revision: int, value: bytes) -> bool:
+    async def cas(self, key: str, edition: int, value: bytes) -> bool:
         check_size(key, value)
         tag = ObjectId()  # Lets a retry recognise the work of an attempt that timed out.
-        change = {"$set": _fields(key, Record(value, revision + 1)) | {"tag": tag}}
+        change = {"$set": _fields(key, Record(value, edition + 1)) | {"tag": tag}}
         attempts = 0
 
         async def attempt() -> bool:
             nonlocal attempts
             attempts += 1
-            if (await self._records.update_one({"_id": key, "revision": revision}, change)).matched_count:
+            if (await self._records.update_one({"_id": key, "revision": edition}, change)).matched_count:
                 return True
             found = await self._latest.find_one({"_id": key}, {"value": False}) or {}
-            if found.get("revision") == revision:
+            if found.get("revision") == edition:
                 raise Overtaken
-            if attempts > 1 and found.get("revision") != revision + 1:
+            if attempts > 1 and found.get("revision") != edition + 1:
                 raise StoreAway(f"a write to {key!r} timed out, and others have written since")
             return found.get("tag") == tag
 
@@ -201,24 +201,24 @@ class MongoStore:
 
     async def delete(self, key: str) -> None:
         async def attempt() -> None:
-            # It names the revision, so an attempt that lands late spares the key's next record.
+            # It names the edition, so an attempt that lands late spares the key's next record.
             found = await self._latest.find_one({"_id": key}, {"revision": True})
             if found and not (await self._records.delete_one(found)).deleted_count:
                 raise Overtaken
 
         await self._alone(attempt)
 
-    async def put_all_if(self, key: str, revision: int, values: dict[str, bytes]) -> None:
+    async def put_all_if(self, key: str, edition: int, values: dict[str, bytes]) -> None:
         for each in values.items():
             check_size(*each)
         # This changes nothing if the record matches. Otherwise it fails, and so ends the ordered command.
-        match, records = {"_id": key, "revision": revision}, self._records.full_name
+        match, records = {"_id": key, "revision": edition}, self._records.full_name
         fence = UpdateOne(match, {"$setOnInsert": {"_id": 0}}, upsert=True, namespace=records)
 
         async def attempt() -> None:
             present = set(await self._records.distinct("_id", {"_id": {"$in": list(values)}}))
             inserts = [  # Upserts take several times as long.
-                InsertOne(document_of(name, Record(value, first_revision())), namespace=records)
+                InsertOne(document_of(name, Record(value, first_edition())), namespace=records)
                 for name, value in values.items()
                 if name not in present
             ]
@@ -233,8 +233,8 @@ class MongoStore:
 
         await self._alone(attempt)
 
-    async def delete_if(self, key: str, revision: int) -> bool:
-        outcome = await self._alone(lambda: self._records.delete_one({"_id": key, "revision": revision}))
+    async def delete_if(self, key: str, edition: int) -> bool:
+        outcome = await self._alone(lambda: self._records.delete_one({"_id": key, "revision": edition}))
         return bool(outcome.deleted_count)
 
     async def rename(self, name: str) -> None:
@@ -326,7 +326,7 @@ class MongoStore:
         """
         self._forget_later_terms()
         primary = self._primary()
-        allowed_s = PATIENCE_S if primary else ATTEMPT_S
+        allowed_s = TIMEOUT_S if primary else ATTEMPT_S
         # The driver's own timeout also tells the server when to give up.
         with pymongo.timeout(allowed_s):
             # On Python 3.11 the driver can swallow a cancellation, so it never gets to see one.
@@ -374,14 +374,14 @@ def document_of(key: str, record: Record) -> Document:
 
 
 def _fields(key: str, record: Record) -> Document:
-    checksum = checksums.of(key, memoryview(record.value), record.revision)
-    return {"value": record.value, "revision": record.revision, CHECKSUM: checksum}
+    checksum = checksums.of(key, memoryview(record.value), record.edition)
+    return {"value": record.value, "revision": record.edition, CHECKSUM: checksum}
 
 
 def unchecked(document: Document) -> Record | None:
     match document:
-        case {"value": bytes(value), "revision": int(revision)} if type(value) is bytes:
-            return Record(value, int(revision))
+        case {"value": bytes(value), "revision": int(edition)} if type(value) is bytes:
+            return Record(value, int(edition))
     return None
 
 
@@ -409,9 +409,9 @@ async def _call_each(calls: list[Callable[[], Awaitable[T]]]) -> list[T]:
 
 
 async def _persist(attempt: Callable[[], Awaitable[T]]) -> T:
-    cause: Exception = TimeoutError(f"no answer within {PATIENCE_S:g} s")
+    cause: Exception = TimeoutError(f"no answer within {TIMEOUT_S:g} s")
     with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             while True:
                 try:
                     return await attempt()

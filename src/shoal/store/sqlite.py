@@ -7,16 +7,16 @@ from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
-from shoal.patience import patience
+from shoal.runtime.silence import silence_timeout
+from shoal.runtime.threads import WatchedThreads
 from shoal.store import checksums, sqlite_file
-from shoal.store.base import Record, StoreAway, check_size, first_revision, prefix_end
+from shoal.store.base import Record, StoreAway, check_size, first_edition, prefix_end
 from shoal.store.checksums import ADVICE
 from shoal.store.formats import TABLE
 from shoal.store.turns import Turns
-from shoal.threads import WatchedThreads
 
 BUSY_TIMEOUT_S = 5.0
-PATIENCE_S = 7.0
+TIMEOUT_S = 7.0
 TURN_POLL_S = 0.002
 CROWD_PAUSE_S = 0.005  # Before a commit that has several writes, so that the next has more.
 BATCH_CALLS, BATCH_BYTES = 128, 1 << 20
@@ -53,20 +53,20 @@ class SqliteStore:
         def put(db: sqlite3.Connection) -> Record:
             record = _get(db, key)
             if record is None:
-                record = Record(value, first_revision())
+                record = Record(value, first_edition())
                 db.execute(f"INSERT INTO {TABLE} VALUES (?, ?, ?)", (key, *record))
                 checksums.write(db, key, record)
             return record
 
         return await self._write(put, len(value))
 
-    async def cas(self, key: str, revision: int, value: bytes) -> bool:
+    async def cas(self, key: str, edition: int, value: bytes) -> bool:
         check_size(key, value)
 
         def swap(db: sqlite3.Connection) -> bool:
             update = f"UPDATE {TABLE} SET value = ?, revision = revision + 1 WHERE key = ? AND revision = ?"
-            if swapped := db.execute(update, (value, key, revision)).rowcount == 1:
-                checksums.write(db, key, Record(value, revision + 1))
+            if swapped := db.execute(update, (value, key, edition)).rowcount == 1:
+                checksums.write(db, key, Record(value, edition + 1))
             return swapped
 
         return await self._write(swap, len(value))
@@ -77,10 +77,10 @@ class SqliteStore:
         def page(db: sqlite3.Connection) -> list[tuple[str, Record]]:
             rows = db.execute(f"{_SCAN} WHERE {where} ORDER BY key LIMIT ?", (start, after, end, limit))
             found = []
-            for key, own_key, value, revision in rows.fetchall():
+            for key, own_key, value, edition in rows.fetchall():
                 if key != own_key or not start <= key <= end:
                     raise checksums.Damaged(key)
-                found.append((key, Record(value, revision)))
+                found.append((key, Record(value, edition)))
             checksums.verify(db, found, where, start, after, found[-1][0] if len(found) == limit else end)
             return found
 
@@ -144,7 +144,7 @@ class SqliteStore:
         self, turns: Turns[Work, Any], work: Callable[[sqlite3.Connection], T], size_bytes: int
     ) -> T:
         try:
-            async with patience(PATIENCE_S, lambda: self._served):
+            async with silence_timeout(TIMEOUT_S, lambda: self._served):
                 outcome: T = await turns.ask(work, max(1 / BATCH_CALLS, size_bytes / BATCH_BYTES))
             if isinstance(outcome, checksums.Damaged):
                 raise outcome

@@ -15,9 +15,9 @@ from pathlib import Path
 
 from filelock import FileLock
 
-from shoal.durable import free_name, sync
 from shoal.store import checksums, summed
 from shoal.store.formats import FENCE, FIRST_TABLE, TABLE, Unfenced
+from shoal.system.durable import free_name, sync
 
 _VIEW = f'CREATE VIEW IF NOT EXISTS {FIRST_TABLE} AS SELECT * FROM "{FENCE}"'  # There is no such table.
 _RENAME = f"ALTER TABLE {FIRST_TABLE} RENAME TO {TABLE}"

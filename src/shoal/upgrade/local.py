@@ -6,9 +6,9 @@ from pathlib import Path
 from shoal.cluster import folders
 from shoal.cluster.stores import is_of_earlier_release, lacks_embedded
 from shoal.config.settings import Settings
-from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.store.base import StoreAway
+from shoal.system.durable import write_private
 
 CONFIG, KEPT_CONFIG = "shoal.toml", "before-upgrade.toml"
 

@@ -13,28 +13,28 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from shoal.cluster import folders
-from shoal.cluster.stores import format_of_store, has_embedded, open_own_or_shared, secret_mark, spare_bytes
+from shoal.cluster.stores import format_of_store, has_embedded, open_own_or_shared, secret_tag, spare_bytes
 from shoal.config.secrets import in_use
 from shoal.config.settings import Settings
 from shoal.deploy.replacing import is_in_use
-from shoal.durable import free_name
 from shoal.errors import BadInput
 from shoal.front.errors import ApiError
 from shoal.front.jobs import unfinishable
 from shoal.ledger import records
 from shoal.process.supervisor import own_folder
-from shoal.store import backup, formats, mark
+from shoal.store import backup, formats, identity
 from shoal.store.base import Store, StoreAway, closing
 from shoal.store.formats import FORMAT
 from shoal.store.sqlite import SqliteStore
-from shoal.terminal import printable
+from shoal.system.durable import free_name
+from shoal.system.terminal import printable
 from shoal.upgrade.fences import fence_of
 from shoal.upgrade.migrations import migrate
 
 BEGUN = "upgrading"  # This record names the backup, while records may have either format.
 BACKUP_NAME = "before-upgrade.backup"
 QUIET_S = 2.0  # A steward writes twice a second. One that sleeps through this meets the fence.
-PATIENCE_S, LOOK_S = 120.0, 0.25  # For members to start.
+TIMEOUT_S, LOOK_S = 120.0, 0.25  # For members to start.
 
 
 class Declined(BadInput):
@@ -65,7 +65,7 @@ class Upgrade:
                     found = FORMAT
                 if found < FORMAT:
                     await migrate(in_use(settings.secret_file), store, found)
-                    await mark.raise_format(store, secret_mark(settings))
+                    await identity.raise_format(store, secret_tag(settings))
                 if begun := await store.get(BEGUN):
                     self.say(f"The store is upgraded. To go back, you would need {begun.value.decode()}.")
                     await store.delete(BEGUN)
@@ -84,7 +84,7 @@ class Upgrade:
         self.say(f"The store could be upgraded, as {file} has it.")
 
     async def _format(self) -> int:
-        deadline_s = time.monotonic() + PATIENCE_S
+        deadline_s = time.monotonic() + TIMEOUT_S
         while True:
             try:
                 return await format_of_store(self.settings)
@@ -124,9 +124,9 @@ class Upgrade:
             await self._check(store)
 
     async def _check(self, store: Store) -> None:
-        if await store.get(mark.RESTORING):
+        if await store.get(identity.RESTORING):
             raise BadInput("the store holds only part of a backup: restore that first")
-        if (found := await mark.read(store)) and found.secret not in ("", secret_mark(self.settings)):
+        if (found := await identity.read(store)) and found.secret not in ("", secret_tag(self.settings)):
             raise BadInput(f"the store was made under another secret than {self.settings.secret_file}")
         try:
             jobs = await unfinishable.find(store, in_use(self.settings.secret_file))

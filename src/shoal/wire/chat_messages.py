@@ -43,19 +43,19 @@ class Start(Message):
     digest: bytes  # The logits digest after `reply`.
     mirror: str | None  # The engine that should hold a copy, to take over if this one dies.
     options: bytes = b""  # The sampler's other settings, which only it reads.
-    patience_s: float = math.inf  # Refuse if it could not start within this. Infinite once it is accepted.
+    timeout_s: float = math.inf  # Refuse if it could not start within this. Infinite once it is accepted.
     waited_s: float = 0.0  # In line at an engine that was lost.
-    party: str = ""  # Accounts of one party take their turns in line as one.
+    tenant: str = ""  # Accounts of one tenant take their turns in line as one.
     may_go_on: bool = False  # The reply's own limit is higher than `max_tokens`, which is all that fits.
     is_batch: bool = False  # Nobody reads along. It gets only the capacity and the memory that others leave.
-    owner: str = ""  # Within a party, the accounts of one owner take their turns as one.
+    owner: str = ""  # Within a tenant, the accounts of one owner take their turns as one.
 
     @property
-    def in_line_as(self) -> str:
-        return self.party or self.account
+    def in_queue_as(self) -> str:
+        return self.tenant or self.account
 
     @property
-    def in_party_as(self) -> str:
+    def in_tenant_as(self) -> str:
         return f"owner {self.owner}" if self.owner else self.account  # No account's name has a space.
 
     def if_unsendable(self) -> Instead:
@@ -104,7 +104,7 @@ class Load(Message):
     stalled: list[str] = msgspec.field(default_factory=list)  # The versions whose chats wait for a slice.
     batch_chats: int = 0  # Running or waiting. The other counts and waits leave them out.
     of_idle: float = 0.0  # What its replies, if any, take at a layer, over what they would on an idle fleet.
-    limps: bool = False  # Its machine keeps it from running for much of the time.
+    is_starved: bool = False  # Its machine keeps it from running for much of the time.
 
 
 class Changes(Message):

@@ -7,7 +7,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from yarl import URL
 
-from shoal.version import ARITHMETIC_REVISION, __version__
+from shoal.version import ARITHMETIC_LEVEL, __version__
 from shoal.wire.messages import (
     ID_CHARS,
     PROTOCOL,
@@ -34,7 +34,7 @@ class Credentials:
     def hello(
         self, budget_bytes: int, holdings: Holdings, name: str | None = None, owner: str | None = None
     ) -> Hello:
-        program = __version__, ARITHMETIC_REVISION
+        program = __version__, ARITHMETIC_LEVEL
         return Hello(
             PROTOCOL, self.public_key, budget_bytes, holdings, name, owner, self.attestation, *program
         )

@@ -15,7 +15,7 @@ import struct
 import sys
 from collections.abc import AsyncIterator
 
-PATIENCE_S = 5.0
+TIMEOUT_S = 5.0
 _CALLER = struct.Struct("iII")  # Its process, user and group.
 
 
@@ -41,7 +41,7 @@ async def ask_for(url: str) -> str | None:
     """None unless a coordinator of this user's runs at that URL on this machine, and offers a key."""
     if sys.platform == "linux":  # No other system runs coordinators.
         with contextlib.suppress(OSError, UnicodeError):
-            async with asyncio.timeout(PATIENCE_S):
+            async with asyncio.timeout(TIMEOUT_S):
                 reader, writer = await _connect(_socket_name(url))
                 with contextlib.closing(writer):
                     return (await reader.readline()).decode() or None

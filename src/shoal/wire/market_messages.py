@@ -40,7 +40,7 @@ class DeviceReport(msgspec.Struct, array_like=True):
     owner: str = ""
     slow: bool = False  # It is there, but answers too late to be of use.
     release: str = ""  # Of its program, by its own word.
-    arithmetic: int = 1  # The newest revision that it computes, likewise.
+    arithmetic: int = 1  # The newest level that it computes, likewise.
 
 
 class Lead(Message):

@@ -47,7 +47,7 @@ class Hello(Control):
     owner: Name | None = None
     attestation: Attestation | None = msgspec.field(default=None, name="deed")
     release: Release = ""  # Of the worker's program, for the operator. 0.1 said none.
-    arithmetic: Annotated[int, Meta(ge=1, le=1 << 16)] = 1  # The newest revision that it computes.
+    arithmetic: Annotated[int, Meta(ge=1, le=1 << 16)] = 1  # The newest level that it computes.
 
 
 class Signature(Control):

@@ -20,7 +20,7 @@ import aiofastnet
 import aiohappyeyeballs
 import msgspec
 
-from shoal.addresses import bind_host
+from shoal.system.addresses import bind_host
 from shoal.wire.names import resolve
 
 log = logging.getLogger(__name__)
@@ -29,8 +29,8 @@ TICK_S = 0.2
 MAX_FRAME_BYTES = 256 << 20
 MAX_UNSENT_BYTES = 512 << 20
 # Every chat waits this long, and up to a tick more, when a coordinator freezes or is cut off.
-DIALER_PATIENCE_S = 0.8
-SERVER_PATIENCE_S = 10.0
+DIALER_TIMEOUT_S = 0.8
+SERVER_TIMEOUT_S = 10.0
 DIAL_TIMEOUT_S = 2.0
 NEXT_ADDRESS_S = 0.25  # A name's first address may be one that swallows packets.
 REDIAL_S = (0.1, 0.4)
@@ -107,7 +107,7 @@ class Link(asyncio.Protocol):
         on_message: OnMessage,
         on_open: OnLink,
         on_close: OnLink,
-        patience_s: float,
+        timeout_s: float,
         greeting: bytes = b"",
         awaited_token: bytes = b"",
     ) -> None:
@@ -119,7 +119,7 @@ class Link(asyncio.Protocol):
         self._decode = _decoder(accepts)
         self._on_message, self._on_open, self._on_close = on_message, on_open, on_close
         self._greeting, self._awaited_token = greeting, awaited_token
-        self._patience_ticks = round(patience_s / TICK_S)
+        self._timeout_ticks = round(timeout_s / TICK_S)
         self._loop = asyncio.get_running_loop()
         self._inbox = bytearray()
         self.outbox: list[Message] = []
@@ -235,7 +235,7 @@ class Link(asyncio.Protocol):
     def _tick(self) -> None:
         # Ticks are counted, not timed, so a process that was itself paused blames no peer.
         self._silent_ticks += 1
-        if self._silent_ticks > self._patience_ticks or self.unsent_bytes > MAX_UNSENT_BYTES:
+        if self._silent_ticks > self._timeout_ticks or self.unsent_bytes > MAX_UNSENT_BYTES:
             self.close()
             return
         if self.outbox or not self._has_written:
@@ -248,7 +248,7 @@ async def serve(
     host: str, port: int, security: Security, accepts: Any, on_message: OnMessage, on_close: OnLink = _ignore
 ) -> asyncio.Server:
     def accept() -> Link:
-        return Link(accepts, on_message, _ignore, on_close, SERVER_PATIENCE_S, awaited_token=security.token)
+        return Link(accepts, on_message, _ignore, on_close, SERVER_TIMEOUT_S, awaited_token=security.token)
 
     loop = asyncio.get_running_loop()
     return await aiofastnet.create_server(
@@ -268,7 +268,7 @@ class Dialer:
         on_message: OnMessage,
         on_open: OnLink = _ignore,
         on_close: OnLink = _ignore,
-        patience_s: float = DIALER_PATIENCE_S,
+        timeout_s: float = DIALER_TIMEOUT_S,
     ) -> None:
         self.link: Link | None = None
 
@@ -281,7 +281,7 @@ class Dialer:
             on_close(link)
 
         def connect() -> Link:
-            return Link(accepts, on_message, opened, closed, patience_s, greeting=security.token)
+            return Link(accepts, on_message, opened, closed, timeout_s, greeting=security.token)
 
         self._task = asyncio.create_task(self._keep(connect, host, port, security.client_tls))
 

@@ -1,4 +1,4 @@
-"""Between an engine and a dispatcher. The engine dials. Job ids are the engine's own."""
+"""Between an engine and a dispatcher. The engine dials. Bundle ids are the engine's own."""
 
 from enum import IntEnum
 
@@ -19,7 +19,7 @@ class Attach(Message):
 class Rows(Message, gc=False):
     """Routed rows of one layer, as `shoal.model.experts.work` lays them out."""
 
-    job: int
+    bundle: int
     version: str
     cell: int  # Its id holds the layer.
     priority: Priority
@@ -31,37 +31,40 @@ class Rows(Message, gc=False):
 
 
 class Keep(Message, gc=False):
-    """Only the first so many rows of an answered job still matter. Its verdict need not wait for the rest."""
+    """Only the first so many rows of an answered bundle still matter.
 
-    job: int
+    Its verdict need not wait for the rest.
+    """
+
+    bundle: int
     rows: int
 
 
 class Drop(Message, gc=False):
-    job: int
+    bundle: int
 
 
-class Mixed(Message, gc=False):
+class ExpertOutput(Message, tag="Mixed", gc=False):
     """The packed total of each row's experts. If it is not yet checked, a `Verdict` follows."""
 
-    job: int
+    bundle: int
     checked: bool
     totals: bytes
 
 
 class Verdict(Message, gc=False):
-    """Whether every row of the job was right."""
+    """Whether every row of the bundle was right."""
 
-    job: int
+    bundle: int
     right: bool
 
 
 class Stuck(Message):
-    """The job waits for a slice that has no holder here. Another dispatcher may have one."""
+    """The bundle waits for a slice that has no holder here. Another dispatcher may have one."""
 
-    job: int
+    bundle: int
     slice_name: str  # Empty if it waits no more.
-    dropped: bool = False  # This dispatcher does not serve that cell and version, and keeps no job.
+    dropped: bool = False  # This dispatcher does not serve that cell and version, and keeps no bundle.
 
 
 class CellHealth(msgspec.Struct, array_like=True):
@@ -79,9 +82,9 @@ class CellHealth(msgspec.Struct, array_like=True):
 
 class Health(Message):
     cells: list[CellHealth]
-    limp: int = 0  # How badly its machine keeps the dispatcher from running: 0, 1 or 2.
+    starvation: int = 0  # How badly its machine keeps the dispatcher from running: 0, 1 or 2.
     offer: tuple[int, bytes] | None = None  # A cell that it is free to prove for, and the name of its keys.
 
 
 ToDispatcher = Attach | Rows | Keep | Drop
-FromDispatcher = Mixed | Verdict | Stuck | Health
+FromDispatcher = ExpertOutput | Verdict | Stuck | Health

@@ -12,7 +12,7 @@ from typing import Any, Protocol
 import picows
 from picows import WSCloseCode, WSFrame, WSMsgType, WSTransport
 
-from shoal.addresses import EVERY_ADDRESS, forwarded_for
+from shoal.system.addresses import EVERY_ADDRESS, forwarded_for
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.frames import CALL, MAX_FRAME_BYTES
 

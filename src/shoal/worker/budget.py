@@ -4,8 +4,8 @@ import logging
 from pathlib import Path
 
 from shoal.errors import BadInput
-from shoal.memory import usable_memory_bytes
-from shoal.worker.disk_shelf import disk_room_bytes, stored_files
+from shoal.system.memory import usable_memory_bytes
+from shoal.worker.disk_cache import disk_room_bytes, stored_files
 
 log = logging.getLogger(__name__)
 

@@ -12,8 +12,8 @@ from pathlib import Path
 import msgspec
 from filelock import FileLock, Timeout
 
-from shoal.durable import write_whole
 from shoal.errors import BadInput
+from shoal.system.durable import write_whole
 
 PAUSE_FILE, STATUS_FILE = "worker-pause.msgpack", "worker-status.msgpack"
 LOOK_EVERY_S = 0.25

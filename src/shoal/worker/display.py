@@ -6,9 +6,9 @@ from collections.abc import Iterator
 
 from tqdm import tqdm
 
-from shoal.terminal import printable, without_secrets
+from shoal.system.terminal import printable, without_secrets
 from shoal.worker.core import Worker
-from shoal.worker.host import Shelf
+from shoal.worker.host import SliceCache
 from shoal.worker.receipts import Receipts
 from shoal.worker.upgrading import upgrade_command
 
@@ -18,10 +18,10 @@ NOT_NEEDED = "not needed now, so you may stop it: chats hardly use it, and other
 
 
 class Display:
-    def __init__(self, shelf: Shelf, receipts: Receipts) -> None:
+    def __init__(self, slice_cache: SliceCache, receipts: Receipts) -> None:
         self.worker: Worker | None = None
         self.resting = ""  # Why, if it does.
-        self.shelf, self._receipts = shelf, receipts
+        self.slice_cache, self._receipts = slice_cache, receipts
         self._in_ledger: int | None = None  # Once the cluster has said.
         self._earlier_pieces = 0  # The ledger has at least so many besides this run's new work.
 
@@ -65,7 +65,7 @@ class Display:
         return printable(without_secrets(self._state()))
 
     def _state(self) -> str:
-        worker, slices = self.worker, self.shelf.slices
+        worker, slices = self.worker, self.slice_cache.slices
         if self.resting:
             return f"{'settling its credit' if worker else 'resting'}: {self.resting}"
         if worker is None:

@@ -48,7 +48,9 @@ class Throttle:
 
 
 class Downlink:
-    """Shared by the shelf, which asks it before reading on, and the connections, which time round trips."""
+    """Shared by the slice cache, which asks it before reading on, and the connections, which time round
+    trips.
+    """
 
     def __init__(
         self, owner_bytes_per_s: float | None = None, count: Callable[[int], None] = lambda _: None

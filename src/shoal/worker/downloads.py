@@ -1,4 +1,4 @@
-"""Brings the shelf in line with the assignment, one download at a time, within the budget."""
+"""Brings the slice cache in line with the assignment, one download at a time, within the budget."""
 
 import asyncio
 import logging
@@ -52,7 +52,7 @@ class Downloader:
 
     def holdings(self) -> Holdings:
         loading = self.loading.hash if self.loading else None
-        return Holdings(list(self._host.shelf.slices), loading, self.loaded_bytes)
+        return Holdings(list(self._host.slice_cache.slices), loading, self.loaded_bytes)
 
     def follow(self, assignment: Assignment) -> None:
         self._assignment = assignment
@@ -67,8 +67,8 @@ class Downloader:
             return
         self._borrowed = offers
         self._plan()
-        failures, shelf = self._failures.copy(), self._host.shelf
-        while missing := [each.hash for each in offers if each.hash not in shelf.slices]:
+        failures, slice_cache = self._failures.copy(), self._host.slice_cache
+        while missing := [each.hash for each in offers if each.hash not in slice_cache.slices]:
             if any(name not in self._wanted or self._failures[name] > failures[name] for name in missing):
                 return
             await self._host.sleep(BORROWING_POLL_S)
@@ -108,11 +108,11 @@ class Downloader:
             self._stirred.clear()
             if self._suspicious:
                 self._suspicious = False
-                await self._host.shelf.recheck()
+                await self._host.slice_cache.recheck()
                 self._on_change()
-            if isinstance(self._host.shelf, HasFiles):
-                await self._host.shelf.keep(self._wanted)
-            shelved = self._host.shelf.slices
+            if isinstance(self._host.slice_cache, HasFiles):
+                await self._host.slice_cache.keep(self._wanted)
+            shelved = self._host.slice_cache.slices
             missing = (offer for offer in self._wanted.values() if offer.hash not in shelved)
             offer = min(missing, key=lambda offer: self._failures[offer.hash], default=None)
             if offer is None or not self._origins:
@@ -133,31 +133,38 @@ class Downloader:
 
     def _spares(self) -> list[str]:
         """In the order in which they go."""
-        spares = (slice_hash for slice_hash in self._host.shelf.slices if slice_hash not in self._wanted)
+        spares = (
+            slice_hash for slice_hash in self._host.slice_cache.slices if slice_hash not in self._wanted
+        )
         assigned, needed = {offer.hash for offer in self._assignment.slices}, self._receipts.needed_slices()
         return sorted(spares, key=lambda name: (name in assigned, name in needed))
 
     def _in_the_way(self, size_bytes: int) -> list[str]:
-        shelf, found = self._host.shelf, list[str]()
-        used_bytes = sum(map(shelf.size_bytes, shelf.slices))
+        slice_cache, found = self._host.slice_cache, list[str]()
+        used_bytes = sum(map(slice_cache.size_bytes, slice_cache.slices))
         for spare in self._spares():
-            if used_bytes + size_bytes <= self._budget_bytes and len(shelf.slices) - len(found) < MAX_SLICES:
+            if (
+                used_bytes + size_bytes <= self._budget_bytes
+                and len(slice_cache.slices) - len(found) < MAX_SLICES
+            ):
                 break
-            used_bytes -= shelf.size_bytes(spare)
+            used_bytes -= slice_cache.size_bytes(spare)
             found.append(spare)
         return found
 
     async def _make_room(self, source: str, offer: Offer) -> None:
         """No slice goes for one that the source does not send. If it can, it stays until that is whole."""
-        shelf = self._host.shelf
+        slice_cache = self._host.slice_cache
         if not self._in_the_way(offer.size_bytes):
             return
-        await shelf.ask_for(offer, source)
-        if isinstance(shelf, HasFiles):
-            shelf.worth_deleting(self._spares(), offer)  # Raises before any file goes.
+        await slice_cache.ask_for(offer, source)
+        if isinstance(slice_cache, HasFiles):
+            slice_cache.worth_deleting(self._spares(), offer)  # Raises before any file goes.
             while not all(map(self._secure_receipts, leaving := self._in_the_way(offer.size_bytes))):
                 await self._host.sleep(PROGRESS_EVERY_S)
-            await self._persist(offer, partial(shelf.fetch_beside, leaving, offer, source, self._on_progress))
+            await self._persist(
+                offer, partial(slice_cache.fetch_beside, leaving, offer, source, self._on_progress)
+            )
         while not all(map(self._evict, self._in_the_way(offer.size_bytes))):
             await self._host.sleep(PROGRESS_EVERY_S)
         self._on_change()
@@ -165,7 +172,7 @@ class Downloader:
     def _evict(self, slice_hash: str) -> bool:
         """It leaves the memory when its receipts' results are computed."""
         if is_free := self._secure_receipts(slice_hash):
-            self._host.shelf.remove(slice_hash)
+            self._host.slice_cache.remove(slice_hash)
         return is_free
 
     def _secure_receipts(self, slice_hash: str) -> bool:
@@ -173,19 +180,22 @@ class Downloader:
 
         Waiting for their fates could deadlock: a sum's fate awaits proofs, and those may await this download.
         """
-        shelf = self._host.shelf
+        slice_cache = self._host.slice_cache
         lacking = (each for each in self._receipts.all if not each.result)
         needy = [
             each
             for each in lacking
-            if slice_hash in split_hashes(each.hashes) and each.slices_in(shelf.slices)
+            if slice_hash in split_hashes(each.hashes) and each.slices_in(slice_cache.slices)
         ]
         if _are_too_large(needy):
             return False
         for receipt in needy:
             self._computing += 1
             compute(
-                self._host, receipt.slices_in(shelf.slices), receipt.work, partial(self._on_computed, receipt)
+                self._host,
+                receipt.slices_in(slice_cache.slices),
+                receipt.work,
+                partial(self._on_computed, receipt),
             )
         return True
 
@@ -198,7 +208,7 @@ class Downloader:
             self._computed.set()
 
     async def _download(self, offer: Offer) -> None:
-        """Returns when the slice is on the shelf, has failed for now, or is interrupted."""
+        """Returns when the slice is on the slice cache, has failed for now, or is interrupted."""
         fetching = self._fetching = asyncio.create_task(self._fetch(offer))
         try:
             while True:
@@ -251,7 +261,7 @@ class Downloader:
 
     async def _fetch_from(self, source: str, offer: Offer) -> None:
         await self._make_room(source, offer)
-        await self._persist(offer, partial(self._host.shelf.fetch, offer, source, self._on_progress))
+        await self._persist(offer, partial(self._host.slice_cache.fetch, offer, source, self._on_progress))
 
     def _on_progress(self, loaded_bytes: int) -> None:
         self.loaded_bytes = loaded_bytes
@@ -265,9 +275,9 @@ class Downloader:
             try:
                 return await fetch()
             except DiskFull:
-                shelf, spares = self._host.shelf, self._spares()
-                if isinstance(shelf, HasFiles):
-                    spares = shelf.worth_deleting(spares, offer)
+                slice_cache, spares = self._host.slice_cache, self._spares()
+                if isinstance(slice_cache, HasFiles):
+                    spares = slice_cache.worth_deleting(spares, offer)
                 if not any(map(self._evict, spares)):
                     raise
                 self._on_change()

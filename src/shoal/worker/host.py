@@ -26,7 +26,7 @@ class DiskFull(BadInput):
     """The slice would take the last of the disk."""
 
 
-class Shelf(Protocol):
+class SliceCache(Protocol):
     """The slices on this device."""
 
     @property
@@ -49,7 +49,10 @@ class Shelf(Protocol):
 
 @runtime_checkable
 class HasFiles(Protocol):
-    """A shelf with each slice both in memory and on disk. So one can give up its file and go on serving."""
+    """A slice cache with each slice both in memory and on disk.
+
+    So one can give up its file and go on serving.
+    """
 
     def worth_deleting(self, spares: list[str], offer: Offer) -> list[str]:
         """Those that still have a file. Raises DiskFull if the slice would not fit even without them."""
@@ -65,7 +68,7 @@ class HasFiles(Protocol):
 
 class Host(Protocol):
     @property
-    def shelf(self) -> Shelf: ...
+    def slice_cache(self) -> SliceCache: ...
 
     async def sleep(self, seconds: float) -> None: ...
 

@@ -10,8 +10,8 @@ from pathlib import Path
 import msgspec
 from filelock import FileLock
 
-from shoal.durable import make_folder, write_private
 from shoal.errors import BadInput
+from shoal.system.durable import make_folder, write_private
 from shoal.wire.credentials import Credentials, id_of_secret
 from shoal.wire.messages import Hash
 

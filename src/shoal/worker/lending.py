@@ -13,22 +13,22 @@ from pathlib import Path
 import aiohttp
 from msgspec.structs import replace
 
-from shoal.cores import usable_cores
 from shoal.errors import BadInput
+from shoal.system.cores import usable_cores
 from shoal.wire import local_key
 from shoal.worker import control
 from shoal.worker.attestation import fetch_attestation
 from shoal.worker.backend import Compute
 from shoal.worker.control import DRAIN_S
 from shoal.worker.core import Worker
-from shoal.worker.disk_shelf import DiskShelf
+from shoal.worker.disk_cache import DiskCache
 from shoal.worker.display import Display
 from shoal.worker.downlink import Downlink
 from shoal.worker.hours import Hours
 from shoal.worker.identity import Identity
 from shoal.worker.machine import Machine, Uplink
 from shoal.worker.memory import load_memory, save_memory
-from shoal.worker.memory_shelf import MemoryShelf
+from shoal.worker.memory_cache import MemoryCache
 from shoal.worker.receipt_store import ReceiptStore
 from shoal.worker.receipts import Receipts, split_hashes
 from shoal.worker.rest import Rest
@@ -88,10 +88,10 @@ class Lending:
         self._rest.pause(control.read_pause(terms.folder))
         uplink = self._uplink = Uplink(terms.up_bytes_per_s, self._count)
         downlink = self._downlink = Downlink(terms.down_bytes_per_s, self._count)
-        self._shelf: MemoryShelf | DiskShelf = MemoryShelf(session, downlink)
+        self._slice_cache: MemoryCache | DiskCache = MemoryCache(session, downlink)
         most_cores = terms.cpu_percent and usable_cores() * terms.cpu_percent / 100
         self._machine = Machine(
-            terms.urls, session, self._shelf, compute, uplink, downlink, self._on_answer, most_cores
+            terms.urls, session, self._slice_cache, compute, uplink, downlink, self._on_answer, most_cores
         )
         if not set(memory.urls) & set(terms.urls):  # It may be another cluster.
             memory.fronts = []
@@ -100,7 +100,7 @@ class Lending:
         self.receipts, self.receipts_are_kept = Receipts(), False
         self._receipt_store = ReceiptStore(terms.folder, identity.id, self.receipts)
         self._writer = ThreadPoolExecutor(1)
-        self._display = Display(self._shelf, self.receipts)
+        self._display = Display(self._slice_cache, self.receipts)
         self._stopping, self._hurried = asyncio.Event(), asyncio.Event()
 
     def stop(self) -> None:
@@ -134,13 +134,13 @@ class Lending:
             if self._display.resting:
                 await _race(self._rest_out(), self._stopping.wait(), self._claim_at_rest())
             else:
-                with self._emptying_the_shelf():
+                with self._emptying_the_slice_cache():
                     await self._serve()
 
     def _trim_slices(self) -> None:
         if (folder := self._terms.folder / "slices").is_dir():
             budget_bytes = 0 if self._terms.memory_only else self._terms.budget_bytes
-            DiskShelf(folder, budget_bytes, self._session, None, only=())
+            DiskCache(folder, budget_bytes, self._session, None, only=())
 
     async def _rest_out(self) -> None:
         while self._display.resting:
@@ -160,16 +160,16 @@ class Lending:
             pause_s = min(2 * pause_s, LONGEST_CLAIM_PAUSE_S)
             may_go_on = asyncio.Event()
             if self.receipts.count or self._receipt_store.has_unloaded():
-                with self._emptying_the_shelf():
+                with self._emptying_the_slice_cache():
                     worker = self._new_worker()
                     worker.claims_allowed = 0
                     await _race(
                         worker.run(), self._claim_one(worker, tried, may_go_on), asyncio.sleep(CLAIM_FOR_S)
                     )
             if may_go_on.is_set() and self.receipts.count:
-                with self._emptying_the_shelf():
+                with self._emptying_the_slice_cache():
                     if self.receipts.needed_slices():
-                        await self._fill_shelf()
+                        await self._fill_slice_cache()
                     worker = self._new_worker()
                     await _race(worker.run(), self._settle_at_rest(worker))
 
@@ -191,7 +191,7 @@ class Lending:
         receipts.unclaimed.remove(first)
         receipts.unclaimed.appendleft(first)
         if not first.result:
-            await self._fill_shelf(only=split_hashes(first.hashes))
+            await self._fill_slice_cache(only=split_hashes(first.hashes))
 
         async def await_its_fate() -> None:
             while first in receipts.all and first not in receipts.stranded:
@@ -224,7 +224,7 @@ class Lending:
             await asyncio.sleep(REVIEW_RECEIPTS_EVERY_S)
 
     async def _serve(self) -> None:
-        await _race(self._fill_shelf(), self._end_is_due())
+        await _race(self._fill_slice_cache(), self._end_is_due())
         if not (self._display.resting or self._stopping.is_set()):
             worker = self._display.worker = self._new_worker()
             rescue = rescue_stranded(
@@ -232,29 +232,31 @@ class Lending:
             )
             await _race(worker.run(), rescue, self._drain_when_due(worker))
 
-    async def _fill_shelf(self, only: Container[str] | None = None) -> None:
+    async def _fill_slice_cache(self, only: Container[str] | None = None) -> None:
         terms, unwanted = self._terms, threading.Event()
         if terms.memory_only:
             return
         arguments = terms.folder / "slices", terms.budget_bytes, self._session, self._downlink
         try:
-            self._shelf = self._machine.shelf = self._display.shelf = await asyncio.to_thread(
-                DiskShelf, *arguments, for_gpu=terms.for_gpu, is_unwanted=unwanted.is_set, only=only
+            self._slice_cache = self._machine.slice_cache = (
+                self._display.slice_cache
+            ) = await asyncio.to_thread(
+                DiskCache, *arguments, for_gpu=terms.for_gpu, is_unwanted=unwanted.is_set, only=only
             )
         finally:
             unwanted.set()
         self.receipts.retry_stranded()
 
     @contextlib.contextmanager
-    def _emptying_the_shelf(self) -> Iterator[None]:
+    def _emptying_the_slice_cache(self) -> Iterator[None]:
         """A slice that no disk has stays for as long as a receipt needs it."""
         try:
             yield
         finally:
-            if isinstance(self._shelf, MemoryShelf):
-                self._shelf.release(sparing=self.receipts.usable_slices(self._shelf.slices))
+            if isinstance(self._slice_cache, MemoryCache):
+                self._slice_cache.release(sparing=self.receipts.usable_slices(self._slice_cache.slices))
             else:
-                self._shelf.release()
+                self._slice_cache.release()
             self._display.worker, self.receipts.on_refusal = None, lambda: None
             gc.collect()  # The frames of a cancelled download hold what it had loaded.
 
@@ -315,7 +317,7 @@ class Lending:
             await asyncio.sleep(control.LOOK_EVERY_S)
 
     def _status(self) -> control.Status:
-        terms, traffic, shelf, display = self._terms, self._traffic, self._shelf, self._display
+        terms, traffic, slice_cache, display = self._terms, self._traffic, self._slice_cache, self._display
         return control.Status(
             device=self._identity.id,
             state=display.state(),
@@ -323,7 +325,7 @@ class Lending:
             credit=display.total(),
             run_credit=self.receipts.credited_pieces,
             unsettled_calls=self.receipts.count,
-            slices_bytes=sum(map(shelf.size_bytes, shelf.slices)),
+            slices_bytes=sum(map(slice_cache.size_bytes, slice_cache.slices)),
             budget_bytes=terms.budget_bytes,
             today_bytes=traffic.today_bytes,
             daily_cap_bytes=terms.caps.daily_bytes,

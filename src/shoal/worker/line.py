@@ -114,7 +114,7 @@ class Line:
         self._receipts.orphan(self.awaiting)
 
     def forget_slices(self) -> None:
-        """Lets go of slices that the shelf is about to remove."""
+        """Lets go of slices that the slice cache is about to remove."""
         self._leased.clear()
 
     def on_frame(self, frame: bytes) -> None:
@@ -168,7 +168,7 @@ class Line:
             self._claims_in_hand -= 1
             self._send_claims()
 
-        if not receipt.result and (slices := receipt.slices_in(self._host.shelf.slices)):
+        if not receipt.result and (slices := receipt.slices_in(self._host.slice_cache.slices)):
             compute(self._host, slices, receipt.work, done)
         else:
             done(*receipt.result or NO_RESULT)
@@ -185,7 +185,7 @@ class Line:
     def _look_up(self, lease_ids: bytes) -> tuple[tuple[Slice, ...], bytes] | None:
         try:
             hashes = [self.leases[lease] for lease in frames.unpack_lease_ids(lease_ids)]
-            slices = tuple(self._host.shelf.slices[slice_hash] for slice_hash in hashes)
+            slices = tuple(self._host.slice_cache.slices[slice_hash] for slice_hash in hashes)
         except KeyError:
             return None
         self._leased[lease_ids] = slices, bytes.fromhex("".join(hashes))

@@ -13,8 +13,8 @@ from xml.sax.saxutils import escape
 
 import click
 
-from shoal.durable import write_private
 from shoal.errors import BadInput
+from shoal.system.durable import write_private
 from shoal.worker.upgrading import command_line
 
 NAME = "shoal-worker"
@@ -129,7 +129,7 @@ def systemd(command: list[str], environment: dict[str, str]) -> Service:
 def launchd(command: list[str], environment: dict[str, str]) -> Service:
     file = Path.home() / "Library" / "LaunchAgents" / f"{NAME}.plist"
     log = str(Path.home() / "Library" / "Logs" / f"{NAME}.log")  # The worker's own folder may be away.
-    job = {
+    task = {
         "Label": NAME,
         "ProgramArguments": command,
         "EnvironmentVariables": environment,
@@ -144,7 +144,7 @@ def launchd(command: list[str], environment: dict[str, str]) -> Service:
     stop = [["launchctl", "bootout", f"{domain}/{NAME}"]]
     start = [["launchctl", "enable", f"{domain}/{NAME}"], ["launchctl", "bootstrap", domain, str(file)]]
     watch = command_line("tail", "-f", log)
-    return Service(file, plistlib.dumps(job), stop, start, watch, lambda word: f">{escape(word)}<".encode())
+    return Service(file, plistlib.dumps(task), stop, start, watch, lambda word: f">{escape(word)}<".encode())
 
 
 def scheduler(command: list[str], environment: dict[str, str]) -> Service:

@@ -22,7 +22,7 @@ from shoal.wire.messages import Directory, Offer
 from shoal.worker.backend import Compute
 from shoal.worker.cpu import Paced
 from shoal.worker.downlink import Downlink
-from shoal.worker.host import NO_RESULT, Shelf
+from shoal.worker.host import NO_RESULT, SliceCache
 from shoal.worker.network import is_on_loopback, is_stranger, proxy_for
 from shoal.worker.tunnel import Tunnel
 from shoal.worker.turns import Turns
@@ -142,20 +142,23 @@ class Machine:
         self,
         urls: list[str],
         session: aiohttp.ClientSession,
-        shelf: Shelf,
+        slice_cache: SliceCache,
         compute: Compute,
         uplink: Uplink,
         downlink: Downlink | None = None,
         enrol: Callable[[str], Awaitable[None]] | None = None,
         most_cores: float | None = None,
     ) -> None:
-        """`downlink` is the one that paces the shelf. `enrol` is given each coordinator that answers."""
+        """`downlink` is the one that paces the slice cache.
+
+        `enrol` is given each coordinator that answers.
+        """
         self._lookups = Turns(random.choice)
         self._inline_weights = INLINE_WEIGHTS
         if most_cores:  # A paced call may sleep, which the event loop must not.
             compute, self._inline_weights = Paced(compute, most_cores), 0
         self._downlink, self._enrol = downlink or Downlink(), enrol
-        self.shelf = shelf
+        self.slice_cache = slice_cache
         self.fronts: list[str] = []  # As the cluster names them.
         self.earlier_fronts: list[str] = []  # From the last run. They are asked if no given URL answers.
         self._urls = urls

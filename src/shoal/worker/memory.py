@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from shoal.durable import write_private
+from shoal.system.durable import write_private
 from shoal.wire.messages import Name
 
 log = logging.getLogger(__name__)

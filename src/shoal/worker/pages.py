@@ -16,7 +16,7 @@ from pathlib import Path
 
 import msgspec
 
-from shoal.durable import write_private
+from shoal.system.durable import write_private
 from shoal.worker.receipts import Receipt
 
 log = logging.getLogger(__name__)

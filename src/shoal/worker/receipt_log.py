@@ -9,7 +9,7 @@ from collections.abc import Container
 from io import FileIO
 from pathlib import Path
 
-from shoal.durable import make_folder
+from shoal.system.durable import make_folder
 from shoal.worker.pages import Folders, encode_entry
 from shoal.worker.receipts import Receipt
 

@@ -1,4 +1,4 @@
-"""One HTTP download of a slice, for either shelf."""
+"""One HTTP download of a slice, for either slice cache."""
 
 import asyncio
 from collections.abc import Callable

@@ -29,7 +29,7 @@ def offers(monkeypatch):
     seen, cut = [], Drafting.cut
 
     def noting_cut(self, chat, guesses):
-        seen.append((list(chat.tape.tokens), [guess.token for guess in guesses]))
+        seen.append((list(chat.token_buffer.tokens), [guess.token for guess in guesses]))
         return cut(self, chat, guesses)
 
     monkeypatch.setattr(Drafting, "cut", noting_cut)
@@ -51,16 +51,16 @@ def experts(model, layer, rows):
 
 def in_one_go(model, tokens, guesses=0, seed=1):
     """Without an engine: the KV of all but the last token, and the guesses after it."""
-    trunk, end, mixed = Trunk(model), len(tokens) - 1, None
+    trunk, end, expert_output = Trunk(model), len(tokens) - 1, None
     cache, hidden, module = trunk.new_cache(end + guesses), trunk.embed(tokens[:-1]), trunk.multi_token
     for layer in range(LAYERS):
-        mixed = experts(model, layer, *trunk.advance([(cache, hidden, 0, layer, mixed)]))
-    ((hidden, rows),) = module.follow_model([DraftStep(cache, 0, hidden, mixed, tokens[1:])])
+        expert_output = experts(model, layer, *trunk.advance([(cache, hidden, 0, layer, expert_output)]))
+    ((hidden, rows),) = module.follow_model([DraftStep(cache, 0, hidden, expert_output, tokens[1:])])
     chain = []
     for at in range(end, end + guesses):
-        hidden, mixed = hidden[-1:], experts(model, LAYERS, rows)[-hidden[0].nbytes :]
-        chain.append(sample(module.logits([(hidden, mixed)])[0], seed, at + 1, TEMPERATURE, TOP_P))
-        ((hidden, rows),) = module.follow_itself([DraftStep(cache, at, hidden, mixed, chain[-1:])])
+        hidden, expert_output = hidden[-1:], experts(model, LAYERS, rows)[-hidden[0].nbytes :]
+        chain.append(sample(module.logits([(hidden, expert_output)])[0], seed, at + 1, TEMPERATURE, TOP_P))
+        ((hidden, rows),) = module.follow_itself([DraftStep(cache, at, hidden, expert_output, chain[-1:])])
     return cache, chain
 
 
@@ -68,7 +68,9 @@ def wrong_positions(fleet, reply):
     """Those whose KV at the engine, the module's included, is not what one pass would give."""
     tokens = reply.prompt + reply.tokens
     fleet.run_until(lambda: not fleet.metric("chats"))
-    (held,) = (each for each in fleet.engine._chats.pages.by_key.values() if each.tape.tokens == tokens)
+    (held,) = (
+        each for each in fleet.engine._chats.pages.by_key.values() if each.token_buffer.tokens == tokens
+    )
     right, _ = in_one_go(reply.model, tokens)
     return [at for at in range(len(tokens) - 1) if held.cache.export(at, at + 1) != right.export(at, at + 1)]
 
@@ -114,7 +116,7 @@ def test_a_mirror_gets_its_cache_and_drafts_on(model, offers):
     reply = pair.start(Reply(range(70), 60, model=model))
     pair.run_to(reply, 20)
     assert pair.take_over(reply) < 8
-    assert pair.heir.metric("drafts_total") > 20 and not wrong_positions(pair.heir, reply)
+    assert pair.successor.metric("drafts_total") > 20 and not wrong_positions(pair.successor, reply)
 
 
 def test_a_chat_may_move_from_a_trunk_that_does_not_run_it(model, offers):
@@ -122,7 +124,7 @@ def test_a_chat_may_move_from_a_trunk_that_does_not_run_it(model, offers):
     pair.fleet.engine._chats.versions[model.version].trunk.multi_token = None
     reply = pair.start(Reply(range(70), 60, model=model))
     pair.run_to(reply, 20)
-    assert pair.take_over(reply) < 8 and pair.heir.metric("drafts_total") > 20
+    assert pair.take_over(reply) < 8 and pair.successor.metric("drafts_total") > 20
 
 
 def test_a_scored_prompt_goes_through_it(model, offers):
@@ -145,7 +147,7 @@ def test_no_chat_waits_for_its_slices(model, offers, fault):
         assert fleet.now < 30 and not (reply.waiting_for or load.stalled or load.lacking_layers)
     reply.assert_exact()
     assert any(rows.cell == LAYERS for rows in fleet.asked) == (fault == "silent")
-    assert not fleet.engine._jobs._jobs
+    assert not fleet.engine._bundles._bundles
     getattr(fleet, fault).clear()
     before = fleet.metric("drafts_total")
     fleet.finish(fleet.start(Reply(range(30), 20, model=model)))

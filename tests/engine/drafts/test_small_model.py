@@ -13,7 +13,7 @@ from shoal.engine.drafts.translation import Spelled, Translator
 from shoal.model.format import Model
 from shoal.model.importing import import_model
 from shoal.model.text.tokenizer import Text
-from tests.clusters import PATIENCE_S, chat, chat_body, eventually
+from tests.clusters import TIMEOUT_S, chat, chat_body, eventually
 from tests.promises.toys import toy
 
 pytestmark = pytest.mark.xdist_group("small model")
@@ -98,7 +98,7 @@ async def test_chats_get_their_own_guesses_on_the_event_loop(small):
     for tokens in texts:
         guesser = drafter.open(SimpleNamespace(version="", prompt=tokens[:-3]))
         guesser.guess(tokens[:-2], 2, 0.01, offers.put_nowait)
-    async with asyncio.timeout(PATIENCE_S):
+    async with asyncio.timeout(TIMEOUT_S):
         offered = [[guess.token for guess in await offers.get()] for _ in texts]
     assert sorted(offered) == sorted(tokens[-2:] for tokens in texts)
 

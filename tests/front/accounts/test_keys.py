@@ -17,7 +17,7 @@ from shoal.front.ids import records
 from shoal.front.ids.signed import SignedId
 from shoal.front.requests.prompts import Prompts
 from shoal.wire.chat_messages import Started
-from tests.front.scripted import PATIENCE_S, Rig, chat, until
+from tests.front.scripted import TIMEOUT_S, Rig, chat, until
 
 
 @pytest.fixture
@@ -208,7 +208,7 @@ async def test_only_the_retry_of_the_request_that_overdrew_passes_the_limit(rig:
 
 async def test_a_request_that_joins_a_keys_look_up_gets_all_of_its_own_wait(rig: Rig, monkeypatch):
     key = await bearer(rig, "create", "ada")
-    monkeypatch.setattr(records, "STORE_PATIENCE_S", 2.0)
+    monkeypatch.setattr(records, "STORE_TIMEOUT_S", 2.0)
     rig.store.away = True
     first = asyncio.create_task(rig.ask(chat(), **key))
     await asyncio.sleep(1.5)
@@ -218,7 +218,7 @@ async def test_a_request_that_joins_a_keys_look_up_gets_all_of_its_own_wait(rig:
 
 
 async def test_a_running_chats_cached_tokens_keep_no_other_request_out(rig: Rig, monkeypatch):
-    monkeypatch.setattr("shoal.front.accounts.quotas.CACHED_KNOWN_S", PATIENCE_S)
+    monkeypatch.setattr("shoal.front.accounts.quotas.CACHED_KNOWN_S", TIMEOUT_S)
     ada = await bearer(rig, "create", "ada", "--tokens-per-minute", "100")
     rig.script(automatic=False, busy_for_s=1)
     async with await rig.post({"prompt": [5] * 3000, "stream": True, "max_tokens": 2}, **ada):
@@ -239,7 +239,7 @@ async def test_a_prompt_that_stays_in_line_counts_in_full(rig: Rig, monkeypatch)
 
 
 async def test_a_batchs_cached_tokens_keep_no_other_request_out(monkeypatch):
-    monkeypatch.setattr("shoal.front.accounts.quotas.CACHED_KNOWN_S", PATIENCE_S)
+    monkeypatch.setattr("shoal.front.accounts.quotas.CACHED_KNOWN_S", TIMEOUT_S)
     quotas, ada = Quotas(), Account("ada", tokens_per_minute=100)
     batch = Deposit(quotas, ada, "batch")
     quotas.reserve(batch, 6000, time.monotonic(), prompts=2)

@@ -15,7 +15,7 @@ from shoal.front.ids import checkpoints
 from shoal.store.base import StoreAway
 from shoal.store.checksums import Damaged
 from tests.front.accounts.test_keys import bearer
-from tests.front.scripted import PATIENCE_S, FlakyStore, Rig, chat, until
+from tests.front.scripted import TIMEOUT_S, FlakyStore, Rig, chat, until
 from tests.store.fakes import Hold, MemoryStore
 
 
@@ -23,7 +23,7 @@ from tests.store.fakes import Hold, MemoryStore
 def settings(monkeypatch):
     monkeypatch.setattr(usage, "WRITE_EVERY_S", 0.05)
     monkeypatch.setattr(checkpoints, "PERIOD_S", 0.05)
-    return {"api_keys": True, "drain_s": 2 * PATIENCE_S}
+    return {"api_keys": True, "drain_s": 2 * TIMEOUT_S}
 
 
 def add(front, requests=0, tokens=0, minute=1, name=None):
@@ -88,7 +88,7 @@ async def test_a_draining_front_goes_on_writing_use_and_checkpoints(rig: Rig):
     async with await rig.post(chat(stream=True), **ada) as ending, await rig.post(chat(stream=True), **ada):
         first, second = await rig.next_stream(), await rig.next_stream()
         rig.tasks[0].cancel()
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             while (await rig.get("/readyz"))[0] == 200:
                 await asyncio.sleep(0.01)
             first.send()

@@ -105,7 +105,7 @@ async def test_a_head_request_leaves_the_terms(rig):
     assert "1,234" in await keys(rig, "volunteers")
 
 
-async def test_volunteers_stand_in_line_as_one_party_but_keep_their_own_accounts(rig, tmp_path):
+async def test_volunteers_stand_in_line_as_one_tenant_but_keep_their_own_accounts(rig, tmp_path):
     await keys(rig, "volunteers", "--credit", 1)
     given = [await keys(rig, "create", "device-lab")]
     for folder in tmp_path / "a", tmp_path / "b":
@@ -113,7 +113,7 @@ async def test_volunteers_stand_in_line_as_one_party_but_keep_their_own_accounts
         given.append((await ask(rig, folder)).stdout)
     assert all([await works(rig, key.strip()) for key in given])
     named, first, second = [(await rig.next_stream()).start for _ in given]
-    assert first.in_line_as == second.in_line_as != named.in_line_as == "device-lab"
+    assert first.in_queue_as == second.in_queue_as != named.in_queue_as == "device-lab"
     assert first.account != second.account
 
 
@@ -127,7 +127,7 @@ async def test_a_key_stands_in_line_for_its_devices_owner_however_that_is_spelt(
         writer.credit(device, *writer.issue(device, 1), 1)
         await writer.commit()
         assert await works(rig, (await ask(rig, folder)).stdout.strip())
-        sharers.append((await rig.next_stream()).start.in_party_as)
+        sharers.append((await rig.next_stream()).start.in_tenant_as)
     assert sharers[0] == sharers[1] and len(set(sharers)) == 4
 
 

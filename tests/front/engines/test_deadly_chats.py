@@ -65,7 +65,7 @@ async def test_reading_a_prompt_or_scoring_a_reply_again_is_progress(rig: Rig, s
 
 def test_a_chat_that_always_kills_at_one_place_is_stopped_though_it_reads_up_to_there():
     deadly, slow = Losses(), Losses()
-    for turn in range(losses.SUSPECT_SETBACKS + 1):
+    for turn in range(losses.SUSPECT_FAILURES + 1):
         assert not deadly.is_proven
         deadly.on_progress(500)
         deadly.add()
@@ -122,7 +122,7 @@ def test_the_places_of_a_slow_scored_reply_are_told_apart_within_a_few_tokens():
 async def test_new_tokens_are_new_ground_though_held_ones_had_reached_further(rig: Rig):
     rig.script(automatic=False)
     asked = asyncio.create_task(rig.ask(chat(max_tokens=20)))
-    for turn in range(losses.SUSPECT_SETBACKS + 2):
+    for turn in range(losses.SUSPECT_FAILURES + 2):
         stream = await rig.next_stream()
         if not turn:
             stream.link.send(Started(stream.start.stream, 0, read_tokens=len(stream.start.prompt) + 100))

@@ -12,7 +12,7 @@ from shoal.front.engines.choice import EngineLoad, Wish, choose, mirror_of, rank
 from shoal.front.requests import prompts
 from shoal.model.toy import toy_words
 from shoal.wire.chat_messages import Failed, Load, Started, Waiting
-from tests.front.scripted import PATIENCE_S, Rig, chat, events, until
+from tests.front.scripted import TIMEOUT_S, Rig, chat, events, until
 
 
 def document(seed, words=2000):
@@ -150,7 +150,7 @@ async def test_a_prompt_that_was_being_read_keeps_its_place_when_its_engine_is_l
 
 async def test_a_slice_is_named_only_while_the_chat_waits_for_it(rig: Rig):
     rig.script(automatic=False)
-    async with await rig.post(chat(stream=True)) as response, asyncio.timeout(PATIENCE_S):
+    async with await rig.post(chat(stream=True)) as response, asyncio.timeout(TIMEOUT_S):
         stream = await rig.next_stream()
         stream.link.send(Waiting(stream.start.stream, "a slice"))
         await response.content.readuntil(b"to hold a slice\n")

@@ -11,20 +11,20 @@ import pytest
 from shoal.front.engines import gossip
 from shoal.front.ids import answers
 from shoal.front.ids.answers import ANSWER_KEPT_S, Answers
-from shoal.front.ids.records import Binding
+from shoal.front.ids.records import IdempotencyRecord
 from shoal.front.ids.sealing import Seal
 from shoal.front.traffic import Traffic
 from shoal.model.text.transcript import ChoiceAnswer
 from shoal.store.base import MAX_VALUE_BYTES
-from tests.front.scripted import PATIENCE_S, Rig, chat, events, until
+from tests.front.scripted import TIMEOUT_S, Rig, chat, events, until
 
-BINDING, SEAL = Binding(b"content", "version", "toy", 1, 0.0, "engine", None), Seal(bytes(64))
+ID_RECORD, SEAL = IdempotencyRecord(b"content", "version", "toy", 1, 0.0, "engine", None), Seal(bytes(64))
 HELLO = [ChoiceAnswer(["hello"], "stop", b"digest", 1, 0)]
 
 
 @pytest.fixture
 def kept(rig: Rig, tmp_path, monkeypatch):
-    monkeypatch.setattr(answers, "WAIT_S", PATIENCE_S)
+    monkeypatch.setattr(answers, "WAIT_S", TIMEOUT_S)
     return Answers(rig.store, tmp_path / "unsaved")
 
 
@@ -52,7 +52,7 @@ async def test_an_answer_is_in_the_store_before_its_reply_ends(rig: Rig, monkeyp
         has_written.set()
         return record
 
-    monkeypatch.setattr(answers, "WAIT_S", PATIENCE_S)
+    monkeypatch.setattr(answers, "WAIT_S", TIMEOUT_S)
     monkeypatch.setattr(rig.store.real, "put_if_absent", put_late)
     async with await rig.post(chat(stream=stream), "id") as response:
         async for event in events(response):
@@ -75,7 +75,7 @@ async def test_a_chat_ends_while_the_store_is_away_and_the_next_process_saves_it
     )
     successor = Answers(rig.store, unsaved_dir)
     successor.resume()
-    await successor.finish_saving(PATIENCE_S)
+    await successor.finish_saving(TIMEOUT_S)
     rig.serve(rig.models[1])
     assert await rig.ask(chat(), "id", front=1) == once_stored(first)
     assert not list(unsaved_dir.iterdir())
@@ -95,20 +95,20 @@ async def test_a_reply_ends_once_the_store_has_its_answer_though_this_disk_hangs
     monkeypatch.setattr(answers, "write_private", hang)
     monkeypatch.setattr(Answers, "_write", write_late)
     try:
-        async with asyncio.timeout(PATIENCE_S):
-            await asyncio.gather(*(kept.keep(f"id-{each}", BINDING, SEAL, HELLO, 0) for each in range(40)))
-            assert await kept.find("id-0", BINDING, SEAL) == HELLO
+        async with asyncio.timeout(TIMEOUT_S):
+            await asyncio.gather(*(kept.keep(f"id-{each}", ID_RECORD, SEAL, HELLO, 0) for each in range(40)))
+            assert await kept.find("id-0", ID_RECORD, SEAL) == HELLO
             await asyncio.to_thread(time.time)  # Name servers and models' files need those threads.
     finally:
         is_mended.set()
-    await kept.finish_saving(PATIENCE_S)
+    await kept.finish_saving(TIMEOUT_S)
 
 
 async def answer_as_its_front_is_lost(rig: Rig, monkeypatch):
     """The first front never reaches the store again, and the second only once the reply has ended."""
     monkeypatch.setattr(answers, "WAIT_S", 0.0)
     monkeypatch.setattr(answers, "WAIT_S_PER_BYTE", 0.0)
-    monkeypatch.setattr(answers, "HEIR_WAIT_S", PATIENCE_S)
+    monkeypatch.setattr(answers, "SUCCESSOR_WAIT_S", TIMEOUT_S)
     monkeypatch.setattr(gossip, "WINDOW_KEPT_S", 600.0)
     is_back, write = asyncio.Event(), Answers._write
 
@@ -117,14 +117,14 @@ async def answer_as_its_front_is_lost(rig: Rig, monkeypatch):
         await write(self, unsaved)
 
     monkeypatch.setattr(Answers, "_write", write_later)
-    rig.fronts[1]._gossip.on_bequest = rig.heirs[1]
+    rig.fronts[1]._gossip.on_handoff = rig.successors[1]
     windows = rig.fronts[0]._gossip._windows
     windows.clear()
     await until(lambda: windows)
     first = await rig.ask(chat(), "id")
     on_second_disk = list((rig.roles[1].settings.dir / "unsaved").glob("*.answer"))
     is_back.set()
-    await rig.fronts[1]._answers.finish_saving(PATIENCE_S)
+    await rig.fronts[1]._answers.finish_saving(TIMEOUT_S)
     rig.serve(rig.models[1])
     return first, on_second_disk
 
@@ -138,14 +138,14 @@ async def test_an_answer_outlives_a_front_that_dies_before_the_store_is_back(rig
 async def test_so_does_an_answer_in_parts_which_go_one_at_a_time(rig: Rig, monkeypatch):
     monkeypatch.setattr(answers, "WHOLE_BYTES", 0)
     monkeypatch.setattr(answers, "PART_BYTES", 32)
-    bequests, tell, at_once = rig.fronts[0]._gossip._bequests, rig.fronts[0]._gossip._tell, set()
-    monkeypatch.setattr(rig.fronts[0]._gossip, "_tell", lambda news: (at_once.add(len(bequests)), tell(news)))
+    handoffs, tell, at_once = rig.fronts[0]._gossip._handoffs, rig.fronts[0]._gossip._tell, set()
+    monkeypatch.setattr(rig.fronts[0]._gossip, "_tell", lambda news: (at_once.add(len(handoffs)), tell(news)))
     first, on_second_disk = await answer_as_its_front_is_lost(rig, monkeypatch)
     assert await rig.ask(chat(), "id", front=1) == once_stored(first[1])
     assert len(on_second_disk) > 2 and max(at_once) == 1
 
 
-async def test_no_heir_gets_the_head_of_an_answer_unless_all_its_parts_are_safe(
+async def test_no_successor_gets_the_head_of_an_answer_unless_all_its_parts_are_safe(
     rig: Rig, tmp_path, monkeypatch
 ):
     """A head without its parts would keep any later attempt's answer out."""
@@ -154,16 +154,16 @@ async def test_no_heir_gets_the_head_of_an_answer_unless_all_its_parts_are_safe(
     monkeypatch.setattr(Answers, "_write", lambda self, unsaved: asyncio.Event().wait())
     offered = []
 
-    async def bequeath(unsaved, patience_s):
+    async def hand_off(unsaved, timeout_s):
         offered.append(unsaved)
         return False
 
-    kept = Answers(rig.store, tmp_path / "unsaved", lambda: [bequeath])
-    await kept.keep("key", BINDING, SEAL, HELLO, 3600)
+    kept = Answers(rig.store, tmp_path / "unsaved", lambda: [hand_off])
+    await kept.keep("key", ID_RECORD, SEAL, HELLO, 3600)
     assert len(offered) == 1
 
 
-async def test_an_heir_stores_no_head_before_its_parts(rig: Rig, tmp_path, monkeypatch):
+async def test_a_successor_stores_no_head_before_its_parts(rig: Rig, tmp_path, monkeypatch):
     monkeypatch.setattr(answers, "WHOLE_BYTES", 0)
     monkeypatch.setattr(answers, "STORE_RETRY_S", 0)
     failures, put, stored = iter(range(100)), rig.store.real.put_if_absent, []
@@ -176,33 +176,33 @@ async def test_an_heir_stores_no_head_before_its_parts(rig: Rig, tmp_path, monke
         stored.append(await rig.store.real.get(head))
         return await put(key, value)
 
-    records = answers._close(head := answers._answer_key("key", BINDING.created_s), SEAL, HELLO, None)
+    records = answers._close(head := answers._answer_key("key", ID_RECORD.created_s), SEAL, HELLO, None)
     monkeypatch.setattr(rig.store.real, "put_if_absent", fail_the_part_at_first)
-    heir = Answers(rig.store, tmp_path / "unsaved")
+    successor = Answers(rig.store, tmp_path / "unsaved")
     for record in records:
-        heir.inherit(msgspec.msgpack.encode([record]), lambda: None)
-    await heir.finish_saving(PATIENCE_S)
-    assert stored == [None] and await heir.find("key", BINDING, SEAL) == HELLO
+        successor.inherit(msgspec.msgpack.encode([record]), lambda: None)
+    await successor.finish_saving(TIMEOUT_S)
+    assert stored == [None] and await successor.find("key", ID_RECORD, SEAL) == HELLO
 
 
-async def test_if_an_heir_falls_silent_the_next_gets_the_whole_answer(rig: Rig, tmp_path, monkeypatch):
+async def test_if_a_successor_falls_silent_the_next_gets_the_whole_answer(rig: Rig, tmp_path, monkeypatch):
     monkeypatch.setattr(answers, "WHOLE_BYTES", 0)
     monkeypatch.setattr(answers, "PART_BYTES", 8)
     monkeypatch.setattr(answers, "WAIT_S", 0.0)
     healthy, offers = Answers(rig.store, tmp_path / "healthy"), itertools.count()
 
-    async def to_frozen(unsaved, patience_s):
+    async def to_frozen(unsaved, timeout_s):
         return next(offers) == 0
 
-    async def to_healthy(unsaved, patience_s):
+    async def to_healthy(unsaved, timeout_s):
         healthy.inherit(unsaved, lambda: None)
         return True
 
     kept = Answers(rig.store, tmp_path / "unsaved", lambda: [to_frozen, to_healthy])
     monkeypatch.setattr(kept, "_write", lambda unsaved: asyncio.Event().wait())
-    await kept.keep("key", BINDING, SEAL, HELLO, 3600)
-    await healthy.finish_saving(PATIENCE_S)
-    assert await healthy.find("key", BINDING, SEAL) == HELLO
+    await kept.keep("key", ID_RECORD, SEAL, HELLO, 3600)
+    await healthy.finish_saving(TIMEOUT_S)
+    assert await healthy.find("key", ID_RECORD, SEAL) == HELLO
 
 
 async def test_each_front_is_asked_in_turn_through_its_own_engine(rig: Rig, monkeypatch):
@@ -214,14 +214,14 @@ async def test_each_front_is_asked_in_turn_through_its_own_engine(rig: Rig, monk
     for name in "c0", "c1", "c2":
         heard = gossip._News(name, window=Traffic().window())
         news._hear(msgspec.msgpack.encode(heard))
-    assert [await heir(b"", 0.0) for heir in news.heirs()] == [False] * 3
+    assert [await successor(b"", 0.0) for successor in news.successors()] == [False] * 3
     assert sent == ["c2", "c1", "c0"]
 
 
 async def test_a_reply_ends_though_the_other_front_never_confirms(rig: Rig, monkeypatch):
     monkeypatch.setattr(answers, "WAIT_S", 0.0)
     monkeypatch.setattr(Answers, "_write", lambda self, unsaved: asyncio.Event().wait())
-    rig.fronts[1]._gossip.on_bequest = lambda unsaved, confirm: None
+    rig.fronts[1]._gossip.on_handoff = lambda unsaved, confirm: None
     await until(lambda: rig.fronts[0]._gossip.others_windows)
     assert (await rig.ask(chat(), "id"))[0] == 200
 
@@ -236,9 +236,9 @@ async def test_an_answer_is_kept_through_a_long_outage_of_the_store(rig: Rig, ke
 
     monkeypatch.setattr(answers, "STORE_RETRY_S", 0)
     monkeypatch.setattr(rig.store.real, "put_if_absent", after_an_outage)
-    await kept.keep("key", BINDING, SEAL, HELLO, 0)
-    await kept.finish_saving(PATIENCE_S)
-    assert await kept.find("key", BINDING, SEAL) == HELLO
+    await kept.keep("key", ID_RECORD, SEAL, HELLO, 0)
+    await kept.finish_saving(TIMEOUT_S)
+    assert await kept.find("key", ID_RECORD, SEAL) == HELLO
 
 
 async def test_answers_that_pile_up_refuse_new_requests_and_are_all_kept(rig: Rig, monkeypatch):
@@ -263,11 +263,11 @@ async def test_answers_that_pile_up_refuse_new_requests_and_are_all_kept(rig: Ri
 
 async def test_an_answer_that_no_record_holds_is_kept_in_parts(rig: Rig, kept):
     large = [ChoiceAnswer([letter * (MAX_VALUE_BYTES // 2)], "stop", b"digest", 1, 0) for letter in "abc"]
-    await kept.keep("key", BINDING, SEAL, large, PATIENCE_S)
-    is_same = await kept.find("key", BINDING, SEAL) == large
+    await kept.keep("key", ID_RECORD, SEAL, large, TIMEOUT_S)
+    is_same = await kept.find("key", ID_RECORD, SEAL) == large
     assert is_same
     await rig.store.real.delete((await rig.store.real.scan("answer/"))[-1][0])
-    assert await kept.find("key", BINDING, SEAL) == []
+    assert await kept.find("key", ID_RECORD, SEAL) == []
     await kept.sweep(time.time() + 2 * ANSWER_KEPT_S, 2 * ANSWER_KEPT_S)
     assert not await stored_bytes(rig)
 
@@ -277,8 +277,8 @@ async def test_a_large_answer_has_each_echo_once(rig: Rig, kept):
     large = [
         ChoiceAnswer([echo, str(n)], "stop", b"digest", 1, 0, echoed=1) for echo in echoes for n in range(20)
     ]
-    await kept.keep("key", BINDING, SEAL, large, PATIENCE_S)
-    is_same = await kept.find("key", BINDING, SEAL) == large
+    await kept.keep("key", ID_RECORD, SEAL, large, TIMEOUT_S)
+    is_same = await kept.find("key", ID_RECORD, SEAL) == large
     assert is_same and await stored_bytes(rig) < 3 << 20
 
 
@@ -286,8 +286,8 @@ async def test_a_large_answer_has_each_echo_once(rig: Rig, kept):
 async def test_a_wall_clock_alone_deletes_nothing(rig: Rig, kept, swept_for_days):
     """The sweeper's may be ahead, or the writer's behind."""
     await kept.sweep(time.time(), swept_for_days * ANSWER_KEPT_S)
-    await kept.keep("key", BINDING, SEAL, HELLO, PATIENCE_S)
+    await kept.keep("key", ID_RECORD, SEAL, HELLO, TIMEOUT_S)
     await kept.sweep(time.time() + 2 * ANSWER_KEPT_S, 60)
-    assert await kept.find("key", BINDING, SEAL) == HELLO
+    assert await kept.find("key", ID_RECORD, SEAL) == HELLO
     await kept.sweep(time.time() + 2 * ANSWER_KEPT_S, ANSWER_KEPT_S + answers.CLOCK_LAG_S)
-    assert await kept.find("key", BINDING, SEAL) == []
+    assert await kept.find("key", ID_RECORD, SEAL) == []

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from shoal.front.engines.links import RemoteEngine
 from shoal.front.ids import records
-from shoal.front.ids.records import Binding, Records
+from shoal.front.ids.records import IdempotencyRecord, Records
 from shoal.front.requests import replies
 from shoal.model.text.body import Defaults
 from shoal.store.base import StoreAway, update
@@ -123,11 +123,11 @@ async def test_a_refused_retry_leaves_the_id_of_a_reply_that_has_begun_bound(rig
 
 
 @pytest.mark.parametrize("body", [chat(), chat(stream=True), ECHO])
-async def test_tokens_that_came_are_not_shown_if_the_store_takes_no_binding(rig: Rig, monkeypatch, body):
+async def test_tokens_that_came_are_not_shown_if_the_store_takes_no_id_record(rig: Rig, monkeypatch, body):
     async def refuse(key, value):
         raise StoreAway
 
-    monkeypatch.setattr(records, "STORE_PATIENCE_S", 1.0)
+    monkeypatch.setattr(records, "STORE_TIMEOUT_S", 1.0)
     monkeypatch.setattr(rig.store.real, "put_if_absent", refuse)
     rig.script(automatic=False)
     asking = asyncio.create_task(only_error(rig, body))
@@ -177,9 +177,9 @@ async def test_a_loser_with_other_content_gets_409_and_its_chat_stops(rig: Rig, 
     await until(lambda: stream.stopped)
 
 
-async def change_binding(rig: Rig, **changes) -> Binding:
+async def change_id_record(rig: Rig, **changes) -> IdempotencyRecord:
     [(key, record)] = await rig.store.real.scan(records.PREFIX)
-    changed = replace(msgspec.msgpack.decode(record.value, type=Binding), **changes)
+    changed = replace(msgspec.msgpack.decode(record.value, type=IdempotencyRecord), **changes)
     await update(rig.store.real, key, lambda _: msgspec.msgpack.encode(changed))
     return changed
 
@@ -187,17 +187,17 @@ async def change_binding(rig: Rig, **changes) -> Binding:
 async def test_an_id_that_0_2_1_freed_is_bound_anew(rig: Rig):
     rig.script(automatic=False)
     async with await rig.post(chat(stream=True), "id"):
-        await change_binding(rig, version="")
+        await change_id_record(rig, version="")
     rig.script(automatic=True)
     rig.serve(*reversed(rig.models))
     assert (await rig.ask(chat("other words"), "id"))[1]["system_fingerprint"] == rig.models[1].version
-    assert (await change_binding(rig)).version == rig.models[1].version
+    assert (await change_id_record(rig)).version == rig.models[1].version
 
 
-async def test_a_binding_that_0_3_1_masked_keeps_its_answer(rig: Rig):
+async def test_an_id_record_that_0_3_1_masked_keeps_its_answer(rig: Rig):
     first = await rig.ask(chat(), "id")
-    real = msgspec.msgpack.encode(await change_binding(rig))
-    await change_binding(rig, content=b"decoy", defaults=Defaults(revision=-1), read_as=3, masked=real)
+    real = msgspec.msgpack.encode(await change_id_record(rig))
+    await change_id_record(rig, content=b"decoy", defaults=Defaults(revision=-1), read_as=3, masked=real)
     assert (await rig.ask(chat("other words"), "id"))[0] == 409
     for key in dict(await rig.store.real.scan("answer/")):
         await rig.store.real.delete(key)

@@ -15,7 +15,7 @@ from shoal.front.ids import checkpoints
 from shoal.front.ids.checkpoints import Checkpoints, ReplyProgress
 from shoal.front.ids.sealing import Seal
 from shoal.store.base import StoreAway
-from tests.front.scripted import PATIENCE_S, FlakyStore, Rig, chat, events, text_of, until
+from tests.front.scripted import TIMEOUT_S, FlakyStore, Rig, chat, events, text_of, until
 
 SEAL = Seal(bytes(64))
 BODY = chat("a secret prompt", stream=True, max_tokens=12)
@@ -49,7 +49,7 @@ def break_off(front, key, tokens):
 
 async def until_recorded(rig, stream, body):
     reader, seal = Checkpoints(rig.store.real, "reader"), rig.seal(body, "id")
-    async with asyncio.timeout(PATIENCE_S):
+    async with asyncio.timeout(TIMEOUT_S):
         while not (found := await find(reader, stream.start.key, seal)) or len(found.tokens) < stream.sent:
             await asyncio.sleep(0.01)
 

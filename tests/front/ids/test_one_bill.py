@@ -14,7 +14,7 @@ from shoal.wire.chat_messages import Failed, Started
 from tests.front.accounts.test_keys import bearer
 from tests.front.jobs.clients import jsonl, line, once, results, sdk, submit
 from tests.front.jobs.test_one_id import charges  # noqa: F401
-from tests.front.scripted import PATIENCE_S, Rig, chat, until
+from tests.front.scripted import TIMEOUT_S, Rig, chat, until
 
 
 async def used_tokens(rig):
@@ -121,12 +121,12 @@ async def test_scored_echoes_of_a_cached_prompt_are_free_only_so_far(rig, monkey
 @pytest.mark.parametrize("is_cancelled", [False, True])
 async def test_a_batchs_line_counts_once_though_it_breaks_off(rig, is_cancelled):
     rig.script(automatic=False)
-    owner, heir = rig.fronts
-    await until(lambda: any(peer.is_fit for peer in heir._jobs.runner.roster._peers.values()))
+    owner, successor = rig.fronts
+    await until(lambda: any(peer.is_fit for peer in successor._jobs.runner.roster._peers.values()))
     async with sdk(rig.urls[0], await owner._accounts.create(Account("ada"))) as ada:
         batch, stream = await submit(ada, jsonl([line("a")])), await rig.next_stream()
         stream.send(2)
-        await until(lambda: owner._traffic.tokens + heir._traffic.tokens == 2)
+        await until(lambda: owner._traffic.tokens + successor._traffic.tokens == 2)
         rig.script(automatic=not is_cancelled)
         await (ada.batches.cancel(batch.id) if is_cancelled else owner._jobs.runner.stop("it is lost"))
         await once(ada.batches.retrieve, batch.id, "cancelled" if is_cancelled else "completed")
@@ -137,9 +137,9 @@ async def test_a_batchs_line_counts_once_though_it_breaks_off(rig, is_cancelled)
 async def test_a_batch_costs_no_more_for_a_lost_front(rig, monkeypatch, charges):  # noqa: F811
     monkeypatch.setattr(batch_runs, "SAVE_S", 3600.0)  # The front is lost between two saves.
     content = jsonl([line("ended", seed=1), line("waiting", seed=2)])
-    lost, heir = (front._jobs.runner for front in rig.fronts)
+    lost, successor = (front._jobs.runner for front in rig.fronts)
     monkeypatch.setattr(lost.roster, "is_mine", lambda ticket: True)
-    monkeypatch.setattr(heir.roster, "is_mine", lambda ticket: lost._has_stopped)
+    monkeypatch.setattr(successor.roster, "is_mine", lambda ticket: lost._has_stopped)
     run_line, first_has_ended = batch_runs._Run._run_line, asyncio.Event()
 
     async def hold_the_second_line(run, index, entry):
@@ -293,16 +293,16 @@ async def test_a_reply_counts_against_its_limit_while_it_streams(rig):
 
 
 async def test_lines_are_counted_though_the_front_that_stored_them_is_lost_with_its_disk(rig, monkeypatch):
-    lost, heir = (front._jobs.runner for front in rig.fronts)
+    lost, successor = (front._jobs.runner for front in rig.fronts)
     monkeypatch.setattr(lost.roster, "is_mine", lambda ticket: True)
-    monkeypatch.setattr(heir.roster, "is_mine", lambda ticket: lost._has_stopped)
+    monkeypatch.setattr(successor.roster, "is_mine", lambda ticket: lost._has_stopped)
     monkeypatch.setattr(rig.fronts[0]._usage, "_write", lambda is_due: asyncio.sleep(0))
     monkeypatch.setattr(batch_runs, "SAVE_S", 0.01)
     rig.script(automatic=False)
     async with sdk(rig.urls[1], await rig.fronts[0]._accounts.create(Account("ada", chats=1))) as ada:
         batch, stream = await submit(ada, jsonl([line("a"), line("b")])), await rig.next_stream()
         stream.send()
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             while not (await ada.batches.retrieve(batch.id)).request_counts.completed:
                 await asyncio.sleep(0.01)
         await lost.stop("it was killed")
@@ -320,7 +320,7 @@ async def test_a_prompt_is_paid_for_though_its_client_left_before_its_id_was_bou
     monkeypatch.setattr(records, "_gather", may_bind.wait)
     rig.script(automatic=False)
     asking = asyncio.create_task(rig.ask(body, "id", **ada))
-    await until(lambda: any(each.step is Step.BINDING for each in rig.fronts[0]._replies.open))
+    await until(lambda: any(each.step is Step.ID_RECORD for each in rig.fronts[0]._replies.open))
     asking.cancel()
     await rig.until_metric("open_requests", 0)
     await rig.next_stream()
@@ -330,5 +330,5 @@ async def test_a_prompt_is_paid_for_though_its_client_left_before_its_id_was_bou
     stream.send()
     assert (await asking)[0] == 200
     may_bind.set()
-    await asyncio.gather(*rig.fronts[0]._replies._binding)
+    await asyncio.gather(*rig.fronts[0]._replies._id_record)
     assert await used_tokens(rig) == 50 + 6

@@ -210,7 +210,7 @@ async def test_answers_are_kept_for_a_day_and_ids_for_good(rig: Rig):
     assert (await rig.ask(chat("other"), "id"))[0] == 409
 
 
-async def test_a_binding_whose_acknowledgement_was_lost_is_still_the_one_used(rig: Rig):
+async def test_an_id_record_whose_acknowledgement_was_lost_is_still_the_one_used(rig: Rig):
     rig.store.loses_replies = 2
     status, first = await rig.ask(chat(), "id")
     assert (status, essence(first)) == (200, essence((await rig.ask(chat(), "id", front=1))[1]))
@@ -232,7 +232,7 @@ async def test_while_the_store_is_away_running_chats_finish_and_new_ones_wait(ri
 
 
 async def test_nothing_runs_unbound_when_the_store_stays_away(rig: Rig, monkeypatch):
-    monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.3)
+    monkeypatch.setattr(records, "STORE_TIMEOUT_S", 0.3)
     rig.store.away = True
     async with await rig.post(chat(), "id") as response:
         assert (response.status, (await response.json())["error"]["code"]) == (503, "store_away")

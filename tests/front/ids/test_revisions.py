@@ -117,13 +117,13 @@ async def send(rig: Rig, body, front=0):
         return response.status, await response.json()
 
 
-async def unsign_binding(rig: Rig, **signed) -> None:
+async def unsign_id_record(rig: Rig, **signed) -> None:
     """As an earlier release would have written it."""
     ((key, record),) = await rig.store.real.scan("request/")
-    binding = msgspec.msgpack.decode(record.value)
-    binding.pop("read_as", None)
-    binding |= signed
-    assert await rig.store.real.cas(key, record.revision, msgspec.msgpack.encode(binding))
+    id_record = msgspec.msgpack.decode(record.value)
+    id_record.pop("read_as", None)
+    id_record |= signed
+    assert await rig.store.real.cas(key, record.edition, msgspec.msgpack.encode(id_record))
 
 
 RESPONSE, TEXT = {"input": "hi", "max_output_tokens": 6}, {"type": "text"}
@@ -146,7 +146,7 @@ async def test_an_old_response_that_could_call_no_tool_is_replayed_without_its_t
     monkeypatch.setattr(admission, "CONFIRMING_REVISION", 0)
     first = await send(rig, RESPONSE)
     await rig.until_answers_kept(1)
-    await unsign_binding(rig)
+    await unsign_id_record(rig)
     offered = {"tools": [{"type": "function", "name": "get_tide"}], "tool_choice": "none"}
     assert await send(rig, RESPONSE | offered, front=1) == first
 
@@ -159,7 +159,7 @@ async def test_an_old_id_keeps_its_answer_though_its_body_is_now_read_otherwise(
     first = await send(rig, heeded)
     await rig.until_answers_kept(1)
     assert first[0] == 200 and (await send(rig, heeded | more))[0] == status
-    await unsign_binding(rig)
+    await unsign_id_record(rig)
     assert await send(rig, heeded | more, front=1) == first
     for key in dict(await rig.store.real.scan("answer/")):
         await rig.store.real.delete(key)
@@ -181,7 +181,7 @@ async def test_an_id_of_0_2_1_keeps_its_answer_though_more_of_a_message_is_read(
     first, body = await send(rig, chat(messages=[said, HELLO])), chat(messages=[said | more, HELLO])
     await rig.until_answers_kept(1)
     assert first[0] == 200 and (await send(rig, body))[0] == status
-    await unsign_binding(rig, read_as=3)
+    await unsign_id_record(rig, read_as=3)
     assert await send(rig, body, front=1) == first
     for key in dict(await rig.store.real.scan("answer/")):
         await rig.store.real.delete(key)

@@ -10,8 +10,8 @@ from shoal.model.text.dialect import TAGGED
 from shoal.model.text.markup import Splitter
 from shoal.model.text.transcript import ChoiceAnswer
 from shoal.store.base import update
-from tests.front.ids.test_answers import BINDING, SEAL, kept  # noqa: F401
-from tests.front.scripted import PATIENCE_S
+from tests.front.ids.test_answers import ID_RECORD, SEAL, kept  # noqa: F401
+from tests.front.scripted import TIMEOUT_S
 from tests.model.grammars import generate, script
 from tests.model.test_words_and_calls import CALL, offering
 
@@ -19,9 +19,9 @@ PAY = [("call", "pay"), ("arguments", '{"a": 1}')]
 
 
 async def stored(answers: Answers, answer, revision):
-    binding = replace(BINDING, defaults=Defaults(revision=revision))
-    await answers.keep("key", binding, SEAL, [answer], PATIENCE_S)
-    return await answers.find("key", binding, SEAL)
+    id_record = replace(ID_RECORD, defaults=Defaults(revision=revision))
+    await answers.keep("key", id_record, SEAL, [answer], TIMEOUT_S)
+    return await answers.find("key", id_record, SEAL)
 
 
 @pytest.mark.parametrize(
@@ -57,4 +57,4 @@ async def test_an_answer_whose_parts_0_3_1_hid_is_found(rig, kept, monkeypatch):
     head = msgspec.msgpack.decode(record.value)
     head["unseen_parts"] = head.pop("parts")
     await update(rig.store.real, key, lambda _: msgspec.msgpack.encode(head))
-    assert await kept.find("key", BINDING, SEAL) == [answer]
+    assert await kept.find("key", ID_RECORD, SEAL) == [answer]

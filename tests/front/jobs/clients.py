@@ -7,7 +7,7 @@ import time
 import openai
 
 from shoal.front.jobs.storage import SWEPT, Storage
-from tests.front.scripted import PATIENCE_S
+from tests.front.scripted import TIMEOUT_S
 
 
 def sdk(url, key="unused"):
@@ -18,9 +18,9 @@ def job(text="hello", **more):
     return {"model": "toy", "input": text, "max_output_tokens": 6, "background": True, **more}
 
 
-async def once(fetch, id, holds, patience_s=PATIENCE_S):
+async def once(fetch, id, holds, timeout_s=TIMEOUT_S):
     """`holds` is a status, or says whether the object is the one that is waited for."""
-    async with asyncio.timeout(patience_s):
+    async with asyncio.timeout(timeout_s):
         while True:
             found = await fetch(id)
             if holds(found) if callable(holds) else found.status == holds:

@@ -15,7 +15,7 @@ from shoal.front.jobs import runner
 from shoal.front.jobs.objects import BROKEN_OFF_NUMBER
 from shoal.front.jobs.records import ResponseJob
 from shoal.front.jobs.responses import KEPT_S
-from shoal.front.jobs.storage import HEADS, TICKETS, Storage
+from shoal.front.jobs.storage import HEADS, QUEUE_ENTRIES, Storage
 from shoal.front.requests.events import EventStream
 from shoal.front.requests.exchange import Exchange
 from shoal.store.base import StoreAway
@@ -101,7 +101,7 @@ async def test_a_job_fails_by_its_deadline_and_says_what_it_waited_for(rig, here
     assert "as many chats as it can" in failed["response"]["error"]["message"]
     rig.script(room=10)
     assert (await there.responses.retrieve(failed["response"]["id"])).status == "failed"
-    assert not await stored(rig, TICKETS)
+    assert not await stored(rig, QUEUE_ENTRIES)
 
 
 async def test_jobs_wait_for_a_full_fleet_and_tell_their_places(rig, here, there):
@@ -186,7 +186,7 @@ async def test_tokens_and_waiting_cost_the_store_nothing(rig, here, monkeypatch)
     rig.script(automatic=False)
     stream = await here.responses.create(**job(max_output_tokens=500), stream=True)
     engine, keys = await rig.next_stream(), []
-    await asyncio.sleep(3)  # Fronts that first hear each other read the tickets.
+    await asyncio.sleep(3)  # Fronts that first hear each other read the queue entries.
     for name in "get", "put_if_absent", "cas", "scan":
         call = getattr(rig.store.real, name)
         monkeypatch.setattr(
@@ -234,9 +234,9 @@ async def test_a_front_that_stops_hands_its_jobs_on(rig, here, there):
     rig.tasks[0].cancel()
     with pytest.raises(openai.APIError, match="stopping"):
         await take(stream)
-    heir = await rig.next_stream()
-    assert heir.start.key == engine.start.key
-    heir.send()
+    successor = await rig.next_stream()
+    assert successor.start.key == engine.start.key
+    successor.send()
     await once(there.responses.retrieve, id, "incomplete")
 
 
@@ -250,20 +250,20 @@ async def test_another_coordinators_page_may_call_every_route(rig):
 
 
 async def test_a_job_that_is_cancelled_as_it_starts_frees_its_room(rig, here, monkeypatch):
-    noting, deleted, delete_ticket = asyncio.Event(), asyncio.Event(), Storage.delete_ticket
+    noting, deleted, delete_queue_entry = asyncio.Event(), asyncio.Event(), Storage.delete_queue_entry
 
-    async def advance_slowly(_, ticket):
+    async def advance_slowly(_, queue_entry):
         noting.set()
         await deleted.wait()
 
     async def delete_once(storage, name):
         if deleted.is_set():
             raise StoreAway
-        await delete_ticket(storage, name)
+        await delete_queue_entry(storage, name)
         deleted.set()
 
     monkeypatch.setattr(Storage, "advance", advance_slowly)
-    monkeypatch.setattr(Storage, "delete_ticket", delete_once)
+    monkeypatch.setattr(Storage, "delete_queue_entry", delete_once)
     monkeypatch.setitem(runner.MAX_JOBS, "response", 10)
     rig.script(automatic=False)
     large = await here.responses.create(**job(user="x" * (300 << 10)))
@@ -287,12 +287,12 @@ async def test_a_job_that_has_started_is_queued_at_no_front(rig, here, there, mo
 
 
 async def test_a_stream_that_opened_in_line_becomes_the_jobs(here, monkeypatch):
-    wait = Exchange.wait_in_line
+    wait = Exchange.wait_in_queue
 
     async def wait_long(exchange, *more):
         await exchange.open(EventStream, {EARLY_HEADER: "1"})
         await wait(exchange, *more)
 
-    monkeypatch.setattr(Exchange, "wait_in_line", wait_long)
+    monkeypatch.setattr(Exchange, "wait_in_queue", wait_long)
     events = await take(await here.responses.create(**job(), stream=True, extra_headers={EARLY_HEADER: "1"}))
     assert events == await take(await here.responses.retrieve(events[0]["response"]["id"], stream=True))

@@ -182,7 +182,7 @@ async def test_a_batch_that_is_stopped_keeps_its_results_and_names_the_rest(rig,
 
 
 async def test_each_line_has_one_result_although_two_fronts_run_the_batch(rig, here, monkeypatch):
-    monkeypatch.setattr(Roster, "is_mine", lambda self, ticket: True)
+    monkeypatch.setattr(Roster, "is_mine", lambda self, queue_entry: True)
     names = [f"{number:03}" for number in range(300)]
     batch = await submit(here, jsonl(map(line, names)))
     rig.store.loses_replies = 5

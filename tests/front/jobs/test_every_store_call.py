@@ -62,7 +62,7 @@ class Faults:
             each.tick()
 
     async def until_all_has_ended(self):
-        await until(lambda: not any(each.roster.tickets for each in self.runners))
+        await until(lambda: not any(each.roster.queue_entries for each in self.runners))
 
 
 async def run_job(here, faults):

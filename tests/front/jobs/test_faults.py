@@ -13,7 +13,7 @@ import pytest
 from shoal.wire.tls import client_context
 from tests.cluster.sites import HOSTS, Site, shoal
 from tests.cluster.test_operations import restore
-from tests.clusters import PATIENCE_S, Reply, chat_body, reference_reply, roles_of, signal_each
+from tests.clusters import TIMEOUT_S, Reply, chat_body, reference_reply, roles_of, signal_each
 from tests.front.jobs.clients import job, jsonl, once, results, sdk, submit, take
 
 pytestmark = pytest.mark.cluster
@@ -56,7 +56,7 @@ async def job_held_halfway(cluster, client, seed):
 
 
 async def check_job(client, model_dir, id, seed):
-    done = await once(client.responses.retrieve, id, lambda found: found.usage or found.error, PATIENCE_S)
+    done = await once(client.responses.retrieve, id, lambda found: found.usage or found.error, TIMEOUT_S)
     assert not done.error
     got = Reply(done.system_fingerprint, done.output_text, done.shoal["logits_digest"])
     assert got == reference_reply(model_dir, chat_body(seed, TOKENS))
@@ -64,7 +64,7 @@ async def check_job(client, model_dir, id, seed):
 
 
 async def check_batch(client, model_dir, id):
-    batch = await once(client.batches.retrieve, id, "completed", PATIENCE_S)
+    batch = await once(client.batches.retrieve, id, "completed", TIMEOUT_S)
     lines = sorted(await results(client, batch.output_file_id), key=lambda line: int(line["custom_id"]))
     for sent, line in zip(LINES, lines, strict=True):
         body = line["response"]["body"]

@@ -83,7 +83,7 @@ async def test_a_clock_that_is_put_forward_hides_no_result(rig, here, monkeypatc
 
 async def test_a_sweep_that_is_cut_short_leaves_nothing_for_good(rig, here, monkeypatch):
     batch = await once(here.batches.retrieve, (await submit(here, jsonl([line("a")]))).id, "completed")
-    monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.5)
+    monkeypatch.setattr(records, "STORE_TIMEOUT_S", 0.5)
     for prefix in HEADS, PARTS:
         with failing(rig, "delete", prefix), pytest.raises((ApiError, StoreAway)):
             await sweep_after(rig, AWAY_S)
@@ -93,17 +93,17 @@ async def test_a_sweep_that_is_cut_short_leaves_nothing_for_good(rig, here, monk
         await here.batches.retrieve(batch.id)
 
 
-async def test_an_open_job_that_has_lost_its_ticket_still_ends_and_goes(rig, here, monkeypatch):
+async def test_an_open_job_that_has_lost_its_queue_entry_still_ends_and_goes(rig, here, monkeypatch):
     rig.script(automatic=False)
     await here.responses.create(**job())
     jobs = rig.fronts[0]._jobs
-    await jobs.runner.retire(*jobs.runner.roster.tickets)
+    await jobs.runner.retire(*jobs.runner.roster.queue_entries)
     await until(lambda: not any(front._jobs.runner.tasks for front in rig.fronts))
     set_clocks(rig, monkeypatch, AWAY_S)
     await until(lambda: jobs.clock.earliest() > time.time() - 60)
     rig.script(automatic=True)
     await rig.store.delete(SWEPT)
     await jobs.storage.sweep(time.time())
-    await until(lambda: not jobs.runner.roster.tickets)
+    await until(lambda: not jobs.runner.roster.queue_entries)
     await sweep_after(rig, DAY_S + 1)
     assert not await rig.store.real.scan("jobs/")

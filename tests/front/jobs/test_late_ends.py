@@ -9,26 +9,28 @@ from tests.front.jobs.test_passing_states import failing, set_clocks
 from tests.front.scripted import until
 
 
-async def test_an_answer_that_only_an_heir_has_is_not_failed_for_its_deadline(rig, here, there, monkeypatch):
+async def test_an_answer_that_only_a_successor_has_is_not_failed_for_its_deadline(
+    rig, here, there, monkeypatch
+):
     monkeypatch.setattr(answers, "WAIT_S", 0.0)
     rig.script(automatic=False)
-    owner, heir = rig.fronts
-    heir._gossip.on_bequest = rig.heirs[1]
-    await heir._jobs.runner.stop("it runs no job")
-    await until(lambda: list(owner._gossip.heirs()))
+    owner, successor = rig.fronts
+    successor._gossip.on_handoff = rig.successors[1]
+    await successor._jobs.runner.stop("it runs no job")
+    await until(lambda: list(owner._gossip.successors()))
     id, stream = (await here.responses.create(**job())).id, await rig.next_stream()
     await once(there.responses.retrieve, id, "in_progress")
-    (name,) = heir._jobs.runner.roster.tickets
+    (name,) = successor._jobs.runner.roster.queue_entries
     with failing(rig, "put_if_absent", "answer/"), failing(rig, "cas", "jobs/head/") as refused:
         stream.send()
-        await until(lambda: refused and heir._answers._safe)
+        await until(lambda: refused and successor._answers._safe)
         await owner._jobs.runner.stop("it is stopping")
-        monkeypatch.setattr(heir._gossip, "on_jobs", lambda news: None)
-        heir._jobs.runner.roster._peers.clear()
+        monkeypatch.setattr(successor._gossip, "on_jobs", lambda news: None)
+        successor._jobs.runner.roster._peers.clear()
     with failing(rig, "put_if_absent", "answer/"), pytest.raises(StoreAway):
-        await heir._jobs.responses._end_overdue(name)
+        await successor._jobs.responses._end_overdue(name)
     await rig.until_answers_kept(1)
-    await heir._jobs.responses._end_overdue(name)
+    await successor._jobs.responses._end_overdue(name)
     assert (await there.responses.retrieve(id)).output_text
 
 

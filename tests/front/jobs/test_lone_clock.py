@@ -157,7 +157,7 @@ async def test_the_time_that_a_machine_slept_ends_a_job_that_nobody_asks_for(rig
     await rig.fronts[0]._jobs.runner.stop("it is not there")
     id, _ = (await there.responses.create(**job(), **AN_HOUR)).id, await rig.next_stream()
     set_clocks(rig, monkeypatch, 7200)
-    await until(lambda: not own.roster.tickets)
+    await until(lambda: not own.roster.queue_entries)
     assert "deadline" in (await there.responses.retrieve(id)).error.message
 
 

@@ -5,7 +5,7 @@ import asyncio
 from shoal.front.accounts.quotas import Quotas
 from shoal.front.errors import ApiError
 from tests.front.jobs.clients import job
-from tests.front.scripted import PATIENCE_S
+from tests.front.scripted import TIMEOUT_S
 
 
 async def test_a_job_that_its_accounts_limit_holds_back_says_so(rig, here, monkeypatch):
@@ -14,6 +14,6 @@ async def test_a_job_that_its_accounts_limit_holds_back_says_so(rig, here, monke
 
     monkeypatch.setattr(Quotas, "check_deposit", refuse)
     url = f"{rig.urls[0]}/v1/responses/{(await here.responses.create(**job())).id}?stream=true"
-    async with asyncio.timeout(PATIENCE_S), rig.session.get(url) as stream:
+    async with asyncio.timeout(TIMEOUT_S), rig.session.get(url) as stream:
         assert await stream.content.readuntil(b"held back by its account's limits")
         assert not stream.content.at_eof()

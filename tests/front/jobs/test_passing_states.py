@@ -129,15 +129,15 @@ async def test_one_coordinators_clock_ends_hides_and_replaces_no_job(rig, here, 
     await once(there.responses.retrieve, id, "incomplete")
 
 
-@pytest.mark.parametrize("has_heir", [False, True])
-async def test_a_reply_that_no_disk_takes_is_not_confirmed(rig, monkeypatch, has_heir):
+@pytest.mark.parametrize("has_successor", [False, True])
+async def test_a_reply_that_no_disk_takes_is_not_confirmed(rig, monkeypatch, has_successor):
     def fill(path, data):
         raise OSError(errno.ENOSPC, "full")
 
     monkeypatch.setattr(answers, "write_private", fill)
     monkeypatch.setattr(answers, "WAIT_S", 0.0)
-    monkeypatch.setattr(answers, "STORE_PATIENCE_S", 0.0, raising=False)
-    rig.fronts[1]._gossip.on_bequest = rig.heirs[1] if has_heir else lambda unsaved, confirm: None
+    monkeypatch.setattr(answers, "STORE_TIMEOUT_S", 0.0, raising=False)
+    rig.fronts[1]._gossip.on_handoff = rig.successors[1] if has_successor else lambda unsaved, confirm: None
     await until(lambda: rig.fronts[0]._gossip.others_windows)
     with failing(rig, "put_if_absent", "answer/"):
         status, body = await rig.ask(chat(), "id")
@@ -226,7 +226,7 @@ async def test_any_front_ends_a_batch_that_is_past_its_deadline(rig, here, there
     for front in rig.fronts:
         await front._jobs.runner.stop("it is lost")
     set_clocks(rig, monkeypatch, 700)
-    ended = await once(there.batches.retrieve, batch.id, "expired", records.STORE_PATIENCE_S)
+    ended = await once(there.batches.retrieve, batch.id, "expired", records.STORE_TIMEOUT_S)
     assert [each["error"]["code"] for each in await results(there, ended.error_file_id)] == ["batch_expired"]
 
 
@@ -235,17 +235,17 @@ async def test_a_deadline_that_is_too_short_for_the_file_is_refused(here):
         await submit(here, b"{}\n" * 50_000, extra_headers={"X-Deadline-Seconds": "4"})
 
 
-async def test_a_job_whose_ticket_was_seen_before_its_head_does_not_wait(rig, here, monkeypatch):
+async def test_a_job_whose_queue_entry_was_seen_before_its_head_does_not_wait(rig, here, monkeypatch):
     monkeypatch.setattr(runner, "RETRY_S", 3600)
     own, create, read = rig.fronts[0]._jobs.runner, Storage.create, Storage.read
     await until(lambda: own.roster._is_fit)
     missed = asyncio.Event()
 
-    async def create_late(storage, head, ticket, *more):
-        await storage.put_ticket(ticket)
+    async def create_late(storage, head, queue_entry, *more):
+        await storage.put_queue_entry(queue_entry)
         own.roster.doubt()
         await missed.wait()
-        return await create(storage, head, ticket, *more)
+        return await create(storage, head, queue_entry, *more)
 
     async def miss(*arguments):
         head = await read(*arguments)

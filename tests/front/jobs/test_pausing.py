@@ -47,7 +47,7 @@ async def test_new_jobs_wait_until_the_operator_resumes(rig, here, there):
     stream.send()
     assert not (await ended(there, begun)).error
     assert (await rig.ask(chat()))[0] == 200
-    await until(lambda: len(rig.fronts[1]._jobs.runner.roster.tickets) == 21)
+    await until(lambda: len(rig.fronts[1]._jobs.runner.roster.queue_entries) == 21)
     assert await jobs(rig, "status") == "Paused. Responses: 0 running, 20 waiting. Unfinished batches: 1.\n"
     assert len(await rig.store.real.scan("request/")) == 1
     assert not (await there.batches.retrieve(batch.id)).request_counts.completed

@@ -2,15 +2,15 @@
 
 from msgspec.structs import replace
 
-from shoal.front.jobs.records import Name, Ticket
+from shoal.front.jobs.records import Name, QueueEntry
 from shoal.front.jobs.roster import SCAN_S, SILENT_S, Roster
 
 
-def ticket(number, front="a", account="ada"):
-    return Ticket(Name(str(number), str(number), 0), "response", account, front, number, 1e9, 1)
+def queue_entry(number, front="a", account="ada"):
+    return QueueEntry(Name(str(number), str(number), 0), "response", account, front, number, 1e9, 1)
 
 
-TICKETS = [ticket(number) for number in range(40)]
+QUEUE_ENTRIES = [queue_entry(number) for number in range(40)]
 
 
 def play(rosters, seconds, unfit=()):
@@ -29,8 +29,8 @@ def three():
 
 
 def shares(*rosters):
-    assert all(sum(roster.is_mine(each) for roster in rosters) == 1 for each in TICKETS)
-    return [sum(map(roster.is_mine, TICKETS)) for roster in rosters]
+    assert all(sum(roster.is_mine(each) for roster in rosters) == 1 for each in QUEUE_ENTRIES)
+    return [sum(map(roster.is_mine, QUEUE_ENTRIES)) for roster in rosters]
 
 
 def test_a_silent_fronts_jobs_are_shared_out_until_it_is_back():
@@ -53,7 +53,7 @@ def test_an_unfit_front_keeps_its_jobs_only_if_no_other_is_fit():
 def test_a_front_that_starts_or_wakes_listens_before_it_takes_any():
     for roster in three()[1], Roster("d", 0):
         roster.tick(True, 100)
-        assert not any(map(roster.is_mine, TICKETS))
+        assert not any(map(roster.is_mine, QUEUE_ENTRIES))
         play([roster], range(101, 105))
         assert shares(roster) == [40]
 
@@ -70,21 +70,21 @@ def test_the_store_is_read_once_a_minute_and_after_lost_news():
 
 def test_news_that_comes_during_a_scan_outranks_it():
     a, b, _ = three()
-    ended, kept, new = TICKETS[:3]
+    ended, kept, new = QUEUE_ENTRIES[:3]
     b.begin_scan(10)
     a.change(ended.name, None)
     a.change(new.name, new)
     b.hear(a.tell(), 10)
     b.end_scan([ended, kept])
-    assert list(b.tickets.values()) == [kept, new]
+    assert list(b.queue_entries.values()) == [kept, new]
 
 
 def test_accounts_take_turns_in_line():
-    roster, tickets = Roster("a", 0), [*TICKETS[:3], ticket(3, account="bob")]
-    for each in tickets:
+    roster, queue_entries = Roster("a", 0), [*QUEUE_ENTRIES[:3], queue_entry(3, account="bob")]
+    for each in queue_entries:
         roster.change(each.name, each)
-    assert [roster.place(each.name) for each in tickets] == [1, 3, 4, 2]
-    roster.change(tickets[0].name, replace(tickets[0], has_started=True))
-    roster.change(tickets[0].name, tickets[0])  # Late news.
+    assert [roster.place(each.name) for each in queue_entries] == [1, 3, 4, 2]
+    roster.change(queue_entries[0].name, replace(queue_entries[0], has_started=True))
+    roster.change(queue_entries[0].name, queue_entries[0])  # Late news.
     roster.tick(True, 0)
-    assert [roster.place(each.name) for each in tickets] == [None, 1, 3, 2]
+    assert [roster.place(each.name) for each in queue_entries] == [None, 1, 3, 2]

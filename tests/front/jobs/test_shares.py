@@ -13,7 +13,7 @@ from shoal.front.jobs.storage import Storage
 from shoal.front.weights import Weight
 from tests.front.jobs.clients import ended, job, jsonl, line, once, results, sdk, submit, take
 from tests.front.jobs.test_passing_states import make_one_engine_large
-from tests.front.scripted import PATIENCE_S, chat, until
+from tests.front.scripted import TIMEOUT_S, chat, until
 
 FILE = {"file": ("a", jsonl([line("a")])), "purpose": "batch"}
 
@@ -34,15 +34,15 @@ async def test_an_accounts_room_holds_across_fronts(here, there, monkeypatch):
 async def test_batches_that_come_at_once_keep_to_their_accounts_share(rig, here, there, monkeypatch):
     monkeypatch.setitem(runner.MAX_JOBS, "batch", 4)
     monkeypatch.setattr(runner, "YIELD_S", 20.0)
-    put, together = Storage.put_ticket, asyncio.Barrier(4)
+    put, together = Storage.put_queue_entry, asyncio.Barrier(4)
 
     async def put_together(*arguments):
-        ticket = await put(*arguments)
+        queue_entry = await put(*arguments)
         await together.wait()
-        monkeypatch.setattr(Storage, "put_ticket", put)
-        return ticket
+        monkeypatch.setattr(Storage, "put_queue_entry", put)
+        return queue_entry
 
-    monkeypatch.setattr(Storage, "put_ticket", put_together)
+    monkeypatch.setattr(Storage, "put_queue_entry", put_together)
     for front in rig.fronts:
         monkeypatch.setattr(front._jobs.runner.roster, "end_scan", lambda _: None)
     rig.script(automatic=False)
@@ -61,7 +61,7 @@ async def test_a_revoked_keys_job_leaves_an_engines_line(rig, monkeypatch):
     queued = [await rig.next_stream() for _ in range(2)]
     await accounts.revoke("eve")
     await until(lambda: all(each.stopped for each in queued))
-    await until(lambda: not rig.fronts[0]._jobs.runner.roster.tickets)
+    await until(lambda: not rig.fronts[0]._jobs.runner.roster.queue_entries)
     async with sdk(rig.urls[0], await accounts.rotate("eve", keys.Limits())) as eve:
         assert (await ended(eve, id)).error.code == "invalid_api_key"
         (result,) = await results(eve, (await eve.batches.retrieve(batch.id)).error_file_id)
@@ -111,7 +111,7 @@ async def test_a_heavy_job_that_waits_for_the_store_holds_up_no_heavy_chat(rig, 
         return await create(*arguments)
 
     monkeypatch.setattr(Storage, "create", create_late)
-    async with asyncio.timeout(PATIENCE_S), asyncio.TaskGroup() as tasks:
+    async with asyncio.timeout(TIMEOUT_S), asyncio.TaskGroup() as tasks:
         tasks.create_task(here.responses.create(**job()))
         await is_saving.wait()
         assert (await rig.ask(chat()))[0] == 200

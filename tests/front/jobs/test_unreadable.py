@@ -6,7 +6,7 @@ import sqlite3
 import pytest
 
 from shoal.front.accounts.keys import Account
-from shoal.front.jobs.storage import HEADS, PARTS, TICKETS, Storage
+from shoal.front.jobs.storage import HEADS, PARTS, QUEUE_ENTRIES, Storage
 from shoal.store.formats import TABLE
 from tests.front.jobs.clients import ended, job, jsonl, line, once, sdk, submit, sweep_after
 from tests.front.jobs.test_passing_states import order, set_clocks
@@ -36,14 +36,14 @@ async def test_a_damaged_job_holds_no_version_past_its_deadline(rig, here, monke
     await until(lambda: not rig.roles[1].busy_versions())  # The first goes by its monotonic clock.
 
 
-async def test_a_damaged_ticket_hides_no_job(rig, here, there):
+async def test_a_damaged_queue_entry_hides_no_job(rig, here, there):
     rig.script(room=0)
     await rig.until_metric("room", 0)
     ids = [(await here.responses.create(**job())).id for _ in range(3)]
-    damage_first(rig, TICKETS)
-    assert len(await Storage(rig.store, []).tickets()) == 2
+    damage_first(rig, QUEUE_ENTRIES)
+    assert len(await Storage(rig.store, []).queue_entries()) == 2
     assert [(await there.responses.retrieve(id)).status for id in ids] == ["queued"] * 3
-    assert len(await Storage(rig.store, []).tickets()) == 3
+    assert len(await Storage(rig.store, []).queue_entries()) == 3
     rig.script(room=10)
     assert not any([(await ended(there, id)).error for id in ids])
 
@@ -71,21 +71,21 @@ async def test_what_a_lost_secret_sealed_stops_no_list_and_no_delete(rig, monkey
 
 
 @pytest.mark.parametrize("count", [1, 6])
-async def test_a_job_whose_binding_is_damaged_leaves_its_chat_free(rig, monkeypatch, count):
+async def test_a_job_whose_id_record_is_damaged_leaves_its_chat_free(rig, monkeypatch, count):
     rig.script(automatic=False)
-    key, heir = await rig.fronts[0]._accounts.create(Account("ada", chats=1)), rig.fronts[1]._jobs.runner
-    work, tries = heir.works["response"], []
+    key, successor = await rig.fronts[0]._accounts.create(Account("ada", chats=1)), rig.fronts[1]._jobs.runner
+    work, tries = successor.works["response"], []
 
-    async def work_and_count(ticket, progress):
+    async def work_and_count(queue_entry, progress):
         """Each try takes the chat for a moment, so none follows the last."""
         try:
-            return await work(ticket, progress)
+            return await work(queue_entry, progress)
         finally:
             tries.append(progress.refusal)
             monkeypatch.setattr("shoal.front.jobs.runner.RETRY_S", 0 if len(tries) < count else 3600)
 
-    monkeypatch.setitem(heir.works, "response", work_and_count)
-    await until(lambda: any(peer.is_fit for peer in heir.roster._peers.values()))
+    monkeypatch.setitem(successor.works, "response", work_and_count)
+    await until(lambda: any(peer.is_fit for peer in successor.roster._peers.values()))
     async with sdk(rig.urls[0], key) as ada:
         await once(ada.responses.retrieve, (await ada.responses.create(**job())).id, "in_progress")
     damage_first(rig, "request/")

@@ -15,7 +15,7 @@ NAMED = {"extra_headers": {"Idempotency-Key": "one"}}
 
 def bind_under(monkeypatch, revision):
     lowest = admission.lowest_revision
-    monkeypatch.setattr(admission, "REVISION", revision)
+    monkeypatch.setattr(admission, "REPLY_REVISION", revision)
     monkeypatch.setattr(admission, "lowest_revision", lambda *given: min(lowest(*given), revision))
 
 

@@ -11,7 +11,7 @@ import pytest
 from shoal.front import http
 from shoal.front.accounts.keys import Accounts
 from shoal.front.ids import records
-from shoal.front.queue import deadlines, line
+from shoal.front.queue import deadlines, wait_queue
 from shoal.front.requests import completions
 from shoal.front.requests.exchange import Exchange
 from shoal.ingress import port as public_port
@@ -58,18 +58,18 @@ async def test_a_herd_is_taken_over_many_turns_and_all_of_it_is_served(rig: Rig,
         for connection in herd:
             connection.sendall(HEAD + BODY)
         assert {(await receive(connection))[:12] for connection in herd} == {b"HTTP/1.1 200"}
-    assert turns.most <= line.STARTS_A_TURN
+    assert turns.most <= wait_queue.STARTS_A_TURN
 
 
 @pytest.mark.parametrize(("count", "each_s"), [(100, 0.03), (300, 0.01), (30, 0.1)])
 async def test_a_queue_that_moves_is_not_the_stores_absence(rig: Rig, monkeypatch, count, each_s):
-    monkeypatch.setattr(records, "STORE_PATIENCE_S", 1.0)
+    monkeypatch.setattr(records, "STORE_TIMEOUT_S", 1.0)
     SlowBinds(rig, each_s).may_go.set()
     assert await codes(rig.ask(chat(), f"id-{number}") for number in range(count)) == {"ok": count}
 
 
 async def test_a_store_that_fails_a_call_is_away_though_it_answers_others(rig: Rig, monkeypatch):
-    monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.3)
+    monkeypatch.setattr(records, "STORE_TIMEOUT_S", 0.3)
 
     async def fail(key, value):
         raise StoreAway("the disk is full")
@@ -79,7 +79,7 @@ async def test_a_store_that_fails_a_call_is_away_though_it_answers_others(rig: R
 
 
 async def test_a_fronts_own_pause_is_not_the_stores_absence(rig: Rig, monkeypatch):
-    monkeypatch.setattr(records, "STORE_PATIENCE_S", 1.0)
+    monkeypatch.setattr(records, "STORE_TIMEOUT_S", 1.0)
     binds, reply = SlowBinds(rig, 0.01), asyncio.create_task(rig.ask(chat(), "id"))
     await until(lambda: binds.asked)
     time.sleep(1.2)
@@ -88,7 +88,7 @@ async def test_a_fronts_own_pause_is_not_the_stores_absence(rig: Rig, monkeypatc
 
 
 async def test_nor_are_its_long_turns_since_one_call_can_need_many(monkeypatch):
-    monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.1)
+    monkeypatch.setattr(records, "STORE_TIMEOUT_S", 0.1)
 
     async def answer_in_many_turns():
         for _ in range(25):
@@ -100,7 +100,7 @@ async def test_nor_are_its_long_turns_since_one_call_can_need_many(monkeypatch):
 
 
 async def test_a_crowd_at_the_port_does_not_hide_that_the_store_is_away(rig: Rig, monkeypatch):
-    monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.3)
+    monkeypatch.setattr(records, "STORE_TIMEOUT_S", 0.3)
     SlowBinds(rig)
     crowd_port(rig, reply := asyncio.create_task(rig.ask(chat(), "id")))
     assert await codes([reply]) == {"store_away": 1}
@@ -120,22 +120,22 @@ async def test_a_fronts_own_pause_is_not_a_slow_body(rig: Rig, monkeypatch):
 
 async def test_what_could_not_be_bound_in_time_is_refused_and_never_reaches_the_store(rig: Rig, monkeypatch):
     stop_line(rig)
-    monkeypatch.setattr(line, "HERD", 0)
+    monkeypatch.setattr(wait_queue, "HERD", 0)
     binds = SlowBinds(rig)
     assert await codes([rig.ask(chat(), "id", X_Deadline_Seconds="6")]) == {"overloaded": 1}
     assert not binds.asked
 
 
 async def test_a_herd_hears_that_a_silent_store_is_away(rig: Rig, monkeypatch):
-    monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.5)
+    monkeypatch.setattr(records, "STORE_TIMEOUT_S", 0.5)
     SlowBinds(rig)
     assert await codes(rig.ask(chat(), f"id-{number}") for number in range(100)) == {"store_away": 100}
 
 
 async def test_a_reply_that_has_begun_holds_no_slot(rig: Rig, monkeypatch):
-    monkeypatch.setattr(line, "SLOT_S", 1000)
+    monkeypatch.setattr(wait_queue, "SLOT_S", 1000)
     rig.script(automatic=False)
-    replies = [asyncio.create_task(rig.ask(chat())) for _ in range(line.SLOTS + 1)]
+    replies = [asyncio.create_task(rig.ask(chat())) for _ in range(wait_queue.SLOTS + 1)]
     for stream in [await rig.next_stream() for _ in replies]:
         stream.send()
     assert await codes(replies) == {"ok": len(replies)}
@@ -228,4 +228,4 @@ async def test_a_herds_deadlines_pass_over_many_turns_and_anothers_at_once(rig: 
             exchange.end(exchange._overdue())
         assert await replies == {"deadline": 121}
     assert failed_in["other"] == 1
-    assert max(Counter(failed_in.values()).values()) <= line.ENDINGS_A_TURN
+    assert max(Counter(failed_in.values()).values()) <= wait_queue.ENDINGS_A_TURN

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from shoal.client import EARLY_HEADER, PATIENCE_S, Attempt, Client
+from shoal.client import EARLY_HEADER, TIMEOUT_S, Attempt, Client
 from shoal.front.requests import exchange
 from shoal.front.requests.events import KEEP_ALIVE_TICKS
 from shoal.front.server import TICK_S
@@ -20,24 +20,24 @@ def line(rig: Rig, monkeypatch):
 
 
 def stop_line(rig: Rig) -> None:
-    rig.fronts[0]._line._queue = FairQueue(0)
+    rig.fronts[0]._queue._queue = FairQueue(0)
 
 
 def move_line(rig: Rig) -> None:
-    rig.fronts[0]._line._queue._slots = 8
-    rig.fronts[0]._line.tick(time.monotonic())
+    rig.fronts[0]._queue._queue._slots = 8
+    rig.fronts[0]._queue.tick(time.monotonic())
 
 
 async def heard_in_line(rig: Rig, body) -> tuple[Attempt, asyncio.Task[None]]:
-    attempt, client = Attempt(rig.urls[0]), Client(rig.session, rig.urls, patience_s=600)
+    attempt, client = Attempt(rig.urls[0]), Client(rig.session, rig.urls, timeout_s=600)
     asking = asyncio.create_task(client.attempt(attempt, body, "id", 600))
     await until(lambda: attempt.note or asking.done())
     assert (attempt.note, attempt.accepted_s) == ("waiting in line", None)
     return attempt, asking
 
 
-def test_a_client_in_line_hears_within_its_patience():
-    assert max(exchange.LINE_SILENT_S, (KEEP_ALIVE_TICKS + 1) * TICK_S) <= PATIENCE_S / 2
+def test_a_client_in_line_hears_within_its_timeout():
+    assert max(exchange.QUEUE_SILENT_S, (KEEP_ALIVE_TICKS + 1) * TICK_S) <= TIMEOUT_S / 2
 
 
 async def test_it_goes_on_hearing_for_as_long_as_it_is_in_line(rig: Rig, line):
@@ -81,13 +81,13 @@ async def test_a_refusal_after_the_line_is_still_a_refusal(rig: Rig, line, more,
 
 
 async def test_other_clients_get_a_refusals_own_status(rig: Rig, line):
-    line.setattr(exchange, "LINE_SILENT_S", 0)
-    line.setattr("shoal.front.queue.line.HERD", 0)
+    line.setattr(exchange, "QUEUE_SILENT_S", 0)
+    line.setattr("shoal.front.queue.wait_queue.HERD", 0)
     assert (await rig.ask(chat(stream=True), X_Deadline_Seconds="5"))[0] == 429
 
 
 async def test_only_a_stream_can_open_early(rig: Rig, monkeypatch):
-    monkeypatch.setattr(exchange, "LINE_SILENT_S", 600)
+    monkeypatch.setattr(exchange, "QUEUE_SILENT_S", 600)
     assert (await rig.ask(chat(), **{EARLY_HEADER: "1"}))[0] == 400
 
 

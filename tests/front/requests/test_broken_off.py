@@ -10,7 +10,7 @@ from aiohttp.test_utils import RawTestServer
 
 from shoal.deploy.certificates import make_authority, make_certificate
 from shoal.front.requests import events
-from tests.front.scripted import PATIENCE_S
+from tests.front.scripted import TIMEOUT_S
 
 UNREAD = b"x" * (32 << 20)  # More than the sockets' buffers take.
 
@@ -43,7 +43,7 @@ async def read_late(tls, until_closed: bool) -> bytes:
 
     server, got = RawTestServer(answer), bytearray()
     await server.start_server(ssl=tls[0])
-    async with asyncio.timeout(PATIENCE_S), server:
+    async with asyncio.timeout(TIMEOUT_S), server:
         reader, writer = await asyncio.open_connection(server.host, server.port, ssl=tls[1])
         writer.write(b"GET / HTTP/1.1\r\nHost: front\r\n\r\n")
         await may_read.wait()

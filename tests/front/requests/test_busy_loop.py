@@ -6,7 +6,7 @@ import time
 
 from shoal.front import server
 from shoal.store.sqlite import SqliteStore
-from tests.front.scripted import PATIENCE_S
+from tests.front.scripted import TIMEOUT_S
 
 TURN_S, READS = 0.001, 100
 
@@ -25,7 +25,7 @@ async def test_the_store_answers_while_the_loop_is_never_idle(tmp_path, monkeypa
 
         async def run(self):
             assert sys.getswitchinterval() < TURN_S / 10  # On busy cores the reads get through even without.
-            reading, until_s = asyncio.create_task(read()), time.monotonic() + PATIENCE_S
+            reading, until_s = asyncio.create_task(read()), time.monotonic() + TIMEOUT_S
             while not reading.done() and (began_s := time.monotonic()) < until_s:
                 while time.monotonic() < began_s + TURN_S:
                     pass

@@ -9,11 +9,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from shoal import chores
 from shoal.front.engines.chat import RemoteChat
 from shoal.front.requests.exchange import MAX_EARLY_S, allowed_s
 from shoal.ingress import arrival
-from tests.front.scripted import PATIENCE_S, Rig, chat, events, until
+from shoal.runtime import chores
+from tests.front.scripted import TIMEOUT_S, Rig, chat, events, until
 
 BODY = json.dumps(chat()).encode()
 REQUEST = b"POST /v1/chat/completions HTTP/1.1\r\nHost: localhost\r\nX-Deadline-Seconds: 2\r\n"
@@ -22,7 +22,7 @@ CONNECTIONS = "unaccepted", "accepted", "used"
 
 
 async def receive(connection):
-    async with asyncio.timeout(PATIENCE_S):
+    async with asyncio.timeout(TIMEOUT_S):
         return await asyncio.get_running_loop().sock_recv(connection, 4096)
 
 
@@ -104,7 +104,7 @@ async def test_a_streams_error_does_not_wait_for_its_chats_to_stop_and_nothing_f
     rig.script(automatic=False)
     chunks = []
     async with (
-        asyncio.timeout(PATIENCE_S),
+        asyncio.timeout(TIMEOUT_S),
         await rig.post(chat(stream=True), X_Deadline_Seconds="4") as response,
     ):
         async for chunk in events(response):

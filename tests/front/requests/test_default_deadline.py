@@ -32,7 +32,7 @@ async def wait(rig: Rig, monkeypatch):
 
 @pytest.mark.parametrize("ours", [False, True], ids=["a plain client", "shoal.client"])
 async def test_a_slow_prompt_and_a_slow_reply_finish(rig: Rig, wait, ours):
-    client = Client(rig.session, rig.urls[:1], patience_s=10**6)
+    client = Client(rig.session, rig.urls[:1], timeout_s=10**6)
     asked = asyncio.create_task(client.complete(chat()) if ours else rig.ask(chat()))
     stream = await rig.next_stream()
     for read_tokens in (1, 2, 3):
@@ -48,7 +48,7 @@ async def test_a_slow_prompt_and_a_slow_reply_finish(rig: Rig, wait, ours):
 
 @pytest.mark.parametrize("deadline_s", [None, DEFAULT_DEADLINE_S], ids=["stuck", "given"])
 async def test_a_stuck_reply_is_ended_and_a_given_deadline_is_kept(rig: Rig, wait, deadline_s):
-    client = Client(rig.session, rig.urls[:1], patience_s=10**6)
+    client = Client(rig.session, rig.urls[:1], timeout_s=10**6)
     asked = asyncio.create_task(client.complete(chat(), deadline_s=deadline_s))
     stream = await rig.next_stream()
     await wait(GAP_S)
@@ -64,7 +64,7 @@ async def test_our_client_gives_up_on_a_cluster_that_only_refuses(rig: Rig, wait
     rig.script(room=0)
     await rig.until_metric("room", 0)
     attempts = []
-    client = Client(rig.session, rig.urls[:1], patience_s=10**6)
+    client = Client(rig.session, rig.urls[:1], timeout_s=10**6)
     asked = asyncio.create_task(client.complete(chat(), on_attempt=attempts.append))
     await until(lambda: attempts and attempts[-1].error)
     await wait(DEFAULT_DEADLINE_S)
@@ -74,7 +74,7 @@ async def test_our_client_gives_up_on_a_cluster_that_only_refuses(rig: Rig, wait
 
 
 async def test_our_client_does_not_wait_out_a_second_default_deadline_for_a_holder(rig: Rig, wait):
-    client, attempts = Client(rig.session, rig.urls[:1], patience_s=10**6), []
+    client, attempts = Client(rig.session, rig.urls[:1], timeout_s=10**6), []
     asked = asyncio.create_task(client.complete(chat(), on_attempt=attempts.append))
     stream = await rig.next_stream()
     stream.link.send(Waiting(stream.start.stream, "a slice"))

@@ -15,7 +15,7 @@ import uvloop
 from shoal.client import EARLY_HEADER
 from shoal.front.accounts.keys import Account
 from shoal.front.ids import records
-from shoal.front.queue import line
+from shoal.front.queue import wait_queue
 from shoal.front.requests import exchange
 from shoal.wire.chat_messages import Failed
 from tests.front.queue.test_silent_line import stop_line
@@ -128,7 +128,7 @@ async def invalid(caller: Caller):
 
 
 async def store_away(caller: Caller):
-    caller.patch.setattr(records, "STORE_PATIENCE_S", 0.1)
+    caller.patch.setattr(records, "STORE_TIMEOUT_S", 0.1)
     caller.rig.store.away = True
     assert b"store_away" in await caller.ask({"Idempotency-Key": uuid.uuid4().hex})
     caller.rig.fronts[0]._accounts._by_key.clear()
@@ -138,9 +138,9 @@ async def store_away(caller: Caller):
 
 async def refused_in_line(caller: Caller):
     stop_line(caller.rig)
-    caller.patch.setattr(exchange, "LINE_SILENT_S", 0)
-    caller.patch.setattr(line, "MAX_WAIT_S", 0.05)
-    caller.patch.setattr(line, "HERD", 0)
+    caller.patch.setattr(exchange, "QUEUE_SILENT_S", 0)
+    caller.patch.setattr(wait_queue, "MAX_WAIT_S", 0.05)
+    caller.patch.setattr(wait_queue, "HERD", 0)
     for headers in {EARLY_HEADER: "1"}, {}:
         assert b"come at once" in await caller.ask(headers)
 

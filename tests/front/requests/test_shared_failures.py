@@ -12,9 +12,9 @@ from shoal.front.requests import grammars
 from shoal.front.requests.grammars import Grammars
 from shoal.model.text.grammar import ParsersLost
 from shoal.model.text.options import Options
+from shoal.runtime.tracebacks import drop_locals
 from shoal.store.base import StoreAway
-from shoal.tracebacks import drop_locals
-from tests.front.scripted import PATIENCE_S, Rig, chat
+from tests.front.scripted import TIMEOUT_S, Rig, chat
 
 
 async def test_a_request_that_gives_up_on_a_shared_read_does_not_break_those_that_still_wait(monkeypatch):
@@ -25,10 +25,10 @@ async def test_a_request_that_gives_up_on_a_shared_read_does_not_break_those_tha
             raise shared
         return "found"
 
-    monkeypatch.setattr(records, "STORE_PATIENCE_S", 600)
+    monkeypatch.setattr(records, "STORE_TIMEOUT_S", 600)
     waiting = asyncio.create_task(records.patiently(read))
     await asyncio.sleep(0)
-    monkeypatch.setattr(records, "STORE_PATIENCE_S", 0.01)
+    monkeypatch.setattr(records, "STORE_TIMEOUT_S", 0.01)
     with pytest.raises(ApiError) as refusal:
         await records.patiently(read)
     drop_locals(refusal.value)
@@ -46,14 +46,14 @@ async def test_all_who_wait_for_one_grammar_hear_that_its_parsers_were_lost(rig:
         await check(*arguments)
 
     def lose(*arguments):
-        all_wait.wait(PATIENCE_S)
+        all_wait.wait(TIMEOUT_S)
         raise ParsersLost()
 
     monkeypatch.setattr(Grammars, "check", count_and_check)
     monkeypatch.setattr(grammars, "check_grammar", lose)
     body = chat(response_format={"type": "json_object"})
     asked = [asyncio.create_task(rig.ask(body, id)) for id in "ab"]
-    async with asyncio.timeout(PATIENCE_S):
+    async with asyncio.timeout(TIMEOUT_S):
         assert [status for status, _ in await asyncio.gather(*asked)] == [503, 503]
 
 
@@ -62,13 +62,13 @@ async def test_parsers_that_are_lost_after_their_request_has_ended_leave_no_trac
 
     def lose(*arguments):
         has_begun.set()
-        has_ended.wait(PATIENCE_S)
+        has_ended.wait(TIMEOUT_S)
         raise ParsersLost()
 
     monkeypatch.setattr(grammars, "check_grammar", lose)
     check = partial(Grammars().check, Mock(), Mock(options=Options(grammar="{}")), Mock(), "ada")
     first = asyncio.create_task(check())
-    await asyncio.to_thread(has_begun.wait, PATIENCE_S)
+    await asyncio.to_thread(has_begun.wait, TIMEOUT_S)
     first.cancel()
     await asyncio.wait([first])
     del first

@@ -13,7 +13,7 @@ import pytest
 from shoal.front import server
 from shoal.front.requests import events
 from shoal.ingress import arrival
-from tests.front.scripted import PATIENCE_S, Rig, chat, until
+from tests.front.scripted import TIMEOUT_S, Rig, chat, until
 
 LIMIT_S, STEPS = 0.01, 30
 
@@ -93,7 +93,7 @@ async def ask_narrowly(rig: Rig, body: dict) -> http.client.HTTPConnection:
     """The kernels hold only a few kB of its reply, and it reads nothing yet."""
     link = http.client.HTTPConnection("127.0.0.1", rig.roles[0].public_port)
     link.sock = socket.socket()
-    link.sock.settimeout(PATIENCE_S)
+    link.sock.settimeout(TIMEOUT_S)
     link.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
     link.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
     link.sock.connect((link.host, link.port))

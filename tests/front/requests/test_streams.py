@@ -23,7 +23,7 @@ from shoal.front.requests import events as event_stream
 from shoal.front.requests import replies
 from shoal.wire.chat_messages import Failed, Load, Queued, Started, Waiting
 from shoal.wire.cluster_map import Process
-from tests.front.scripted import PATIENCE_S, Rig, ScriptedEngine, Stream, chat, events, text_of, until
+from tests.front.scripted import TIMEOUT_S, Rig, ScriptedEngine, Stream, chat, events, text_of, until
 
 
 def loads(count: int, per_coordinator: int = 2) -> list[EngineLoad]:
@@ -122,7 +122,7 @@ async def test_turns_of_a_conversation_stay_together_but_a_shared_system_prompt_
     assert len(used) == 3
 
 
-async def test_overload_is_refused_before_binding_but_a_retry_is_let_in(rig: Rig):
+async def test_overload_is_refused_before_id_record_but_a_retry_is_let_in(rig: Rig):
     rig.script(automatic=False, room=1)
     await rig.until_metric("room", 3)
     responses = await asyncio.gather(*(rig.post(chat(stream=True), f"id-{i}") for i in range(10)))
@@ -336,7 +336,7 @@ async def test_our_client_finishes_a_reply_elsewhere_when_its_front_stops(rig: R
 async def test_our_client_leaves_a_frozen_front_and_raises_at_the_deadline(rig: Rig):
     with socket.create_server(("127.0.0.1", 0)) as frozen:
         url = f"http://127.0.0.1:{frozen.getsockname()[1]}"
-        done = await Client(rig.session, [url, rig.urls[0]], patience_s=1).complete(chat())
+        done = await Client(rig.session, [url, rig.urls[0]], timeout_s=1).complete(chat())
         assert (done.url, done.finish_reason) == (rig.urls[0], "length")
         with pytest.raises(RequestFailed, match="deadline") as failure:
             await Client(rig.session, [url]).complete(chat(), deadline_s=0.3)
@@ -351,7 +351,7 @@ async def test_our_client_does_not_retry_bad_input(rig: Rig):
 
 
 @pytest.mark.parametrize("settings", [{"drain_s": 0}])
-async def test_our_client_notices_a_second_answer_when_the_binding_is_lost_after_a_publish(rig: Rig):
+async def test_our_client_notices_a_second_answer_when_the_id_record_is_lost_after_a_publish(rig: Rig):
     rig.script(automatic=False)
     pieces = []
     reply = asyncio.create_task(Client(rig.session, rig.urls).complete(chat(), pieces.append))
@@ -409,7 +409,7 @@ async def test_a_long_prompt_outlasts_the_engines_of_other_coordinators(rig: Rig
 
 
 async def until_read(connection: socket.socket) -> bytes:
-    connection.settimeout(PATIENCE_S)
+    connection.settimeout(TIMEOUT_S)
     return await asyncio.to_thread(connection.makefile("rb").read)
 
 
@@ -421,7 +421,7 @@ def send_unread(rig: Rig, body: bytes) -> socket.socket:
 
 async def test_tokens_that_come_all_at_once_wait_for_their_reader(rig: Rig, monkeypatch):
     monkeypatch.setattr(event_stream, "MAX_UNREAD_BYTES", 100_000)
-    monkeypatch.setattr(event_stream, "FULL_TICKS", PATIENCE_S)
+    monkeypatch.setattr(event_stream, "FULL_TICKS", TIMEOUT_S)
     rig.script(automatic=False)
     with send_unread(rig, b'{"prompt": "a", "stream": true, "max_tokens": 30000, "n": 2}') as connection:
         for stream in [await rig.next_stream(), await rig.next_stream()]:
@@ -432,7 +432,7 @@ async def test_tokens_that_come_all_at_once_wait_for_their_reader(rig: Rig, monk
         assert (await until_read(connection)).count(b"data: ") == 2 * 30_002 + 1
 
 
-@pytest.mark.parametrize("settings", [{"drain_s": 2 * PATIENCE_S}])
+@pytest.mark.parametrize("settings", [{"drain_s": 2 * TIMEOUT_S}])
 async def test_a_drain_waits_for_a_reply_that_has_ended_to_be_read(rig: Rig, monkeypatch):
     monkeypatch.setattr(event_stream, "MAX_UNREAD_BYTES", 1 << 30)
     monkeypatch.setattr(server, "LAST_WRITES_S", 0.01)
@@ -465,7 +465,7 @@ async def test_a_response_that_waits_has_events(rig: Rig, monkeypatch, tokens, k
     async with rig.session.post(f"{rig.urls[0]}/v1/responses", json=body) as response:
         (await rig.next_stream()).send(tokens)
         kinds = []
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             async for event in events(response):
                 kinds.append(event["type"])
                 if kinds.count(f"response.{kind}") == 2:
@@ -513,7 +513,7 @@ async def test_our_client_gives_a_large_body_time_to_arrive(rig: Rig):
 
     async with stand_in(read_slowly) as front:
         with pytest.raises(RequestFailed) as failure:
-            await Client(rig.session, [front], patience_s=0.1).complete(chat("a" * 50_000), deadline_s=20)
+            await Client(rig.session, [front], timeout_s=0.1).complete(chat("a" * 50_000), deadline_s=20)
     assert failure.value.status == 400
 
 
@@ -522,7 +522,7 @@ async def test_chat_says_why_it_waits_out_a_refusal(rig: Rig):
     command = [*SHOAL, "chat", "hello", "--url", rig.urls[0]]
     process = await asyncio.create_subprocess_exec(*command, stderr=asyncio.subprocess.PIPE)
     try:
-        async with asyncio.timeout(2 * PATIENCE_S):
+        async with asyncio.timeout(2 * TIMEOUT_S):
             await process.stderr.readuntil(b"s. Trying again")
     finally:
         process.kill()
@@ -622,7 +622,7 @@ async def test_our_client_does_not_keep_from_other_fronts_for_as_long_as_a_proxy
 
     async with stand_in(maintenance) as proxy:
         client = Client(rig.session, [proxy, proxy])
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             assert (await client.complete(chat(), on_attempt=on_attempt)).url == rig.urls[0]
 
 

@@ -24,7 +24,7 @@ from shoal.model.text.fields import RequestError
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.request import resolve_batch
 from tests.front.jobs.test_one_id import charges  # noqa: F401
-from tests.front.scripted import PATIENCE_S, chat, until
+from tests.front.scripted import TIMEOUT_S, chat, until
 
 SCORED = {"logprobs": True, "top_logprobs": 20, "ignore_eos": True}
 
@@ -57,7 +57,7 @@ async def test_a_reply_without_a_length_ends_its_http_1_0_connection(rig, monkey
     head = b"POST /v1/chat/completions HTTP/1.0\r\nConnection: keep-alive\r\nContent-Length: %d\r\n\r\n"
     writer.write(head % len(data) + data)
     with contextlib.closing(writer):
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             reply = (await reader.read()).partition(b"\r\n\r\n")[2]
     assert reply.endswith(b"[DONE]\n\n") if body.get("stream") else len(json.loads(reply)["choices"]) == 3
 
@@ -163,7 +163,7 @@ async def test_a_stream_that_is_cut_resets_its_http_1_0_connection(rig, monkeypa
         monkeypatch.setattr(events, "MAX_UNREAD_BYTES", -1)
         monkeypatch.setattr(events, "FULL_TICKS", 0)
         with pytest.raises(ConnectionResetError):
-            async with asyncio.timeout(PATIENCE_S):
+            async with asyncio.timeout(TIMEOUT_S):
                 await reader.read()
 
 
@@ -180,7 +180,7 @@ async def test_an_accounts_long_prompts_hold_up_anothers_for_only_one_turn(monke
 
     def work(account):
         order.append(account)
-        may_end.wait(PATIENCE_S)
+        may_end.wait(TIMEOUT_S)
 
     def send(account, size_bytes):
         return asyncio.create_task(queue.run(partial(work, account), account, size_bytes))
@@ -204,7 +204,7 @@ async def test_a_proxy_that_speaks_http_1_0_over_tls_is_sent_chunks(rig, monkeyp
     head = b"POST /v1/chat/completions HTTP/1.0\r\n%bContent-Length: %d\r\n\r\n"
     writer.write(head % (header, len(data)) + data)
     with contextlib.closing(writer):
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             assert b"Transfer-Encoding: chunked" in await reader.readuntil(b"\r\n\r\n")
             (await rig.next_stream()).send()
             chunks = []

@@ -21,7 +21,7 @@ pytestmark = pytest.mark.cluster
 
 SMOKE = tomllib.loads((Path(__file__).parents[3] / "scenarios" / "smoke.toml").read_text())
 SAMPLES, AGREEING = 12, 10
-PATIENCE_S = 90
+TIMEOUT_S = 90
 # A device is charged for a compact proof by the experts' width, however quick it is.
 COMPACT = {"arithmetic": 2, "full_intermediate": 128}
 
@@ -30,7 +30,7 @@ async def until_it_says(url, cause):
     """Nearly every time for some seconds, so that it is no passing guess."""
     lines = deque(maxlen=SAMPLES)
     with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(TIMEOUT_S):
             while sum(bool(re.search(cause, line)) for line in lines) < AGREEING:
                 chats = (await status_when(url))["chats"]
                 lines.append(chats["summary"][0])

@@ -17,11 +17,11 @@ from shoal.model.format import Model, SliceInfo
 from shoal.wire import frames, messages, sockets
 from shoal.wire.connection import Connection
 
-PATIENCE_S = 60
+TIMEOUT_S = 60
 
 
 async def until(condition: Callable[[], object]) -> None:
-    async with asyncio.timeout(PATIENCE_S):
+    async with asyncio.timeout(TIMEOUT_S):
         while not condition():
             await asyncio.sleep(0.005)
 
@@ -72,7 +72,7 @@ class Peer:
             case messages.Hello():
                 self.hello, self.cached = message, message.holdings.cached
                 self._stage.peers.append(self)
-                self.say(messages.Welcome(heartbeat_s=5, lease_s=PATIENCE_S))
+                self.say(messages.Welcome(heartbeat_s=5, lease_s=TIMEOUT_S))
             case messages.Holdings(cached):
                 self.cached = cached
             case messages.Heartbeat():

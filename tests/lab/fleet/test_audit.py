@@ -154,7 +154,7 @@ async def test_credit_is_unchecked_and_not_lost_if_the_ledger_breaks_off(
         return None if after else {"credits": {"a": 10}, "next": "a"}
 
     monkeypatch.setattr(observer, "fetch", fetch)
-    monkeypatch.setattr(observer, "LEDGER_PATIENCE_S", 0.01)
+    monkeypatch.setattr(observer, "LEDGER_TIMEOUT_S", 0.01)
     records = [ShardRecord([Second()] * 10, dict.fromkeys("ab", Earnings(10, 10)), Verdicts(), [], {}, {}, 0)]
     balances, versions = await observer.read_ledger(["front"]), [Serving(-5, frozenset("x"))]
     fields = dict.fromkeys(PROMISE_FIELDS, 0)

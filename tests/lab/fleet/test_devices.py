@@ -238,7 +238,7 @@ async def test_dropping_a_slice_silences_its_holders_only(stage: Stage, tmp_path
         await asyncio.gather(*(peer.lease(info) for peer, info in zip(stage.peers, slices * 2, strict=True)))
         await until(lambda: all(device.sessions[0].holding for device in cast.devices))
         async with cast.suffering("drop_slice"):
-            first, second = (set(device.shelf.slices) for device in cast.devices if device.absences)
+            first, second = (set(device.slice_cache.slices) for device in cast.devices if device.absences)
     assert first == second
 
 

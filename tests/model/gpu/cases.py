@@ -1,4 +1,4 @@
-"""Work for the GPU trunk and for another. The interpreter and a card get the same."""
+"""Work for the GPU trunk and for another. The interpreter and a GPU get the same."""
 
 import msgspec
 import numpy as np
@@ -45,14 +45,16 @@ def chat(shape, label: str, past: int, room: int) -> StampedCache:
 def passes(trunk, shape, label: str, spans: list[tuple], sums=float_noise) -> dict[str, bytes]:
     """Takes each (cache, position, rows) through every layer and the head. Returns all that came of it."""
     states = [float_noise(f"{label} {index}", span[2], shape.hidden) for index, span in enumerate(spans)]
-    mixed, seen = [None] * len(spans), {}
+    expert_output, seen = [None] * len(spans), {}
     for layer in range(shape.layers):
-        parts = zip(spans, states, mixed, strict=True)
+        parts = zip(spans, states, expert_output, strict=True)
         routed = trunk.advance([(cache, state, at, layer, given) for (cache, at, _), state, given in parts])
         seen[f"{label}: rows {layer}"] = b"".join(routed)
         seen[f"{label}: hidden {layer}"] = np.vstack(states).tobytes()
-        mixed = [sums(f"{label} {layer} {at}", *state.shape).tobytes() for at, state in enumerate(states)]
-    seen[f"{label}: logits"] = trunk.logits(list(zip(states, mixed, strict=True))).tobytes()
+        expert_output = [
+            sums(f"{label} {layer} {at}", *state.shape).tobytes() for at, state in enumerate(states)
+        ]
+    seen[f"{label}: logits"] = trunk.logits(list(zip(states, expert_output, strict=True))).tobytes()
     seen[f"{label}: caches"] = b"".join(page for cache, _, _ in spans for page in cache.pages)
     return seen
 
@@ -72,7 +74,7 @@ def unchecked_sums(trunk, shape) -> dict[str, bytes]:
 
 
 def changed_caches(trunk, shape) -> dict[str, bytes]:
-    """A rollback, a fork that shares a page, and a mirror's copy over pages that the card holds."""
+    """A rollback, a fork that shares a page, and a mirror's copy over pages that the GPU holds."""
     first, loaded, fork = chat(shape, "first", 70, 9), chat(shape, "loaded", 70, 9), StampedCache(shape)
     seen = passes(trunk, shape, "before", [(first, 70, 3), (loaded, 70, 1)])
     fork.pages = [first.pages[0], first.pages[1].copy()]

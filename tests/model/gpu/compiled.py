@@ -1,4 +1,4 @@
-"""Compiles DeepSeek-V3's kernels for Hopper without a card, and prints what each uses, as JSON.
+"""Compiles DeepSeek-V3's kernels for Hopper without a GPU, and prints what each uses, as JSON.
 
 It needs a process of its own, since Triton chooses between compiler and interpreter when it is imported.
 """

@@ -1,4 +1,4 @@
-"""The interpreter rounds every operation correctly. A card does so only with the right instructions."""
+"""The interpreter rounds every operation correctly. A GPU does so only with the right instructions."""
 
 import json
 import os

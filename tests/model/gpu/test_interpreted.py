@@ -25,8 +25,8 @@ def both(weights, cache_bytes=1 << 22):
     return GpuTrunk(Device(), weights, cache_bytes), NumpyTrunk(weights)
 
 
-def step(position=0, layer=0, mixed=None):
-    return chat(PLAIN, "step", 0, 1), float_noise("step", 1, PLAIN.hidden), position, layer, mixed
+def step(position=0, layer=0, expert_output=None):
+    return chat(PLAIN, "step", 0, 1), float_noise("step", 1, PLAIN.hidden), position, layer, expert_output
 
 
 @pytest.mark.parametrize("case", CASES)
@@ -48,18 +48,18 @@ def test_tied_experts_and_other_recipes():
 
 
 @pytest.mark.parametrize(("cache_bytes", "uploads"), [(0, 8), (1 << 22, 4)])
-def test_pages_are_uploaded_again_only_if_the_card_is_full(cache_bytes, uploads):
+def test_pages_are_uploaded_again_only_if_the_gpu_is_full(cache_bytes, uploads):
     def two_tokens(trunk, shape):
         caches = [chat(shape, label, 70, 2) for label in "ab"]
         first = passes(trunk, shape, "first", [(cache, 70, 1) for cache in caches])
         return first | passes(trunk, shape, "second", [(cache, 71, 1) for cache in caches])
 
-    card, numpy = both(random_weights("gpu", PLAIN), cache_bytes)
-    assert differences(two_tokens, card, numpy, PLAIN) == []
-    assert card.pool.uploads == uploads
+    gpu, numpy = both(random_weights("gpu", PLAIN), cache_bytes)
+    assert differences(two_tokens, gpu, numpy, PLAIN) == []
+    assert gpu.pool.uploads == uploads
 
 
-def test_a_full_card_drops_no_page_of_the_batch_at_hand():
+def test_a_full_gpu_drops_no_page_of_the_batch_at_hand():
     def turns(trunk, shape):
         a, b, c = (chat(shape, label, 9, 2) for label in "abc")
         first = passes(trunk, shape, "first", [(a, 9, 1), (b, 9, 1)])
@@ -78,11 +78,13 @@ def test_a_projections_sum_may_pass_32_bits():
     assert differences(unchecked_sums, *both(weights), shape) == []
 
 
-@pytest.mark.parametrize("bad", [{"position": 64}, {"position": -1}, {"layer": 1}, {"mixed": b"1234"}])
+@pytest.mark.parametrize(
+    "bad", [{"position": 64}, {"position": -1}, {"layer": 1}, {"expert_output": b"1234"}]
+)
 def test_a_bad_step_is_refused(bad):
-    card, _ = both(random_weights("gpu", PLAIN))
+    gpu, _ = both(random_weights("gpu", PLAIN))
     with pytest.raises(BadInput):
-        card.advance([step(**bad)])
+        gpu.advance([step(**bad)])
 
 
 @pytest.mark.parametrize(
@@ -113,17 +115,17 @@ def test_one_wrong_bit_in_a_weight_fails_the_test_at_the_start(part):
 
 
 def test_the_benchmark_times_both_sides():
-    card, _ = both(random_weights("gpu", SMALL))
-    times = time_layer(card, Device(), SMALL, rows=16, context=8, repeats=1)
+    gpu, _ = both(random_weights("gpu", SMALL))
+    times = time_layer(gpu, Device(), SMALL, rows=16, context=8, repeats=1)
     assert len(times) == 3 and min(times.values()) > 0
 
 
-def test_a_card_that_goes_wrong_later_never_answers_again():
+def test_a_gpu_that_goes_wrong_later_never_answers_again():
     weights = random_weights("gpu", PLAIN)
-    card, numpy = both(weights)
-    checked = CheckedTrunk(card, numpy, weights)
+    gpu, numpy = both(weights)
+    checked = CheckedTrunk(gpu, numpy, weights)
     assert checked.advance([step()]) == numpy.advance([step()])
     for _ in ("damaged", "mended"):
-        card.pool.keys[:, :, :32] ^= 1
+        gpu.pool.keys[:, :, :32] ^= 1
         with pytest.raises(WrongArithmetic):
             checked.advance([step()])

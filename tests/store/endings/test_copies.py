@@ -19,13 +19,13 @@ from shoal.cluster.state import KEYS_ENDED_KEY
 from shoal.front.accounts.keys import Account, Limits
 from shoal.front.errors import ApiError
 from shoal.ledger import attestations
-from shoal.store import keys, mark, summed
+from shoal.store import identity, keys, summed
 from shoal.store.backup import back_up, restore
 from shoal.store.base import upsert
 from tests.clusters import eventually
 from tests.store.fakes import MemoryStore
 from tests.store.logs import endings_in
-from tests.store.test_mark import Coordinator, every_call_is_checked  # noqa: F401
+from tests.store.test_identity import Coordinator, every_call_is_checked  # noqa: F401
 from tests.store.test_orders import TERMS, store_with_a_key, works_after_a_restore
 from tests.store.test_restores import accounts, restored_copy
 
@@ -86,7 +86,7 @@ async def test_nothing_returns_while_one_folder_at_a_time_is_lost_or_old(tmp_pat
         shutil.rmtree(tmp_path / unlucky)
         if rng.random() < 0.5:
             old.rename(tmp_path / unlucky)
-        await restore(restored := MemoryStore(), rng.choice(backups), await mark.read(store))
+        await restore(restored := MemoryStore(), rng.choice(backups), await identity.read(store))
         store = restored
         await keys.reinstate(store, await keys.suspended_accounts(store))
         running = [await Coordinator(tmp_path, name, store).copy() for name in rng.sample("abc", 3)]
@@ -138,7 +138,7 @@ async def test_a_running_steward_follows_the_log_through_a_forced_start(tmp_path
         await endings_in(store).enforce(act := Listed("blanked", str(index), True))
     await is_copied(act)
     store.records = before
-    await mark.set_back(store, "forced", first.witness.read())
+    await identity.set_back(store, "forced", first.witness.read())
     await endings_in(store).enforce(lift := Listed("blanked", "0", False))
     await first.serve()
     await is_copied(lift)

@@ -10,7 +10,7 @@ from shoal.cluster.endings import effects
 from shoal.cluster.endings.writer import Endings, wait_for_stewards
 from shoal.config.settings import Settings
 from shoal.errors import BadInput
-from shoal.store import keys, mark
+from shoal.store import identity, keys
 from shoal.store.base import Store
 
 
@@ -49,7 +49,7 @@ def rebind(device: str, key: str, config: Settings) -> None:
 
 async def _lately_suspended(store: Store) -> list[str]:
     """A key that was suspended before may be one that the operator has withheld."""
-    return await keys.suspended_accounts(store, await mark.latest_setback(store))
+    return await keys.suspended_accounts(store, await identity.latest_rollback(store))
 
 
 def tell_of_suspended_keys(config: Settings) -> None:

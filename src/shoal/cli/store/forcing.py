@@ -9,17 +9,17 @@ from shoal.cli.store.accounts import tell_of_suspended_keys
 from shoal.cli.store.common import VOIDS, config_option, with_store, yes_option
 from shoal.cli.store.members import members_of, survey_until
 from shoal.cluster.stores import (
-    secret_mark,
+    secret_tag,
 )
 from shoal.config.secrets import in_use
 from shoal.config.settings import Settings
 from shoal.errors import BadInput
-from shoal.store import forcing, lineage, mark
+from shoal.store import forcing, identity, lineage
 from shoal.store.base import Store, StoreAway
 from shoal.store.guard import NotTheLatest, StraySecret
 from shoal.store.replicas import repairs
 
-FORCE_PATIENCE_S = 120
+FORCE_TIMEOUT_S = 120
 OUSTS = """The store is served under a secret that {file} lacks.
 If that is the right one and any coordinator or site still has it, copy it here instead: nothing is then lost.
 If you go on, every coordinator that has it is refused, and the request ids used under it get 409."""
@@ -47,13 +47,13 @@ def force_start(config: Settings, yes: bool) -> None:
     click.echo(VOIDS.format(since="after the store's last write"))
     if not yes:
         click.confirm("Force the start?", abort=True)
-    _set_back(config, mark.new_id(), secret_mark(config))
+    _set_back(config, identity.new_id(), secret_tag(config))
     tell_of_suspended_keys(config)
 
 
 async def _forceable_refusal(store: Store) -> StoreAway | None:
     try:
-        await store.get(mark.KEY)
+        await store.get(identity.KEY)
     except (NotTheLatest, StraySecret) as refusal:
         return refusal
     return None
@@ -61,7 +61,7 @@ async def _forceable_refusal(store: Store) -> StoreAway | None:
 
 def _force_secret(config: Settings, yes: bool) -> None:
     """The store has lost no write, so its keys stay."""
-    key, own = lineage.PREFIX + secret_mark(config), in_use(config.secret_file).traces
+    key, own = lineage.PREFIX + secret_tag(config), in_use(config.secret_file).traces
 
     async def extend(store: Store) -> None:
         await lineage.extend(store, key, await store.get(key), own)
@@ -70,13 +70,13 @@ def _force_secret(config: Settings, yes: bool) -> None:
     if not yes:
         click.confirm("Go on under this secret?", abort=True)
     with_store(config, extend, guarded=False)
-    with_store(config, lambda store: store.get(mark.KEY))  # It fails if another secret came in between.
+    with_store(config, lambda store: store.get(identity.KEY))  # It fails if another secret came in between.
     click.echo("The store takes this secret now. Give it to every coordinator.")
 
 
 def _set_back(config: Settings, name: str, secret: str = "", tries: Collection[str] = ()) -> None:
-    seen = mark.Witness(config.dir).read()
-    with_store(config, lambda store: mark.set_back(store, name, seen, secret, tries), guarded=False)
+    seen = identity.Witness(config.dir).read()
+    with_store(config, lambda store: identity.set_back(store, name, seen, secret, tries), guarded=False)
 
 
 def _force_members(config: Settings, yes: bool) -> None:
@@ -88,10 +88,10 @@ def _force_members(config: Settings, yes: bool) -> None:
     if not yes:
         click.confirm("Force the start?", abort=True)
     asyncio.run(repairs.force_start(settings))
-    if not (found := survey_until(settings, lambda survey: survey.serving, FORCE_PATIENCE_S)).serving:
+    if not (found := survey_until(settings, lambda survey: survey.serving, FORCE_TIMEOUT_S)).serving:
         raise click.ClickException("the store did not start; the coordinator's log says why")
     # The members do it too, unless they run 0.2.0.
-    _set_back(config, found.start or mark.new_id(), tries=forcing.tries(settings.dir))
+    _set_back(config, found.start or identity.new_id(), tries=forcing.tries(settings.dir))
     forcing.end(settings.dir)
     tell_of_suspended_keys(config)
     click.echo("Now start the lost members, empty. Once all vote, restart the coordinators one at a time.")

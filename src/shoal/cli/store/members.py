@@ -77,9 +77,9 @@ def members_of(config: Settings) -> MemberSettings:
 
 
 def survey_until(
-    settings: MemberSettings, done: Callable[[repairs.Survey], bool], patience_s: float
+    settings: MemberSettings, done: Callable[[repairs.Survey], bool], timeout_s: float
 ) -> repairs.Survey:
-    deadline = time.monotonic() + patience_s
+    deadline = time.monotonic() + timeout_s
     while not done(found := asyncio.run(repairs.survey(settings))) and time.monotonic() < deadline:
         time.sleep(0.5)
     for name, state in sorted(found.members.items()):

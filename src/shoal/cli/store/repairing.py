@@ -10,7 +10,7 @@ from shoal.cluster.stores import has_embedded, is_embedded
 from shoal.config.settings import Settings
 from shoal.process.supervisor import own_folder
 from shoal.store import backup
-from shoal.terminal import printable
+from shoal.system.terminal import printable
 
 
 @click.command()

@@ -20,7 +20,7 @@ from shoal.cluster.stores import (
     begin_restore,
     is_embedded,
     lacks_embedded,
-    secret_mark,
+    secret_tag,
 )
 from shoal.config.secrets import in_use
 from shoal.config.settings import Settings
@@ -28,7 +28,7 @@ from shoal.deploy import replacing
 from shoal.errors import BadInput
 from shoal.ledger import records
 from shoal.process.supervisor import own_folder
-from shoal.store import backup, mark, sqlite_file
+from shoal.store import backup, identity, sqlite_file
 from shoal.store.base import Store
 from shoal.store.formats import FORMAT
 from shoal.upgrade.migrations import migrate
@@ -59,8 +59,8 @@ def _begin_early(config: Settings) -> None:
 
 
 def _check_own(file: Path, config: Settings) -> None:
-    if own := backup.read(file, mark.KEY):
-        if mark.decode(own).secret not in ("", secret_mark(config)):
+    if own := backup.read(file, identity.KEY):
+        if identity.decode(own).secret not in ("", secret_tag(config)):
             raise BadInput(
                 f"{file} was made under another cluster's secret, and not under {config.secret_file}. "
                 "If that secret is lost, restore the backup into an empty store"
@@ -84,14 +84,17 @@ def _check_secret(file: Path, config: Settings) -> None:
 
 
 def _has_another_ledger(file: Path, config: Settings) -> bool:
-    """For a backup without a mark. If no ledger tells, it must at least name one of these coordinators."""
+    """For a backup without an identity.
+
+    If no ledger tells, it must at least name one of these coordinators.
+    """
     own, known = backup.read(file, records.HEAD), legacy.known_ledgers(config.dir)
     with contextlib.suppress(msgspec.DecodeError):
         known.add(legacy.ledger_name(run(replacing.read_present(config, records.HEAD)) or b""))
     if own and known:
         return legacy.ledger_name(own) not in known
-    if (seen := mark.Witness(config.dir).read()) and seen.founded:
-        return True  # That store has always had a mark.
+    if (seen := identity.Witness(config.dir).read()) and seen.founded:
+        return True  # That store has always had an identity.
     stored, saved = backup.read(file, STATE_KEY), read_saved(config.dir)
     return bool(stored and saved and not shares_a_host(stored, saved))
 
@@ -134,7 +137,7 @@ def restore(file: Path, config: Settings, trial: bool, replaces: bool, yes: bool
     _begin_early(config)
     if is_in_the_way := run(replacing.is_in_the_way(config, backup.verify(file))):
         _check_replaceable(file, config, trial)
-    seen = mark.Witness(config.dir).read()
+    seen = identity.Witness(config.dir).read()
     if trial and seen and not seen.is_trial:
         raise BadInput(f"{config.dir} has served the live store: give the trial an empty `dir`")
     if seen and seen.is_trial and not trial:
@@ -150,7 +153,7 @@ def restore(file: Path, config: Settings, trial: bool, replaces: bool, yes: bool
     if not yes:
         click.confirm("Restore?", abort=True)
     trials.note_restore(config.dir, trial)
-    ousted = run(replacing.present_mark(config))
+    ousted = run(replacing.present_identity(config))
 
     def later() -> dict[str, bytes]:
         read = partial(backup.read, file)

@@ -26,7 +26,7 @@ from shoal.cluster.endings.entries import (
 from shoal.cluster.endings.folder import Folder
 from shoal.cluster.state import KEYS_ENDED_KEY, TERMS_KEY
 from shoal.ledger import attestations
-from shoal.store import keys, mark
+from shoal.store import identity, keys
 from shoal.store.base import Store, StoreAway, scan_large, update, upsert
 from shoal.wire.credentials import attestation_name
 
@@ -38,7 +38,7 @@ PAGE_BYTES = 1 << 20
 
 async def repeat(folder: Path, store: Store) -> None:
     """Any number may do so at once, and be killed at any point."""
-    found = await mark.read(store) or mark.Mark("")
+    found = await identity.read(store) or identity.StoreIdentity("")
     entries = (each for each in Folder(folder).read() if each.counts_in(found.is_trial))
     latest = await _latest(folder, found)
     await apply_orders(store, list(latest))
@@ -50,12 +50,12 @@ async def repeat(folder: Path, store: Store) -> None:
 
 async def repeat_keys(folder: Path, store: Store) -> None:
     """For a forced store that this folder's steward may not have met yet."""
-    if (found := await mark.read(store)) and found.begun:
+    if (found := await identity.read(store)) and found.begun:
         latest = await _latest(folder, found)
         await _repeat_in_records(store, [each for each in latest if isinstance(each.act, KeyEnded)])
 
 
-async def _latest(folder: Path, found: mark.Mark) -> Latest:
+async def _latest(folder: Path, found: identity.StoreIdentity) -> Latest:
     orders = (each for each in Folder(folder).read_orders() if each.counts_in(found.is_trial))
     return await asyncio.to_thread(Latest, orders)
 
@@ -124,7 +124,7 @@ async def _repeat_one(store: Store, entry: Entry) -> None:
                 if word in (marks := fields.setdefault("marks", [])):
                     return
                 marks.append(word)
-                await store.cas(key, record.revision, msgspec.msgpack.encode(fields))
+                await store.cas(key, record.edition, msgspec.msgpack.encode(fields))
         case Taken(key, value):
             await store.put_if_absent(key, value)
         case KeyEnded(account, by_operator):

@@ -17,8 +17,8 @@ import msgspec
 
 from shoal.cluster.endings import legacy
 from shoal.cluster.endings.entries import SPARE_S, Entry, Latest
-from shoal.durable import make_folder, sync_names, write_private
 from shoal.store import summed
+from shoal.system.durable import make_folder, sync_names, write_private
 
 NAME = "ended"
 LASTING = "lasting"

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 import msgspec
 
 from shoal.cluster.endings.entries import Entry, Page
-from shoal.store import mark
+from shoal.store import identity
 from shoal.store.base import Record, Store
 from shoal.store.sound import sound_page
 
@@ -24,15 +24,15 @@ def page_of(record: Record | None) -> Page:
 
 
 async def next_stamp(store: Store) -> int:
-    found, record = await asyncio.gather(mark.read(store), store.get(HEAD))
+    found, record = await asyncio.gather(identity.read(store), store.get(HEAD))
     return page_of(record).next_stamp(found.begun if found else 0)
 
 
 async def append(store: Store, entries: Sequence[Entry]) -> list[Entry]:
     """Returns them with their stamps. After a failure they may be there, which is harmless."""
     while True:
-        found, record = await asyncio.gather(mark.read(store), store.get(HEAD))
-        old, found = page_of(record), found or mark.Mark("")
+        found, record = await asyncio.gather(identity.read(store), store.get(HEAD))
+        old, found = page_of(record), found or identity.StoreIdentity("")
         new = old.followed_by(entries, found.begun, found.is_trial)
         if record and new.start != old.start:
             # A restored head may go on in another way than the backup's later pages, so content names it too.
@@ -40,7 +40,7 @@ async def append(store: Store, entries: Sequence[Entry]) -> list[Entry]:
             await store.put_if_absent(f"{_place(old.start)}-{digest}", record.value)
         value = _encode(new)
         if (
-            await store.cas(HEAD, record.revision, value)
+            await store.cas(HEAD, record.edition, value)
             if record
             else (await store.put_if_absent(HEAD, value)).value == value
         ):
@@ -64,7 +64,7 @@ async def thin(store: Store, key: str, is_needed: Callable[[Entry], bool]) -> No
         if not (kept := tuple(filter(is_needed, page.entries))):
             await store.delete(key)
         elif kept != page.entries:
-            await store.cas(key, record.revision, _encode(Page(page.start, kept)))
+            await store.cas(key, record.edition, _encode(Page(page.start, kept)))
 
 
 def _place(start: int) -> str:

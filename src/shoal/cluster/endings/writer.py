@@ -9,13 +9,13 @@ from typing import Protocol, TypeVar
 from shoal.cluster.endings import effects, pages
 from shoal.cluster.endings.entries import Act, Deleted, Entry, Listed, Marked, Rebound, Taken
 from shoal.cluster.endings.folder import Folder
-from shoal.disk import Disk
 from shoal.store.base import Store, StoreAway
 from shoal.store.turns import Turns
+from shoal.system.disk import Disk
 
 T = TypeVar("T")
 
-COPY_PATIENCE_S = 2.0  # For a steward that is paused, or whose disk hangs.
+COPY_TIMEOUT_S = 2.0  # For a steward that is paused, or whose disk hangs.
 MAX_REMEMBERED = 10_000
 
 # Has stewards copy the entry with this stamp: two of them, or all that run. Says whether any has.
@@ -28,7 +28,7 @@ class Patiently(Protocol):
 
 async def wait_for_stewards(stamp: int, everywhere: bool) -> bool:
     """For one who cannot ask them. They look at the log twice a second."""
-    await asyncio.sleep(COPY_PATIENCE_S)
+    await asyncio.sleep(COPY_TIMEOUT_S)
     return False
 
 

@@ -1,8 +1,8 @@
 """What one address, or IPv6 /64, may cost a dispatcher. It may be a NAT with thousands of phones."""
 
-from shoal.addresses import Address, block_of
-from shoal.allowance import Allowance
 from shoal.dispatch import limits
+from shoal.runtime.allowance import Allowance
+from shoal.system.addresses import Address, block_of
 
 
 class Block:

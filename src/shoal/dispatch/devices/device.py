@@ -4,11 +4,11 @@ import random
 from math import inf
 from typing import TYPE_CHECKING
 
-from shoal.dispatch.devices.health import COUNTING, NEXT, TAKING_CALLS, Conduct, Event, Patience, State
+from shoal.dispatch.devices.health import COUNTING, NEXT, TAKING_CALLS, Conduct, Event, State, Timeouts
 from shoal.dispatch.devices.leases import LeaseSet
 from shoal.dispatch.devices.need import Need
 from shoal.dispatch.devices.pace import Pace
-from shoal.dispatch.devices.shelf import Marks, Shelf, marks_of
+from shoal.dispatch.devices.slice_cache import ShortHashes, SliceCache, short_hashes_of
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Seats
 from shoal.wire import messages
@@ -28,14 +28,18 @@ class ConnectedDevice:
         domain: str,
         leases: LeaseSet,
         seats: Seats,
-        patience: Patience,
+        timeouts: Timeouts,
         rules: Rules,
         now: float,
     ) -> None:
         self.id, self.key = device_id(hello.key, hello.attestation), hello.key
         self.budget_bytes, self.name, self.owner = hello.budget_bytes, hello.name or "", hello.owner or ""
         self.connection, self.domain, self.leases = connection, domain, leases
-        self.shelf, self.release, self.arithmetic = Shelf(hello.holdings), hello.release, hello.arithmetic
+        self.slice_cache, self.release, self.arithmetic = (
+            SliceCache(hello.holdings),
+            hello.release,
+            hello.arithmetic,
+        )
         self.address = ""  # As we observe it. It is only for the operator.
         self.connected = True
         self.leaving = self.rests = False
@@ -59,15 +63,15 @@ class ConnectedDevice:
         self.state, self.state_since = State.SERVING, now
         self.ping: tuple[int, float] | None = None  # The nonce that it owes, and since when.
         self.path_ping: tuple[int, float] | None = None  # A ping that judges the path, and not the device.
-        self._seats, self._patience, self._rules = seats, patience, rules
+        self._seats, self._timeouts, self._rules = seats, timeouts, rules
 
         self.owed: dict[int, Call] = {}  # By id.
         self.forgotten: set[int] = set()  # Calls that were given up on.
         self.fates: dict[str, list[int]] = {}  # Durable, and not yet told.
 
     @property
-    def granted(self) -> Marks:
-        return marks_of(slice_hash for _, slice_hash in self.grant.slots) if self.grant else {}
+    def granted(self) -> ShortHashes:
+        return short_hashes_of(slice_hash for _, slice_hash in self.grant.slots) if self.grant else {}
 
     def say(self, message: messages.Control) -> None:
         if self.connected:
@@ -92,7 +96,7 @@ class ConnectedDevice:
         """The only place where its state changes."""
         if state := NEXT[self.state].get(event):
             self.state, self.state_since = state, now
-            handicap_s = 0.0 if state is State.SERVING else self._rules.most_patience_s
+            handicap_s = 0.0 if state is State.SERVING else self._rules.most_timeout_s
             self._seats.handicap_s[self.seat] = handicap_s if state in TAKING_CALLS else inf
             self._seats.counts[self.seat] = state in COUNTING
             if state is State.ABSENT:
@@ -104,7 +108,7 @@ class ConnectedDevice:
             self.grade(now)
 
     def grade(self, now: float) -> None:
-        is_slow = self.pace.measured and self.pace.row_s > self._patience.seconds
+        is_slow = self.pace.measured and self.pace.row_s > self._timeouts.seconds
         self.on(
             Event.FIT if self.conduct.is_fit(self.state in COUNTING) and not is_slow else Event.UNFIT, now
         )

@@ -3,9 +3,9 @@
 from ipaddress import ip_network
 from pathlib import Path
 
-from shoal.addresses import Address
 from shoal.dispatch.devices.prefix_table import PrefixTable
 from shoal.ingress.forwarding import Forwarding
+from shoal.system.addresses import Address
 
 __all__ = ["Address", "Domains"]
 

@@ -10,7 +10,7 @@ from shoal.model.experts.work import PROOFS, SUMS
 class State(IntEnum):
     SERVING = auto()
     STOPPED = auto()  # It gets no calls until it is heard, but still counts.
-    DOUBTED = auto()  # It misses calls, or answers too late. It gets trials, and is a last resort.
+    DOUBTED = auto()  # It misses calls, or answers too late. It gets canaries, and is a last resort.
     SUSPENDED = auto()  # Doubted, and stopped.
     ABSENT = auto()
 
@@ -36,11 +36,11 @@ TAKING_CALLS = State.SERVING, State.DOUBTED
 IN_DOUBT = State.DOUBTED, State.SUSPENDED
 
 
-class Patience:
+class Timeouts:
     """How late is too late, for all of a dispatcher's devices. It blames nobody for its own pause."""
 
     def __init__(self, rules: Rules) -> None:
-        self.seconds = rules.most_patience_s
+        self.seconds = rules.most_timeout_s
         self.stalled_until = -inf
 
     def is_over(self, asked_at: float, expected_s: float, now: float) -> bool:

@@ -15,20 +15,20 @@ class Hoard:
         self.total_bytes = 0
         self._held: dict[Callable[[], None], tuple[Hashable, int]] = {}
 
-    def hold(self, end: Callable[[], None], party: Hashable, size_bytes: int) -> None:
+    def hold(self, end: Callable[[], None], tenant: Hashable, size_bytes: int) -> None:
         """The connection that `end` ends now holds so much."""
-        self.total_bytes += size_bytes - self._held.pop(end, (party, 0))[1]
+        self.total_bytes += size_bytes - self._held.pop(end, (tenant, 0))[1]
         if size_bytes:
-            self._held[end] = party, size_bytes
+            self._held[end] = tenant, size_bytes
         if self.total_bytes > limits.UNASKED_BYTES:
             self._trim()
 
     def _trim(self) -> None:
         """A connection ranks by what its address holds once the larger ones are gone."""
         so_far, ranks = Counter[Hashable](), {}
-        for end, (party, size_bytes) in sorted(self._held.items(), key=lambda item: item[1][1]):
-            so_far[party] += size_bytes
-            ranks[end] = so_far[party]
+        for end, (tenant, size_bytes) in sorted(self._held.items(), key=lambda item: item[1][1]):
+            so_far[tenant] += size_bytes
+            ranks[end] = so_far[tenant]
         for end in sorted(ranks, key=ranks.__getitem__, reverse=True):
             if self.total_bytes <= limits.UNASKED_BYTES * 3 // 4:
                 return

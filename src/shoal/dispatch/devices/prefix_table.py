@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.errors import BadInput
-from shoal.texts import decoded
+from shoal.system.texts import decoded
 
 # `names`, and for each group of prefixes its sorted `starts GROUP` and their `networks GROUP`, which
 # are indices of names. A group is an address's bits and a prefix's length, as in "32/24".

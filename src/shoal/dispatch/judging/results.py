@@ -3,11 +3,11 @@
 from collections.abc import Callable
 
 from shoal.dispatch._kernels import note_answer, note_proofs, note_sums
+from shoal.dispatch.bundles import Bundles
 from shoal.dispatch.devices.device import ConnectedDevice
-from shoal.dispatch.devices.health import COUNTING, IN_DOUBT, TAKING_CALLS, Event, Patience, State
-from shoal.dispatch.jobs import Jobs
+from shoal.dispatch.devices.health import COUNTING, IN_DOUBT, TAKING_CALLS, Event, State, Timeouts
 from shoal.dispatch.judging.credit import Credit
-from shoal.dispatch.planning.calls import PROBE, TRIAL, Call
+from shoal.dispatch.planning.calls import CANARY, PROBE, Call
 from shoal.dispatch.planning.planner import Planner
 from shoal.dispatch.planning.pool import Holder
 from shoal.dispatch.rules import Rules
@@ -26,14 +26,14 @@ class Results:
         self,
         tables: Tables,
         planner: Planner,
-        jobs: Jobs,
+        bundles: Bundles,
         credit: Credit,
-        patience: Patience,
+        timeouts: Timeouts,
         rules: Rules,
         on_proven: Callable[[Holder, float], None],
     ) -> None:
-        self._tables, self._planner, self._caller, self._jobs = tables, planner, planner.caller, jobs
-        self._credit, self._patience, self._rules, self._on_proven = credit, patience, rules, on_proven
+        self._tables, self._planner, self._caller, self._bundles = tables, planner, planner.caller, bundles
+        self._credit, self._timeouts, self._rules, self._on_proven = credit, timeouts, rules, on_proven
         self._lag = planner.caller.lag
 
     def take(self, device: ConnectedDevice, frame: bytes, now: float) -> bool:
@@ -48,7 +48,7 @@ class Results:
         tables, slot, holder, purpose = self._tables, call.slot, call.holder, call.purpose
         # Nothing can be expected of a device before its probes.
         is_newest = note_answer(tables.bound, slot, 0.0 if purpose is PROBE else self._lag.unread_s, now)
-        is_copy = purpose is TRIAL or purpose is PROBE
+        is_copy = purpose is CANARY or purpose is PROBE
         if is_copy or call.overdue or device.state is not SERVING or device.conduct.misses:
             self._appraise(call, is_newest, now)
 
@@ -68,9 +68,9 @@ class Results:
         if parts:
             first = tables.sums.claim(len(parts))
             summed, used, lacking = note_sums(tables.bound, slot, first, items, parts, live and not is_copy)
-            for job in summed:
-                if job.may_run_ahead:
-                    self._jobs.answer(job, False, now)
+            for bundle in summed:
+                if bundle.may_run_ahead:
+                    self._bundles.answer(bundle, False, now)
         if purpose is PROBE:
             tables.calls.fate[slot] = PROBES
             if live:
@@ -101,9 +101,9 @@ class Results:
         if device.state in COUNTING:
             self._tables.seats.worked_at[device.seat] = now
         for call in list(device.owed.values()):
-            if call.overdue and self._patience.stalled_until < self.sent_at(call) < pinged_at:
+            if call.overdue and self._timeouts.stalled_until < self.sent_at(call) < pinged_at:
                 self._on_missed(call, now)
-        is_late = self._patience.is_over(pinged_at, 0.0, now) and not device.shelf.loading
+        is_late = self._timeouts.is_over(pinged_at, 0.0, now) and not device.slice_cache.loading
         device.conduct.pong_s = now - pinged_at if is_late else 0.0
         if device.state is not State.SUSPENDED or not device.conduct.misses:  # Or it waits for its round.
             self.resume(device, now)
@@ -166,17 +166,17 @@ class Results:
             self.resume(device, now)
         if device.state not in COUNTING:
             device.grade(now)
-        if call.purpose is TRIAL and (policy := self._planner.policy_of(holder.pool)):
+        if call.purpose is CANARY and (policy := self._planner.policy_of(holder.pool)):
             was_quick = took_s < calls.expected_s[slot] * self._rules.mending_share
             if was_quick or (device.state in IN_DOUBT and device.conduct.misses and not call.overdue):
-                policy.trials.press(holder)
+                policy.canaries.press(holder)
 
     def sent_at(self, call: Call) -> float:
         return self._tables.calls.sent_at.item(call.slot)
 
     def _is_missed(self, call: Call, now: float) -> bool:
         expected_s = self._tables.calls.expected_s.item(call.slot)
-        return call.overdue and self._patience.is_over(self.sent_at(call), expected_s, now)
+        return call.overdue and self._timeouts.is_over(self.sent_at(call), expected_s, now)
 
     def _on_missed(self, call: Call, now: float) -> None:
         call.holder.device.conduct.on_missed(call.wants, self.sent_at(call), now)

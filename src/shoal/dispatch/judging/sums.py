@@ -3,20 +3,20 @@
 import numpy as np
 
 from shoal.dispatch import _kernels
-from shoal.dispatch.jobs import Jobs
+from shoal.dispatch.bundles import Bundles
 from shoal.dispatch.judging.credit import Credit
 from shoal.dispatch.tables import Fate, Ints, Tables
 
 
-def judge_sums(tables: Tables, jobs: Jobs, credit: Credit, now: float) -> None:
+def judge_sums(tables: Tables, bundles: Bundles, credit: Credit, now: float) -> None:
     for call, row, used_picks in _kernels.judge_sums(tables.bound):
         credit.refuse(call, now, is_probe=tables.calls.fate[call] == Fate.PROBES)
         if used_picks and tables.rows.unchecked[row]:
-            jobs.take_back(row, used_picks)
+            bundles.take_back(row, used_picks)
 
 
 def give_up_sums(tables: Tables, credit: Credit, sent_before: float) -> None:
-    """Those whose proofs never came, and that no job wants. Their devices can claim them."""
+    """Those whose proofs never came, and that no bundle wants. Their devices can claim them."""
     calls, sums = tables.calls, tables.sums
     is_old = (calls.unjudged_sums > 0) & (calls.sent_at < sent_before)
     if is_old.any():

@@ -11,11 +11,11 @@ KERNEL(load) {
     Tables *t;
     Pool *l;
     Size head;
-    PyObject *data, *job;
+    PyObject *data, *bundle;
     double order;
     bool is_reply;
-    if (!PARSE("TPnSdOp", &t, &l, &head, &data, &order, &job, &is_reply)) return NULL;
-    const bool wanted = job != Py_None;
+    if (!PARSE("TPnSdOp", &t, &l, &head, &data, &order, &bundle, &is_reply)) return NULL;
+    const bool wanted = bundle != Py_None;
     const Size count = PyBytes_GET_SIZE(data) / row_bytes(l);
     const uint8_t *bytes = (const uint8_t *)PyBytes_AS_STRING(data);
     if (!fits(t, l) || !within(head, Py_MAX(count, 1), t->rows.size)) return NULL;
@@ -37,9 +37,9 @@ KERNEL(load) {
         if (wanted) move_picks(t, (Item){row, all_picks(l->top_k)}, OPENED);
         else move_picks(t, (Item){row, all_picks(l->top_k)}, TO_PROVE);
     }
-    t->rows.unsummed_rows[head] = t->rows.job_rows[head] = (int32_t)count;
+    t->rows.unsummed_rows[head] = t->rows.bundle_rows[head] = (int32_t)count;
     t->rows.is_head[head] = wanted, t->rows.is_reply[head] = is_reply;
-    Py_SETREF(t->rows.job[head], Py_NewRef(job));
+    Py_SETREF(t->rows.bundle[head], Py_NewRef(bundle));
     Py_RETURN_NONE;
 }
 
@@ -196,27 +196,27 @@ KERNEL(note_sums) {
     if (!PARSE("TnnILp", &t, &call, &sum, &items, &parts, &usable) || !within(call, 1, t->calls.size) ||
         !within(sum, items.count, t->sums.size) || !within(0, items.count, PyList_GET_SIZE(parts)))
         return NULL;
-    PyObject *jobs = PyList_New(0);
+    PyObject *bundles = PyList_New(0);
     bool any_used = false, any_lacking = false;
-    for (Size at = 0; jobs && at < items.count; at++, sum++) {
+    for (Size at = 0; bundles && at < items.count; at++, sum++) {
         const Item item = items.each[at];
         const Size head = t->rows.head[item.row];
         PyObject *part = PyList_GET_ITEM(parts, at), *vector;
         Size fingerprint;
         if (!(PyTuple_Check(part) || refuse("a part is a tuple")) || !within(head, 1, t->rows.size) ||
             !parse(PySequence_Fast_ITEMS(part), PyTuple_GET_SIZE(part), "Sn", &vector, &fingerprint))
-            return Py_DECREF(jobs), NULL;
+            return Py_DECREF(bundles), NULL;
         const Picks *unsummed = &t->rows.unsummed[item.row];
         t->sums.row[sum] = (int32_t)item.row, t->sums.picks[sum] = item.picks;
         t->sums.call[sum] = (int32_t)call, t->sums.fingerprint[sum] = fingerprint;
         if ((t->sums.used[sum] = usable && !(item.picks & ~*unsummed))) {
             Py_SETREF(t->rows.parts[item.row * t->width + __builtin_ctzll(item.picks)], Py_NewRef(vector));
             move_picks(t, item, SUM_USED);
-            if (!*unsummed && !--t->rows.unsummed_rows[head] && PyList_Append(jobs, t->rows.job[head])) Py_CLEAR(jobs);
+            if (!*unsummed && !--t->rows.unsummed_rows[head] && PyList_Append(bundles, t->rows.bundle[head])) Py_CLEAR(bundles);
         }
         any_used |= t->sums.used[sum];
         any_lacking |= (*unsummed & item.picks) != 0;
     }
     t->calls.unjudged_sums[call] = (int32_t)items.count;
-    return TUPLE(jobs, PyBool_FromLong(any_used), PyBool_FromLong(any_lacking));
+    return TUPLE(bundles, PyBool_FromLong(any_used), PyBool_FromLong(any_lacking));
 }

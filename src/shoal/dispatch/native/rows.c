@@ -71,18 +71,18 @@ KERNEL(judge_sums) {
 KERNEL(take_checked) {
     Tables *t;
     if (!PARSE("T", &t)) return NULL;
-    PyObject *jobs = PyList_New(0);
-    EACH_SET(head, t->rows.is_head, jobs ? t->rows.size : 0) {
-        const Size count = t->rows.job_rows[head];
-        if (!within(head, count, t->rows.size)) return Py_DECREF(jobs), NULL;
+    PyObject *bundles = PyList_New(0);
+    EACH_SET(head, t->rows.is_head, bundles ? t->rows.size : 0) {
+        const Size count = t->rows.bundle_rows[head];
+        if (!within(head, count, t->rows.size)) return Py_DECREF(bundles), NULL;
         Size checked = 0;
         while (checked < count && !t->rows.unchecked[head + checked]) checked++;
         if (checked < count) continue;
-        if (PyList_Append(jobs, t->rows.job[head])) return Py_DECREF(jobs), NULL;
+        if (PyList_Append(bundles, t->rows.bundle[head])) return Py_DECREF(bundles), NULL;
         t->rows.is_head[head] = false;
-        Py_SETREF(t->rows.job[head], Py_NewRef(Py_None));
+        Py_SETREF(t->rows.bundle[head], Py_NewRef(Py_None));
     }
-    return jobs;
+    return bundles;
 }
 
 typedef struct {

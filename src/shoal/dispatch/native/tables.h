@@ -36,7 +36,7 @@ typedef struct {
     X(Object, data, 1) X(int64_t, offset, 1) X(int32_t, head, 1) X(int32_t, pool, 1) X(double, order, 1)   \
     X(int32_t, unsummed_rows, 1) X(Picks, unplaced, 1) X(Picks, unsummed, 1) X(Picks, unasked, 1)          \
     X(Picks, queued, 1) X(Picks, unproved, 1) X(Picks, unchecked, 1)                                       \
-    X(Object, job, 1) X(bool, is_head, 1) X(bool, is_reply, 1) X(int32_t, job_rows, 1)                     \
+    X(Object, bundle, 1) X(bool, is_head, 1) X(bool, is_reply, 1) X(int32_t, bundle_rows, 1)                     \
     X(uint16_t, slices, width) X(uint64_t, terms, width) X(Object, parts, width)
 #define SUMS_TO_JUDGE(X)                                                                                  \
     X(int32_t, row, 1) X(Picks, picks, 1) X(uint64_t, fingerprint, 1) X(int32_t, call, 1) X(bool, used, 1) \

@@ -22,12 +22,12 @@ class Purpose(Enum):
 
     REPLY = auto()
     BATCH = auto()
-    TRIAL = auto()  # A copy of real work, to see how its holder does. Its sums are never used.
+    CANARY = auto()  # A copy of real work, to see how its holder does. Its sums are never used.
     PROBE = auto()  # Made-up rows, which prove new leases.
 
 
 # An enum's members are slow to look up.
-REPLY, BATCH, TRIAL, PROBE = Purpose
+REPLY, BATCH, CANARY, PROBE = Purpose
 
 
 class Call(msgspec.Struct, gc=False):

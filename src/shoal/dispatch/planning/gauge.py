@@ -53,13 +53,13 @@ class Jams:
     def __init__(self) -> None:
         self.since: dict[Pool, float] = {}
 
-    def watch(self, pools: list[Pool], rows: Rows, patience_s: float, now: float) -> None:
+    def watch(self, pools: list[Pool], rows: Rows, timeout_s: float, now: float) -> None:
         waiting = np.flatnonzero((rows.unplaced | rows.queued) & rows.unchecked)
-        waiting = waiting[rows.is_reply[rows.head[waiting]] & (rows.order[waiting] < now - patience_s)]
+        waiting = waiting[rows.is_reply[rows.head[waiting]] & (rows.order[waiting] < now - timeout_s)]
         self.since = {pool: self.since[pool] for pool in pools if pool in self.since}
         for pool in pools if len(waiting) or self.since else ():
             waited_s = now - rows.order[waiting].min(initial=now, where=rows.pool[waiting] == pool.number)
-            if pool not in self.since and waited_s > 2 * patience_s:
+            if pool not in self.since and waited_s > 2 * timeout_s:
                 self.since[pool] = now
                 _log_jam(pool, waited_s)
             elif pool in self.since and not waited_s:

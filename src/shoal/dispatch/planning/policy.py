@@ -8,9 +8,9 @@ from typing import Union
 import numpy as np
 
 from shoal.dispatch import _kernels
-from shoal.dispatch.planning.calls import BATCH, REPLY, TRIAL, Call, Caller, Purpose
+from shoal.dispatch.planning.calls import BATCH, CANARY, REPLY, Call, Caller, Purpose
+from shoal.dispatch.planning.canaries import Canaries
 from shoal.dispatch.planning.pool import Holder, Pool
-from shoal.dispatch.planning.trials import Trials
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import ITEM, Ints, Move, Tables, Words, each_pick, pack_items
 from shoal.model.experts.work import BOTH, PROOFS, SUMS
@@ -24,7 +24,7 @@ Plan = tuple[list[tuple[int, bytes]], int]  # Each call's holder and items, and 
 class Policy:
     def __init__(self, pool: Pool, tables: Tables, caller: Caller, rules: Rules) -> None:
         self.pool, self.tables, self.caller, self.rules = pool, tables, caller, rules
-        self.trials = Trials(pool, tables, rules)
+        self.canaries = Canaries(pool, tables, rules)
         self.new_replies, self.new_prompts = array("q"), array("q")  # The rows of this tick.
         self.dealt: deque[tuple[Holder, bytes]] = deque()  # Batches of proofs that are about to be sent.
         self.is_cut_short = False  # Prompts were left only to let the event loop turn.
@@ -127,7 +127,7 @@ class Policy:
         for place, items in calls:
             holder = holders[place]
             self.caller.send(holder, self.wants_of(holder), items, purpose, now, hedged)
-        if calls and self.trials.waiting and (trial := self.trials.choose(holder, items)):
-            holder, items = trial
+        if calls and self.canaries.waiting and (canary := self.canaries.choose(holder, items)):
+            holder, items = canary
             wants = PROOFS if holder.device.conduct.most_missed == PROOFS else self.wants_of(holder)
-            self.caller.send(holder, wants, items, TRIAL, now)
+            self.caller.send(holder, wants, items, CANARY, now)

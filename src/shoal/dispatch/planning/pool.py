@@ -56,9 +56,11 @@ class Pool:
         is_compact = rules.compact_proofs and layer.rounded
         self.compact_from = rules.least_compact_pieces if is_compact else inf  # Proofs in one call.
         self.proof_growth = 1.0  # A batch takes up to so many times its usual proofs, if they already wait.
-        self.recent_jobs: deque[bytes] = deque(maxlen=layer.top_k + rules.probe_pieces)  # For probes' looks.
+        self.recent_bundles: deque[bytes] = deque(
+            maxlen=layer.top_k + rules.probe_pieces
+        )  # For probes' looks.
         self.waiting_replies = self.waiting_prompts = 0  # Rows.
-        self.long_heads = OrderedDict[int, None]()  # Of long prompts' jobs, oldest first. Some have ended.
+        self.long_heads = OrderedDict[int, None]()  # Of long prompts' bundles, oldest first. Some have ended.
         self.passed_rows = 0  # Of shorter prompts, that have gone before the first of those.
         self.demand = np.zeros(slices, np.int64)  # Pieces, until the market is told.
 
@@ -110,7 +112,11 @@ class Pool:
         return holder in self._holders
 
     def arrange(
-        self, now: float, crowding: float = 0.0, strain: float = 0.0, probation: Probation | None = None
+        self,
+        now: float,
+        queueing_delay: float = 0.0,
+        overload: float = 0.0,
+        probation: Probation | None = None,
     ) -> None:
         rules, holders, slices = self._rules, self._holders, len(self.layer.slices)
         if self.has_changed:
@@ -123,7 +129,7 @@ class Pool:
         if probation and (aside := probation.set_aside(members, self._seats, now)).any():
             self.on_probation = members.holders[aside].tolist()
             members = Members._make(column[~aside] for column in members)
-        ranking = self.ranking = Ranking(members, self._seats, self.layer, rules, demand, strain)
+        ranking = self.ranking = Ranking(members, self._seats, self.layer, rules, demand, overload)
         if self.on_probation:  # Or engines would leave for a standby that has not met the liars.
             ranking.strength = self._members.strength(self._seats)
         self._note_rates(now)
@@ -136,7 +142,7 @@ class Pool:
             self.proof_growth = float(
                 np.interp(fullness, rules.growing_fullness, (1.0, rules.full_proof_growth))
             )
-        self.bound = _kernels.bind_pool(self, ranking, self.layer, rules.when_crowded(crowding))
+        self.bound = _kernels.bind_pool(self, ranking, self.layer, rules.when_crowded(queueing_delay))
 
     def _note_rates(self, now: float) -> None:
         seats, seat, elapsed_s = (

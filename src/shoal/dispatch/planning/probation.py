@@ -1,7 +1,8 @@
 """Ids are free, so a bar stops nobody who takes a new one. Right work is not free.
 
 Where several devices have failed, a device must have done some before chats depend on it. Until then it gets
-trials, which are paid, and for which nothing waits. Its work at other dispatchers counts once the leader has
+canaries, which are paid, and for which nothing waits.
+Its work at other dispatchers counts once the leader has
 told of it (market/standings.py).
 """
 
@@ -55,7 +56,7 @@ class Probation:
             self._spell_of(device.domain, now).on_failure(device.right_pieces, growth, most)
 
     def set_aside(self, members: Members, seats: Seats, now: float) -> Flags:
-        """Those that get only trials. A slice that no other serves keeps the one that has done most."""
+        """Those that get only canaries. A slice that no other serves keeps the one that has done most."""
         self._forget(now)
         by_network = {network: spell.pieces for network, spell in self._by_network.items() if spell.pieces}
         of_newcomers = 0 if self._is_over(self._fleets, now) else self._fleets.pieces

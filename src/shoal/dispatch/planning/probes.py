@@ -13,8 +13,10 @@ from shoal.model.experts import work
 def load_probe(tables: Tables, pool: Pool, slices: list[int], least_pieces: int) -> bytes:
     """Returns its items: a row for each piece."""
     layer, count = pool.layer, max(len(slices), least_pieces)
-    starts = ((job, random.randrange(0, len(job), layer.row_bytes)) for job in pool.recent_jobs)
-    models = work.read_rows(b"".join(job[at : at + layer.row_bytes] for job, at in starts), layer.hidden)
+    starts = ((bundle, random.randrange(0, len(bundle), layer.row_bytes)) for bundle in pool.recent_bundles)
+    models = work.read_rows(
+        b"".join(bundle[at : at + layer.row_bytes] for bundle, at in starts), layer.hidden
+    )
     made_up = []
     for at in range(count):
         info = layer.slices[slices[at % len(slices)]]

@@ -31,7 +31,13 @@ class Members(NamedTuple):
 
 class Ranking:
     def __init__(
-        self, members: Members, seats: Seats, layer: ServedLayer, rules: Rules, demand: Floats, strain: float
+        self,
+        members: Members,
+        seats: Seats,
+        layer: ServedLayer,
+        rules: Rules,
+        demand: Floats,
+        overload: float,
     ) -> None:
         self._table, self._layer, self._rules = seats, layer, rules
         # One that is stopped keeps its place, since it may be back long before the next ranking.
@@ -54,7 +60,7 @@ class Ranking:
         most_s = rules.most_batch_units * self.unit_s
         calm_s = min(rules.batch_gaps * layer.depth * self.reply_s, most_s)
         calm_s = max(calm_s, rules.proof_batch_units * self.unit_s)
-        self.batch_s = calm_s + strain * max(min(most_s, rules.strained_batch_s) - calm_s, 0.0)
+        self.batch_s = calm_s + overload * max(min(most_s, rules.overloaded_batch_s) - calm_s, 0.0)
 
     @cached_property
     def well_held(self) -> frozenset[int]:

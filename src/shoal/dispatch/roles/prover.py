@@ -16,7 +16,7 @@ from shoal.wire.proof_messages import Booked, Prove, Proved, Unproved
 
 
 class Order(NamedTuple):
-    """Its rows lie in a run, as a job's do. Each is `unchecked` until its terms are told."""
+    """Its rows lie in a run, as a bundle's do. Each is `unchecked` until its terms are told."""
 
     pool: Pool
     first: int

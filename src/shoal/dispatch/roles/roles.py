@@ -12,7 +12,7 @@ from shoal.dispatch.roles.prover import Prover
 from shoal.dispatch.roles.split import Split
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Tables
-from shoal.process.limp import GRADES
+from shoal.process.starvation import GRADES
 from shoal.wire.proof_messages import Booked, FromProver, Prove, ToProver
 from shoal.wire.row_messages import Health
 
@@ -70,7 +70,7 @@ class Roles:
         """Adds its word to `health`. A standby that gets replies has a lost primary's work, and no room."""
         if replies != self._replies:
             self._replies, self._replied_at = replies, now
-        has_room = health.limp < len(GRADES) and now > self._replied_at + self._rules.round_s
+        has_room = health.starvation < len(GRADES) and now > self._replied_at + self._rules.round_s
         if self.spare_for is not None and has_room:
             health.offer = self.spare_for, self._keys_name
         self.prover.review(now)

@@ -24,7 +24,8 @@ class Split:
     ) -> None:
         """`offer` is what the standby must say: terms under other keys would convict honest devices."""
         self.cell, self.is_on = offer[0], False
-        # By number: each row's slot, and the job's bytes and the offset that show it to be still that row's.
+        # By number: each row's slot,
+        # and the bundle's bytes and the offset that show it to be still that row's.
         self.away: dict[int, tuple[int, bytes, int]] = {}
         self._link, self._offer, self._tables, self._bookings = link, offer, tables, bookings
         self._rules, self._sent = rules, 0
@@ -54,7 +55,7 @@ class Split:
         rules, theirs = self._rules, self._theirs
         pools = [pool for pool in pools if pool.key[0] == self.cell]
         strength = max((pool.ranking.strength for pool in pools), default=0)
-        if now > self._heard_at + rules.split_patience_s:
+        if now > self._heard_at + rules.split_timeout_s:
             self.end("its standby is silent")
             return
         if not theirs or theirs.strength < rules.split_strength * strength:

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from shoal.engine.chat import Chat, Pass
 from shoal.engine.drafter import Guess, Offer
-from shoal.engine.remote.jobs import Jobs
+from shoal.engine.remote.bundles import Bundles
 from shoal.engine.remote.routes import Routes
 from shoal.engine.rules import MODULE_CHANCES
 from shoal.model.text.sampler import Pick
@@ -40,10 +40,10 @@ class Chain(Pass, kw_only=True):
 
 
 class ModuleDrafter:
-    def __init__(self, routes: Routes, jobs: Jobs) -> None:
+    def __init__(self, routes: Routes, bundles: Bundles) -> None:
         self.leads: dict[Chat, Lead] = {}  # From each one's newest sampled token.
         self._chains: dict[Chat, Chain] = {}
-        self._routes, self._jobs = routes, jobs
+        self._routes, self._bundles = routes, bundles
 
     def guess(self, chat: Chat, most: int, bar: float, offer: Offer, now: float) -> bool:
         """As a `Guesser` does. Returns False if another must stand in."""
@@ -70,16 +70,16 @@ class ModuleDrafter:
     def commit(self, chain: Chain, now: float) -> None:
         if chain.live and chain.lead:
             chain.answered_at = now
-            self._jobs.ask(chain, chain.version.layers, chain.lead.row, now)
+            self._bundles.ask(chain, chain.version.layers, chain.lead.row, now)
         elif chain.live:
             chain.offer(chain.guesses)
 
     def drop(self, chat: Chat) -> None:
-        """Its tape is cut, as at the end of every decode."""
+        """Its token buffer is cut, as at the end of every decode."""
         self.leads.pop(chat, None)
         if chain := self._chains.pop(chat, None):
             chain.live = False
-            self._jobs.cancel(chain)
+            self._bundles.cancel(chain)
 
 
 def chain_length(most: int, bar: float, layers: int) -> int:
@@ -96,28 +96,33 @@ def chain_length(most: int, bar: float, layers: int) -> int:
 def follow_passes(
     module: MultiToken, ended: Sequence[tuple[Pass, list[int], list[Pick]]]
 ) -> dict[Pass, Lead]:
-    """In a batch. Each pass comes with its tape's tokens and its picks. Rejected drafts are left out."""
+    """In a batch.
+
+    Each pass comes with its token buffer's tokens and its picks. Rejected drafts are left out.
+    """
     steps: dict[Pass, DraftStep] = {}
     for pass_, known, picks in ended:
-        assert pass_.mixed is not None
+        assert pass_.expert_output is not None
         if tokens := known[pass_.start + 1 : pass_.end - pass_.scored + 1] + [pick.token for pick in picks]:
             hidden = pass_.hidden[: len(tokens)]
-            steps[pass_] = DraftStep(pass_.cache, pass_.start, hidden, pass_.mixed[: hidden.nbytes], tokens)
+            steps[pass_] = DraftStep(
+                pass_.cache, pass_.start, hidden, pass_.expert_output[: hidden.nbytes], tokens
+            )
     return _leads(steps, module.follow_model(list(steps.values())))
 
 
 def extend_chains(module: MultiToken, chains: Sequence[Chain]) -> None:
     """In a batch, before its passes: what a guess leaves in the cache must not replace a real row's."""
     steps: dict[Pass, DraftStep] = {}
-    leads = [(chain.lead, chain.mixed) for chain in chains if chain.lead and chain.mixed]
-    all_logits = module.logits([(lead.hidden, mixed) for lead, mixed in leads])
-    for chain, (lead, mixed), logits in zip(chains, leads, all_logits, strict=True):
+    leads = [(chain.lead, chain.expert_output) for chain in chains if chain.lead and chain.expert_output]
+    all_logits = module.logits([(lead.hidden, expert_output) for lead, expert_output in leads])
+    for chain, (lead, expert_output), logits in zip(chains, leads, all_logits, strict=True):
         request = chain.chat.request
         # With the draw that the model's own logits will get, a good guess is right at any temperature.
         token = sample(logits, request.seed, lead.end + 1, request.temperature, request.top_p)
         chain.guesses.append(Guess(token, MODULE_CHANCES[len(chain.guesses)]))
         if len(chain.guesses) < chain.length and lead.end < chain.cache.capacity:
-            steps[chain] = DraftStep(chain.cache, lead.end, lead.hidden, mixed, [token])
+            steps[chain] = DraftStep(chain.cache, lead.end, lead.hidden, expert_output, [token])
     further = _leads(steps, module.follow_itself(list(steps.values())))
     for chain in chains:
         chain.lead = further.get(chain)

@@ -79,10 +79,10 @@ class Mirrors:
         if copying := self._copyings.get(sequence.key):
             copying.ended = True
 
-    def hand_over(self, sequence: Sequence, heirs: Container[Link]) -> bool:
-        """Sends the rest and stops copying, if its mirror is among `heirs` and lacks under a pass."""
+    def hand_over(self, sequence: Sequence, successors: Container[Link]) -> bool:
+        """Sends the rest and stops copying, if its mirror is among `successors` and lacks under a pass."""
         copying = self._copyings.get(sequence.key)
-        if copying is None or copying.link not in heirs or copying.kv_tokens is None:
+        if copying is None or copying.link not in successors or copying.kv_tokens is None:
             return False
         if sequence.known - copying.kv_tokens > self._rules.chunk_tokens:
             return False
@@ -121,7 +121,7 @@ class Mirrors:
     def _send_copy(self, copying: Copying) -> int:
         """Returns about how many bytes it sent."""
         link = self.links.get(copying.mirror)
-        sequence, tape = copying.sequence, copying.sequence.tape
+        sequence, token_buffer = copying.sequence, copying.sequence.token_buffer
         if link in self.versions and sequence.version.id not in self.versions[link]:
             link = None
         if copying.ended and (link is None or not sequence.settled):
@@ -137,7 +137,7 @@ class Mirrors:
             return 0
         lacking = sequence.settled - copying.kv_tokens
         if lacking >= (1 if copying.ended else self._rules.tokens_worth_a_copy):
-            picks = tape.picks[copying.replied : tape.checked - tape.prompt_tokens]
+            picks = token_buffer.picks[copying.replied : token_buffer.checked - token_buffer.prompt_tokens]
             start = copying.kv_tokens
             end = start + min(
                 lacking, self._rules.copy_bytes // sequence.version.trunk.kv_bytes_per_token + 1
@@ -152,16 +152,16 @@ class Mirrors:
         return 0
 
     def _send_first_copy(self, copying: Copying, link: Link) -> int:
-        sequence, tape = copying.sequence, copying.sequence.tape
-        picks = tape.picks[: tape.checked - tape.prompt_tokens]
-        prompt = tape.tokens[: tape.prompt_tokens]
+        sequence, token_buffer = copying.sequence, copying.sequence.token_buffer
+        picks = token_buffer.picks[: token_buffer.checked - token_buffer.prompt_tokens]
+        prompt = token_buffer.tokens[: token_buffer.prompt_tokens]
         self._attempts += 1
         link.send(
             FirstCopy(sequence.key, self._attempts, sequence.account, sequence.version.id, prompt, picks)
         )
         copying.link, copying.attempt = link, self._attempts
         copying.replied, copying.kv_tokens = len(picks), None
-        return 4 * tape.checked
+        return 4 * token_buffer.checked
 
 
 class Copies:
@@ -180,7 +180,7 @@ class Copies:
         if version is None:
             return Holds(copy.key, copy.attempt, None)
         sequence = self._pages.by_key.get(copy.key) or Sequence(copy.key, copy.account, version, copy.prompt)
-        sequence.tape.restore(copy.picks, 0)
+        sequence.token_buffer.restore(copy.picks, 0)
         self._pages.reuse(sequence, now)
         self._pages.own_last_page(sequence)
         if not self._pages.count_tail(sequence, sequence.settled):
@@ -193,10 +193,10 @@ class Copies:
         sequence = self._pages.by_key.get(copy.key)
         if sequence is None or sequence not in self._open:
             return lost
-        if copy.kv_start != sequence.settled or copy.replied > len(sequence.tape.picks):
+        if copy.kv_start != sequence.settled or copy.replied > len(sequence.token_buffer.picks):
             return lost
         self._pages.keep(sequence, now)
-        sequence.tape.restore(copy.picks, copy.replied)
+        sequence.token_buffer.restore(copy.picks, copy.replied)
         end = copy.kv_start + len(copy.kv) // sequence.version.trunk.kv_bytes_per_token
         if not (self._pages.count_tail(sequence, end) and self._pages.grow(sequence, end)):
             self._pages.forget(sequence)

@@ -21,25 +21,27 @@ class Prefixes:
 
     def find(self, sequence: Sequence) -> tuple[SharedPage | None, int]:
         """The page that takes the sequence furthest beyond what it has settled, and how far that is."""
-        page, end = self._furthest(sequence, sequence.tape.tokens, sequence.settled, sequence.tape.checked)
-        public = min(sequence.public, sequence.tape.checked - 1)
+        page, end = self._furthest(
+            sequence, sequence.token_buffer.tokens, sequence.settled, sequence.token_buffer.checked
+        )
+        public = min(sequence.public, sequence.token_buffer.checked - 1)
         is_at_edge = sequence.settled // PAGE_TOKENS == sequence.public // PAGE_TOKENS
         if is_at_edge and end < public and (edges := self._edges.get(sequence.opening)):
             return next(iter(edges)), public
         return page, end
 
     def recall_scores(self, sequence: Sequence) -> None:
-        """Puts those of a scored prompt's tokens on its tape that another sequence has scored."""
-        tape, given = sequence.tape, sequence.given
+        """Puts those of a scored prompt's tokens on its token buffer that another sequence has scored."""
+        token_buffer, given = sequence.token_buffer, sequence.given
         while True:
-            page, end = self._furthest(sequence, given, tape.checked, len(given))
+            page, end = self._furthest(sequence, given, token_buffer.checked, len(given))
             if page is None:
                 return
             picks = [
                 Pick(given[at], FIRST_DIGEST, page.scores[at % PAGE_TOKENS])
-                for at in range(tape.checked, end)
+                for at in range(token_buffer.checked, end)
             ]
-            tape.restore(picks, len(tape.picks))
+            token_buffer.restore(picks, len(token_buffer.picks))
 
     def _furthest(
         self, sequence: Sequence, tokens: list[int], has: int, known: int
@@ -65,9 +67,9 @@ class Prefixes:
             if len(page.tokens) >= end - start:
                 break
             self.withdraw(page)
-            page.prefix, page.tokens = sequence.prefix(index), sequence.tape.tokens[start:end]
+            page.prefix, page.tokens = sequence.prefix(index), sequence.token_buffer.tokens[start:end]
             if sequence.is_scored:
-                picks, first = sequence.tape.picks, sequence.tape.prompt_tokens
+                picks, first = sequence.token_buffer.picks, sequence.token_buffer.prompt_tokens
                 page.scores = [picks[at - first].scores if at >= first else b"" for at in range(start, end)]
             insort(self._after.setdefault(page.prefix, []), page, key=_tokens_of)
             if start < sequence.public <= end and sequence.public % PAGE_TOKENS:

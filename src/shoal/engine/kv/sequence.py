@@ -3,7 +3,7 @@
 import hashlib
 from array import array
 
-from shoal.engine.tape import Tape
+from shoal.engine.token_buffer import TokenBuffer
 from shoal.engine.version import Version
 from shoal.model.text.options import PLAIN, Options
 from shoal.model.trunk.forward import PAGE_TOKENS, Page
@@ -31,7 +31,7 @@ class Sequence:
         self, key: bytes, account: str, version: Version, prompt: list[int], options: Options = PLAIN
     ) -> None:
         self.key, self.account, self.version = key, account, version
-        self.tape = Tape(prompt)
+        self.token_buffer = TokenBuffer(prompt)
         self.is_scored = bool(options.dictated)  # The prompt goes on in tokens whose scores are its reply.
         self.given = [*prompt, *options.dictated] if self.is_scored else prompt
         self.pages: list[SharedPage] = []
@@ -52,7 +52,7 @@ class Sequence:
     @property
     def known(self) -> int:
         """How many of its tokens are certain."""
-        return max(self.tape.checked, len(self.given))
+        return max(self.token_buffer.checked, len(self.given))
 
     def prefix(self, page: int) -> bytes:
         """Stands for the version and all tokens before that page, which must be known.
@@ -63,7 +63,8 @@ class Sequence:
         while len(prefixes) <= page:
             end = len(prefixes) * PAGE_TOKENS
             tokens = array(
-                "i", (self.given if end <= len(self.given) else self.tape.tokens)[end - PAGE_TOKENS : end]
+                "i",
+                (self.given if end <= len(self.given) else self.token_buffer.tokens)[end - PAGE_TOKENS : end],
             )
             prefixes.append(hashlib.sha256(prefixes[-1] + tokens.tobytes()).digest())
         return prefixes[page]

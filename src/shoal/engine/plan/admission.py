@@ -72,15 +72,15 @@ class Admission:
 
     def refusal_s(self, chat: Chat, now: float) -> float | None:
         """If the chat must be refused, when to try again."""
-        patience_s = chat.request.patience_s
-        if patience_s == math.inf or chat.is_under_way:
+        timeout_s = chat.request.timeout_s
+        if timeout_s == math.inf or chat.is_under_way:
             return None
         if self.room < 1:
             return self.headroom.wait_s(self.room)
         chat.turn = self._turn(chat, now)
         queue = self._queue(chat)
         wait_s = self._time_s(queue, queue.tokens_ahead(chat.turn.due))
-        excess_s = wait_s - max(min(patience_s, self._rules.longest_wait_s), 0)
+        excess_s = wait_s - max(min(timeout_s, self._rules.longest_wait_s), 0)
         return excess_s if excess_s > 0 else None
 
     def enter(self, chat: Chat, now: float) -> None:
@@ -251,9 +251,9 @@ class Admission:
 
     def _reuse(self, chat: Chat, now: float) -> None:
         """Scores that others have made are passed on as they come, or all would leave in one turn."""
-        released = chat.tape.released
+        released = chat.token_buffer.released
         self._pages.reuse(chat.sequence, now)
-        if chat.tape.released > released:
+        if chat.token_buffer.released > released:
             chat.tell()
 
     def _short_of_memory(self) -> list[WaitingQueue]:
@@ -339,8 +339,8 @@ class Admission:
         if (kept := self._kept.get(request.key)) and kept[1].kind is kind:
             return kept[1]
         queue, since = self._queues[chat.version.id][kind], now - request.waited_s
-        due, party_due = queue.next_dues(request, self._tokens_to_promise(chat) - chat.sequence.settled)
-        return Turn(kind, min(due, queue.due_of_later(since)) if request.waited_s else due, since, party_due)
+        due, tenant_due = queue.next_dues(request, self._tokens_to_promise(chat) - chat.sequence.settled)
+        return Turn(kind, min(due, queue.due_of_later(since)) if request.waited_s else due, since, tenant_due)
 
     def _queue(self, chat: Chat) -> WaitingQueue:
         return self._queues[chat.version.id][chat.turn.kind]
@@ -377,7 +377,7 @@ class Admission:
         most = self._rules.promised_tokens
         # For each running reply, in tokens: when it ends, and how long each that follows it will be.
         ends = sorted(
-            (min(chat.most_tokens - chat.tape.checked, most), min(chat.request.max_tokens, most))
+            (min(chat.most_tokens - chat.token_buffer.checked, most), min(chat.request.max_tokens, most))
             for chat in (*self._running, *self._batch)
         )
         for place in range(len(waits_s) if ends else 0):

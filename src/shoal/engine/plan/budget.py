@@ -26,8 +26,8 @@ from shoal.wire.chat_messages import Load
 class Usage(NamedTuple):
     chats: int = 0  # Without batch work.
     replies: int = 0  # Those of them whose prompts are read.
-    reply_jobs: int = 0  # So far,
-    reply_jobs_s: float = 0.0  # and their time, away and inside.
+    reply_bundles: int = 0  # So far,
+    reply_bundles_s: float = 0.0  # and their time, away and inside.
     idle_decode_s: float = 0.0
     busy: float = 0.0  # The share of its processors' time that the engine uses.
 
@@ -99,13 +99,16 @@ class Budget:
 
     def _note_replies(self, usage: Usage, elapsed_s: float) -> None:
         last, self._usage, layers = self._usage, usage, self.fleet.layers
-        jobs, jobs_s = usage.reply_jobs - last.reply_jobs, usage.reply_jobs_s - last.reply_jobs_s
-        self._replies_per_s = jobs / layers / elapsed_s if layers else 0.0
+        bundles, bundles_s = (
+            usage.reply_bundles - last.reply_bundles,
+            usage.reply_bundles_s - last.reply_bundles_s,
+        )
+        self._replies_per_s = bundles / layers / elapsed_s if layers else 0.0
         earned_tokens = self._rules.batch_of_replies * self._replies_per_s * elapsed_s
         self.owed_batch_tokens = min(self.owed_batch_tokens + earned_tokens, self._rules.chunk_tokens)
-        if jobs and usage.idle_decode_s:
+        if bundles and usage.idle_decode_s:
             idle_decode_s = max(usage.idle_decode_s, self._rules.least_idle_decode_s)
-            slowdown = min(layers * jobs_s / jobs / idle_decode_s, PAUSE_DECODES)
+            slowdown = min(layers * bundles_s / bundles / idle_decode_s, PAUSE_DECODES)
             self.slowdown += (slowdown - self.slowdown) / 2
         elif usage.replies:  # They stand still, as for a slice, and so tell nothing of the load.
             self.slowdown += (1 - self.slowdown) * elapsed_s / (elapsed_s + 2 * FELT_S)

@@ -108,7 +108,7 @@ class Cadence:
 
     def release_at(self, chat: Chat, is_complete: bool) -> float:
         """When its next token should leave. `is_complete`: all of its tokens are checked."""
-        rules, tape = self._rules, chat.tape
+        rules, token_buffer = self._rules, chat.token_buffer
         if not rules.paced:
             return -math.inf
         last_at = chat.timing.released_at
@@ -125,7 +125,7 @@ class Cadence:
             delay_s = self.first_delay_s + rules.first_burst_decodes * burst_s
         else:
             delay_s = self.delay_s + rules.burst_decodes * burst_s
-        sampled_at = tape.sampled_at[tape.released - tape.prompt_tokens]
+        sampled_at = token_buffer.sampled_at[token_buffer.released - token_buffer.prompt_tokens]
         return max(soonest, min(sampled_at + delay_s, last_at + self._pace_s(chat)))
 
     def _pace_s(self, chat: Chat) -> float:

@@ -124,7 +124,7 @@ class Chats:
     ) -> None:
         if max(self.pages.budget_bytes, self.pages.used_bytes) > self.pages.share_bytes:
             self.limit_memory(self.pages.share_bytes)
-        missing = self.scheduler.jobs.missing_slices()
+        missing = self.scheduler.bundles.missing_slices()
         missing |= self.admission.held_up_by(missing)
         for chat in list(self.by_key.values()):
             chat.say_progress()
@@ -139,16 +139,16 @@ class Chats:
         moves = self.pace.review(self._cadence.decode_s, self.admission.running, others.values(), elapsed_s)
         if not moves:
             return
-        heirs = {
+        successors = {
             link for link, load in others.items() if load.room and not (load.is_slow or load.lacks_memory)
         }
         if self.pace.is_leaving:
-            heirs = {link for link in heirs if not others[link].limps}
+            successors = {link for link in successors if not others[link].is_starved}
         replies = [
             chat for chat in self.by_key.values() if chat.timing.released_at <= now and not chat.sampled_all
         ]
         for chat in sorted(replies, key=lambda chat: -chat.timing.released_at):
-            if moves and self.mirrors.hand_over(chat.sequence, heirs):
+            if moves and self.mirrors.hand_over(chat.sequence, successors):
                 moves -= 1
                 self._fail(chat, "busy", now)
 
@@ -156,7 +156,7 @@ class Chats:
         """Those that one of the others could run. Their fronts then try each engine in turn."""
         for chat in list(self.by_key.values()):
             context = max(load.context.get(chat.version.id, 0) for load in others.values())
-            is_computed = chat.sampled_all and chat.tape.checked >= chat.tape.sampled
+            is_computed = chat.sampled_all and chat.token_buffer.checked >= chat.token_buffer.sampled
             if chat.sequence.known < context and not is_computed:
                 self.mirrors.hand_over(chat.sequence, others)
                 self._fail(chat, "full", now)
@@ -181,9 +181,9 @@ class Chats:
             "work_tokens_total": self.scheduler.passes.work_tokens,
             "recomputed_tokens_total": self.admission.recomputed_tokens,
             "rollbacks_total": self.scheduler.passes.rollbacks,
-            "layer_jobs_total": self.scheduler.jobs.reply_jobs,
-            "layer_away_seconds_total": self.scheduler.jobs.away_s,
-            "layer_inside_seconds_total": self.scheduler.jobs.inside_s,
+            "layer_jobs_total": self.scheduler.bundles.reply_bundles,
+            "layer_away_seconds_total": self.scheduler.bundles.away_s,
+            "layer_inside_seconds_total": self.scheduler.bundles.inside_s,
             "drafts_total": self.scheduler.drafting.drafts,
             "drafts_kept_total": self.scheduler.drafting.kept_drafts,
             "drafts_a_pass": budget.drafts_a_pass,
@@ -225,7 +225,7 @@ class Chats:
         # Only the digest at a reply's end is ever shown, and the end is not among these.
         picks = [Pick(token, b"") for token in request.reply[:-1]]
         picks += [Pick(token, request.digest) for token in request.reply[-1:]]
-        sequence.tape.restore(picks, 0)
+        sequence.token_buffer.restore(picks, 0)
         self.pages.reuse(sequence, now)
         return Chat(request, sequence)
 

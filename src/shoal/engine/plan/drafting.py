@@ -4,7 +4,8 @@ Rows slow every pass by about the share of it that is spent in queues, whatever 
 its chance exceeds that share of what a row yields now. The bar is higher still if a draft slows its own pass
 by more, or the fleet is loaded. The budget limits how many drafts a pass has, however sure they are.
 
-A drafter whose guesses turn out worse than it says is believed less. Guesses that come late follow as a job
+A drafter whose guesses turn out worse than it says is believed less.
+Guesses that come late follow as a bundle
 of their own.
 """
 
@@ -49,7 +50,7 @@ class Conditions(NamedTuple):
     burst: float  # The tokens that a decode yields.
     row_share: float  # The trunk's time for a lone row, over the devices',
     batch_share: float  # and its time for a batch.
-    jobs_load: float  # Of those that pay by the job: dispatchers, or the engine.
+    bundles_load: float  # Of those that pay by the bundle: dispatchers, or the engine.
     fleet_load: float = 0.0
 
 
@@ -76,9 +77,9 @@ class Drafting:
         self.bar = max(least_bar, queueing, self._slowing.value) if seen.drafts_a_pass else math.inf
         # Where a pass is mostly computing, other chats fill its batches better than guesses, and for free.
         self._most_chats = rules.computing_chats if seen.batch_share > rules.computing_share else math.inf
-        # A chain in one job waits for its slowest row at every layer, even if its first draft is wrong.
+        # A chain in one bundle waits for its slowest row at every layer, even if its first draft is wrong.
         is_light = seen.row_share < rules.split_trunk_share
-        split_load = seen.jobs_load if self.splits_chains else seen.jobs_load * rules.split_growth
+        split_load = seen.bundles_load if self.splits_chains else seen.bundles_load * rules.split_growth
         has_room = split_load < rules.split_load and seen.of_idle < rules.split_slowdown
         self.splits_chains = is_light and has_room
 
@@ -115,7 +116,7 @@ class Drafting:
         if chat.drafts.guesser and most > 0 and bar <= 1:
             try:
                 if not module.guess(chat, most, bar, offer, now):
-                    chat.drafts.guesser.guess(chat.tape.tokens, most, bar, offer)
+                    chat.drafts.guesser.guess(chat.token_buffer.tokens, most, bar, offer)
             except Exception:
                 log.exception("the drafter failed")
                 self.close(chat)
@@ -145,4 +146,4 @@ class Drafting:
 
 
 def _most_drafts(chat: Chat) -> int:
-    return min(int(chat.drafts.allowance), chat.most_tokens - chat.tape.sampled - 1)
+    return min(int(chat.drafts.allowance), chat.most_tokens - chat.token_buffer.sampled - 1)

@@ -27,13 +27,17 @@ class OutputStreamer:
 
     def release(self, chat: Chat, now: float) -> None:
         """More of its tokens may be checked. The chat ends with its last."""
-        tape = chat.tape
-        is_complete = tape.checked == tape.sampled and chat.sampled_all
-        unpaced = tape.checked if chat.request.is_batch else min(len(chat.sequence.given), tape.checked)
-        if tape.released < unpaced:  # Nobody reads along with batch work, or with a prompt's scores.
-            tape.released = unpaced
+        token_buffer = chat.token_buffer
+        is_complete = token_buffer.checked == token_buffer.sampled and chat.sampled_all
+        unpaced = (
+            token_buffer.checked
+            if chat.request.is_batch
+            else min(len(chat.sequence.given), token_buffer.checked)
+        )
+        if token_buffer.released < unpaced:  # Nobody reads along with batch work, or with a prompt's scores.
+            token_buffer.released = unpaced
             chat.tell()
-        while tape.released < tape.checked:
+        while token_buffer.released < token_buffer.checked:
             due_at = self._cadence.release_at(chat, is_complete)
             if due_at > now:
                 if due_at < chat.timing.release_at:
@@ -46,7 +50,7 @@ class OutputStreamer:
             self._on_end(chat, now)
 
     def release_all(self, chat: Chat, now: float) -> None:
-        while chat.tape.released < chat.tape.checked:
+        while chat.token_buffer.released < chat.token_buffer.checked:
             self._release_one(chat, False, now)
 
     def stop(self, chat: Chat) -> None:
@@ -54,7 +58,7 @@ class OutputStreamer:
 
     def _release_one(self, chat: Chat, was_held: bool, now: float) -> None:
         self._cadence.add_gap(chat, was_held, now)
-        chat.tape.released += 1
+        chat.token_buffer.released += 1
         chat.timing.released_at, chat.timing.release_at = now, math.inf
         self.released_tokens += 1
         chat.tell()

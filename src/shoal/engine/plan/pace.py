@@ -1,13 +1,13 @@
 """Whether this engine's passes take longer than the others', and how many replies it should give away.
 
-Each engine judges itself, so all fronts hear one verdict, and only one party meters the moves.
+Each engine judges itself, so all fronts hear one verdict, and only one tenant meters the moves.
 """
 
 from collections.abc import Collection
 from statistics import median
 
 from shoal.engine.rules import Rules
-from shoal.process.limp import Limp
+from shoal.process.starvation import Starvation
 from shoal.wire.chat_messages import Load
 
 
@@ -15,8 +15,8 @@ class Pace:
     def __init__(self, rules: Rules) -> None:
         self.decode_s = 0.0
         self.lateness = 0.0  # By what share its decode is longer than the others' median, lately.
-        self.limp = Limp()
-        self.is_leaving = False  # It limps badly, and the others can take all of its replies.
+        self.starvation = Starvation()
+        self.is_leaving = False  # It is starved badly, and the others can take all of its replies.
         self._rules = rules
         self._due_moves = 0.0
 
@@ -41,11 +41,11 @@ class Pace:
         return min(int(self._due_moves), max(running - 1, 0))
 
     def _should_leave(self, running: int, others: Collection[Load], usual_s: float) -> bool:
-        """Fewer chats would not mend a limp, so these moves need no meter. Each costs a pass."""
-        if not self.limp.is_bad or self.limp.lasted_s < self._rules.limping_decodes * usual_s:
+        """Fewer chats would not mend a starvation, so these moves need no meter. Each costs a pass."""
+        if not self.starvation.is_bad or self.starvation.lasted_s < self._rules.starved_decodes * usual_s:
             return False
-        well = [load for load in others if load.context and not load.limps]
-        leaving = running + sum(load.chats for load in others if load.limps)
+        well = [load for load in others if load.context and not load.is_starved]
+        leaving = running + sum(load.chats for load in others if load.is_starved)
         chats, busy = sum(load.chats for load in well), sum(load.busy for load in well)
         # They must have the cores for it, or at least be less short of them than this engine is.
-        return busy * (chats + leaving) < max(len(well), busy / (1 - self.limp.lost_share)) * chats
+        return busy * (chats + leaving) < max(len(well), busy / (1 - self.starvation.lost_share)) * chats

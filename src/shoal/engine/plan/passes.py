@@ -15,7 +15,7 @@ from shoal.engine.kv.pages import Pages
 from shoal.engine.plan.cadence import Cadence
 from shoal.engine.plan.drafting import Drafting
 from shoal.engine.plan.ready import Ready
-from shoal.engine.remote.jobs import Jobs
+from shoal.engine.remote.bundles import Bundles
 from shoal.engine.remote.routes import Routes
 from shoal.engine.rules import Rules
 from shoal.engine.run.batch import Batch
@@ -41,8 +41,8 @@ class Passes:
         self, rules: Rules, routes: Routes, pages: Pages, cadence: Cadence, drafting: Drafting, events: Events
     ) -> None:
         self.ready = Ready(rules)
-        self.jobs = Jobs(routes, self, self.ready.add)
-        self._module = ModuleDrafter(routes, self.jobs)
+        self.bundles = Bundles(routes, self, self.ready.add)
+        self._module = ModuleDrafter(routes, self.bundles)
         self.moved: set[Chat] = set()  # Their prompts have, so admission may be able to send more.
         self.rollbacks = 0
         self.work_tokens = 0
@@ -70,14 +70,14 @@ class Passes:
         if chat.fed >= chat.feed_until:
             return 0
         start, end = chat.fed, min(chat.fed + self._rules.chunk_tokens, chat.feed_until)
-        # A scored prompt's tokens go on the tape like drafts that are always right.
-        chat.tape.tokens += chat.sequence.given[chat.tape.drafted : end + 1]
+        # A scored prompt's tokens go on the token buffer like drafts that are always right.
+        chat.token_buffer.tokens += chat.sequence.given[chat.token_buffer.drafted : end + 1]
         self._start_pass(chat, end)
         chat.passes[-1].is_owed = is_owed
         return end - start
 
     def stop(self, chat: Chat) -> None:
-        self._cut_back(chat, chat.sequence.settled, chat.tape.checked)
+        self._cut_back(chat, chat.sequence.settled, chat.token_buffer.checked)
         self._drafting.close(chat)
         chat.drafts.is_open = False
         self.moved.discard(chat)
@@ -88,17 +88,17 @@ class Passes:
             if not pass_.live:
                 continue
             layer = pass_.layer
-            pass_.layer, pass_.mixed = layer + 1, None
+            pass_.layer, pass_.expert_output = layer + 1, None
             if pass_.following:
                 self._let_follow(pass_.following, layer)
             if layer == 0 and not pass_.is_reply:
                 self.moved.add(pass_.chat)
             if pass_.layer < pass_.version.layers or batch.trunk.multi_token:
-                self.jobs.ask(pass_, layer, rows, now)
+                self.bundles.ask(pass_, layer, rows, now)
             elif pass_.scored:
                 # The last layer's experts feed nothing but the logits.
                 row_bytes = len(rows) // (pass_.end - pass_.start)
-                self.jobs.ask(pass_, layer, rows[-row_bytes * pass_.scored :], now)
+                self.bundles.ask(pass_, layer, rows[-row_bytes * pass_.scored :], now)
             else:
                 self._finish(pass_, now)
         for index, (pass_, _, _) in enumerate(batch.samplings):
@@ -123,36 +123,38 @@ class Passes:
         chat = pass_.chat
         self.rollbacks += 1
         # Its first token stays, unless that is only a draft.
-        tokens = pass_.start + (pass_.start < chat.tape.sampled)
-        self._cut_back(chat, pass_.start, max(tokens, chat.tape.checked))
+        tokens = pass_.start + (pass_.start < chat.token_buffer.sampled)
+        self._cut_back(chat, pass_.start, max(tokens, chat.token_buffer.checked))
         self.moved.add(chat)
         self._reply(chat, now)
 
     def _reply(self, chat: Chat, now: float) -> None:
         """Starts a pass for the newest token and its drafts, if that token has none."""
-        tape = chat.tape
-        if not chat.feed_until <= chat.fed < tape.sampled or chat.sampled_all:
+        token_buffer = chat.token_buffer
+        if not chat.feed_until <= chat.fed < token_buffer.sampled or chat.sampled_all:
             return
-        if tape.sampled - tape.checked >= self._rules.most_unchecked_tokens and chat.passes:
+        if token_buffer.sampled - token_buffer.checked >= self._rules.most_unchecked_tokens and chat.passes:
             return
-        if not self._pages.promise(chat.sequence, tape.sampled):
+        if not self._pages.promise(chat.sequence, token_buffer.sampled):
             if not chat.passes:
                 self._events.on_outgrown(chat, now)
             return
         if chat.request.is_batch:
-            chat.feed_until = tape.sampled
+            chat.feed_until = token_buffer.sampled
             self.moved.add(chat)
             return
-        chat.timing.decode_start = now, tape.sampled
+        chat.timing.decode_start = now, token_buffer.sampled
         chat.timing.usual_decode_s = self._cadence.decode_s
         if self._drafting.is_wanted:
-            self._drafting.ask(chat, partial(self._take_guesses, chat, tape.sampled), self._module, now)
+            self._drafting.ask(
+                chat, partial(self._take_guesses, chat, token_buffer.sampled), self._module, now
+            )
         self._start_chain(chat)
 
     def _take_guesses(self, chat: Chat, position: int, guesses: Sequence[Guess]) -> None:
-        tape = chat.tape
+        token_buffer = chat.token_buffer
         if (
-            not (guesses and chat.drafts.guesser and tape.sampled == tape.drafted == position)
+            not (guesses and chat.drafts.guesser and token_buffer.sampled == token_buffer.drafted == position)
             or chat.sampled_all
         ):
             return
@@ -160,18 +162,18 @@ class Passes:
             return
         chain = self._drafting.cut(chat, guesses)
         if chain and self._pages.promise(chat.sequence, position + len(chain)):
-            tape.tokens += [guess.token for guess in chain]
+            token_buffer.tokens += [guess.token for guess in chain]
             chat.drafts.chances = {at: guess.chance for at, guess in enumerate(chain, position)}
             if chat.fed == position:  # They are late, and follow the newest token through the layers.
                 self._start_chain(chat)
                 self._events.on_late_drafts()
 
     def _start_chain(self, chat: Chat) -> None:
-        tape = chat.tape
+        token_buffer = chat.token_buffer
         if chat.drafts.chances and self._drafting.splits_chains:
-            for end in range(max(tape.sampled, chat.fed + 1), tape.drafted):
+            for end in range(max(token_buffer.sampled, chat.fed + 1), token_buffer.drafted):
                 self._start_pass(chat, end)
-        self._start_pass(chat, tape.drafted)
+        self._start_pass(chat, token_buffer.drafted)
 
     def _start_pass(self, chat: Chat, end: int) -> None:
         self._pages.grow(chat.sequence, end)
@@ -184,21 +186,21 @@ class Passes:
         chat.fed = end
 
     def _commit_picks(self, pass_: Pass, picks: list[Pick], lead: Lead | None, now: float) -> None:
-        chat, tape = pass_.chat, pass_.chat.tape
+        chat, token_buffer = pass_.chat, pass_.chat.token_buffer
         was_drafted = False
         for pick in picks:
-            was_drafted = tape.append(pick, now)
-            if chance := chat.drafts.chances.pop(tape.sampled - 1, None):
+            was_drafted = token_buffer.append(pick, now)
+            if chance := chat.drafts.chances.pop(token_buffer.sampled - 1, None):
                 self._drafting.judge(chat, chance, was_drafted)
         rejected = pass_.scored - len(picks)
         if not picks:
             pass_.failed = True
-            self._cut_back(chat, pass_.end, tape.drafted)
+            self._cut_back(chat, pass_.end, token_buffer.drafted)
         elif rejected or not was_drafted or chat.sampled_all:
             pass_.end -= rejected
-            self._cut_back(chat, pass_.end, tape.sampled)
+            self._cut_back(chat, pass_.end, token_buffer.sampled)
             if rejected:
-                self.jobs.keep(pass_, rejected)
+                self.bundles.keep(pass_, rejected)
             if pass_.is_reply:
                 self._end_decode(chat, now)
         elif pass_.following:
@@ -211,40 +213,43 @@ class Passes:
     def _end_decode(self, chat: Chat, now: float) -> None:
         """The newest real token and its drafts have yielded all that they will."""
         began_at, sampled = chat.timing.decode_start
-        decode_s = self._cadence.add_decode(chat, now - began_at, chat.tape.sampled - sampled, now)
+        decode_s = self._cadence.add_decode(chat, now - began_at, chat.token_buffer.sampled - sampled, now)
         if usual_s := self._cadence.decode_s:
             self._drafting.add_decode(chat, decode_s / usual_s)
 
     def _let_follow(self, following: Pass, layer: int) -> None:
         """The pass before it has left this layer."""
-        if following.layer == layer and (following.mixed is not None or layer == 0):
+        if following.layer == layer and (following.expert_output is not None or layer == 0):
             self.ready.add(following)
 
     def _finish(self, pass_: Pass, now: float) -> None:
         pass_.finished_at = now
         if following := pass_.following:
             pass_.following = following.previous = None
-        if not pass_.jobs:
+        if not pass_.bundles:
             self.on_checked(pass_, now)
 
     def _settle(self, chat: Chat, now: float) -> None:
-        sequence, tape, passes = chat.sequence, chat.tape, chat.passes
-        was_settled, was_checked = sequence.settled, tape.checked
-        while passes and passes[0].finished_at is not None and not passes[0].jobs:
+        sequence, token_buffer, passes = chat.sequence, chat.token_buffer, chat.passes
+        was_settled, was_checked = sequence.settled, token_buffer.checked
+        while passes and passes[0].finished_at is not None and not passes[0].bundles:
             if passes[0].failed:
                 self._events.on_grammar_failed(chat, now)
                 return
             end = passes.popleft().end
-            sequence.settled, tape.checked = max(sequence.settled, end), max(tape.checked, end + 1)
+            sequence.settled, token_buffer.checked = (
+                max(sequence.settled, end),
+                max(token_buffer.checked, end + 1),
+            )
         self.work_tokens += sequence.settled - was_settled
         if was_settled < chat.feed_until:
             self.moved.add(chat)
         if was_settled < chat.prefill_until or was_settled // PAGE_TOKENS < sequence.settled // PAGE_TOKENS:
             self._pages.prefixes.publish(sequence)
         self._reply(chat, now)
-        if tape.checked > was_checked:
+        if token_buffer.checked > was_checked:
             if not chat.request.is_batch:
-                self._time_checks(chat, tape.checked - max(was_checked, len(sequence.given)), now)
+                self._time_checks(chat, token_buffer.checked - max(was_checked, len(sequence.given)), now)
             self._events.on_checked(chat, now)
 
     def _time_checks(self, chat: Chat, tokens: int, now: float) -> None:
@@ -258,11 +263,11 @@ class Passes:
         while chat.passes and chat.passes[-1].start >= fed:
             pass_ = chat.passes.pop()
             pass_.live = False
-            self.jobs.cancel(pass_)
+            self.bundles.cancel(pass_)
             if pass_.previous:
                 pass_.previous.following = None
         chat.fed = fed
         chat.drafts.chances.clear()
         self._module.drop(chat)
-        chat.tape.truncate(tokens)
-        chat.feed_until = max(chat.prefill_until, min(chat.feed_until, chat.tape.sampled))
+        chat.token_buffer.truncate(tokens)
+        chat.feed_until = max(chat.prefill_until, min(chat.feed_until, chat.token_buffer.sampled))

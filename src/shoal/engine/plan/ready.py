@@ -114,15 +114,15 @@ class Ready:
                 self.add(pass_)
             elif pass_.layer < version.layers:
                 advancing.append(pass_)
-                steps.append((pass_.cache, pass_.hidden, pass_.start, pass_.layer, pass_.mixed))
+                steps.append((pass_.cache, pass_.hidden, pass_.start, pass_.layer, pass_.expert_output))
                 weight += pass_.weight
             elif isinstance(pass_, Chain):
                 chains.append(pass_)
                 weight += pass_.weight
             else:
-                tape = pass_.chat.tape
-                assert not pass_.scored or tape.sampled == pass_.end - pass_.scored + 1
-                samplings.append(Sampling(pass_, tape.tokens, tape.digest))
+                token_buffer = pass_.chat.token_buffer
+                assert not pass_.scored or token_buffer.sampled == pass_.end - pass_.scored + 1
+                samplings.append(Sampling(pass_, token_buffer.tokens, token_buffer.digest))
                 weight += (2 + pass_.scored) * version.head_weight + version.shape.draft_layers * pass_.weight
         weight = weight or 1.0
         expected_s = weight * self.costs[is_urgent].unit_s
@@ -132,5 +132,5 @@ class Ready:
 
 
 def _can_sample(pass_: Pass) -> bool:
-    tape = pass_.chat.tape
-    return pass_.chat.sampler.is_ready(tape.tokens, tape.sampled, pass_.scored)
+    token_buffer = pass_.chat.token_buffer
+    return pass_.chat.sampler.is_ready(token_buffer.tokens, token_buffer.sampled, pass_.scored)

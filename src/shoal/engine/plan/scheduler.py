@@ -46,7 +46,7 @@ class Scheduler:
         self.drafting = Drafting(rules, drafter, chats)
         self.passes = Passes(rules, routes, pages, self.cadence, self.drafting, events)
         self.admission = Admission(rules, pages, self.passes, self.budget)
-        self.ready, self.jobs = self.passes.ready, self.passes.jobs
+        self.ready, self.bundles = self.passes.ready, self.passes.bundles
         self.update = self.passes.commit
 
     def schedule(self, is_urgent: bool, now: float) -> Batch | None:
@@ -64,16 +64,16 @@ class Scheduler:
         self, gauge: FleetUnits, busy: float, others: Collection[Load], elapsed_s: float, now: float
     ) -> None:
         """`busy` is the share of its processors' time that the engine uses."""
-        cadence, admission, jobs = self.cadence, self.admission, self.jobs
+        cadence, admission, bundles = self.cadence, self.admission, self.bundles
         cadence.review(now)
         batch_s = self.ready.costs[True].batch_s
-        decodes = DecodeTimes(cadence.decode_s, cadence.mean_burst, jobs.quickest_s, batch_s)
+        decodes = DecodeTimes(cadence.decode_s, cadence.mean_burst, bundles.quickest_s, batch_s)
         admission.headroom.review(gauge, decodes, admission.running, admission.starting, elapsed_s)
         usage = Usage(
             chats=len(self._chats),
             replies=sum(chat.is_under_way for chat in self._chats),
-            reply_jobs=jobs.reply_jobs,
-            reply_jobs_s=jobs.away_s + jobs.inside_s,
+            reply_bundles=bundles.reply_bundles,
+            reply_bundles_s=bundles.away_s + bundles.inside_s,
             idle_decode_s=admission.headroom.idle_decode_s,
             busy=busy,
         )

@@ -4,8 +4,8 @@ Accounts share it by tokens, and each account's chats keep their order. A prompt
 have been served that much, were all served side by side. The first to be due is read, even if one that is
 due later has begun.
 
-A party of accounts has the share of one, and its owners divide that by the same rule, on a clock of their
-own. When a chat passes others of its party, they become due later by its tokens, so no outsider pays for it.
+A tenant of accounts has the share of one, and its owners divide that by the same rule, on a clock of their
+own. When a chat passes others of its tenant, they become due later by its tokens, so no outsider pays for it.
 """
 
 import math
@@ -55,8 +55,8 @@ class WaitingQueue:
         self.flying: dict[Chat, int] = {}
         self.own_tokens: dict[Chat, int] = {}  # Of each that waits: those that none before it will read.
         self._readers: dict[tuple[str, bytes], Chat] = {}  # The first that waits with each page.
-        self._clock = Clock()  # Of parties, and of accounts that are in none.
-        self._party_clocks = defaultdict[str, Clock](Clock)  # Of each party's owners.
+        self._clock = Clock()  # Of tenants, and of accounts that are in none.
+        self._tenant_clocks = defaultdict[str, Clock](Clock)  # Of each tenant's owners.
         self._fed_tokens = 0.0
         self._busy_s = 0.0
         self._stood_s = 0.0  # With work to feed, and none fed.
@@ -72,26 +72,26 @@ class WaitingQueue:
         return bool(self.waiting) and self.waiting[0].status is Status.NEEDS_MEMORY
 
     def next_dues(self, request: Start, tokens: int) -> tuple[float, float]:
-        """On the queue's clock, and on its party's."""
-        start = self._clock.free_at(request.in_line_as)
-        if not request.party:
+        """On the queue's clock, and on its tenant's."""
+        start = self._clock.free_at(request.in_queue_as)
+        if not request.tenant:
             return start + tokens, 0.0
-        party_due = self._party_clocks[request.party].free_at(request.in_party_as) + tokens
-        chats = self._chats_of(request.party)
-        if passed := [chat for chat in chats if chat.turn.party_due > party_due]:
-            # It starts where they would have, or a party whose first chat kept changing would never be due.
+        tenant_due = self._tenant_clocks[request.tenant].free_at(request.in_tenant_as) + tokens
+        chats = self._chats_of(request.tenant)
+        if passed := [chat for chat in chats if chat.turn.tenant_due > tenant_due]:
+            # It starts where they would have, or a tenant whose first chat kept changing would never be due.
             start = min(self._clock.tokens, *(chat.turn.due - _unfed_tokens(chat) for chat in passed))
-            start = max([start, *(chat.turn.due for chat in chats if chat.turn.party_due <= party_due)])
-        return start + tokens, party_due
+            start = max([start, *(chat.turn.due for chat in chats if chat.turn.tenant_due <= tenant_due)])
+        return start + tokens, tenant_due
 
     def due_of_later(self, since: float) -> float:
         """That of the first chat in line that came after this time."""
         return next((chat.turn.due for chat in self.waiting if chat.turn.since > since), math.inf)
 
     def join(self, chat: Chat) -> None:
-        account = chat.request.in_line_as
+        account = chat.request.in_queue_as
         self._clock.last_dues[account] = max(chat.turn.due, self._clock.free_at(account))
-        if chat.request.party:
+        if chat.request.tenant:
             self._charge_owner(chat)
         chat.new_tokens = chat.uncomputed_tokens
         insort(self.waiting, chat, key=_turn_of)
@@ -146,8 +146,8 @@ class WaitingQueue:
         self._has_fed = True
         unfed_tokens = max(chat.feed_until - chat.fed, 0)
         self._clock.tokens = max(self._clock.tokens, chat.turn.due - unfed_tokens)
-        if clock := self._party_clocks.get(chat.request.party):
-            clock.tokens = max(clock.tokens, chat.turn.party_due - unfed_tokens)
+        if clock := self._tenant_clocks.get(chat.request.tenant):
+            clock.tokens = max(clock.tokens, chat.turn.tenant_due - unfed_tokens)
         self.recount(chat)
 
     def review(self, elapsed_s: float, window_tokens: float) -> None:
@@ -166,24 +166,26 @@ class WaitingQueue:
             )
             self._stood_s, self._has_fed = 0.0, False
         # No account is charged for chats that have left. An owner is, or it could delay the others for free.
-        self._clock.last_dues = {chat.request.in_line_as: chat.turn.due for chat in self.unfed + self.waiting}
-        for party, clock in self._party_clocks.items():
-            forgiven = clock.tokens if party in self._clock.last_dues else math.inf
+        self._clock.last_dues = {
+            chat.request.in_queue_as: chat.turn.due for chat in self.unfed + self.waiting
+        }
+        for tenant, clock in self._tenant_clocks.items():
+            forgiven = clock.tokens if tenant in self._clock.last_dues else math.inf
             clock.last_dues = {owner: due for owner, due in clock.last_dues.items() if due > forgiven}
 
     def _charge_owner(self, chat: Chat) -> None:
-        party, owner = chat.request.party, chat.request.in_party_as
-        clock = self._party_clocks[party]
-        tokens = chat.turn.party_due - clock.free_at(owner)
+        tenant, owner = chat.request.tenant, chat.request.in_tenant_as
+        clock = self._tenant_clocks[tenant]
+        tokens = chat.turn.tenant_due - clock.free_at(owner)
         if tokens <= 0:  # It has been in line with this turn before.
             return
-        clock.last_dues[owner] = chat.turn.party_due
-        for other in self._chats_of(party):
-            if other.turn.party_due > chat.turn.party_due:
+        clock.last_dues[owner] = chat.turn.tenant_due
+        for other in self._chats_of(tenant):
+            if other.turn.tenant_due > chat.turn.tenant_due:
                 other.turn = other.turn._replace(due=other.turn.due + tokens)
-                self._clock.last_dues[party] = max(other.turn.due, self._clock.last_dues[party])
+                self._clock.last_dues[tenant] = max(other.turn.due, self._clock.last_dues[tenant])
         self.waiting.sort(key=_turn_of)
         self.unfed.sort(key=_turn_of)
 
-    def _chats_of(self, party: str) -> list[Chat]:
-        return [chat for chat in self.unfed + self.waiting if chat.request.party == party]
+    def _chats_of(self, tenant: str) -> list[Chat]:
+        return [chat for chat in self.unfed + self.waiting if chat.request.tenant == tenant]

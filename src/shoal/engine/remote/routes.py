@@ -1,4 +1,4 @@
-"""Which dispatcher gets a layer's rows: the cell's primary, unless it is away, far weaker or limps."""
+"""Which dispatcher gets a layer's rows: the cell's primary, unless it is away, far weaker or is starved."""
 
 import heapq
 import random
@@ -15,9 +15,11 @@ class Peer:
 
     def __init__(self, send: Callable[[Message], None]) -> None:
         self.send, self.alone = send, (self,)
-        self.held: list[Message] = []  # What only saves it work goes with the next job, or at the next tick.
+        self.held: list[
+            Message
+        ] = []  # What only saves it work goes with the next bundle, or at the next tick.
         self.cells: dict[int, CellHealth] = {}
-        self.quiet_ticks = self.unreported_ticks = self.limp = 0
+        self.quiet_ticks = self.unreported_ticks = self.starvation = 0
         self.was_heard = False  # Since the last tick.
         self.busy: float | None = None  # As last reported: the busier it is, the more often it is quiet.
 
@@ -93,8 +95,8 @@ class Routes:
         peer.quiet_ticks, peer.busy = 0, next((cell.busy for cell in health.cells), None)
         peer.unreported_ticks = 0
         self._take(peer, health.cells)
-        if peer.limp != health.limp:
-            peer.limp = health.limp
+        if peer.starvation != health.starvation:
+            peer.starvation = health.starvation
             self.changed()
 
     def _take(self, peer: Peer, cells: list[CellHealth]) -> None:
@@ -160,14 +162,14 @@ class Routes:
         return chosen or self.every(layer)[:1]
 
     def _fittest(self, cell: int) -> Peer | None:
-        """A standby that must share its core with other work is as bad as a slight limp."""
+        """A standby that must share its core with other work is as bad as a slight starvation."""
         names = self.cells[cell].dispatchers
         strengths = {name: self.peers[name].strength(cell) for name in names if name in self.peers}
         if not (most := max(strengths.values(), default=0)):
             return None
 
         def handicap(name: str) -> int:
-            return self.peers[name].limp + (name != names[0] and name in self._occupied)
+            return self.peers[name].starvation + (name != names[0] and name in self._occupied)
 
         strong = [name for name, strength in strengths.items() if strength >= ENOUGH_STRENGTH * most]
         return self.peers[min(strong, key=handicap)]

@@ -20,7 +20,7 @@ class Sampling(NamedTuple):
     """The end of a pass: a token from its first scored row, and another from each draft that is kept."""
 
     pass_: Pass
-    tokens: list[int]  # The tape's, drafts and all.
+    tokens: list[int]  # The token buffer's, drafts and all.
     digest: bytes
 
 
@@ -61,8 +61,12 @@ def compute(batch: Batch) -> None:
 
 
 def _scored(pass_: Pass) -> Last:
-    """A multi-token module needs every row's `mixed`, which is float32, and the head only the last ones."""
-    return pass_.hidden, pass_.mixed and pass_.mixed[-4 * pass_.scored * pass_.version.width :]
+    """A multi-token module needs every row's `expert_output`, which is float32, and the head only the last
+    ones.
+    """
+    return pass_.hidden, pass_.expert_output and pass_.expert_output[
+        -4 * pass_.scored * pass_.version.width :
+    ]
 
 
 def _sample(sampling: Sampling, logits: Hidden, first: int) -> list[Pick]:

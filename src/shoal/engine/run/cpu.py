@@ -14,19 +14,19 @@ class CpuRunner:
         """Both are called on the event loop."""
         self.is_free = True
         self._on_done, self._on_crash = on_done, on_crash
-        self._patience_s = 0.0  # What is left of it for the batch in the thread.
+        self._timeout_s = 0.0  # What is left of it for the batch in the thread.
         self._thread = ThreadPoolExecutor(1, name)
         self._loop = asyncio.get_running_loop()
 
     def run(self, batch: Batch) -> None:
         self.is_free = False
-        self._patience_s = HUNG_S + HUNG_FACTOR * (batch.expected_s if math.isfinite(batch.expected_s) else 0)
+        self._timeout_s = HUNG_S + HUNG_FACTOR * (batch.expected_s if math.isfinite(batch.expected_s) else 0)
         self._thread.submit(self._run_in_thread, batch)
 
     def tick(self, period_s: float) -> None:
         """Ticks are counted, not timed, so a process that was paused does not take its batch for hung."""
-        self._patience_s -= period_s
-        if not self.is_free and self._patience_s < 0:
+        self._timeout_s -= period_s
+        if not self.is_free and self._timeout_s < 0:
             self._on_crash(TimeoutError("a batch has hung"))
 
     def _run_in_thread(self, batch: Batch) -> None:

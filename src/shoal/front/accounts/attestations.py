@@ -10,7 +10,6 @@ import time
 
 from aiohttp import web
 
-from shoal.allowance import Allowance
 from shoal.cluster.endings.entries import Taken
 from shoal.cluster.endings.writer import Endings
 from shoal.errors import BadInput
@@ -18,6 +17,7 @@ from shoal.front.accounts.credits import Credits
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response, read_body
 from shoal.ledger import attestations
+from shoal.runtime.allowance import Allowance
 from shoal.store.base import Store
 from shoal.wire.credentials import id_of_secret, seal_attestation
 

@@ -10,7 +10,6 @@ from functools import partial
 import msgspec
 from aiohttp import web
 
-from shoal.addresses import Address, block_of
 from shoal.cluster.bans import Bans
 from shoal.errors import BadInput
 from shoal.front.errors import ApiError
@@ -19,6 +18,7 @@ from shoal.ingress.fair_queue import has_room
 from shoal.ingress.strangers import Visit
 from shoal.ledger.balances import Balances, DeviceCredit, Offender
 from shoal.store.base import Store, StoreAway
+from shoal.system.addresses import Address, block_of
 
 CPU_SHARE = 0.1
 MAX_PAGE = 10_000

@@ -139,7 +139,7 @@ class Accounts:
         if self._is_anonymous(key):
             return ANONYMOUS
         name = self._sealed_name(key)
-        # Each caller has its own patience, though it may join a look-up that began long ago.
+        # Each caller has its own timeout, though it may join a look-up that began long ago.
         if name and (
             account := await patiently(lambda: self._by_key.get(lambda: self._look_up(name, key), key))
         ):
@@ -223,7 +223,7 @@ class Accounts:
             stored = _Stored(Account(name, **limits), _hash(key), credit=credit, owner=owner, since=since)
             value = msgspec.json.encode(stored)
             if (
-                await self._store.cas(f"account/{name}", record.revision, value)
+                await self._store.cas(f"account/{name}", record.edition, value)
                 if record
                 else (await self._store.put_if_absent(f"account/{name}", value)).value == value
             ):
@@ -289,7 +289,7 @@ class Accounts:
             account = msgspec.structs.replace(_read(record).account, **msgspec.to_builtins(limits))
             ended = await self.endings.append(KeyEnded(name))
             value = msgspec.json.encode(_Stored(account, key_hash, since=ended.stamp))
-            if await self._store.cas(f"account/{name}", record.revision, value):
+            if await self._store.cas(f"account/{name}", record.edition, value):
                 self._by_key.clear()
                 await self.endings.save(ended)
                 return

@@ -9,14 +9,14 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass
 
-from shoal.allowance import Allowance
 from shoal.front import errors
 from shoal.front.accounts.keys import Account
-from shoal.front.accounts.shares import party_of
+from shoal.front.accounts.shares import tenant_of
 from shoal.front.errors import ApiError
 from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
-from shoal.patience import patience
 from shoal.process.shared_counts import Counts, SharedCounts
+from shoal.runtime.allowance import Allowance
+from shoal.runtime.silence import silence_timeout
 
 LOADS_AT_ONCE, READS_AT_ONCE = 2, 64
 MAX_OPEN_READS, READ_WAIT_S = 1024, 30.0
@@ -256,7 +256,7 @@ class Quotas:
         if not (size_bytes := weight.extra_bytes + weight.ordinary_bytes * (self._attempts(key) > 1)):
             yield
             return
-        names = own, everyones = f"bytes {is_batch} {party_of(account.name) or account.name}", "bytes"
+        names = own, everyones = f"bytes {is_batch} {tenant_of(account.name) or account.name}", "bytes"
         if self._held.total(own) + size_bytes > MAX_ACCOUNT_BYTES:
             message = f"An account may have {MAX_ACCOUNT_BYTES >> 20} MiB of large replies open at once."
             raise ApiError(429, "rate_limit_exceeded", message)
@@ -287,7 +287,7 @@ class Quotas:
             self._held.add(name, 1)
             stack.callback(self._held.add, name, -1)
             try:
-                async with patience(READ_WAIT_S):
+                async with silence_timeout(READ_WAIT_S):
                     await stack.enter_async_context(turns)
             except TimeoutError:
                 raise _too_many_bodies(account) from None

@@ -16,15 +16,15 @@ from shoal.store.keys import VOLUNTEERS
 
 KEY = TERMS_KEY
 ACCOUNT_PREFIX = VOLUNTEERS
-PARTY = "(volunteers)"  # No account can have this name.
+TENANT = "(volunteers)"  # No account can have this name.
 MAX_LIMIT, MAX_TOKEN_LIMIT = 10**6, 10**9
 
 Limit = Annotated[int, Meta(ge=0, le=MAX_LIMIT)]
 TokenLimit = Annotated[int, Meta(ge=0, le=MAX_TOKEN_LIMIT)]
 
 
-def party_of(account: str) -> str:
-    return PARTY if re.fullmatch(rf"{ACCOUNT_PREFIX}[0-9a-f]{{24}}", account) else ""
+def tenant_of(account: str) -> str:
+    return TENANT if re.fullmatch(rf"{ACCOUNT_PREFIX}[0-9a-f]{{24}}", account) else ""
 
 
 class ShareTerms(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -10,13 +10,13 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from shoal.disk import Disk
-from shoal.durable import write_private
 from shoal.errors import BadInput
 from shoal.front.accounts import legacy, readings, use_records
 from shoal.front.accounts.keys import ANONYMOUS, Account
 from shoal.front.charges import Charge, Limit, Meter, Page, Reading, minute_of
 from shoal.store.base import Store, StoreAway
+from shoal.system.disk import Disk
+from shoal.system.durable import write_private
 
 log = logging.getLogger(__name__)
 

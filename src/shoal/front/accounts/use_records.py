@@ -43,7 +43,7 @@ async def _change(store: Store, key: str, kind: type[Kept], change: Callable[[Ke
         if record is None:
             record = await store.put_if_absent(key, value)
         elif record.value != value:
-            if await store.cas(key, record.revision, value):
+            if await store.cas(key, record.edition, value):
                 return kept
             record = await store.get(key)
         if record and record.value == value:

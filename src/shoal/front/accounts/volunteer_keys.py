@@ -7,7 +7,6 @@ front takes only its own. So a host that passes on another cluster's offer, or h
 from aiohttp import web
 from yarl import URL
 
-from shoal.addresses import is_loopback
 from shoal.errors import BadInput
 from shoal.front.accounts.credits import Credits
 from shoal.front.accounts.keys import Accounts
@@ -19,6 +18,7 @@ from shoal.ledger import attestations
 from shoal.ledger.labels import likeness, tidy
 from shoal.process.role import Role
 from shoal.store.base import Store
+from shoal.system.addresses import is_loopback
 from shoal.wire.credentials import asks_for_key, device_id, site_of
 from shoal.wire.messages import KeyRequest
 

@@ -14,11 +14,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from shoal.chores import Chores
 from shoal.front import errors
 from shoal.front.charges import Meter
 from shoal.front.engines.gossip import Gossip
-from shoal.front.engines.homes import Marks
+from shoal.front.engines.homes import PromptHashes
 from shoal.front.engines.links import STRANDED_S, Engines, RemoteEngine
 from shoal.front.engines.losses import Losses
 from shoal.front.engines.placement import Placement
@@ -28,6 +27,7 @@ from shoal.model.text.fields import RequestError, TooLong
 from shoal.model.text.grammar import GrammarFailed
 from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
 from shoal.model.trunk.sampling import FIRST_DIGEST
+from shoal.runtime.chores import Chores
 from shoal.wire.chat_messages import Failed, Mirror, Start, Started, Token
 
 OnPiece = Callable[[str, Scored | None], None]
@@ -69,7 +69,7 @@ class RemoteChat:
         start: Start,
         least_tokens: int,
         progress: ReplyProgress,
-        marks: Marks,
+        hashes: PromptHashes,
         transcript: Transcript,
         around: ChatSurroundings,
         meter: Meter,
@@ -78,14 +78,14 @@ class RemoteChat:
         self.start, self.transcript = start, transcript
         self.status = Status.UNPLACED
         self.tokens = list(progress.tokens)
-        self.placement = Placement(around.engines, start, marks.opening, [progress.engine, progress.mirror])
+        self.placement = Placement(around.engines, start, hashes.opening, [progress.engine, progress.mirror])
         self.heard_s = time.monotonic()  # When the last token came, or the chat was made.
         self.progressed_s = -math.inf  # When an engine last read or made any of it, if only again.
         self.waiting_for: str | None = None  # A slice without a holder.
         self.expected_wait_s: float | None = None  # From when it is queued until it starts.
         self.on_piece: OnPiece | None = None
         self.on_change: Callable[[], None] | None = None  # Hears whenever it waits for something else.
-        self._marks, self._around = marks, around
+        self._hashes, self._around = hashes, around
         self._meter, self._index = meter, index  # Of its choice.
         self._least_tokens = least_tokens  # Of the reply, that an engine must have room for.
         self._digest, self._digested = progress.digest, len(self.tokens)  # It can go on only from there.
@@ -136,7 +136,7 @@ class RemoteChat:
         """It stays unplaced if it has to wait for an engine, and raises if that is hopeless."""
         if now_s < self._losses.rests_until_s:
             return
-        wish = self._around.gossip.wish(self._marks)
+        wish = self._around.gossip.wish(self._hashes)
         if (picked := self.placement.pick(self._length, wish)) is None:
             self._refuse_if_hopeless()
             return
@@ -146,13 +146,13 @@ class RemoteChat:
             start.max_tokens = min(start.max_tokens, engine.contexts[start.version] - len(start.prompt))
         start.may_go_on = start.max_tokens < self.transcript.most_tokens
         if self._taken_s is not None:
-            start.patience_s, start.waited_s = math.inf, now_s - self._taken_s
+            start.timeout_s, start.waited_s = math.inf, now_s - self._taken_s
         if self._can_resume:
             start.reply, start.digest, start.mirror = self.tokens[: self._digested], self._digest, mirror
         self._stream = _Stream(engine, start.stream, start.max_tokens, len(self.tokens) - len(start.reply))
         self.status, self.placement.copies = Status.SENT, [engine.name, start.mirror]
         self._losses.on_moved(now_s)
-        self._around.gossip.place(self._marks, engine.name, start.mirror)
+        self._around.gossip.place(self._hashes, engine.name, start.mirror)
         engine.start(start, wish.new_tokens(engine), self)
 
     def _refuse_if_hopeless(self) -> None:
@@ -202,7 +202,7 @@ class RemoteChat:
         if mirror := self.placement.mirror_for(stream.engine, self._length):
             copies[1] = mirror
             stream.engine.send(Mirror(stream.number, mirror))
-            self._around.gossip.place(self._marks, stream.engine.name, mirror)
+            self._around.gossip.place(self._hashes, stream.engine.name, mirror)
 
     # From its engine's link:
 

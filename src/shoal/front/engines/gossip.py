@@ -13,9 +13,9 @@ from functools import partial
 import msgspec
 
 from shoal.front.engines.choice import Wish
-from shoal.front.engines.homes import Homes, Marks, Placed, previous_turn
+from shoal.front.engines.homes import Homes, Placed, PromptHashes, previous_turn
 from shoal.front.engines.links import Engines
-from shoal.front.ids.answers import Heir
+from shoal.front.ids.answers import Successor
 from shoal.front.ids.orphans import Orphan, Orphans
 from shoal.front.traffic import RecentTraffic
 from shoal.model.text.body import Request
@@ -25,20 +25,20 @@ GATHER_S = 0.05  # Less than a turn takes, so the next turn finds its engine thr
 WINDOW_KEPT_S = 3.0
 
 
-class _Bequest(msgspec.Struct):
+class _Handoff(msgspec.Struct, rename={"successor": "heir"}):
     id: bytes
-    heir: str
+    successor: str
     unsaved: bytes
 
 
-class _News(msgspec.Struct, omit_defaults=True):
+class _News(msgspec.Struct, omit_defaults=True, rename={"handoff": "bequest"}):
     front: str
     placed: list[Placed] = []
     window: RecentTraffic | None = None
     orphaned: Orphan | None = None
     adopted: Orphan | None = None
-    bequest: _Bequest | None = None
-    inherited: bytes = b""  # The id of a bequest that is safe with its heir.
+    handoff: _Handoff | None = None
+    inherited: bytes = b""  # The id of a handoff that is safe with its successor.
     jobs: bytes = b""
 
 
@@ -52,9 +52,9 @@ class Gossip:
         self._homes, self._orphans = Homes(), Orphans()
         self._untold: list[Placed] = []
         self._windows: dict[str, tuple[float, RecentTraffic]] = {}  # Each with its expiry.
-        self._bequests: dict[bytes, asyncio.Event] = {}
+        self._handoffs: dict[bytes, asyncio.Event] = {}
         # It gets an answer, and what to call once that is safe.
-        self.on_bequest: Callable[[bytes, Callable[[], None]], None] = lambda unsaved, confirm: None
+        self.on_handoff: Callable[[bytes, Callable[[], None]], None] = lambda unsaved, confirm: None
         self.on_jobs: Callable[[bytes], None] = lambda news: None
         engines.on_gossip = self._hear
 
@@ -62,15 +62,15 @@ class Gossip:
     def others_windows(self) -> list[RecentTraffic]:
         return [window for expiry_s, window in self._windows.values() if expiry_s > time.monotonic()]
 
-    def wish(self, marks: Marks) -> Wish:
-        home, held_tokens = self._homes.of_conversation(marks), self._homes.held_tokens(marks)
-        return Wish(marks.tokens, home, held_tokens, marks.previous_turn is not None)
+    def wish(self, hashes: PromptHashes) -> Wish:
+        home, held_tokens = self._homes.of_conversation(hashes), self._homes.held_tokens(hashes)
+        return Wish(hashes.tokens, home, held_tokens, hashes.previous_turn is not None)
 
     def ran_last_turn(self, account: str, version: str, request: Request) -> bool:
         return self._homes.knows(previous_turn([account, version], request))
 
-    def place(self, marks: Marks, engine: str, mirror: str | None) -> None:
-        placed = Placed(marks.turn, marks.prefixes, engine, mirror)
+    def place(self, hashes: PromptHashes, engine: str, mirror: str | None) -> None:
+        placed = Placed(hashes.turn, hashes.prefixes, engine, mirror)
         self._homes.note(placed, time.monotonic())
         if not self._untold:
             asyncio.get_running_loop().call_later(GATHER_S, self._tell_places)
@@ -86,7 +86,7 @@ class Gossip:
             self._tell(_News(self._front, adopted=orphan))
         return orphan
 
-    def heirs(self) -> Iterator[Heir]:
+    def successors(self) -> Iterator[Successor]:
         """A front of each other coordinator. The next is always the one that was heard last."""
         left = set(self._windows)
         name = self._front  # Siblings share a disk, and a fate.
@@ -94,18 +94,18 @@ class Gossip:
             name = max(left, key=lambda each: self._windows[each][0])
             if self._windows[name][0] < time.monotonic():
                 return
-            yield partial(self._bequeath, name)
+            yield partial(self._hand_off, name)
 
-    async def _bequeath(self, heir: str, unsaved: bytes, patience_s: float) -> bool:
-        bequest = _Bequest(uuid.uuid4().bytes, heir, unsaved)
-        inherited = self._bequests[bequest.id] = asyncio.Event()
+    async def _hand_off(self, successor: str, unsaved: bytes, timeout_s: float) -> bool:
+        handoff = _Handoff(uuid.uuid4().bytes, successor, unsaved)
+        inherited = self._handoffs[handoff.id] = asyncio.Event()
         try:
-            self._tell(_News(self._front, bequest=bequest))
+            self._tell(_News(self._front, handoff=handoff))
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(patience_s):
+                async with asyncio.timeout(timeout_s):
                     await inherited.wait()
         finally:
-            del self._bequests[bequest.id]
+            del self._handoffs[handoff.id]
         return inherited.is_set()
 
     def tick(self, window: RecentTraffic, now_s: float) -> None:
@@ -121,10 +121,10 @@ class Gossip:
         self._tell(_News(self._front, placed))
 
     def _tell(self, news: _News) -> None:
-        """A bequest goes by its heir's own engine, so that no third coordinator's freeze can lose it."""
+        """A handoff goes by its successor's own engine, so that no third coordinator's freeze can lose it."""
         if ranked := self._engines.ranked(self._front.encode()):
-            heir = news.bequest and coordinator_of(news.bequest.heir)
-            engine = next((each for each in ranked if each.coordinator == heir), ranked[0])
+            successor = news.handoff and coordinator_of(news.handoff.successor)
+            engine = next((each for each in ranked if each.coordinator == successor), ranked[0])
             engine.send(GossipMessage(msgspec.msgpack.encode(news)))
 
     def _hear(self, data: bytes) -> None:
@@ -137,10 +137,10 @@ class Gossip:
             self._orphans.add(news.orphaned, now_s)
         if news.adopted:
             self._orphans.remove(news.adopted)
-        if (bequest := news.bequest) and bequest.heir == self._front:
-            confirmation = _News(self._front, inherited=bequest.id)
-            self.on_bequest(bequest.unsaved, lambda: self._tell(confirmation))
-        if inherited := self._bequests.get(news.inherited):
+        if (handoff := news.handoff) and handoff.successor == self._front:
+            confirmation = _News(self._front, inherited=handoff.id)
+            self.on_handoff(handoff.unsaved, lambda: self._tell(confirmation))
+        if inherited := self._handoffs.get(news.inherited):
             inherited.set()
         if news.jobs:
             self.on_jobs(news.jobs)

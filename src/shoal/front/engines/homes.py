@@ -14,10 +14,10 @@ from shoal.model.text.body import Request
 OPENING_LENGTH = 1024  # Of a plain prompt, in characters or tokens.
 FIRST_PREFIX_TOKENS = 128
 KEPT_S = 600.0  # After that, a conversation is looked for where its hash points.
-MAX_MARKS = 200_000
+MAX_HASHES = 200_000
 
 
-class Marks(NamedTuple):
+class PromptHashes(NamedTuple):
     tokens: int
     opening: bytes  # The same for all turns of a conversation.
     turn: bytes
@@ -38,12 +38,12 @@ def _hash(value: object) -> bytes:
     return hashlib.blake2b(msgspec.json.encode(value, enc_hook=str), digest_size=12).digest()
 
 
-def marks_of(owner: list[str], request: Request, index: int, tokens: list[int]) -> Marks:
+def hashes_of(owner: list[str], request: Request, index: int, tokens: list[int]) -> PromptHashes:
     """`owner` is the account and the version, across which no prefix is shared."""
     messages, prompt = request.messages, request.prompts[index]
     roles = [message["role"] for message in messages]
     first_user = roles.index("user") if "user" in roles else len(roles)
-    return Marks(
+    return PromptHashes(
         tokens=len(tokens),
         opening=_hash([owner[0], messages[: first_user + 1] or prompt[:OPENING_LENGTH]]),
         turn=_hash([owner, messages or prompt]),
@@ -77,31 +77,33 @@ class Homes:
             known = self._get(prefix)
             self._put(prefix, known if placed.engine in known else (*known, placed.engine), now_s)
 
-    def of_conversation(self, marks: Marks) -> tuple[str, ...]:
+    def of_conversation(self, hashes: PromptHashes) -> tuple[str, ...]:
         """The engine that ran this very turn or the one before, and then its mirror."""
-        return self._get(marks.turn) or self._get(marks.previous_turn)
+        return self._get(hashes.turn) or self._get(hashes.previous_turn)
 
     def knows(self, turn: bytes | None) -> bool:
         return turn in self._engines
 
-    def held_tokens(self, marks: Marks) -> dict[str, int]:
+    def held_tokens(self, hashes: PromptHashes) -> dict[str, int]:
         """By engine, how much of the prompt it holds at least."""
-        levels = enumerate(marks.prefixes)
-        return {engine: FIRST_PREFIX_TOKENS << level for level, mark in levels for engine in self._get(mark)}
+        levels = enumerate(hashes.prefixes)
+        return {
+            engine: FIRST_PREFIX_TOKENS << level for level, digest in levels for engine in self._get(digest)
+        }
 
     def expire(self, now_s: float) -> None:
-        excess = len(self._engines) - MAX_MARKS
+        excess = len(self._engines) - MAX_HASHES
         expired: list[bytes] = []
-        for mark, (expiry_s, _) in self._engines.items():
+        for digest, (expiry_s, _) in self._engines.items():
             if expiry_s > now_s and len(expired) >= excess:
                 break
-            expired.append(mark)
-        for mark in expired:
-            del self._engines[mark]
+            expired.append(digest)
+        for digest in expired:
+            del self._engines[digest]
 
-    def _get(self, mark: bytes | None) -> tuple[str, ...]:
-        return self._engines[mark][1] if mark in self._engines else ()
+    def _get(self, digest: bytes | None) -> tuple[str, ...]:
+        return self._engines[digest][1] if digest in self._engines else ()
 
-    def _put(self, mark: bytes, engines: tuple[str, ...], now_s: float) -> None:
-        self._engines.pop(mark, None)
-        self._engines[mark] = now_s + KEPT_S, engines
+    def _put(self, digest: bytes, engines: tuple[str, ...], now_s: float) -> None:
+        self._engines.pop(digest, None)
+        self._engines[digest] = now_s + KEPT_S, engines

@@ -26,7 +26,7 @@ class Isolation:
         self.is_alone = False  # Nor has the store answered since.
         self.is_stranded = False  # No chat can run here, though it may elsewhere.
         self._role, self._engines, self._store = role, engines, store
-        self._revisions: dict[str, int] = {}  # Of the heartbeats that tell of a working engine elsewhere.
+        self._editions: dict[str, int] = {}  # Of the heartbeats that tell of a working engine elsewhere.
         self._looked_s = -math.inf
         self._first_beat_s = self._last_beat_s = -math.inf  # Of an unbroken run of such heartbeats.
 
@@ -62,14 +62,14 @@ class Isolation:
             member = msgspec.msgpack.decode(record.value, type=CoordinatorRecord)
             works = any(engine.name not in member.unfit for engine in member.engines)
             if works and member.coordinator.name != self._role.settings.name:
-                beats[key] = record.revision
+                beats[key] = record.edition
         return beats
 
     def _note(self, beats: dict[str, int] | None, now_s: float) -> None:
         if not beats or now_s - self._looked_s > SILENT_S:
-            self._revisions, self._first_beat_s, self._last_beat_s = {}, -math.inf, -math.inf
+            self._editions, self._first_beat_s, self._last_beat_s = {}, -math.inf, -math.inf
         self._looked_s = -math.inf if beats is None else now_s
-        if beats and beats != self._revisions:
+        if beats and beats != self._editions:
             if now_s - self._last_beat_s > SILENT_S:
                 self._first_beat_s = now_s
-            self._revisions, self._last_beat_s = beats, now_s
+            self._editions, self._last_beat_s = beats, now_s

@@ -13,8 +13,8 @@ from collections import deque
 
 SUSPECT_LOSSES = 2  # With no progress between them.
 SUSPECT_ALIKE = 3  # At one place.
-SUSPECT_SETBACKS = 5  # Anywhere. If all those were at one place, the next one there is proof.
-MOST_SETBACKS = 12  # Then the attempt is given up, though nothing is known against the request.
+SUSPECT_FAILURES = 5  # Anywhere. If all those were at one place, the next one there is proof.
+MOST_FAILURES = 12  # Then the attempt is given up, though nothing is known against the request.
 SIT_OUT_S = (3.0, 10.0)
 SETTLE_S = 1.0  # By then, engines that were lost together are all known to be.
 AHEAD_TOKENS, AHEAD_S = 64, 2.0  # The most that an engine may be beyond the last token that it sent.
@@ -28,16 +28,16 @@ class Losses:
         self.is_proven = False
         self.last_s = self.rests_until_s = -math.inf  # Its last loss, and when it may have another engine.
         self._is_suspect = False  # Its engine was surely alive when it took the chat.
-        self._setbacks = 0  # Since it last got further than ever.
+        self._failures = 0  # Since it last got further than ever.
         self._furthest = 0
         self._place: tuple[int, float] = ANYWHERE  # Between these positions is its present engine.
-        self._shared: tuple[int, float] = ANYWHERE  # And here were those of so many of the last setbacks:
+        self._shared: tuple[int, float] = ANYWHERE  # And here were those of so many of the last failures:
         self._alike = 0
         self._repeated_s: deque[float] = deque(maxlen=AHEAD_TOKENS)
 
     @property
     def are_too_many(self) -> bool:
-        return self._setbacks >= MOST_SETBACKS
+        return self._failures >= MOST_FAILURES
 
     def add(self) -> float:
         """Returns how long the chat must sit out."""
@@ -47,10 +47,10 @@ class Losses:
         else:
             self._shared, self._alike = self._place, 1
         self.in_a_row += 1
-        self._setbacks += 1
-        self.is_proven = self.in_a_row > SUSPECT_LOSSES or self._alike > SUSPECT_SETBACKS
+        self._failures += 1
+        self.is_proven = self.in_a_row > SUSPECT_LOSSES or self._alike > SUSPECT_FAILURES
         is_suspect = self.in_a_row >= SUSPECT_LOSSES or self._alike >= SUSPECT_ALIKE
-        return random.uniform(*SIT_OUT_S) if is_suspect or self._setbacks >= SUSPECT_SETBACKS else 0.0
+        return random.uniform(*SIT_OUT_S) if is_suspect or self._failures >= SUSPECT_FAILURES else 0.0
 
     def are_settled(self, now_s: float) -> bool:
         return now_s >= max(self.last_s + SETTLE_S, self.rests_until_s)
@@ -87,4 +87,4 @@ class Losses:
     def _note(self, position: int, ahead: int) -> None:
         self.in_a_row, self._place = 0, (position, position + ahead)
         if position > self._furthest:
-            self._furthest, self._setbacks, self._alike = position, 0, 0
+            self._furthest, self._failures, self._alike = position, 0, 0

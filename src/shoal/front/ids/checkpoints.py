@@ -126,7 +126,7 @@ class Checkpoints:
         revision, self._revision = self._revision, None  # Unknown, should the write's outcome be.
         if revision is None:
             record = await self._store.put_if_absent(self._key, value)
-            revision = record.revision
+            revision = record.edition
             if record.value == value:
                 self._written, self._revision = replies, revision
                 return len(value)

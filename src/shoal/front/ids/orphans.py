@@ -10,7 +10,7 @@ import secrets
 
 import msgspec
 
-from shoal.model.text.body import REVISION
+from shoal.model.text.body import REPLY_REVISION
 from shoal.store.base import Store, StoreAway
 from shoal.store.sound import scan_sound
 
@@ -53,7 +53,7 @@ class Claims:
 
 def likeness(account: str, version: str, route: str, body: bytes) -> bytes:
     """A front of another revision may be unable to go on with the reply, so it sees no likeness."""
-    packed = msgspec.msgpack.encode([account, version, route, body, REVISION])
+    packed = msgspec.msgpack.encode([account, version, route, body, REPLY_REVISION])
     return hashlib.blake2b(packed, digest_size=16).digest()
 
 

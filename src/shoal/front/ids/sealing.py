@@ -79,7 +79,10 @@ class Sealing:
         return next((_seal(packed, secret) for secret in matching), None)
 
     def spare_key(self, key: str, body: bytes, seal: Seal) -> bytes:
-        """For the binding. It gives the seal to whoever has the canonical `body`, however that is parsed."""
+        """For the idempotency record.
+
+        It gives the seal to whoever has the canonical `body`, however that is parsed.
+        """
         return _seal_of_body(body, self._content_secrets[0]).close(seal.key, key.encode())
 
     def seal_by_body(self, key: str, body: bytes, spare_key: bytes) -> Seal | None:
@@ -98,6 +101,8 @@ class Sealing:
         return None
 
     def seed(self, key: str) -> int:
-        """Derived, not drawn, so a retry gets the same one even from a store that has lost its binding."""
+        """Derived, not drawn, so a retry gets the same one even from a store that has lost its idempotency
+        record.
+        """
         derived = hashlib.blake2b(key.encode(), key=self._seed_secret, digest_size=8)
         return int.from_bytes(derived.digest()) >> (64 - SEED_BITS)

@@ -1,4 +1,7 @@
-"""The ids that a front makes. Each carries its own binding, so the store keeps nothing of it for good."""
+"""The ids that a front makes.
+
+Each carries its own idempotency record, so the store keeps nothing of it for good.
+"""
 
 import base64
 import re

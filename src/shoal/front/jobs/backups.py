@@ -16,18 +16,18 @@ async def reconcile(store: Store, copied: Copied) -> None:
     since its id's record was read after that, and may be older than its end.
     """
     parts: dict[str, dict[str, str]] = {}  # The prefix of each head's parts, by its nonce.
-    for part in copied.revisions(PARTS):
+    for part in copied.editions(PARTS):
         expires_s, nonce, _, name = part.removeprefix(PARTS).split("/", 3)
         parts.setdefault(HEADS + name, {})[nonce] = f"{PARTS}{expires_s}/{nonce}/"
     present = {key async for key, _ in scan_large(store, HEADS)}
-    for key in copied.revisions(HEADS).keys() - present:
+    for key in copied.editions(HEADS).keys() - present:
         copied.drop(key)
         for prefix in parts.get(key, {}).values():
-            for part in copied.revisions(prefix):
+            for part in copied.editions(prefix):
                 copied.drop(part)
-    revisions = copied.revisions(HEADS)
+    editions = copied.editions(HEADS)
     async for key, head in scan_large(store, HEADS):
-        if revisions.pop(key, head.revision) != head.revision and not key.startswith(HEADS + "response/"):
+        if editions.pop(key, head.edition) != head.edition and not key.startswith(HEADS + "response/"):
             nonce = msgspec.msgpack.decode(head.value, type=Envelope).nonce
             if own := parts.get(key, {}).get(nonce):
                 copied.write(key, head)

@@ -16,7 +16,7 @@ from shoal.front.jobs.attempts import STOPPED, Progress, outcome_name
 from shoal.front.jobs.files import Room
 from shoal.front.jobs.lines import Entries, Entry, Line, Splitter
 from shoal.front.jobs.pausing import Pause
-from shoal.front.jobs.records import BatchJob, Content, File, Ticket
+from shoal.front.jobs.records import BatchJob, Content, File, QueueEntry
 from shoal.front.jobs.requester import Reply, Requester
 from shoal.front.jobs.runner import Runner
 from shoal.front.jobs.storage import PART_BYTES, Storage, file_gone, not_found, persistently
@@ -68,7 +68,7 @@ class BatchRuns:
         self._slots = weakref.WeakValueDictionary[tuple[str, int], asyncio.Semaphore]()
         self.waiting = Counter[str]()  # Each account's batches that wait for a slot.
 
-    async def work(self, job: Ticket | BatchJob, progress: Progress) -> BatchJob | None:
+    async def work(self, job: QueueEntry | BatchJob, progress: Progress) -> BatchJob | None:
         batch = await persistently(lambda: self.storage.read(BatchJob, job.name))
         if batch is None or batch.ended_s:
             return batch
@@ -203,7 +203,7 @@ class _Run:
     async def _until_own(self) -> None:
         """Another front's batch is kept here only for the lines that have begun."""
         roster = self._runs.runner.roster
-        while (ticket := roster.tickets.get(self._batch.name)) and not roster.is_mine(ticket):
+        while (queue_entry := roster.queue_entries.get(self._batch.name)) and not roster.is_mine(queue_entry):
             await asyncio.sleep(OTHERS_POLL_S)
 
     async def _run_line(self, index: int, entry: Entry) -> None:

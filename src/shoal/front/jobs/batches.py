@@ -15,7 +15,7 @@ from shoal.front.accounts.keys import Account
 from shoal.front.cache import Cache
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response, read_json
-from shoal.front.ids.records import Binding, patiently
+from shoal.front.ids.records import IdempotencyRecord, patiently
 from shoal.front.jobs import objects
 from shoal.front.jobs.attempts import Progress
 from shoal.front.jobs.batch_runs import BatchRuns
@@ -44,7 +44,7 @@ class _Order(msgspec.Struct, forbid_unknown_fields=True):
     output_expires_after: Expiry | None = None
 
 
-def _id(bound: Binding, order: bytes) -> str:
+def _id(bound: IdempotencyRecord, order: bytes) -> str:
     return new_id("batch_", bound.created_s, hashlib.sha256(bound.content + order).digest())
 
 
@@ -110,10 +110,10 @@ class Batches:
         )
         if batch is None:
             raise not_found("batch")
-        if ticket := self._runner.roster.tickets.get(name):
-            self._runner.change(name, ticket)  # Its front then looks at it.
+        if queue_entry := self._runner.roster.queue_entries.get(name):
+            self._runner.change(name, queue_entry)  # Its front then looks at it.
         if batch.cancelling_s:
-            await self._storage.mark_for_good(name, CANCELLED)
+            await self._storage.end_for_good(name, CANCELLED)
         return json_response(objects.batch_object(batch))
 
     async def _find(self, request: web.Request, account: Account) -> BatchJob:

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from shoal.front.engines.gossip import coordinator_of
-from shoal.front.jobs.records import Job, Ticket, Uptime
+from shoal.front.jobs.records import Job, QueueEntry, Uptime
 
 KEPT_S = 3600.0  # How long a silent coordinator's clock still counts.
 SET_BACK_S, JITTER_S = 3.0, 1.0
@@ -91,7 +91,7 @@ class Clock:
     def is_of_this_boot(self, due: Uptime | None) -> bool:
         return bool(due and self._boot and due.boot == self._own_boot)
 
-    def left_s(self, job: Job | Ticket) -> float:
+    def left_s(self, job: Job | QueueEntry) -> float:
         """Never too little. A lone clock counts only if it is believed now, and was when the job came."""
         by_clock_s, due, now_s = job.ends_s - self.earliest(), job.due, time.monotonic()
         if not self.is_alone or (is_synchronised() and (not due or due.was_clock_believed)):

@@ -14,7 +14,7 @@ from aiohttp import BodyPartReader, content_disposition_filename, parse_content_
 
 from shoal.client import MAX_DEADLINE_S
 from shoal.front.accounts.keys import ANONYMOUS, Account
-from shoal.front.accounts.shares import party_of
+from shoal.front.accounts.shares import tenant_of
 from shoal.front.errors import ApiError
 from shoal.front.http import BODY_TIMEOUT_S, confirm, json_response
 from shoal.front.ids.records import patiently
@@ -94,11 +94,11 @@ class Room:
             await self._storage.delete_claim(key)
 
     def _claim(self, account: str, size_bytes: int) -> Claim:
-        return Claim(party_of(account) or account, size_bytes, self._storage.now() + CLAIM_S)
+        return Claim(tenant_of(account) or account, size_bytes, self._storage.now() + CLAIM_S)
 
     def _fits(self, key: str, own: Claim, claims: dict[str, Claim]) -> bool:
         every = (claims | self._stored | {key: own}).values()
-        own_bytes = sum(each.size_bytes for each in every if each.party == own.party)
+        own_bytes = sum(each.size_bytes for each in every if each.tenant == own.tenant)
         return has_room(own_bytes, sum(each.size_bytes for each in every), MAX_STORED_BYTES)
 
     async def _count(self, age_s: float) -> None:
@@ -110,7 +110,7 @@ class Room:
                     began_s, claimed, stored = time.monotonic(), await self._storage.claims(), {}
                     for keys in "file/", "batch/":
                         async for key, envelope in self._storage.envelopes(keys):
-                            stored[key] = Claim(envelope.party, LEAST_BYTES + envelope.size_bytes, math.inf)
+                            stored[key] = Claim(envelope.tenant, LEAST_BYTES + envelope.size_bytes, math.inf)
                     self._counted_s, self._claimed, self._stored = began_s, claimed, stored
 
         if self._counted_s <= (since_s := time.monotonic() - age_s):
@@ -337,7 +337,7 @@ class Files:
             await self._storage.delete_for_good(file.name, readers=readers)
         else:
             which = file.id.rpartition("-")[2]
-            await self._storage.mark_for_good(file.name, which)
+            await self._storage.end_for_good(file.name, which)
             await self._storage.change(BatchJob, file.name, lambda batch: batch.without(which))
         await self._storage.delete_parts(file.name, file.content)
 

@@ -10,7 +10,7 @@ from shoal.front.cache import Cache
 from shoal.front.errors import Unreadable
 from shoal.front.http import json_response
 from shoal.front.ids.records import patiently, unless_damaged
-from shoal.front.jobs.records import Ticket
+from shoal.front.jobs.records import QueueEntry
 from shoal.front.jobs.storage import Storage, persistently
 from shoal.store.base import Store, upsert
 from shoal.version import __version__
@@ -42,7 +42,7 @@ class Pause:
             elif request.method == "DELETE":
                 await patiently(lambda: self._store.delete(KEY))
             self._holds.clear()
-            counts = Counter(map(_group, await patiently(self._storage.tickets)))
+            counts = Counter(map(_group, await patiently(self._storage.queue_entries)))
             groups = {name: counts[name] for name in ("running", "waiting", "batches")}
             return json_response({"paused": await self.holds(), **groups})
 
@@ -56,5 +56,5 @@ class Pause:
         return bool(record and record.value == __version__.encode())
 
 
-def _group(ticket: Ticket) -> str:
-    return "batches" if ticket.kind == "batch" else "running" if ticket.has_started else "waiting"
+def _group(queue_entry: QueueEntry) -> str:
+    return "batches" if queue_entry.kind == "batch" else "running" if queue_entry.has_started else "waiting"

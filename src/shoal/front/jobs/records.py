@@ -50,7 +50,7 @@ class Uptime(NamedTuple):
     was_clock_believed: bool = True  # When this time was set. Releases before 0.4 did not ask.
 
 
-class Ticket(msgspec.Struct, frozen=True, gc=False):
+class QueueEntry(msgspec.Struct, frozen=True, gc=False):
     """All that every front knows of a job that has not ended. It is stored in the clear."""
 
     name: Name
@@ -65,24 +65,24 @@ class Ticket(msgspec.Struct, frozen=True, gc=False):
     due: Uptime | None = None
     chat: str = ""  # What all attempts at its id count under, among their account's chats.
 
-    def after(self, earlier: "Ticket") -> "Ticket":
+    def after(self, earlier: "QueueEntry") -> "QueueEntry":
         """News may come in any order."""
         has_started = self.has_started or earlier.has_started
         return replace(self, has_started=has_started, version=self.version or earlier.version)
 
 
-class Envelope(msgspec.Struct, frozen=True):
+class Envelope(msgspec.Struct, frozen=True, rename={"tenant": "party", "endings": "marks"}):
     nonce: str
-    party: str  # Whose share of the room for files it takes,
+    tenant: str  # Whose share of the room for files it takes,
     size_bytes: int  # and how much.
     sealed: bytes  # A `Head`.
-    marks: tuple[str, ...] = ()  # What its owner ended after a restored backup: `CANCELLED`, or a result.
+    endings: tuple[str, ...] = ()  # What its owner ended after a restored backup: `CANCELLED`, or a result.
 
 
-class Claim(msgspec.Struct, frozen=True):
+class Claim(msgspec.Struct, frozen=True, rename={"tenant": "party"}):
     """The room that an upload takes before it has a head."""
 
-    party: str
+    tenant: str
     size_bytes: int
     until_s: float  # In case its front is lost.
 

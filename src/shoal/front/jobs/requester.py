@@ -19,7 +19,7 @@ from shoal.front.accounts.usage import Usage
 from shoal.front.engines.chat import OnPiece
 from shoal.front.errors import ApiError
 from shoal.front.jobs.attempts import FINAL_CODES, Progress, Turns
-from shoal.front.jobs.records import ResponseJob, Ticket
+from shoal.front.jobs.records import QueueEntry, ResponseJob
 from shoal.front.jobs.storage import persistently
 from shoal.front.requests.admission import Admission
 from shoal.front.requests.attempt import Attempt, Listener
@@ -108,10 +108,10 @@ class Requester:
             if serving and attempt.version not in (None, serving) and timeout.when() is None:
                 timeout.reschedule(asyncio.get_running_loop().time() + self._role.settings.old_version_s)
 
-    def goes_first(self, ticket: Ticket) -> bool:
+    def goes_first(self, queue_entry: QueueEntry) -> bool:
         """It holds a version that has been replaced, whose room the next publish may need."""
         serving = self._role.map and self._role.map.serving
-        return bool(serving) and ticket.version not in ("", serving)
+        return bool(serving) and queue_entry.version not in ("", serving)
 
     def turns(self) -> Turns:
         return Turns(lambda: self.admission.has_room)
@@ -121,8 +121,8 @@ class Requester:
 
     async def is_bound(self, job: ResponseJob) -> bool:
         """An engine has taken it, so its reply is fixed, though it may not have started."""
-        binding = await self.admission.known(_attempt_of(job, Account(job.account), Progress().trace))
-        return bool(binding and not binding.is_reserved)
+        id_record = await self.admission.known(_attempt_of(job, Account(job.account), Progress().trace))
+        return bool(id_record and not id_record.is_reserved)
 
     async def stored_reply(self, job: ResponseJob) -> Reply | None:
         try:
@@ -135,14 +135,14 @@ class Requester:
 
     @contextlib.asynccontextmanager
     async def as_chat(
-        self, ticket: Ticket, is_mine: Callable[[], bool], goes_first: bool
+        self, queue_entry: QueueEntry, is_mine: Callable[[], bool], goes_first: bool
     ) -> AsyncIterator[None]:
         """Waits in its account's line until that may run one more chat. One that has started goes on.
 
         It is no chat at a front that only follows it for a stream.
         """
-        account, is_counted = Account(ticket.account, chats=0), False
-        key = ticket.chat or ticket.name.key
+        account, is_counted = Account(queue_entry.account, chats=0), False
+        key = queue_entry.chat or queue_entry.name.key
 
         def recount(is_open: bool = True) -> None:
             nonlocal is_counted
@@ -150,11 +150,11 @@ class Requester:
                 is_counted = not is_counted
                 (self._quotas.open_chat if is_counted else self._quotas.leave)(account, key)
 
-        if not ticket.has_started:
-            async with self._lines.setdefault((ticket.account, goes_first), asyncio.Lock()):
+        if not queue_entry.has_started:
+            async with self._lines.setdefault((queue_entry.account, goes_first), asyncio.Lock()):
                 while True:
-                    account = await persistently(lambda: self.account(ticket.account))
-                    is_next = goes_first or (ticket.account, True) not in self._lines
+                    account = await persistently(lambda: self.account(queue_entry.account))
+                    is_next = goes_first or (queue_entry.account, True) not in self._lines
                     if is_next and self._quotas.may_chat(account, key):
                         break
                     await asyncio.sleep(CHATS_POLL_S)

@@ -16,7 +16,7 @@ from shoal.front.errors import ApiError, Unreadable
 from shoal.front.ids.records import patiently
 from shoal.front.jobs.attempts import Progress
 from shoal.front.jobs.clock import Clock
-from shoal.front.jobs.records import Job, Kind, Name, ResponseJob, Ticket
+from shoal.front.jobs.records import Job, Kind, Name, QueueEntry, ResponseJob
 from shoal.front.jobs.roster import News, Roster
 from shoal.front.jobs.storage import YIELD_POLL_S, YIELD_S, Storage, even_if_cancelled
 from shoal.front.requests.attempt import quota_key
@@ -32,18 +32,18 @@ RECOUNT_S = (
     10.0  # Of the time that a job has left. A clock may come to be believed, or its machine may sleep.
 )
 WRITES_AT_ONCE = 16  # Thousands of jobs may start or end together, and requests need the store too.
-HEADLESS_S = 60.0  # A ticket is stored first. For so long, its head may yet come.
+HEADLESS_S = 60.0  # A queue entry is stored first. For so long, its head may yet come.
 # That have not ended. An account may have as many as it leaves free.
 MAX_JOBS: dict[Kind, int] = {"response": 20_000, "batch": 200}
 
 J = TypeVar("J", bound=Job)
-Work = Callable[[Ticket, Progress], Awaitable[Job | None]]  # Returns once the job has ended, or is gone.
+Work = Callable[[QueueEntry, Progress], Awaitable[Job | None]]  # Returns once the job has ended, or is gone.
 
 
-def _has_room(kind: Kind, account: str, others: Iterable[Ticket]) -> bool:
-    tickets = [ticket for ticket in others if ticket.kind == kind]
-    own = sum(ticket.weight for ticket in tickets if ticket.account == account)
-    return has_room(own, sum(ticket.weight for ticket in tickets), MAX_JOBS[kind])
+def _has_room(kind: Kind, account: str, others: Iterable[QueueEntry]) -> bool:
+    queue_entries = [queue_entry for queue_entry in others if queue_entry.kind == kind]
+    own = sum(queue_entry.weight for queue_entry in queue_entries if queue_entry.account == account)
+    return has_room(own, sum(queue_entry.weight for queue_entry in queue_entries), MAX_JOBS[kind])
 
 
 def _too_many() -> ApiError:
@@ -65,7 +65,7 @@ class Runner:
         self.writing = asyncio.Semaphore(WRITES_AT_ONCE)
         self.clock, self._storage, self._send = clock, storage, tell
         self._progress = weakref.WeakValueDictionary[Name, Progress]()
-        self._coming: dict[Name, Ticket] = {}  # Those that this front is storing.
+        self._coming: dict[Name, QueueEntry] = {}  # Those that this front is storing.
         self._will_tell = self._has_stopped = False
         storage.recall = self.recall
 
@@ -74,109 +74,125 @@ class Runner:
 
     @property
     def versions(self) -> set[str]:
-        """Those that jobs may yet run on. The ticket of one that can't be read outlasts its deadline."""
-        tickets = self.roster.tickets.values()
-        return {ticket.version for ticket in tickets if ticket.version and self._may_run(ticket)}
+        """Those that jobs may yet run on. The queue entry of one that can't be read outlasts its deadline."""
+        queue_entries = self.roster.queue_entries.values()
+        return {
+            queue_entry.version
+            for queue_entry in queue_entries
+            if queue_entry.version and self._may_run(queue_entry)
+        }
 
-    async def left_s(self, job: Job | Ticket) -> float:
+    async def left_s(self, job: Job | QueueEntry) -> float:
         """Ask again once that has passed."""
         is_timed_here = self._due_s(job) is not None or self.clock.is_of_this_boot(job.due)
         if job.ends_s <= self.clock.earliest() and not is_timed_here:
             await self.clock.is_sure.wait()
         return self._left_s(job)
 
-    async def until_overdue(self, job: Ticket) -> None:
+    async def until_overdue(self, job: QueueEntry) -> None:
         while (left_s := await self.left_s(job)) > 0:
             await asyncio.sleep(min(left_s, RECOUNT_S))
 
-    def _may_run(self, ticket: Ticket) -> bool:
-        return self._left_s(ticket) > 0 or not self.clock.is_sure.is_set()
+    def _may_run(self, queue_entry: QueueEntry) -> bool:
+        return self._left_s(queue_entry) > 0 or not self.clock.is_sure.is_set()
 
-    def _left_s(self, job: Job | Ticket) -> float:
+    def _left_s(self, job: Job | QueueEntry) -> float:
         """Only a lone clock's word on the time that its machine slept beats this process's own count."""
         if (due_s := self._due_s(job)) is None:
             return self.clock.left_s(job)
         counted_s = due_s - time.monotonic()
         return min(counted_s, self.clock.left_s(job)) if self.clock.is_alone else counted_s
 
-    def _due_s(self, job: Job | Ticket) -> float | None:
+    def _due_s(self, job: Job | QueueEntry) -> float | None:
         return progress.due_s if (progress := self._progress.get(job.name)) else None
 
     async def accept(self, kind: Kind, head: J, over: Name | None = None, version: str = "") -> J:
         """Returns the job that has its id, which is an earlier one if there is one."""
-        ticket, progress = replace(self._ticket(kind, head), version=version), self.progress(head.name)
+        queue_entry, progress = (
+            replace(self._queue_entry(kind, head), version=version),
+            self.progress(head.name),
+        )
         progress.due_s = time.monotonic() + head.ends_s - self.clock.now()
         self.check_room(kind, head.account, head.name.key)
-        self._coming[head.name] = ticket
+        self._coming[head.name] = queue_entry
         try:
             if kind == "batch":
-                await self._claim_room(ticket)
-            stored = await self._storage.create(head, ticket, over)
+                await self._claim_room(queue_entry)
+            stored = await self._storage.create(head, queue_entry, over)
         finally:
             del self._coming[head.name]
-        if early := self.tasks.pop(head.name, None):  # A scan saw its ticket, and may have missed its head.
+        if early := self.tasks.pop(
+            head.name, None
+        ):  # A scan saw its queue entry, and may have missed its head.
             early.cancel()
         if stored.name != head.name:
             await self.retire(head.name)
-        elif self.clock.now() > head.created_s + HEADLESS_S / 2:  # After a pause, its ticket may be gone.
-            self.change(head.name, await self._storage.put_ticket(ticket))
+        elif (
+            self.clock.now() > head.created_s + HEADLESS_S / 2
+        ):  # After a pause, its queue entry may be gone.
+            self.change(head.name, await self._storage.put_queue_entry(queue_entry))
         else:
-            self.change(head.name, ticket)
+            self.change(head.name, queue_entry)
         return stored
 
     def check_room(self, kind: Kind, account: str, key: str = "") -> None:
         """Attempts at one `key` make one job."""
-        tickets = (self.roster.tickets | self._coming).values()
-        if not _has_room(kind, account, (ticket for ticket in tickets if ticket.name.key != key)):
+        queue_entries = (self.roster.queue_entries | self._coming).values()
+        if not _has_room(
+            kind, account, (queue_entry for queue_entry in queue_entries if queue_entry.name.key != key)
+        ):
             raise _too_many()
 
-    async def _claim_room(self, ticket: Ticket) -> None:
+    async def _claim_room(self, queue_entry: QueueEntry) -> None:
         """It writes before it counts, so of two fronts at least one sees the other's."""
-        await self._storage.put_ticket(ticket)
-        last_s, rank = time.monotonic() + YIELD_S, (ticket.created_s, ticket.name)
+        await self._storage.put_queue_entry(queue_entry)
+        last_s, rank = time.monotonic() + YIELD_S, (queue_entry.created_s, queue_entry.name)
         while True:
-            stored = await patiently(lambda: self._storage.tickets(f"{ticket.kind}/"))
-            others = [each for each in stored if each.name.key != ticket.name.key]
-            if _has_room(ticket.kind, ticket.account, others):
+            stored = await patiently(lambda: self._storage.queue_entries(f"{queue_entry.kind}/"))
+            others = [each for each in stored if each.name.key != queue_entry.name.key]
+            if _has_room(queue_entry.kind, queue_entry.account, others):
                 return
             earlier = [each for each in others if (each.created_s, each.name) < rank]
-            if time.monotonic() > last_s or not _has_room(ticket.kind, ticket.account, earlier):
-                await self.retire(ticket.name)
+            if time.monotonic() > last_s or not _has_room(queue_entry.kind, queue_entry.account, earlier):
+                await self.retire(queue_entry.name)
                 raise _too_many()
             await asyncio.sleep(YIELD_POLL_S)
 
     async def recall(self, kind: Kind, head: J) -> J | None:
-        """For a job that had not ended. Its news may be late, or a backup may lack its ticket.
+        """For a job that had not ended. Its news may be late, or a backup may lack its queue entry.
 
-        Returns its head, which is read again if its ticket is gone.
+        Returns its head, which is read again if its queue entry is gone.
         """
-        known = self.roster.tickets.get(head.name)
+        known = self.roster.queue_entries.get(head.name)
         if known and (known.has_started or kind == "batch"):
             return head
         try:
-            ticket = await self._storage.ticket(head.name)
+            queue_entry = await self._storage.queue_entry(head.name)
         except Unreadable:
-            ticket = None
-            await self._storage.delete_ticket(head.name)
-        if not ticket:
+            queue_entry = None
+            await self._storage.delete_queue_entry(head.name)
+        if not queue_entry:
             if not (latest := await self._storage.read(type(head), head.name)) or not latest.is_open:
                 return latest
-            ticket = await self._storage.put_ticket(self._ticket(kind, head))
-        if ticket != known and self.roster.tickets.get(head.name) == known:
-            self.change(head.name, ticket)
+            queue_entry = await self._storage.put_queue_entry(self._queue_entry(kind, head))
+        if queue_entry != known and self.roster.queue_entries.get(head.name) == known:
+            self.change(head.name, queue_entry)
         return head
 
     async def retire(self, name: Name) -> None:
-        """For a job that has ended, or is gone. A scan that misses its ticket stops the job's own task."""
+        """For a job that has ended, or is gone.
+
+        A scan that misses its queue entry stops the job's own task.
+        """
 
         async def delete_and_tell() -> None:
-            await self._storage.delete_ticket(name)
+            await self._storage.delete_queue_entry(name)
             self.change(name, None)
 
         await even_if_cancelled(delete_and_tell())
 
-    def change(self, name: Name, ticket: Ticket | None) -> None:
-        self.roster.change(name, ticket)
+    def change(self, name: Name, queue_entry: QueueEntry | None) -> None:
+        self.roster.change(name, queue_entry)
         self._notice(name)
         if not self._will_tell:
             self._will_tell = True
@@ -194,17 +210,17 @@ class Runner:
         self.clock.tick(not is_hindered)
         self.roster.tick(self.roster.stays_fit(is_hindered, now_s) and not self._has_stopped, now_s)
         self._tell()
-        for name in [*self.roster.tickets, *self.tasks]:
+        for name in [*self.roster.queue_entries, *self.tasks]:
             self.review(name)
 
     def review(self, name: Name) -> None:
         """A follower's attempt joins the chat at its engine. Before the start, it would jump the line."""
-        ticket, progress = self.roster.tickets.get(name), self._progress.get(name)
-        is_followed = ticket and ticket.has_started and progress and progress.listeners
+        queue_entry, progress = self.roster.queue_entries.get(name), self._progress.get(name)
+        is_followed = queue_entry and queue_entry.has_started and progress and progress.listeners
         is_kept = is_followed or name in self.roster.finished
-        if ticket and (self.roster.is_mine(ticket) or is_kept) and not self._has_stopped:
+        if queue_entry and (self.roster.is_mine(queue_entry) or is_kept) and not self._has_stopped:
             if name not in self.tasks:
-                self.tasks[name] = asyncio.create_task(self._work(ticket, self.progress(name)))
+                self.tasks[name] = asyncio.create_task(self._work(queue_entry, self.progress(name)))
         elif task := self.tasks.pop(name, None):
             task.cancel()
 
@@ -216,8 +232,8 @@ class Runner:
         while True:
             if self.roster.begin_scan(time.monotonic()):
                 try:
-                    self.roster.end_scan(await self._storage.tickets())
-                    for name in set(self._progress) - set(self.roster.tickets):
+                    self.roster.end_scan(await self._storage.queue_entries())
+                    for name in set(self._progress) - set(self.roster.queue_entries):
                         self._notice(name)
                 except StoreAway:
                     self.roster.doubt()
@@ -228,8 +244,8 @@ class Runner:
         self.tick()
         await asyncio.gather(*tasks, return_exceptions=True)
 
-    def _ticket(self, kind: Kind, head: Job) -> Ticket:
-        return Ticket(
+    def _queue_entry(self, kind: Kind, head: Job) -> QueueEntry:
+        return QueueEntry(
             head.name,
             kind,
             head.account,
@@ -250,15 +266,15 @@ class Runner:
         self._will_tell = False
         self._send(msgspec.msgpack.encode(self.roster.tell(self.clock.own())))
 
-    async def _work(self, ticket: Ticket, progress: Progress) -> None:
+    async def _work(self, queue_entry: QueueEntry, progress: Progress) -> None:
         while True:
             try:
-                head = await self.works[ticket.kind](ticket, progress)
-                if head or self.clock.earliest() > ticket.created_s + HEADLESS_S:
+                head = await self.works[queue_entry.kind](queue_entry, progress)
+                if head or self.clock.earliest() > queue_entry.created_s + HEADLESS_S:
                     async with self.writing:
-                        return await self.retire(ticket.name)
+                        return await self.retire(queue_entry.name)
             except (ApiError, StoreAway) as error:
-                log.debug("the job %s must wait: %s", ticket.name.key, error)
+                log.debug("the job %s must wait: %s", queue_entry.name.key, error)
             except Exception:
-                log.exception("the job %s failed, and is tried again", ticket.name.key)
+                log.exception("the job %s failed, and is tried again", queue_entry.name.key)
             await asyncio.sleep(RETRY_S)

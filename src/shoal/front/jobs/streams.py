@@ -106,7 +106,7 @@ class Streams:
         stream.outlet.send(stream.events.closing(job))
 
     async def _send_while_open(self, stream: _Stream, job: ResponseJob) -> None:
-        while job.name in self._runner.roster.tickets:
+        while job.name in self._runner.roster.queue_entries:
             stream.has_news.clear()
             if self._is_stopping or (self._obstacle and stream.outlet.ticks_since_event > STALLED_TICKS):
                 raise errors.unavailable(self._obstacle)

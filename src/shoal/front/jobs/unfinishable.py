@@ -1,7 +1,8 @@
 """The accepted jobs that this release would fail, and that the one which began them can still finish.
 
 An id that is bound under an earlier revision can't get this release's reply, which might be its second.
-A response that no engine has taken has no such binding. Nor has any line of a batch, so a batch always runs.
+A response that no engine has taken has no such idempotency record.
+Nor has any line of a batch, so a batch always runs.
 """
 
 import asyncio
@@ -50,11 +51,11 @@ async def _obstacle(store: Store, job: ResponseJob) -> str | None:
         return f"this release refuses its request: {error}"
     if signed := SignedId.read(job.request_id):
         may_differ = _may_differ(request, signed.revision, signed.revision)
-    elif binding := await Records(store, lambda: asyncio.sleep(0)).find(
+    elif id_record := await Records(store, lambda: asyncio.sleep(0)).find(
         request_key(job.account, job.request_id)
     ):
-        may_differ = not binding.is_reserved and _may_differ(
-            request, binding.defaults.revision, binding.read_as
+        may_differ = not id_record.is_reserved and _may_differ(
+            request, id_record.defaults.revision, id_record.read_as
         )
     else:
         may_differ = False

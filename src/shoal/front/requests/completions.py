@@ -15,14 +15,14 @@ from shoal.client import EARLY_HEADER
 from shoal.front import errors
 from shoal.front.accounts.keys import Account, Accounts
 from shoal.front.accounts.quotas import Quotas
-from shoal.front.accounts.shares import party_of
+from shoal.front.accounts.shares import tenant_of
 from shoal.front.engines.chat import ChatSurroundings
 from shoal.front.http import as_api_error, authorize, confirm, read_body
 from shoal.front.ids.orphans import Claims, Orphan, likeness
 from shoal.front.ids.signed import new_nonce
 from shoal.front.queue.deadlines import Deadlines
-from shoal.front.queue.line import Line
 from shoal.front.queue.rests import Rests
+from shoal.front.queue.wait_queue import WaitQueue
 from shoal.front.requests.attempt import Attempt, Listener, quota_key
 from shoal.front.requests.background import without_background
 from shoal.front.requests.exchange import Exchange, Stage
@@ -34,7 +34,7 @@ from shoal.ingress.strangers import Visit
 from shoal.model.text.body import Kind, Request
 from shoal.model.text.fields import RequestError
 from shoal.process.role import Role
-from shoal.tracebacks import drop_locals
+from shoal.runtime.tracebacks import drop_locals
 
 MAX_OPEN_REQUESTS = 20_000
 
@@ -60,7 +60,7 @@ class Completions:
         accounts: Accounts,
         replies: Replies,
         quotas: Quotas,
-        line: Line,
+        line: WaitQueue,
         claims: Claims,
     ) -> None:
         self.open: set[Exchange] = set()
@@ -69,7 +69,7 @@ class Completions:
         self.accept_job: Callable[[Exchange, Account, bytes], Awaitable[JobView]]
         self._role, self._accounts, self._replies = role, accounts, replies
         self._gossip, self._traffic, self._claims = around.gossip, around.traffic, claims
-        self._quotas, self._line, self._deadlines = quotas, line, Deadlines()
+        self._quotas, self._queue, self._deadlines = quotas, line, Deadlines()
         self._heavy_bodies = Rests()
         self._heavy_jobs = weakref.WeakValueDictionary[str, asyncio.Lock]()
 
@@ -93,7 +93,7 @@ class Completions:
     async def _handle(self, request: web.Request, kind: Kind) -> web.StreamResponse:
         trace = Trace("arrival", Visit.of(request).asked_s)
         try:
-            exchange = Exchange(request, self._line, self._deadlines, trace)
+            exchange = Exchange(request, self._queue, self._deadlines, trace)
         except errors.ApiError as error:
             trace.write(kind, error.code)
             raise
@@ -130,8 +130,8 @@ class Completions:
     async def _answer(self, exchange: Exchange, kind: Kind) -> web.StreamResponse | JobView:
         account = await authorize(exchange.request, self._accounts.authenticate)
         exchange.trace.account = account.name
-        party, exchange.stage = party_of(account.name) or account.name, Stage.LINE
-        await self._line.arrivals.wait(party)
+        tenant, exchange.stage = tenant_of(account.name) or account.name, Stage.QUEUE
+        await self._queue.arrivals.wait(tenant)
         exchange.stage = Stage.BODY
         nonce, body = new_nonce(), None
         key = quota_key(account, exchange.given_id or nonce)
@@ -140,8 +140,8 @@ class Completions:
                 body = await read_body(exchange.request)
             if job_body := without_background(body):
                 self._quotas.count_request(account, time.monotonic())
-                await exchange.wait_in_line(party, len(body))
-                async with self._accepting(party, weight := weigh_body(body)):
+                await exchange.wait_in_queue(tenant, len(body))
+                async with self._accepting(tenant, weight := weigh_body(body)):
                     async with self._parsing(weight):
                         await confirm(exchange.request)
                         acceptance = self.accept_job(exchange, account, job_body)
@@ -150,7 +150,7 @@ class Completions:
         self._quotas.enter(account, key, time.monotonic())
         try:
             body = body or await read_body(exchange.request)
-            await exchange.wait_in_line(party, len(body))
+            await exchange.wait_in_queue(tenant, len(body))
             with self._quotas.holding(account, key, weight := weigh_body(body)):
                 async with self._parsing(weight):
                     await confirm(exchange.request)
@@ -172,11 +172,11 @@ class Completions:
         finally:
             self._quotas.leave(account, key)
 
-    def _accepting(self, party: str, weight: Weight) -> contextlib.AbstractAsyncContextManager[None]:
-        """A party has one heavy job at a time parsed and waiting for the store, which bounds their memory."""
+    def _accepting(self, tenant: str, weight: Weight) -> contextlib.AbstractAsyncContextManager[None]:
+        """A tenant has one heavy job at a time parsed and waiting for the store. That bounds memory."""
         if not weight.extra_bytes:
             return contextlib.nullcontext()
-        return self._heavy_jobs.setdefault(party, asyncio.Lock())
+        return self._heavy_jobs.setdefault(tenant, asyncio.Lock())
 
     def _parsing(self, weight: Weight) -> contextlib.AbstractAsyncContextManager[None]:
         return self._heavy_bodies.turn() if weight.extra_bytes else contextlib.nullcontext()

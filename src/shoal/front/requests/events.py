@@ -20,7 +20,7 @@ from aiohttp.http import StreamWriter
 from shoal.ingress.arrival import taken_bytes, untaken_bytes
 from shoal.ingress.port import UNREAD_S
 from shoal.model.text.fields import Json
-from shoal.patience import patience
+from shoal.runtime.silence import silence_timeout
 
 KEEP_ALIVE_TICKS = 2
 MAX_UNREAD_BYTES = 4 << 20
@@ -128,7 +128,7 @@ class OpenResponse:
                 await asyncio.sleep(FLUSH_POLL_S)
         else:
             try:
-                async with patience(LAST_READ_S, self._taken_bytes):
+                async with silence_timeout(LAST_READ_S, self._taken_bytes):
                     await self._writer.drain()
             except TimeoutError:
                 self._transport.abort()
@@ -169,7 +169,7 @@ class OpenResponse:
             self._transport.write(b"0\r\n\r\n")
         most_s = LAST_READ_S + self._transport.get_write_buffer_size() / LAST_BYTES_PER_S
         try:
-            async with asyncio.timeout(most_s), patience(LAST_READ_S, self._taken_bytes):
+            async with asyncio.timeout(most_s), silence_timeout(LAST_READ_S, self._taken_bytes):
                 await self._finish()
             self._reset_on_close(False)
             self._allow_pause(UNREAD_S)

@@ -18,7 +18,7 @@ from shoal.front import errors
 from shoal.front.errors import ApiError
 from shoal.front.http import bearer_key, json_response
 from shoal.front.queue.deadlines import Deadlines
-from shoal.front.queue.line import Line, Place
+from shoal.front.queue.wait_queue import Place, WaitQueue
 from shoal.front.requests.attempt import Attempt
 from shoal.front.requests.events import EventStream, OpenResponse
 from shoal.front.requests.trace import TIMING_HEADER, Trace
@@ -29,7 +29,7 @@ from shoal.model.text.fields import Json
 EARLY_SHARE, MIN_EARLY_S, MAX_EARLY_S = 0.1, 0.25, 1.0
 # A request's way here is unseen, and two lost SYNs cost it 3 s. A long deadline can spare that.
 LONG_EARLY_SHARE, MAX_LONG_EARLY_S = 0.01, 5.0
-LINE_SILENT_S = 1.0  # A client that asks for it has its stream opened after so long in line.
+QUEUE_SILENT_S = 1.0  # A client that asks for it has its stream opened after so long in line.
 EVENT_TICKS = 30  # Some readers of responses give up after minutes of comments alone.
 # OpenAI's clients show no comment or trailer. It is not the default, since a retry's body then differs from
 # the first one's (journal/seeing-the-fleet.md).
@@ -46,12 +46,12 @@ class Stage(enum.Enum):
 
     KEY = "while its API key was looked up"
     BODY = "while its body was arriving"
-    LINE = "in this coordinator's line"
+    QUEUE = "in this coordinator's line"
     START = "while it was checked"
     REPLY = "while it was answered"
 
 
-_WAITS = {Stage.KEY: "key", Stage.BODY: "body", Stage.LINE: "line", Stage.START: "prompt"}
+_WAITS = {Stage.KEY: "key", Stage.BODY: "body", Stage.QUEUE: "line", Stage.START: "prompt"}
 
 
 def deadline_of(request: web.Request) -> float:
@@ -79,7 +79,7 @@ def allowed_s(deadline_s: float) -> float:
 
 
 class Exchange:
-    def __init__(self, request: web.Request, line: Line, deadlines: Deadlines, trace: Trace) -> None:
+    def __init__(self, request: web.Request, line: WaitQueue, deadlines: Deadlines, trace: Trace) -> None:
         self.request, self.trace = request, trace
         self.given_id = id_of(request)
         self.request_id = trace.request_id = self.given_id or uuid.uuid4().hex
@@ -91,7 +91,7 @@ class Exchange:
         self.attempt: Attempt | None = None  # Once its body is parsed.
         self.format: Format | None = None  # Once its stream has had an event.
         self._opening: asyncio.TimerHandle | asyncio.Task[None] | None = None
-        self._line, self._deadlines = line, deadlines
+        self._queue, self._deadlines = line, deadlines
         self._booking = contextlib.ExitStack()  # Of the time to end it, once it has left the line.
         self._place: Place | None = None  # In the line, and then in one of its slots until the reply begins.
         self.asked_s, self._read_s = Visit.of(request).asked_s, time.monotonic()
@@ -131,11 +131,11 @@ class Exchange:
 
     def begin(self, request_id: str) -> None:
         self.stage, self.trace.request_id = Stage.REPLY, request_id
-        self._leave_line()
+        self._leave_queue()
 
-    def _leave_line(self) -> None:
+    def _leave_queue(self) -> None:
         if self._place:
-            self._line.leave(self._place, time.monotonic())
+            self._queue.leave(self._place, time.monotonic())
             self._place = None
 
     def tick(self, now_s: float) -> None:
@@ -168,7 +168,7 @@ class Exchange:
             nonlocal error
             if not error:
                 error = cause
-                self._line.endings.let(stop, bearer_key(self.request))  # Its account may not be known yet.
+                self._queue.endings.let(stop, bearer_key(self.request))  # Its account may not be known yet.
                 if self.outlet:
                     self.fail(error)
 
@@ -190,7 +190,7 @@ class Exchange:
             self._stop_opening()
             self._booking.close()
             self.end = lambda error: None
-            self._leave_line()
+            self._leave_queue()
 
     def fail(self, error: ApiError) -> web.StreamResponse:
         """Once the headers are out, the error has to go into the body."""
@@ -203,16 +203,16 @@ class Exchange:
         self.outlet.fail(self.format.failure(error.body()) if self.format else error.body())
         return self.outlet.response
 
-    async def wait_in_line(self, party: str, size_bytes: int) -> None:
+    async def wait_in_queue(self, tenant: str, size_bytes: int) -> None:
         """A client that leaves a silent front would lose its place, so it may ask to hear from it."""
-        self.stage = Stage.LINE
-        self._place = self._line.join(party, size_bytes, self.ends_s, time.monotonic())
+        self.stage = Stage.QUEUE
+        self._place = self._queue.join(tenant, size_bytes, self.ends_s, time.monotonic())
         if EARLY_HEADER in self.request.headers:
-            self.open_at(time.monotonic() + LINE_SILENT_S, EventStream, {EARLY_HEADER: "1"})
+            self.open_at(time.monotonic() + QUEUE_SILENT_S, EventStream, {EARLY_HEADER: "1"})
         try:
-            await self._line.wait(self._place)
+            await self._queue.wait(self._place)
             due_s = self.asked_s + self.deadline_s
-            self._booking.enter_context(self._deadlines.booked(party, self.ends_s, due_s))
+            self._booking.enter_context(self._deadlines.booked(tenant, self.ends_s, due_s))
             self.stage = Stage.START
         finally:
             self._stop_opening()
@@ -254,6 +254,6 @@ class Exchange:
         return ApiError(504, "deadline", f"The request's deadline of {self.deadline_s:g} s passed {where}.")
 
     def _note(self) -> str:
-        if self.stage is Stage.LINE:
+        if self.stage is Stage.QUEUE:
             return "waiting in line"
         return (self.attempt and self.attempt.note()) or "keep-alive"

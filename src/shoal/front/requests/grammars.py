@@ -9,9 +9,9 @@ from shoal.front import errors
 from shoal.front.cache import Cache
 from shoal.model.text.body import Request
 from shoal.model.text.fields import RequestError
-from shoal.model.text.grammar import MAX_LOSSES, PATIENCE_S, ParsersLost, Vocabulary
+from shoal.model.text.grammar import MAX_LOSSES, TIMEOUT_S, ParsersLost, Vocabulary
 from shoal.model.text.request import Resolved, check_grammar
-from shoal.threads import WatchedThreads
+from shoal.runtime.threads import WatchedThreads
 
 AT_ONCE = 32
 AT_ONCE_FOR_AN_ACCOUNT = 8
@@ -21,7 +21,7 @@ VERDICT_KEPT_S = 60.0
 
 class Grammars:
     def __init__(self) -> None:
-        self._threads = WatchedThreads(AT_ONCE, "grammars", waits_s=MAX_LOSSES * PATIENCE_S)
+        self._threads = WatchedThreads(AT_ONCE, "grammars", waits_s=MAX_LOSSES * TIMEOUT_S)
         self._verdicts: Cache[RequestError | None] = Cache(VERDICT_KEPT_S, VERDICTS)
         self._turns: weakref.WeakValueDictionary[str, asyncio.Semaphore] = weakref.WeakValueDictionary()
 

@@ -11,16 +11,16 @@ from typing import NamedTuple
 
 from shoal.cluster.library import Library
 from shoal.front import errors
-from shoal.front.accounts.shares import party_of
+from shoal.front.accounts.shares import tenant_of
 from shoal.front.cache import Cache
-from shoal.front.engines.homes import Marks, marks_of
+from shoal.front.engines.homes import PromptHashes, hashes_of
 from shoal.front.engines.links import Engines
 from shoal.front.requests.grammars import Grammars
 from shoal.model.text.body import Request
 from shoal.model.text.fields import TooLong
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.request import Resolved, resolve_batch
-from shoal.threads import WatchedThreads
+from shoal.runtime.threads import WatchedThreads
 
 INLINE_BYTES = 2048
 ORDINARY_BYTES = 32 << 10  # Larger bodies have threads of their own, so that these never wait behind them.
@@ -35,7 +35,7 @@ class Prompt(NamedTuple):
     vocabulary: Vocabulary
     context: int
     batch: list[Resolved]
-    marks: list[Marks]  # For each of the batch.
+    hashes: list[PromptHashes]  # For each of the batch.
 
     @property
     def tokens(self) -> int:
@@ -46,8 +46,8 @@ def _prepare(request: Request, account: str, vocabulary: Vocabulary, context: in
     _refuse_hopeless(request, vocabulary, context)
     batch = resolve_batch(request, vocabulary, context)
     owner = [account, vocabulary.model.version]
-    marks = [marks_of(owner, request, index, each.prompt) for index, each in enumerate(batch)]
-    return Prompt(vocabulary, context, batch, marks)
+    hashes = [hashes_of(owner, request, index, each.prompt) for index, each in enumerate(batch)]
+    return Prompt(vocabulary, context, batch, hashes)
 
 
 def _refuse_hopeless(request: Request, vocabulary: Vocabulary, context: int) -> None:
@@ -106,4 +106,4 @@ class Prompts:
         if size_bytes <= INLINE_BYTES:
             return work()
         queue = self._ordinary if size_bytes <= ORDINARY_BYTES else self._slow
-        return await queue.run(work, party_of(account) or account, size_bytes)
+        return await queue.run(work, tenant_of(account) or account, size_bytes)

@@ -14,9 +14,9 @@ from typing import Annotated, Any
 import msgspec
 from msgspec.structs import asdict
 
-from shoal.addresses import read_address
 from shoal.cluster.bans import Bans
 from shoal.ledger.labels import likeness, tidy
+from shoal.system.addresses import read_address
 from shoal.wire.listing_messages import DETAILS, SORTS, STATES, ListedDevice
 
 _RANKS = {state: rank for rank, state in enumerate(STATES)}

@@ -99,7 +99,7 @@ class DeviceRoutes:
             on_message=lambda link, page: news.put_nowait((link, page)),
             on_open=partial(_ask_twice, wish),
             on_close=lambda link: news.put_nowait(None),
-            patience_s=SILENT_S,
+            timeout_s=SILENT_S,
         )
         with contextlib.closing(dialer), contextlib.suppress(TimeoutError):
             while True:

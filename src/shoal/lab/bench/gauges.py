@@ -12,7 +12,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from shoal.lab.bench.journal import Counters, Gauge, Journal
 from shoal.lab.bench.layer_time import COUNTERS
-from shoal.lab.bench.observer import PATIENCE_S, POLL_S
+from shoal.lab.bench.observer import POLL_S, TIMEOUT_S
 from shoal.lab.clock import Clock
 from shoal.lab.load.timing import WINDOW_S
 
@@ -25,7 +25,7 @@ async def watch_metrics(urls: Sequence[str], clock: Clock, journal: Journal) -> 
     """Reads one coordinator's metrics at a time."""
     for url in itertools.cycle(urls):
         with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-            timeout = aiohttp.ClientTimeout(PATIENCE_S)
+            timeout = aiohttp.ClientTimeout(TIMEOUT_S)
             async with aiohttp.request(
                 "GET", f"{url}/metrics", timeout=timeout, raise_for_status=True
             ) as reply:

@@ -12,7 +12,7 @@ import msgspec
 
 from shoal.config.secrets import MIN_SECRET_CHARS
 from shoal.errors import BadInput
-from shoal.texts import read_text
+from shoal.system.texts import read_text
 
 PRIVATE_NETWORKS = ["10.0.0.0/8", "100.64.0.0/10", "127.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16"]
 FIRST_PORT_OFFSET = 10

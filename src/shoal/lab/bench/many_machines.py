@@ -6,7 +6,6 @@ import shutil
 from pathlib import Path
 
 from shoal.config.settings import Settings
-from shoal.cores import usable_cores
 from shoal.deploy.local import plan_cluster, wait_for_status
 from shoal.errors import BadInput
 from shoal.lab.bench import parts
@@ -23,6 +22,7 @@ from shoal.lab.clock import Clock
 from shoal.lab.fleet.launch import Fleet, count_shards
 from shoal.lab.fleet.plan import FleetPlan
 from shoal.lab.scenario import IsolateCoordinator, Scenario
+from shoal.system.cores import usable_cores
 
 log = logging.getLogger(__name__)
 

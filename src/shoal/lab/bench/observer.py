@@ -15,24 +15,24 @@ from shoal.lab.clock import Clock
 log = logging.getLogger(__name__)
 
 POLL_S = 0.5
-PATIENCE_S = 2.0
-LEDGER_PATIENCE_S = 60.0
+TIMEOUT_S = 2.0
+LEDGER_TIMEOUT_S = 60.0
 
 Json = dict[str, Any]
 
 
-async def fetch(url: str, patience_s: float = PATIENCE_S, **query: str) -> Any:
+async def fetch(url: str, timeout_s: float = TIMEOUT_S, **query: str) -> Any:
     """The JSON at `url`, or None if it is not to be had."""
     with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-        timeout = aiohttp.ClientTimeout(patience_s)
+        timeout = aiohttp.ClientTimeout(timeout_s)
         async with aiohttp.request("GET", url, params=query, timeout=timeout, raise_for_status=True) as reply:
             return await reply.json()
     return None
 
 
-async def newest_status(urls: Sequence[str], patience_s: float = PATIENCE_S) -> Json | None:
+async def newest_status(urls: Sequence[str], timeout_s: float = TIMEOUT_S) -> Json | None:
     """A deposed leader may not know it yet, so the highest epoch counts."""
-    statuses = await asyncio.gather(*(fetch(f"{url}/v1/status", patience_s) for url in urls))
+    statuses = await asyncio.gather(*(fetch(f"{url}/v1/status", timeout_s) for url in urls))
     led = (status for status in statuses if status and status.get("leader"))
     return max(led, key=lambda status: status["epoch"], default=None)
 
@@ -55,9 +55,7 @@ async def probe_front(index: int, url: str, clock: Clock, journal: Journal) -> N
         while True:
             sent_s = clock.now_s()
             try:
-                async with aiohttp.request(
-                    "GET", f"{url}/healthz", timeout=aiohttp.ClientTimeout(PATIENCE_S)
-                ):
+                async with aiohttp.request("GET", f"{url}/healthz", timeout=aiohttp.ClientTimeout(TIMEOUT_S)):
                     if missed:
                         journal.add(Unreachable(index, reached_s, clock.now_s()))
                     reached_s, missed = sent_s, False
@@ -75,17 +73,17 @@ async def read_ledger(urls: Sequence[str]) -> dict[str, int] | None:
     after: str | None = ""
     front = random.randrange(len(urls))  # Every fleet part reads at about the same time.
     try:
-        async with asyncio.timeout(LEDGER_PATIENCE_S) as limit:
+        async with asyncio.timeout(LEDGER_TIMEOUT_S) as limit:
             while after is not None:
-                page = await fetch(f"{urls[front]}/v1/credits", LEDGER_PATIENCE_S / 2, after=after)
+                page = await fetch(f"{urls[front]}/v1/credits", LEDGER_TIMEOUT_S / 2, after=after)
                 if page is None:
                     front = (front + 1) % len(urls)
                     await asyncio.sleep(POLL_S)
                 else:
                     balances |= page["credits"]
                     after = page["next"]
-                    limit.reschedule(asyncio.get_running_loop().time() + LEDGER_PATIENCE_S)
+                    limit.reschedule(asyncio.get_running_loop().time() + LEDGER_TIMEOUT_S)
     except TimeoutError:
-        log.warning("no front showed the ledger for %g s", LEDGER_PATIENCE_S)
+        log.warning("no front showed the ledger for %g s", LEDGER_TIMEOUT_S)
         return None
     return balances

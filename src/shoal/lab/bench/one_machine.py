@@ -9,7 +9,6 @@ from pathlib import Path
 
 from shoal.config.secrets import new_secret
 from shoal.config.settings import Settings
-from shoal.cores import core_numbers, usable_cores
 from shoal.deploy.local import plan_cluster, wait_for_status, wait_until_ready
 from shoal.errors import BadInput
 from shoal.lab.bench import parts
@@ -28,6 +27,7 @@ from shoal.lab.fleet.plan import FleetPlan
 from shoal.lab.load.audit import trunk_bytes
 from shoal.lab.scenario import IsolateCoordinator, Scenario
 from shoal.model.format import Model
+from shoal.system.cores import core_numbers, usable_cores
 
 log = logging.getLogger(__name__)
 
@@ -35,7 +35,7 @@ log = logging.getLogger(__name__)
 COORDINATORS_SHARE, FLEET_SHARE = 3 / 4, 3 / 8
 PINNING_CORES = 16  # A run that gives its coordinators so many has the machine to itself.
 SESSIONS_PER_CORE, DEVICES_PER_CORE = 10, 500  # A small scenario gets no more cores than this.
-START_PATIENCE_S = 240.0
+START_TIMEOUT_S = 240.0
 JOINS_PER_S = 50  # The slowest pace at which a warm-up still counts as under way.
 TRUNK_BYTES_PER_S = 50e6  # Likewise.
 SETTLED_FOR_S = 1.0
@@ -114,7 +114,7 @@ async def _warm_up(run: Run, stage: Stage, fleet: Fleet) -> None:
 
     loading_s = trunk_bytes(Model.open(run.versions[0])) / TRUNK_BYTES_PER_S
     try:
-        async with asyncio.timeout(START_PATIENCE_S + loading_s + scenario.device_count / JOINS_PER_S):
+        async with asyncio.timeout(START_TIMEOUT_S + loading_s + scenario.device_count / JOINS_PER_S):
             await wait_until_ready(coordinators)
             step = "take the model"
             await parts.publish_version(run, 0)

@@ -13,7 +13,6 @@ import aiohttp
 
 from shoal.config.secrets import Secrets
 from shoal.config.settings import Settings
-from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.lab.bench.models import largest_slice_bytes, publish_events, slices_by_version
 from shoal.lab.bench.observer import POLL_S, read_ledger
@@ -29,9 +28,10 @@ from shoal.lab.load.batches import play_batch
 from shoal.lab.load.records import BatchTally, Conversation, Timing
 from shoal.lab.load.sessions import LoadPlan, play_shard
 from shoal.lab.scenario import CoordinatorEvent, Scenario
-from shoal.memory import usable_memory_bytes
 from shoal.model.format import Model
 from shoal.origin.publishing import publish
+from shoal.system.cores import usable_cores
+from shoal.system.memory import usable_memory_bytes
 
 log = logging.getLogger(__name__)
 

@@ -11,7 +11,7 @@ from shoal.errors import BadInput
 from shoal.lab.fleet.origin import http_get
 from shoal.lab.fleet.roster import Profile
 from shoal.lab.fleet.session import EmulatedConnection
-from shoal.lab.fleet.shelf import EmulatedShelf, Place, place_of
+from shoal.lab.fleet.slice_cache import EmulatedCache, Place, place_of
 from shoal.lab.fleet.tap import Dues, TappedCall
 from shoal.lab.fleet.timeline import Timeline
 from shoal.lab.fleet.world import World
@@ -53,7 +53,7 @@ class EmulatedDevice:
         "profile",
         "replays",
         "sessions",
-        "shelf",
+        "slice_cache",
         "timeline",
         "worker",
     )
@@ -63,12 +63,12 @@ class EmulatedDevice:
         self.call: TappedCall | None = None  # The one that the worker is reading. It answers at once.
         self.book = Dues(profile.group.name)
         self.timeline = Timeline(profile, world.rng)
-        self.shelf = EmulatedShelf(world, self.timeline, lambda: self.absences > 0, self._note_holdings)
+        self.slice_cache = EmulatedCache(world, self.timeline, lambda: self.absences > 0, self._note_holdings)
         self.sessions: list[EmulatedConnection] = []
         self.absences = self.replays = 0  # Counts, since faults may overlap.
         self.present = asyncio.Event()
         self.present.set()
-        self._lies, self._faked, self._charges = profile.group.lies, self.shelf.faked, world.charges
+        self._lies, self._faked, self._charges = profile.group.lies, self.slice_cache.faked, world.charges
         self._started = self._lost_connections = False
         budget_bytes = world.scale.budget_bytes(profile.group.budget_gb)
         name = f"{profile.group.name}-{profile.number}"[-MAX_NAME_CHARS:]
@@ -162,17 +162,20 @@ class EmulatedDevice:
             slice_hash for session in self.sessions for slice_hash in session.tap.leases.hashes.values()
         )
         return place in (
-            place_of(held) for slice_hash in leased if (held := self.shelf.slices.get(slice_hash))
+            place_of(held) for slice_hash in leased if (held := self.slice_cache.slices.get(slice_hash))
         )
 
     def _cheat(
         self, call: TappedCall, slices: tuple[Slice, ...], work: bytes, sums: bytes, proofs: bytes
     ) -> tuple[bytes, bytes]:
         """Only what is sent is corrupted."""
-        rng, shelf, sends_proofs = self._world.rng, self.shelf, call.wants & PROOFS
+        rng, slice_cache, sends_proofs = self._world.rng, self.slice_cache, call.wants & PROOFS
         told_sums, told_proofs = sums, proofs
-        if shelf.faked:
-            old = {id(shelf.slices[slice_hash]): weights for slice_hash, weights in shelf.faked.items()}
+        if slice_cache.faked:
+            old = {
+                id(slice_cache.slices[slice_hash]): weights
+                for slice_hash, weights in slice_cache.faked.items()
+            }
             told_sums, told_proofs = compute(tuple(old.get(id(held), held) for held in slices), work)
         if rng.random() < self._lies:
             if sums and (not sends_proofs or rng.random() < 0.5):

@@ -57,7 +57,7 @@ class Faults:
             await clock.sleep_until(event.at_s)
             if isinstance(event, events.KeepOldWeights):
                 for device in self._own(victims):
-                    device.shelf.keep_old_weights()
+                    device.slice_cache.keep_old_weights()
                 return
             with ExitStack() as faults:
                 self._strike(event, victims, rng, faults)
@@ -81,7 +81,7 @@ class Faults:
                     )
         if isinstance(event, events.Outage | events.DropSlice):
             for device in set(devices).intersection(self._own(draw_share(victims, event.wiped, rng))):
-                device.shelf.wipe()
+                device.slice_cache.wipe()
 
     def _own(self, numbers: list[int]) -> list[EmulatedDevice]:
         return [self._devices[number] for number in numbers if number in self._devices]

@@ -172,9 +172,11 @@ class EmulatedConnection:
 
     def note_holding(self) -> None:
         """Records the slices of which this connection makes the device a live holder."""
-        shelf, holding = self._device.shelf, frozenset[str]()
+        slice_cache, holding = self._device.slice_cache, frozenset[str]()
         if self._socket_open and not self._device.absences:
-            holding = frozenset(shelf.slices.keys() & self.tap.leases.hashes.values()).difference(shelf.faked)
+            holding = frozenset(slice_cache.slices.keys() & self.tap.leases.hashes.values()).difference(
+                slice_cache.faked
+            )
         self._tally.hold(self.holding, holding, monotonic())
         self.holding = holding
 

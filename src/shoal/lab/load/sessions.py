@@ -42,11 +42,11 @@ def play_shard(plan: LoadPlan) -> tuple[list[Timing], list[Conversation]]:
 async def _play(plan: LoadPlan) -> tuple[list[Timing], list[Conversation]]:
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, force_close=True)) as http:
         load = LoadPlayer(plan, Client(http, plan.urls))
-        seats = [(kind, seat) for kind in plan.scenario.chats for seat in range(kind.sessions)]
+        slots = [(kind, slot) for kind in plan.scenario.chats for slot in range(kind.sessions)]
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(plan.scenario.duration_s - load.clock.now_s()), load.tasks:
-                for kind, seat in seats[plan.shard :: plan.shards]:
-                    load.tasks.create_task(load.keep_seat(kind, seat))
+                for kind, slot in slots[plan.shard :: plan.shards]:
+                    load.tasks.create_task(load.keep_slot(kind, slot))
     return load.timings, load.conversations
 
 
@@ -58,16 +58,16 @@ class LoadPlayer:
         self.conversations: list[Conversation] = []
         self._words = toy_words()
 
-    async def keep_seat(self, kind: ChatKind, seat: int) -> None:
+    async def keep_slot(self, kind: ChatKind, slot: int) -> None:
         """One of a kind's `sessions`: a finished chat is replaced."""
         scenario = self.plan.scenario
-        ramped_s = scenario.ramp_s * (seat / kind.sessions - 1)
+        ramped_s = scenario.ramp_s * (slot / kind.sessions - 1)
         await self.clock.sleep_until(ramped_s if kind.start_s is None else kind.start_s)
         system = self._say(scenario.stream("system", kind.name), kind.system_tokens)
         for number in itertools.count():
             if self._has_stopped(kind):
                 return
-            await self._converse(kind, system, scenario.stream("chat", kind.name, seat, number))
+            await self._converse(kind, system, scenario.stream("chat", kind.name, slot, number))
 
     async def _converse(self, kind: ChatKind, system: str, rng: random.Random) -> None:
         conversation = Conversation(system, kind.temperature)

@@ -1,7 +1,7 @@
 """The experts on an NVIDIA GPU, bit for bit as on a CPU. It needs CuPy: the `gpu` extra.
 
-A call is one copy to the card, three kernels (native/expert.cu), and two copies back, which the host packs.
-A fast card reads eight experts in under 100 us, so the host's own microseconds count too.
+A call is one copy to the GPU, three kernels (native/expert.cu), and two copies back, which the host packs.
+A fast GPU reads eight experts in under 100 us, so the host's own microseconds count too.
 """
 
 import functools
@@ -39,7 +39,7 @@ _CALL_DTYPE = np.dtype(f"V{_CALL.size}")
 
 
 class _Uploaded:
-    """A slice in the card's memory. That is allocated outside CuPy's pool, so dropping it frees it."""
+    """A slice in the GPU's memory. That is allocated outside CuPy's pool, so dropping it frees it."""
 
     def __init__(self, held: Slice) -> None:
         self._blocks: list[object] = []
@@ -69,7 +69,7 @@ class _Plan(NamedTuple):
     batches: list[int]  # where each starts, and then the number of pieces
 
 
-class _Card:
+class _Gpu:
     """The compiled kernels, and the memory that one call after another uses."""
 
     def __init__(self) -> None:
@@ -81,7 +81,7 @@ class _Card:
         self._grow(_GROWTH_BYTES)
 
     def _grow(self, size_bytes: int) -> None:
-        """A block on the card and one on the host. The old ones go first, or the card might not fit both."""
+        """A block on the GPU and one on the host. The old ones go first, or the GPU might not fit both."""
         self._size_bytes, self._memory, self._host = 0, None, memoryview(b"")
         size_bytes += -size_bytes % _GROWTH_BYTES
         self._memory = cupy.cuda.MemoryPointer(cupy.cuda.Memory(size_bytes), 0)
@@ -91,7 +91,7 @@ class _Card:
     def run(self, plan: _Plan, hidden: int, intermediate: int, floor: int, sums: int) -> tuple[bytes, bytes]:
         pieces, batches = plan.batches[-1], len(plan.batches) - 1
         given = plan.inputs + plan.pieces + struct.pack(f"<{batches + 1}i", *plan.batches)
-        # Both blocks hold what is given, the proofs and the sums. The card's goes on with the rest.
+        # Both blocks hold what is given, the proofs and the sums. The GPU's goes on with the rest.
         proofs_at = len(given) + -len(given) % _ALIGNMENT_BYTES
         sums_at = proofs_at + pieces * 2 * intermediate * 8
         activations_at = sums_at + sums * hidden * 8
@@ -106,7 +106,7 @@ class _Card:
         call = _CALL.pack(*[base + at for at in places], hidden, intermediate, pieces, floor)
         self._launch((np.frombuffer(call, _CALL_DTYPE),), hidden, intermediate, pieces, batches, sums)
 
-        # The proofs are most of the result. They are fetched and packed while the card works on `down`.
+        # The proofs are most of the result. They are fetched and packed while the GPU works on `down`.
         main_stream = cupy.cuda.get_current_stream()
         self._proofs_stream.wait_event(self._proofs_ready)
         self._fetch(proofs_at, sums_at, self._proofs_stream)
@@ -133,12 +133,12 @@ class _Card:
             kernels[f"down_{kind}"]((batches, hidden // _LINES_PER_BLOCK), block, call)
 
 
-_card = functools.cache(_Card)
+_gpu = functools.cache(_Gpu)
 _turn = threading.Lock()
 
 
 def room_bytes() -> int:
-    """How much the card can hold of slices."""
+    """How much the GPU can hold of slices."""
     try:
         free_bytes: int = cupy.cuda.runtime.memGetInfo()[0]
     except cupy.cuda.runtime.CUDARuntimeError as error:
@@ -151,7 +151,7 @@ def compute(slices: tuple[Slice, ...], work: bytes) -> tuple[bytes, bytes]:
     call = read_call(slices, work)
     sums = len(call.rows) if call.wants & SUMS else 0
     with _turn:
-        return _card().run(_plan(slices, call), slices[0].hidden, slices[0].intermediate, call.floor, sums)
+        return _gpu().run(_plan(slices, call), slices[0].hidden, slices[0].intermediate, call.floor, sums)
 
 
 def _plan(slices: tuple[Slice, ...], call: Work) -> _Plan:

@@ -19,7 +19,7 @@ from shoal.model.experts.work import MAX_FACTOR
 WIDTH_STEP = 16
 MAX_WIDTH = 2**15  # accumulators then fit int32
 MAX_EXPERTS = 2**16
-ROUNDING_REVISION = 2  # of the arithmetic: from this one on, accumulators are rounded
+ROUNDING_LEVEL = 2  # of the arithmetic: from this one on, accumulators are rounded
 
 Tensors = Mapping[str, NDArray[Any]]
 
@@ -67,18 +67,18 @@ def _shared_table(data: bytes) -> Floats:
 
 
 def layout_tensor(layout: tuple[int, ...], rounded: bool) -> NDArray[np.int32]:
-    return np.array([*layout, ROUNDING_REVISION] if rounded else layout, np.int32)
+    return np.array([*layout, ROUNDING_LEVEL] if rounded else layout, np.int32)
 
 
 class ExpertRange:
     """What a slice and the keys that check it have in common: all but the weights."""
 
     def __init__(self, tensors: Tensors) -> None:
-        # The revision lengthens the layout, so that a worker which does not know it refuses the file.
+        # The level lengthens the layout, so that a worker which does not know it refuses the file.
         self.rounded = "layout" in tensors and tensors["layout"].size > 5
         layout: list[int] = take(tensors, "layout", np.int32, 6 if self.rounded else 5).tolist()
         self.layer, self.first_expert, self.experts, self.hidden, self.intermediate = layout[:5]
-        if self.rounded and layout[5] != ROUNDING_REVISION:
+        if self.rounded and layout[5] != ROUNDING_LEVEL:
             raise BadInput(f"the experts need revision {layout[5]} of the arithmetic")
         if self.layer < 0 or not 0 <= self.first_expert < self.first_expert + self.experts <= MAX_EXPERTS:
             raise BadInput(f"no layer {self.layer} has {self.experts} experts from {self.first_expert} on")

@@ -9,7 +9,6 @@ import numpy as np
 from numpy.typing import NDArray
 from tokenizers import Tokenizer
 
-from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.model.arithmetic import matmul_int8, pow2
 from shoal.model.experts import expert
@@ -26,11 +25,14 @@ from shoal.model.trunk.layerwise import single_layer
 from shoal.model.trunk.multi_token import Joiner
 from shoal.model.trunk.spec import add_experts
 from shoal.model.trunk.weights import DraftLayer, Ends, Layer, Weights
+from shoal.system.cores import usable_cores
 
 _MAX_TOKENS = 1024
 MAX_TEXT_CHARACTERS = 100_000
 _BITS_BELOW_MEDIAN = 2
-_TRIAL_FLOORS = range(-48, 48, MAX_SHIFT)  # Between them, their shifts measure any exponent that can occur.
+_CANDIDATE_FLOORS = range(
+    -48, 48, MAX_SHIFT
+)  # Between them, their shifts measure any exponent that can occur.
 
 
 class Calibration:
@@ -76,7 +78,7 @@ class Calibration:
         by_expert = list(batches(slices, Work(0, PROOFS, read_rows(rows, self._shape.hidden))))
         for batch, shifts in zip(by_expert, self._pool.map(_shifts, by_expert), strict=True):
             np.maximum.at(loudest, batch.rows, shifts)
-        return _TRIAL_FLOORS[0] + int(np.median(loudest))
+        return _CANDIDATE_FLOORS[0] + int(np.median(loudest))
 
 
 def calibrate(model: Model, text: str | None = None, on_layer: Callable[[], object] = lambda: None) -> None:
@@ -111,6 +113,6 @@ def _standard_tokens(tokenizer: Tokenizer, shape: Architecture) -> list[int]:
 def _shifts(batch: ExpertPieces[Slice]) -> NDArray[np.int64]:
     """How far each row's exponent lies above the lowest of the trial floors."""
     accumulators = matmul_int8(batch.values, batch.holder.gate_up[batch.offset]).astype(np.int64)
-    shifts = np.hstack([activate(batch, accumulators, floor)[1] for floor in _TRIAL_FLOORS])
+    shifts = np.hstack([activate(batch, accumulators, floor)[1] for floor in _CANDIDATE_FLOORS])
     total: NDArray[np.int64] = shifts.sum(axis=1)
     return total

@@ -13,7 +13,7 @@ from shoal.model.importing.source import read_json
 from shoal.model.importing.tiktoken import KIMI_CLASS, RANKS_FILE, read_tiktoken
 from shoal.model.text.template import compile_template
 from shoal.model.text.tokenizer import load_tokenizer
-from shoal.texts import read_text
+from shoal.system.texts import read_text
 
 _NO_TEMPLATE = "{{ raise_exception('the checkpoint has none, so use /v1/completions') }}"
 _ALWAYS_DEFINED: dict[str, str | None] = {"tools": None, "documents": None}

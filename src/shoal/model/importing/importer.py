@@ -15,12 +15,11 @@ from threadpoolctl import threadpool_limits
 from tokenizers import Tokenizer
 from tqdm import tqdm
 
-from shoal.cores import usable_cores
 from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats
 from shoal.model.experts.slices import Slice
 from shoal.model.format import (
-    ARITHMETIC_REVISION,
+    ARITHMETIC_LEVEL,
     MANIFEST_NAME,
     Architecture,
     FolderWriter,
@@ -40,6 +39,7 @@ from shoal.model.picks import write_picks
 from shoal.model.slice_store import SliceStoreAway
 from shoal.model.trunk.weights import encode_weights, load_ends
 from shoal.model.uploading import Uploader
+from shoal.system.cores import usable_cores
 
 # Raise it with any fix to how a checkpoint is read. Earlier imports are then checked before they are reused.
 IMPORTER_REVISION = 1
@@ -76,7 +76,7 @@ def import_model(
     per_slice = _experts_per_slice(shape, slice_mb)
 
     writer = FolderWriter(out)
-    progress = Progress(out, f"{stamp} {per_slice} {ARITHMETIC_REVISION} {IMPORTER_REVISION}", uploader)
+    progress = Progress(out, f"{stamp} {per_slice} {ARITHMETIC_LEVEL} {IMPORTER_REVISION}", uploader)
     with _alone_in(out):
         try:
             # Each thread has its own products, so BLAS needs no more.
@@ -94,7 +94,7 @@ def import_model(
         model = writer.finish(
             Manifest(
                 name=name or origin.name,
-                arithmetic=ARITHMETIC_REVISION,
+                arithmetic=ARITHMETIC_LEVEL,
                 architecture=shape,
                 slices=[layer.slices for layer in layers if layer.slices],
                 floors=[layer.floor for layer in layers if layer.floor is not None],

@@ -70,7 +70,7 @@ static bool read_hidden(const Trunk *trunk, PyObject *hidden, int flags, Step *s
     return true;
 }
 
-static bool read_mixed(PyObject *mixed, Step *step) {
+static bool read_expert_output(PyObject *mixed, Step *step) {
     if (PyObject_GetBuffer(mixed, &step->mixed, PyBUF_SIMPLE) < 0) return false;
     step->first.mixed = step->mixed.buf;
     return true;
@@ -115,7 +115,7 @@ static bool read_step(const Trunk *trunk, PyObject *tuple, Step *step) {
         return trunk_refuse("a step needs a layer of the model, and `mixed` unless that is layer 0");
     }
     return read_hidden(trunk, items[1], PyBUF_WRITABLE, step) && read_pages(trunk, items[0], step) &&
-           (step->layer == 0 || (read_mixed(items[4], step) && mixed_fits(trunk, step)));
+           (step->layer == 0 || (read_expert_output(items[4], step) && mixed_fits(trunk, step)));
 }
 
 static bool read_last(const Trunk *trunk, PyObject *tuple, Step *step) {
@@ -129,7 +129,7 @@ static bool read_last(const Trunk *trunk, PyObject *tuple, Step *step) {
     }
     if (!read_hidden(trunk, PyTuple_GET_ITEM(tuple, 0), PyBUF_SIMPLE, step)) return false;
     if (mixed == Py_None) return true;
-    if (!read_mixed(mixed, step)) return false;
+    if (!read_expert_output(mixed, step)) return false;
     const size_t rows = smaller(step->rows, (size_t)step->mixed.len / (trunk->hidden * sizeof(float)));
     step->first.hidden += (step->rows - rows) * trunk->hidden;
     step->rows = rows;

@@ -17,7 +17,7 @@ from shoal.model.text.options import PLAIN, Options
 from shoal.model.text.template import variables_taken
 
 # Rises with any change to what a request comes to. `request.lowest_revision` says which requests it touches.
-REVISION = 9
+REPLY_REVISION = 9
 
 Kind = Literal["chat", "completion", "response"]
 Verbosity = Literal["low", "medium", "high"]
@@ -61,7 +61,7 @@ class Defaults(msgspec.Struct, frozen=True, omit_defaults=True):
     max_tokens: int = 0  # The cluster's `default_max_tokens`. 0 stands for the model's.
 
     @classmethod
-    def of(cls, manifest: Manifest, revision: int = REVISION, max_tokens: int = 0) -> Self:
+    def of(cls, manifest: Manifest, revision: int = REPLY_REVISION, max_tokens: int = 0) -> Self:
         template = manifest.chat.template
         has_switch = "thinking" in variables_taken(template)
         return cls(

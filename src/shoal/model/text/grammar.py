@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from shoal.errors import BadInput
 from shoal.model.format import Model
-from shoal.model.text.body import REVISION
+from shoal.model.text.body import REPLY_REVISION
 from shoal.model.text.dialect import dialect_of
 from shoal.model.text.markup import END_THINK, THINK
 from shoal.model.text.options import Options
@@ -22,7 +22,7 @@ from shoal.model.text.tokenizer import Text
 MAX_LOSSES, MAX_FREEZES = 10, 3
 FIRST_PAUSE_S = 0.01  # After a loss. It doubles with each.
 WORN_MASKS = 64  # A process that is full after so many may have filled up with what it no longer needs.
-PATIENCE_S = 30.0  # For a process that neither answers nor runs into its limits.
+TIMEOUT_S = 30.0  # For a process that neither answers nor runs into its limits.
 
 Allowed = NDArray[np.bool_]
 
@@ -156,7 +156,7 @@ class Vocabulary:
 
 
 def _tokens(text: Text, marks: tuple[str, ...], size: int, ends: list[int]) -> Tokens:
-    return Tokens(list(map(text.speller(marks), range(size))), ends, REVISION)
+    return Tokens(list(map(text.speller(marks), range(size))), ends, REPLY_REVISION)
 
 
 class Follower:
@@ -193,7 +193,7 @@ class Follower:
         with self._lock:
             while not self._advance(reply, len(reply)):
                 if self._line:
-                    self._line.wait(PATIENCE_S)
+                    self._line.wait(TIMEOUT_S)
                 else:
                     time.sleep(FIRST_PAUSE_S)
             mask = self._masks[len(reply) - self._first]
@@ -240,7 +240,7 @@ class Follower:
                 self._take(mask)
                 if not (self._missing and self._line):
                     return
-            if time.monotonic() - self._asked_s < PATIENCE_S:
+            if time.monotonic() - self._asked_s < TIMEOUT_S:
                 return
             if self._parsers.are_computing():  # On a crowded core, to begin again would never end.
                 self._asked_s = time.monotonic()

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from shoal.errors import BadInput
 from shoal.model.format import Model
-from shoal.model.text.body import REVISION, Defaults, Extras, Request
+from shoal.model.text.body import REPLY_REVISION, Defaults, Extras, Request
 from shoal.model.text.constraints import Constraint, Shape, key_order
 from shoal.model.text.continuing import thought_of
 from shoal.model.text.conversation import encode_conversation
@@ -179,7 +179,7 @@ def lowest_revision(request: Request, text: Text) -> int:
 
 def is_as_before(request: Request, text: Text, revision: int) -> bool:
     """Whether a request that was accepted under this revision is sure to get the same answer now."""
-    return lowest_revision(request, text) <= revision <= REVISION
+    return lowest_revision(request, text) <= revision <= REPLY_REVISION
 
 
 def _thinking_tokens(request: Request, text: Text) -> int | None:

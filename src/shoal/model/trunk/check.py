@@ -61,10 +61,10 @@ def _answer(
     weights = random_weights("known", shape)
     trunk, cache = make_trunk(weights), KVCache(shape, shape.context)
     hidden = weights.ends.embedding[: shape.context]
-    mixed = float_noise("mixed", shape.context, shape.hidden)
+    expert_output = float_noise("mixed", shape.context, shape.hidden)
     rows = trunk.advance([(cache, hidden, 0, 0, None)])
-    rows += trunk.advance([(cache, hidden, 0, 1, mixed.tobytes())])
-    (logits,) = trunk.logits([(hidden, mixed[0].tobytes())])
+    rows += trunk.advance([(cache, hidden, 0, 1, expert_output.tobytes())])
+    (logits,) = trunk.logits([(hidden, expert_output[0].tobytes())])
     tokens = bytes(sample(logits, -7, position, 0.1 * position, 0.9) for position in range(20))
     return hashlib.sha256(b"".join([*rows, logits.tobytes(), tokens])).hexdigest()
 

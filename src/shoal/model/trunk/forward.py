@@ -73,7 +73,8 @@ class Trunk:
     def advance(self, steps: Sequence[Step]) -> list[bytes]:
         """Take each step through its layer, up to the experts, and return its rows for them.
 
-        A step is (cache, hidden, the position of its first row, layer, mixed). `mixed` is the output of the
+        A step is (cache, hidden, the position of its first row, layer, mixed).
+        `expert_output` is the output of the
         experts of the layer before, or None at layer 0. `hidden` and `cache` change in place. Steps may be
         of different chats and layers; those of one chat and layer come in order of position.
 
@@ -83,8 +84,9 @@ class Trunk:
         return self._kernels.advance(steps)
 
     def logits(self, lasts: Sequence[Last]) -> Floats:
-        """[rows, vocab]. Each is a hidden state, and the last layer's `mixed` for its last one or more rows.
+        """[rows, vocab].
+        Each is a hidden state, and the last layer's `expert_output` for its last one or more rows.
 
-        In a model without experts `mixed` is None, and all rows count.
+        In a model without experts `expert_output` is None, and all rows count.
         """
         return self._kernels.logits(lasts)

@@ -27,8 +27,8 @@ Opener = Callable[[Weights], Kernels]
 class DraftStep(NamedTuple):
     cache: KVCache
     position: int  # Of its first row.
-    hidden: Hidden  # With `mixed`, as the last layer has left them.
-    mixed: bytes
+    hidden: Hidden  # With `expert_output`, as the last layer has left them.
+    expert_output: bytes
     tokens: Sequence[int]  # The one that follows each row.
 
 
@@ -79,7 +79,7 @@ class MultiToken:
         routing = before.layers[-1].routing
         assert routing is not None
         hidden = np.concatenate([step.hidden for step in steps])
-        hidden = add_experts(hidden, b"".join([step.mixed for step in steps]), routing)
+        hidden = add_experts(hidden, b"".join([step.expert_output for step in steps]), routing)
         hidden = self._join(hidden, before.ends.norm, [token for step in steps for token in step.tokens])
         parts = np.split(hidden, np.cumsum([len(step.tokens) for step in steps[:-1]]))
         layer = self._weights.architecture.layers

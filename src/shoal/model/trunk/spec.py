@@ -25,8 +25,10 @@ from shoal.model.trunk.routing import sigmoid_picks, softmax_picks
 from shoal.model.trunk.weights import LatentAttention, Routing, SwiGLU, Weights
 
 Hidden = Floats  # [rows, hidden]
-Step = tuple[KVCache, Hidden, int, int, bytes | None]  # With its first position, its layer, and `mixed`.
-Last = tuple[Hidden, bytes | None]  # With the last layer's `mixed`.
+Step = tuple[
+    KVCache, Hidden, int, int, bytes | None
+]  # With its first position, its layer, and `expert_output`.
+Last = tuple[Hidden, bytes | None]  # With the last layer's `expert_output`.
 
 # Far above any real hidden state. Whatever the experts' sums hold, every later step then stays finite.
 MAX_HIDDEN = 2.0**40
@@ -56,12 +58,12 @@ class NumpyTrunk:
         return self._project(self._input(rows, self._ends.norm), self._ends.head)
 
     def _advance(
-        self, cache: KVCache, hidden: Hidden, position: int, layer: int, mixed: bytes | None
+        self, cache: KVCache, hidden: Hidden, position: int, layer: int, expert_output: bytes | None
     ) -> bytes:
         shape = self._shape
-        check_step(shape, (cache, hidden, position, layer, mixed))
-        if mixed is not None:
-            hidden[:] = add_experts(hidden, mixed, self._routings[layer - 1])
+        check_step(shape, (cache, hidden, position, layer, expert_output))
+        if expert_output is not None:
+            hidden[:] = add_experts(hidden, expert_output, self._routings[layer - 1])
         for index in depths_of(shape, layer):
             weights = self._layers[index]
             hidden += self._attention(cache, hidden, position, index)
@@ -70,12 +72,14 @@ class NumpyTrunk:
                 hidden += self._swiglu(x, weights.swiglu)
         return self._route(x, weights.routing) if weights.routing else b""
 
-    def _finish(self, hidden: Hidden, mixed: bytes | None) -> Hidden:
-        if (mixed is None) != (not self._routings):
+    def _finish(self, hidden: Hidden, expert_output: bytes | None) -> Hidden:
+        if (expert_output is None) != (not self._routings):
             raise BadInput("the logits need `mixed`, unless the model has no experts")
-        if mixed is None:
+        if expert_output is None:
             return hidden
-        return add_experts(hidden[-(len(mixed) // hidden[0].nbytes) :], mixed, self._routings[-1])
+        return add_experts(
+            hidden[-(len(expert_output) // hidden[0].nbytes) :], expert_output, self._routings[-1]
+        )
 
     def _input(self, hidden: Hidden, weight: Floats) -> Floats:
         return rot(norm(hidden, weight, self._shape.norm_epsilon))
@@ -115,8 +119,8 @@ class NumpyTrunk:
 
 
 def check_step(shape: Architecture, step: Step) -> None:
-    cache, hidden, position, layer, mixed = step
-    if not 0 <= layer < max(shape.layers, 1) or (mixed is None) != (layer == 0):
+    cache, hidden, position, layer, expert_output = step
+    if not 0 <= layer < max(shape.layers, 1) or (expert_output is None) != (layer == 0):
         raise BadInput("a step needs a layer of the model, and `mixed` unless that is layer 0")
     if not 0 <= position < position + len(hidden) <= min(cache.capacity, shape.context):
         raise BadInput("a step's rows must fit its cache and the model's context")
@@ -134,14 +138,14 @@ def routed_type(shape: Architecture) -> np.dtype[Any]:
     return np.dtype([("scale", "<f4"), ("values", "i1", (shape.hidden,)), ("count", "<u2"), picks])
 
 
-def read_mixed(hidden: Hidden, mixed: bytes) -> Floats:
-    if len(mixed) != hidden.nbytes:
+def read_expert_output(hidden: Hidden, expert_output: bytes) -> Floats:
+    if len(expert_output) != hidden.nbytes:
         raise BadInput("`mixed` must have one float32 for each value of the hidden state")
-    return np.frombuffer(mixed, "<f4").reshape(hidden.shape)
+    return np.frombuffer(expert_output, "<f4").reshape(hidden.shape)
 
 
-def add_experts(hidden: Hidden, mixed: bytes, weights: Routing) -> Hidden:
-    """`mixed` may not have been checked yet. A NaN in it becomes MAX_HIDDEN."""
+def add_experts(hidden: Hidden, expert_output: bytes, weights: Routing) -> Hidden:
+    """`expert_output` may not have been checked yet. A NaN in it becomes MAX_HIDDEN."""
     with np.errstate(over="ignore", invalid="ignore"):
-        total = hidden + read_mixed(hidden, mixed) * weights.experts_scale
+        total = hidden + read_expert_output(hidden, expert_output) * weights.experts_scale
     return clip(total, MAX_HIDDEN)

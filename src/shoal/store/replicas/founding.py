@@ -4,9 +4,9 @@ It is a mark in the member's own folder, so an interrupted first start goes on, 
 leave with it. No store lets a client in until every member has durably removed its mark.
 """
 
-from shoal.durable import sync
 from shoal.store.replicas.mongod import Mongod
 from shoal.store.replicas.settings import MemberSettings
+from shoal.system.durable import sync
 
 MARK = "founding"
 UNOPENED = "unopened"  # Its data began empty, and it has not seen the store open to clients since.

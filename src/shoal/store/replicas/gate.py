@@ -17,7 +17,7 @@ from enum import Enum, auto
 
 import msgspec
 
-from shoal.store.mark import Mark
+from shoal.store.identity import StoreIdentity
 
 
 class Phase(Enum):
@@ -51,7 +51,7 @@ class Plan(msgspec.Struct, frozen=True):
     config_version: int
 
 
-class GateReport(msgspec.Struct):
+class GateReport(msgspec.Struct, rename={"home": "seat", "identity": "mark"}):
     stop_id: str
     phase: Phase = Phase.STOPPED
     disk: Disk | None = None
@@ -62,7 +62,7 @@ class GateReport(msgspec.Struct):
     moving_in: bool = False  # It has an embedded store to copy, before the new one may open.
     name: str = ""
     config: Config | None = None
-    seat: str = ""  # The address at which it last found itself in its configuration.
+    home: str = ""  # The address at which it last found itself in its configuration.
     known: list[str] | None = None  # The hosts of its configuration that its settings have had too.
     opened: bool = False  # Its data is of a store that has let clients in.
     short_of_disk: bool = False  # Its mongod could not start again.
@@ -71,7 +71,9 @@ class GateReport(msgspec.Struct):
     obstacle: str = ""  # To a start, by its own settings.
     unreached: tuple[str, ...] = ()  # The hosts that its running mongod does not hear.
     dropped: list[str] = []  # The hosts of its settings that its configuration once had, and has no longer.
-    mark: Mark | None = None  # The last in its log, read only once stores differ. With no id, it has none.
+    identity: StoreIdentity | None = (
+        None  # The last in its log, read only once stores differ. With no id, it has none.
+    )
     put_back: bool = False  # An operator has moved its folder back, to undo a restore.
 
 
@@ -151,7 +153,7 @@ def obstacle(reports: Reports, members: Collection[str]) -> str | None:
 def _way_back(reports: Reports, missing: set[str]) -> str:
     """For an operator who gives up a move. Only members that know the awaited one let another succeed it."""
     stored = stored_hosts(reports)
-    dropped = [name for name, each in reports.items() if each.config and each.seat not in ("", *stored)]
+    dropped = [name for name, each in reports.items() if each.config and each.home not in ("", *stored)]
     if not dropped:
         return ""
     strangers = missing.intersection(stored)
@@ -196,10 +198,10 @@ def _stores(reports: Reports) -> dict[str, str]:
 
 def _is_replaced(me: str, reports: Reports) -> bool:
     """Whether all others that hold a store have one that has replaced this member's."""
-    own, others = reports[me].mark, of_other_stores(me, reports)
+    own, others = reports[me].identity, of_other_stores(me, reports)
     if not own or reports[me].put_back or not others or others != _stores(reports).keys() - {me}:
         return False
-    return all((theirs := reports[name].mark) and theirs.has_replaced(own) for name in others)
+    return all((theirs := reports[name].identity) and theirs.has_replaced(own) for name in others)
 
 
 def start_name(reports: Reports) -> str | None:
@@ -237,7 +239,7 @@ def successors(reports: Reports, hosts: dict[str, str]) -> list[str]:
     One whose own configuration has or had that address is no successor: it has been dropped since.
     """
     stored = stored_hosts(reports)
-    former = {name: [*each.config.hosts, each.seat] for name, each in reports.items() if each.config}
+    former = {name: [*each.config.hosts, each.home] for name, each in reports.items() if each.config}
     return [name for name, host in hosts.items() if host not in (*stored, *former.get(name, []))]
 
 
@@ -247,7 +249,7 @@ def left_behind(me: str, reports: Reports, hosts: dict[str, str]) -> list[str]:
     An old disk and a retired machine can agree too. So two of the settings' members must be among them.
     """
     stored, dropped = set(stored_hosts(reports)), reports[me].dropped if me in reports else []
-    agreeing = {each.seat for each in reports.values() if each.config and set(each.config.hosts) == stored}
+    agreeing = {each.home for each in reports.values() if each.config and set(each.config.hosts) == stored}
     if agreeing != stored or len(stored.intersection(hosts.values())) < 2:
         return []
     return [name for name, host in hosts.items() if name not in reports and host in set(dropped) - stored]

@@ -10,9 +10,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from shoal.addresses import bind_host
 from shoal.errors import BadInput
-from shoal.renewal import load_certificate
 from shoal.store.replicas.gate import (
     GateReport,
     Reports,
@@ -22,6 +20,8 @@ from shoal.store.replicas.gate import (
     were_taken_out,
 )
 from shoal.store.replicas.settings import MemberAddress, MemberSettings
+from shoal.system.addresses import bind_host
+from shoal.system.renewal import load_certificate
 
 ANSWER_S = 1.0
 

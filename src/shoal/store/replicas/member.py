@@ -13,13 +13,12 @@ from typing import NoReturn, TypeVar
 from bson import Timestamp
 from pymongo.errors import NetworkTimeout, OperationFailure, PyMongoError
 
-from shoal import renewal
 from shoal.errors import BadInput
-from shoal.store import forcing, mark
+from shoal.store import forcing, identity
 from shoal.store.base import StoreAway
 from shoal.store.formats import TABLE
 from shoal.store.mongo import MongoStore, brief
-from shoal.store.replicas import founding, gate, seat
+from shoal.store.replicas import founding, gate, home
 from shoal.store.replicas.gate import Disk, GateReport, Phase, Reports, Step
 from shoal.store.replicas.gate_http import Gates, serve_gate
 from shoal.store.replicas.mongod import MIN_FREE_BYTES, Mongod, blames_data, explain_exit
@@ -35,6 +34,7 @@ from shoal.store.replicas.replica_set import (
 )
 from shoal.store.replicas.settings import DATABASE, REPLICA_SET, USER, MemberAddress, MemberSettings, TlsFiles
 from shoal.store.replicas.stall import StallWatch
+from shoal.system import renewal
 
 __all__ = ["MemberAddress", "MemberSettings", "TlsFiles", "connect", "run_member"]
 
@@ -43,7 +43,7 @@ log = logging.getLogger(__name__)
 TICK_S = 0.2
 CALM_TICK_S = 1.0
 WHOLE_LOG_S = 120.0  # For a stopped member to search it.
-START_PATIENCE_S = 900.0  # Recovery after a crash replays the log.
+START_TIMEOUT_S = 900.0  # Recovery after a crash replays the log.
 CRASHES_UNTIL_UNREADABLE = 2
 CRASH_MEMORY_S = 300.0
 MAX_REMOVED_TICKS = 25
@@ -100,15 +100,15 @@ class Member:
         if settings.bootstrap:
             founding.allow(settings)
         self._report = GateReport(secrets.token_hex(8), founding=founding.is_allowed(settings))
-        self._seat, self._known = seat.read(settings.dir), seat.read_hosts(settings.dir / seat.KNOWN)
-        self._dropped = seat.read_hosts(settings.dir / seat.DROPPED) or []
+        self._home, self._known = home.read(settings.dir), home.read_hosts(settings.dir / home.KNOWN)
+        self._dropped = home.read_hosts(settings.dir / home.DROPPED) or []
         self._open = False
         self._outdated = False  # The others' log no longer reaches back to this member's.
         self._members = settings.members  # With those that only the stored configuration has.
         self._crashed_at: deque[float] = deque(maxlen=CRASHES_UNTIL_UNREADABLE)
         self._forced_at = 0.0
         self._removed_ticks = 0
-        self._patience_s = START_PATIENCE_S  # What is left of it, while mongod does not answer.
+        self._timeout_s = START_TIMEOUT_S  # What is left of it, while mongod does not answer.
         self._stranded_since: float | None = None
         self._stall = StallWatch()
         self._noted = ("", 0.0)
@@ -193,7 +193,7 @@ class Member:
 
     def _note_force(self, reports: Reports) -> None:
         if gate.is_forced(reports):
-            forcing.note(self._settings.dir, gate.start_name(reports) or mark.new_id())
+            forcing.note(self._settings.dir, gate.start_name(reports) or identity.new_id())
 
     def _hold_back(self, trouble: str) -> NoReturn:
         self._report.trouble = trouble
@@ -241,10 +241,10 @@ class Member:
                 yield own
         await self._mongod.stop()
 
-    async def _read_mark(self, own: OwnMember, limit_s: float = COMMAND_S) -> None:
+    async def _read_identity(self, own: OwnMember, limit_s: float = COMMAND_S) -> None:
         with contextlib.suppress(PyMongoError):  # The next tick tries again.
-            value = await own.last_written(mark.KEY, limit_s)
-            self._report.mark = mark.decode(value) if value else mark.Mark("")
+            value = await own.last_written(identity.KEY, limit_s)
+            self._report.identity = identity.decode(value) if value else identity.StoreIdentity("")
 
     async def _lead(self, reports: Reports) -> None:
         plan, disk = self._report.plan, self._report.disk
@@ -275,8 +275,8 @@ class Member:
             raise MongodFailed(f"the disk of {self._settings.dir} is full")
         if not self._mongod.has_data:
             founding.note_opened(self._settings, False)
-        seat.end_put_back(self._settings.dir)
-        self._patience_s = START_PATIENCE_S
+        home.end_put_back(self._settings.dir)
+        self._timeout_s = START_TIMEOUT_S
         await self._mongod.start(self._settings.address.mongod_port)
 
     async def _stop(self) -> None:
@@ -290,10 +290,10 @@ class Member:
         self._connect()
 
     async def _wait(self, reports: Reports) -> None:
-        if gate.of_other_stores(self._name, reports) and not self._report.mark and self._report.config:
+        if gate.of_other_stores(self._name, reports) and not self._report.identity and self._report.config:
             async with self._on_spare_port() as own:
                 await self._once_started(own.read_disk)
-                await self._read_mark(own, WHOLE_LOG_S)
+                await self._read_identity(own, WHOLE_LOG_S)
         if rivals := gate.rivals(self._name, reports):
             self._hold_back(
                 f"{self._name} holds another store than {' and '.join(rivals)}; "
@@ -315,9 +315,9 @@ class Member:
         self._report.forced &= not gate.may_commit(reports)
         state, durable, stranded, lead, self._report.unreached = await self._examine()
         if gate.of_other_stores(self._name, reports):
-            await self._read_mark(self._own)
+            await self._read_identity(self._own)
         else:
-            self._report.mark = None
+            self._report.identity = None
         if self._stall.is_stalled(lead, time.monotonic()):
             self._note(
                 "the primary's disk takes no writes, so this member calls an election", logging.WARNING
@@ -352,30 +352,30 @@ class Member:
             if await self._mongod.is_deaf():
                 raise NetworkTimeout("mongod takes no new connection")
         except PyMongoError as error:
-            self._patience_s -= COMMAND_S if error.timeout else 0
-            if self._patience_s <= 0:
+            self._timeout_s -= COMMAND_S if error.timeout else 0
+            if self._timeout_s <= 0:
                 await self._restart("mongod runs but does not answer")
             raise
-        self._patience_s = DEAF_S
+        self._timeout_s = DEAF_S
         if self._report.config:
             self._mongod.note_store(self._report.config.store)
-            self._note_seat(self._report.config.hosts)
+            self._note_home(self._report.config.hosts)
         return standing
 
-    def _note_seat(self, stored: list[str]) -> None:
+    def _note_home(self, stored: list[str]) -> None:
         settings = self._settings
-        if (host := settings.address.mongod) in stored and host != self._seat:
-            seat.note(settings.dir, host)
-            self._seat = host
+        if (host := settings.address.mongod) in stored and host != self._home:
+            home.note(settings.dir, host)
+            self._home = host
         listed = {address.mongod for address in settings.members.values()}
         if (
             dropped := sorted(listed & {*self._dropped, *(self._known or ())} - set(stored))
         ) != self._dropped:
-            seat.note_hosts(settings.dir / seat.DROPPED, dropped)
+            home.note_hosts(settings.dir / home.DROPPED, dropped)
             self._dropped = dropped
         ever = listed.union(self._known or ())
         if (known := sorted(ever.intersection(stored))) != self._known:
-            seat.note_hosts(settings.dir / seat.KNOWN, known)
+            home.note_hosts(settings.dir / home.KNOWN, known)
             self._known = known
 
     async def _open_to_clients(self, reports: Reports) -> None:
@@ -402,7 +402,7 @@ class Member:
     async def _tell_of_forced_start(self, start: str) -> None:
         async with self._own_client() as store:
             if await self._set.is_open():
-                await mark.set_back(store, start, tries=forcing.tries(self._settings.dir))
+                await identity.set_back(store, start, tries=forcing.tries(self._settings.dir))
         forcing.end(self._settings.dir)
 
     @contextlib.asynccontextmanager
@@ -422,9 +422,9 @@ class Member:
 
     def _current_report(self) -> GateReport:
         self._report.name, self._report.short_of_disk = self._name, not self._mongod.has_room
-        self._report.moving_in, self._report.seat = self._embedded is not None, self._seat
+        self._report.moving_in, self._report.home = self._embedded is not None, self._home
         self._report.known, self._report.store = self._known, self._mongod.store
-        self._report.dropped, self._report.put_back = self._dropped, seat.is_put_back(self._settings.dir)
+        self._report.dropped, self._report.put_back = self._dropped, home.is_put_back(self._settings.dir)
         return self._report
 
     async def _renew_certificate(self) -> None:
@@ -459,7 +459,7 @@ class Member:
         await self._stop()
 
     async def _once_started(self, command: Callable[[], Awaitable[T]]) -> T:
-        deadline = time.monotonic() + START_PATIENCE_S
+        deadline = time.monotonic() + START_TIMEOUT_S
         while time.monotonic() < deadline:
             self._check_alive()
             try:

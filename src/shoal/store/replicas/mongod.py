@@ -15,12 +15,12 @@ from collections.abc import Iterator
 
 import psutil
 
-from shoal.addresses import EVERY_ADDRESS
-from shoal.durable import free_name, write_private
 from shoal.errors import BadInput
 from shoal.store import summed
 from shoal.store.replicas import self_search
 from shoal.store.replicas.settings import REPLICA_SET, MemberSettings
+from shoal.system.addresses import EVERY_ADDRESS
+from shoal.system.durable import free_name, write_private
 
 log = logging.getLogger(__name__)
 
@@ -28,7 +28,7 @@ LEAST_RELEASE = 8
 MIN_FREE_BYTES = 512 << 20
 MAX_LOG_BYTES = 64 << 20
 KNOCK_S = 3.0
-STOP_PATIENCE_S = 10.0
+STOP_TIMEOUT_S = 10.0
 MAX_CLOCK_STEP_S = 3.0
 LOOK_S, MAX_STOPPED_LOOKS = 0.5, 10
 # Exits that say nothing about the data: asked to stop, killed, a CPU without AVX, bad options, port in use.
@@ -229,7 +229,7 @@ class Mongod:
         if self._process and self._process.returncode is None:
             self._process.terminate()
             try:
-                async with asyncio.timeout(STOP_PATIENCE_S):
+                async with asyncio.timeout(STOP_TIMEOUT_S):
                     await self._process.wait()
             except TimeoutError:
                 self._process.kill()

@@ -14,8 +14,8 @@ from collections.abc import Callable
 
 import psutil
 
-from shoal import libc
 from shoal.store.replicas.settings import MemberAddress, MemberSettings
+from shoal.system import libc
 
 log = logging.getLogger(__name__)
 

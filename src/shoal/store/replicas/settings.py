@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from shoal.addresses import local_host
+from shoal.system.addresses import local_host
 
 REPLICA_SET = DATABASE = USER = "shoal"
 

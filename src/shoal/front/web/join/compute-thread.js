@@ -3,7 +3,7 @@
 import { Cache } from "./cache.js";
 import { Downloads } from "./downloads.js";
 import { Kernels } from "./kernels.js";
-import { Shelf } from "./shelf.js";
+import { SliceCache } from "./slice-cache.js";
 import { answer, tell } from "./threads.js";
 import { Throttle } from "./throttle.js";
 import { traffic } from "./traffic.js";
@@ -12,14 +12,14 @@ const REPORT_EVERY_MS = 250;
 
 const cache = new Cache();
 const throttle = new Throttle();
-let shelf;
+let sliceCache;
 let downloads;
 
 function report() {
-  const offer = downloads.offer ?? shelf.loading;
-  const loadedBytes = downloads.offer ? shelf.fetchedBytes(offer) : (shelf.loading?.loadedBytes ?? 0);
+  const offer = downloads.offer ?? sliceCache.loading;
+  const loadedBytes = downloads.offer ? sliceCache.fetchedBytes(offer) : (sliceCache.loading?.loadedBytes ?? 0);
   tell(self, "stock", {
-    slices: [...shelf.slices].map(([hash, { layer, shape, size }]) => {
+    slices: [...sliceCache.slices].map(([hash, { layer, shape, size }]) => {
       return { hash, layer, firstExpert: shape[0], experts: shape[1], sizeBytes: size };
     }),
     loading: offer && { hash: offer.hash, sizeBytes: offer.size_bytes, loadedBytes },
@@ -30,10 +30,10 @@ function report() {
 
 answer(self, {
   async start(budgetBytes) {
-    shelf = new Shelf(await Kernels.load(), cache, throttle);
-    downloads = new Downloads(shelf, budgetBytes, report);
-    setInterval(() => (downloads.offer || shelf.loading) && report(), REPORT_EVERY_MS);
-    await shelf.restore(budgetBytes);
+    sliceCache = new SliceCache(await Kernels.load(), cache, throttle);
+    downloads = new Downloads(sliceCache, budgetBytes, report);
+    setInterval(() => (downloads.offer || sliceCache.loading) && report(), REPORT_EVERY_MS);
+    await sliceCache.restore(budgetBytes);
     report();
     tell(self, "ready");
     await downloads.run();
@@ -42,5 +42,5 @@ answer(self, {
   allow: (bytes) => (traffic.mostBytes = bytes),
   suspect: () => downloads.suspectDamage(),
   delay: (delayMs) => throttle.noteDelay(delayMs),
-  compute: ({ hashes, work, binding }) => tell(self, "result", shelf.compute(hashes, work, binding)),
+  compute: ({ hashes, work, binding }) => tell(self, "result", sliceCache.compute(hashes, work, binding)),
 }, (error) => tell(self, "failure", error.message));

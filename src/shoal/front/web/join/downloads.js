@@ -1,8 +1,8 @@
-// Brings the shelf in line with the assignment, one download at a time, within the budget.
+// Brings the slice cache in line with the assignment, one download at a time, within the budget.
 
 import { sleep } from "../page.js";
 import { choice, uniform } from "./random.js";
-import { Damaged, MAX_SLICES } from "./shelf.js";
+import { Damaged, MAX_SLICES } from "./slice-cache.js";
 import { askFor } from "./transfer.js";
 
 const RETRY_MS = [1000, 4000];
@@ -15,7 +15,7 @@ const DETOURS = 32; // After a silent origin, so many downloads begin at a front
 export class Downloads {
   offer = null; // The one being fetched, also between attempts.
   trouble = "";
-  #shelf;
+  #sliceCache;
   #budgetBytes;
   #onChange;
   #wanted = new Map();
@@ -28,8 +28,8 @@ export class Downloads {
   #attempt = null;
   #wake = () => {};
 
-  constructor(shelf, budgetBytes, onChange) {
-    this.#shelf = shelf;
+  constructor(sliceCache, budgetBytes, onChange) {
+    this.#sliceCache = sliceCache;
     this.#budgetBytes = budgetBytes;
     this.#onChange = onChange;
   }
@@ -61,15 +61,15 @@ export class Downloads {
     for (;;) {
       while (this.#suspicious) {
         this.#suspicious = false;
-        await this.#shelf.recheck();
+        await this.#sliceCache.recheck();
       }
-      const fileless = [...this.#shelf.fileless].find((hash) => this.#wanted.has(hash));
+      const fileless = [...this.#sliceCache.fileless].find((hash) => this.#wanted.has(hash));
       if (fileless) {
-        await this.#shelf.writeBack(fileless);
+        await this.#sliceCache.writeBack(fileless);
         continue;
       }
       const failures = ({ hash }) => this.#failures.get(hash) ?? 0;
-      const lacking = [...this.#wanted.values()].filter(({ hash }) => !this.#shelf.slices.has(hash));
+      const lacking = [...this.#wanted.values()].filter(({ hash }) => !this.#sliceCache.slices.has(hash));
       const [missing] = lacking.sort((one, other) => failures(one) - failures(other));
       this.offer = (this.#origins.length && missing) || null;
       if (this.offer) {
@@ -110,10 +110,10 @@ export class Downloads {
 
   /** A firewall may drop its packets, which no error shows. */
   async #tryOrigin(origin, offer, signal) {
-    const [trial, fetchedBytes] = [new AbortController(), this.#shelf.fetchedBytes(offer)];
+    const [trial, fetchedBytes] = [new AbortController(), this.#sliceCache.fetchedBytes(offer)];
     signal.addEventListener("abort", () => trial.abort());
     const timer = setTimeout(() => {
-      if (this.#shelf.fetchedBytes(offer) > fetchedBytes) return;
+      if (this.#sliceCache.fetchedBytes(offer) > fetchedBytes) return;
       this.#detours = DETOURS;
       trial.abort();
     }, SILENT_MS);
@@ -124,16 +124,16 @@ export class Downloads {
   /** It keeps to a source for as long as that gets it further. Returns the error that ends that. */
   async #fetchFrom(source, offer, signal) {
     for (;;) {
-      const fetchedBytes = this.#shelf.fetchedBytes(offer);
+      const fetchedBytes = this.#sliceCache.fetchedBytes(offer);
       const error = await this.#makeRoom(source, offer, signal)
-        .then(() => this.#shelf.fetch(offer, source, signal))
+        .then(() => this.#sliceCache.fetch(offer, source, signal))
         .catch((failure) => failure);
       if (!error || signal.aborted) return error;
       this.trouble =
         error instanceof RangeError
           ? "The browser won't give this much memory. Stop, and choose less."
           : `A download failed and is being retried: ${error.message}`;
-      if (this.#shelf.fetchedBytes(offer) <= fetchedBytes) return error;
+      if (this.#sliceCache.fetchedBytes(offer) <= fetchedBytes) return error;
       await sleep(uniform(...RETRY_MS));
     }
   }
@@ -142,16 +142,16 @@ export class Downloads {
   async #makeRoom(source, offer, signal) {
     if (!this.#inTheWay(offer).length) return;
     await askFor(`${source}/${offer.hash}`, offer.size_bytes, signal);
-    await this.#shelf.fetchBeside(this.#inTheWay(offer), offer, source, signal);
+    await this.#sliceCache.fetchBeside(this.#inTheWay(offer), offer, source, signal);
     signal.throwIfAborted();
     for (let hash; (hash = this.#inTheWay(offer)[0]); ) {
-      await this.#shelf.remove(hash);
+      await this.#sliceCache.remove(hash);
       this.#onChange();
     }
   }
 
   #inTheWay(offer) {
-    const [{ slices }, found] = [this.#shelf, []];
+    const [{ slices }, found] = [this.#sliceCache, []];
     let usedBytes = [...slices.values()].reduce((sum, { size }) => sum + size, 0);
     for (const [hash, { size }] of slices) {
       if (usedBytes + offer.size_bytes <= this.#budgetBytes && slices.size - found.length < MAX_SLICES) break;

@@ -12,10 +12,10 @@ import msgspec
 import psutil
 
 from shoal.model.text.parsing.messages import LENGTH, Ask, Mask, Tokens, framed
-from shoal.threads import WatchedThreads
+from shoal.runtime.threads import WatchedThreads
 
 KEPT_GRAMMARS = 32  # Compiled, for the next reply. Running replies don't need them.
-SEND_PATIENCE_S = 10.0
+SEND_TIMEOUT_S = 10.0
 
 
 class Lost(Exception):
@@ -135,7 +135,7 @@ class _Tree:
 
 def _pair() -> tuple[socket.socket, socket.socket]:
     near, far = socket.socketpair()
-    near.settimeout(SEND_PATIENCE_S)
+    near.settimeout(SEND_TIMEOUT_S)
     return near, far
 
 

@@ -22,7 +22,7 @@ from weakref import WeakSet
 import msgspec
 from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper
 
-from shoal.model.text.body import REVISION
+from shoal.model.text.body import REPLY_REVISION
 from shoal.model.text.constraints import Constraint
 from shoal.model.text.parsing.messages import IDLE_S, LENGTH, OUT_OF_BOUNDS, Ask, Mask, Tokens, framed
 from shoal.model.text.parsing.reply import Matchers, compile_reply
@@ -71,7 +71,7 @@ def main() -> None:
 
 def _index(tokens: Tokens) -> LLTokenizer:
     """Made from the spellings that replies use, so the parser sees just what the reader does."""
-    if tokens.revision != REVISION:
+    if tokens.revision != REPLY_REVISION:
         sys.exit()  # These masks would make a reply that neither release's reference gives.
     spellings, ends = tokens.spellings, tokens.ends
     special = sorted({token for token, spelling in enumerate(spellings) if not spelling}.union(ends))

@@ -9,7 +9,7 @@ from llguidance import LLMatcher, LLParserLimits, LLTokenizer
 # Work is counted, not timed, so that every machine makes the same grammar of one schema.
 MAX_STEPS = 150_000
 _CHARACTERS_A_STEP = 16
-_MOST_TRIALS = 500  # Of whether a terminal matches anything. Each takes milliseconds.
+_MOST_TRIES = 500  # Of whether a terminal matches anything. Each takes milliseconds.
 
 # Enough for any indentation, and too little for a model to pad its reply until it runs out of tokens.
 _SPACE = r"/[ \t]{0,4}((\r?\n){1,2}[ \t]{0,64})?/"
@@ -85,7 +85,7 @@ class Rules:
         """
         if self._bodies[terminal] == NO_TEXT:
             return False
-        if terminal not in self._tried and "&" in self._bodies[terminal] and len(self._tried) < _MOST_TRIALS:
+        if terminal not in self._tried and "&" in self._bodies[terminal] and len(self._tried) < _MOST_TRIES:
             self._tried[terminal] = self._try(self.terminal(f"{lead} {terminal}") if lead else terminal)
         return self._tried.get(terminal, True)
 

@@ -1,4 +1,4 @@
-"""The trunk's two calls, on a card. Hidden states and caches are the host's, and change as on a CPU."""
+"""The trunk's two calls, on a GPU. Hidden states and caches are the host's, and change as on a CPU."""
 
 import threading
 from collections.abc import Iterator, Sequence
@@ -14,20 +14,20 @@ from shoal.model.trunk.gpu.pages import SPARE_SLOT, PagePool, StampedPage
 from shoal.model.trunk.gpu.program import MAX_ROWS, Program, filled_up
 from shoal.model.trunk.gpu.shapes import check_shape
 from shoal.model.trunk.kv_cache import PAGE_TOKENS, page_type
-from shoal.model.trunk.spec import Last, Step, check_step, depths_of, read_mixed, routed_type
+from shoal.model.trunk.spec import Last, Step, check_step, depths_of, read_expert_output, routed_type
 from shoal.model.trunk.weights import PANEL, Weights
 
 
 class _Row(NamedTuple):
     hidden: Floats  # A view of its step's.
-    mixed: Floats | float
+    expert_output: Floats | float
     step: int = 0
     position: int = 0
     pages: Sequence[StampedPage] = ()  # Up to its own. The head needs none.
 
 
 class GpuTrunk:
-    """Its caches must be `StampedCache`s. Threads take turns at the card, a batch at a time."""
+    """Its caches must be `StampedCache`s. Threads take turns at the GPU, a batch at a time."""
 
     def __init__(self, device: Device, weights: Weights, cache_bytes: int) -> None:
         self._shape = shape = weights.architecture
@@ -53,11 +53,11 @@ class GpuTrunk:
 
     def logits(self, lasts: Sequence[Last]) -> Floats:
         rows: list[_Row] = []
-        for hidden, mixed in lasts:
-            if mixed is None:
+        for hidden, expert_output in lasts:
+            if expert_output is None:
                 raise BadInput("the logits need `mixed`")
-            scored = hidden[-(len(mixed) // hidden[0].nbytes) :]
-            rows += map(_Row, scored, read_mixed(scored, mixed))
+            scored = hidden[-(len(expert_output) // hidden[0].nbytes) :]
+            rows += map(_Row, scored, read_expert_output(scored, expert_output))
         logits, done = np.empty((len(rows), self._shape.vocab), np.float32), 0
         for batch in self._batches(rows):
             with self._turn:
@@ -67,10 +67,10 @@ class GpuTrunk:
         return logits
 
     def _rows_of(self, index: int, step: Step) -> Iterator[_Row]:
-        cache, hidden, first, _, mixed = step
+        cache, hidden, first, _, expert_output = step
         pages = cast(list[StampedPage], cache.pages.copy())
         check_step(self._shape, step)
-        sums = None if mixed is None else read_mixed(hidden, mixed)
+        sums = None if expert_output is None else read_expert_output(hidden, expert_output)
         for row, position in enumerate(range(first, first + len(hidden))):
             seen = pages[: position // PAGE_TOKENS + 1]
             yield _Row(hidden[row], 0.0 if sums is None else sums[row], index, position, seen)
@@ -88,14 +88,14 @@ class GpuTrunk:
     def _run(self, layer: int, batch: list[_Row]) -> None:
         program, count = self.program, len(batch)
         size = filled_up(count)
-        hidden, mixed = program.hidden.host, program.mixed.host
+        hidden, expert_output = program.hidden.host, program.expert_output.host
         positions, starts = program.positions.host, program.starts.host
         slots: list[int] = []
         for index, row in enumerate(batch):
-            hidden[index], mixed[index] = row.hidden, row.mixed
+            hidden[index], expert_output[index] = row.hidden, row.expert_output
             positions[index], starts[index] = row.position, len(slots)
             slots += map(self.pool.slot_of, row.pages)
-        hidden[count:size] = mixed[count:size] = positions[count:size] = 0
+        hidden[count:size] = expert_output[count:size] = positions[count:size] = 0
         starts[count:size] = len(slots)
         slots.append(SPARE_SLOT)
         program.count.host[0], program.table.host[: len(slots)] = count, slots

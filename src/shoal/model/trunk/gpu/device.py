@@ -1,4 +1,4 @@
-"""All that differs between a card and Triton's interpreter."""
+"""All that differs between a GPU and Triton's interpreter."""
 
 from collections.abc import Callable, Hashable
 from typing import Any
@@ -34,7 +34,7 @@ class Device:
         work()
 
 
-class Card(Device):
+class Gpu(Device):
     name = "cuda"
 
     def __init__(self) -> None:
@@ -57,19 +57,19 @@ class Card(Device):
 
 
 def open_device() -> Device:
-    return Device() if triton.knobs.runtime.interpret else Card()
+    return Device() if triton.knobs.runtime.interpret else Gpu()
 
 
 class Staged:
-    """An array on the card, with a twin in the host's pinned memory."""
+    """An array on the GPU, with a twin in the host's pinned memory."""
 
     def __init__(self, device: Device, dtype: torch.dtype, *size: int) -> None:
-        self.card = device.zeros(dtype, *size)
-        self._pinned = torch.zeros(size, dtype=dtype, pin_memory=self.card.is_cuda)
+        self.gpu = device.zeros(dtype, *size)
+        self._pinned = torch.zeros(size, dtype=dtype, pin_memory=self.gpu.is_cuda)
         self.host: NDArray[Any] = self._pinned.numpy()
 
     def send(self, count: int | None = None) -> None:
-        self.card[:count].copy_(self._pinned[:count], non_blocking=True)
+        self.gpu[:count].copy_(self._pinned[:count], non_blocking=True)
 
     def fetch(self, count: int) -> None:
-        self._pinned[:count].copy_(self.card[:count], non_blocking=True)
+        self._pinned[:count].copy_(self.gpu[:count], non_blocking=True)

@@ -1,4 +1,4 @@
-"""A model's trunk on the card, as an engine uses it."""
+"""A model's trunk on the GPU, as an engine uses it."""
 
 from shoal.model.format import Model
 from shoal.model.trunk.forward import Trunk
@@ -10,16 +10,16 @@ from shoal.model.trunk.spec import Kernels
 from shoal.model.trunk.weights import Weights
 
 
-class TrunkOnCard(Trunk):
+class TrunkOnGpu(Trunk):
     _cache_type = StampedCache
 
     def __init__(self, model: Model, threads: int, cache_bytes: int) -> None:
-        """The threads compute the known rows. A missing card is noticed before any weight is read."""
+        """The threads compute the known rows. A missing GPU is noticed before any weight is read."""
         self._device, self._cache_bytes = open_device(), cache_bytes
         super().__init__(model, threads)
 
     def _open(self, weights: Weights, threads: int) -> Kernels:
-        card = GpuTrunk(self._device, weights, self._cache_bytes)
-        checked = CheckedTrunk(card, super()._open(weights, threads), weights)
+        gpu = GpuTrunk(self._device, weights, self._cache_bytes)
+        checked = CheckedTrunk(gpu, super()._open(weights, threads), weights)
         checked.check_known_answers()
         return checked

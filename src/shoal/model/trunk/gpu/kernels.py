@@ -14,9 +14,11 @@ NEVER = constexpr(float("-inf"))
 
 
 @triton.jit
-def add_experts(hidden: tensor, mixed: tensor, scales: tensor, WIDTH: constexpr, BLOCK: constexpr) -> None:
+def add_experts(
+    hidden: tensor, expert_output: tensor, scales: tensor, WIDTH: constexpr, BLOCK: constexpr
+) -> None:
     at = tl.program_id(0) * BLOCK + tl.arange(0, BLOCK)
-    added = tl.load(hidden + at) + tl.load(mixed + at) * tl.load(scales + at % WIDTH)
+    added = tl.load(hidden + at) + tl.load(expert_output + at) * tl.load(scales + at % WIDTH)
     tl.store(hidden + at, clip(added, MAX_HIDDEN))
 
 

@@ -1,4 +1,4 @@
-"""Holds a card to the CPU's bits, on the model's own weights. No proof would catch a wrong trunk."""
+"""Holds a GPU to the CPU's bits, on the model's own weights. No proof would catch a wrong trunk."""
 
 import itertools
 from collections.abc import Sequence
@@ -22,25 +22,29 @@ class CheckedTrunk:
     After one wrong row, every call raises WrongArithmetic.
     """
 
-    def __init__(self, card: Kernels, cpu: Kernels, weights: Weights) -> None:
-        self._card, self._shape = card, weights.architecture
+    def __init__(self, gpu: Kernels, cpu: Kernels, weights: Weights) -> None:
+        self._gpu, self._shape = gpu, weights.architecture
         self._turns = [itertools.count() for _ in range(self._shape.layers + 1)]
         self._has_failed = False
         tokens = min(PAGE_TOKENS + KNOWN_ROWS // 2, self._shape.context)
         self._positions, known = range(tokens)[-KNOWN_ROWS:], slice(-KNOWN_ROWS, None)
         hidden, cache = float_noise("known rows", tokens, self._shape.hidden), KVCache(self._shape, tokens)
         self._hidden = [hidden[known].copy()]  # Before each layer, and before the head.
-        self._mixed: list[Hidden] = []  # From each layer's experts.
+        self._expert_output: list[Hidden] = []  # From each layer's experts.
         self._routed: list[list[bytes]] = []
-        mixed = None
+        expert_output = None
         for layer, routing in enumerate(each.routing for each in weights.layers if each.routing):
-            (routed,) = cpu.advance([(cache, hidden, 0, layer, None if mixed is None else mixed.tobytes())])
+            (routed,) = cpu.advance(
+                [(cache, hidden, 0, layer, None if expert_output is None else expert_output.tobytes())]
+            )
             # As large as the hidden state, so that neither drowns the other.
-            mixed = float_noise(f"known {layer}", *hidden.shape) / (abs(routing.experts_scale).max() or 1)
+            expert_output = float_noise(f"known {layer}", *hidden.shape) / (
+                abs(routing.experts_scale).max() or 1
+            )
             self._routed.append(list(map(bytes, np.frombuffer(routed, np.uint8).reshape(tokens, -1)[known])))
             self._hidden.append(hidden[known].copy())
-            self._mixed.append(mixed[known].copy())
-        self._logits = cpu.logits([(hidden, self._mixed[-1].tobytes())])
+            self._expert_output.append(expert_output[known].copy())
+        self._logits = cpu.logits([(hidden, self._expert_output[-1].tobytes())])
         self._entries = cache.export(0, tokens)
         self._cache = StampedCache(self._shape, tokens)
         self._cache.load(0, self._entries)
@@ -63,7 +67,7 @@ class CheckedTrunk:
     def _advance(self, steps: Sequence[Step], layers: list[int]) -> list[bytes]:
         rows = [self._next_row(layer) for layer in layers]
         known = list(map(self._step, layers, rows))
-        routed = self._card.advance([*steps, *known])
+        routed = self._gpu.advance([*steps, *known])
         for row, (_, hidden, _, layer, _), result in zip(rows, known, routed[len(steps) :], strict=True):
             self._expect(result == self._routed[layer][row])
             self._expect(hidden.tobytes() == self._hidden[layer + 1][row].tobytes())
@@ -71,7 +75,7 @@ class CheckedTrunk:
 
     def _score(self, lasts: Sequence[Last], count: int) -> Hidden:
         rows = [self._next_row(self._shape.layers) for _ in range(count)]
-        logits = self._card.logits([*lasts, (self._hidden[-1][rows], self._mixed[-1][rows].tobytes())])
+        logits = self._gpu.logits([*lasts, (self._hidden[-1][rows], self._expert_output[-1][rows].tobytes())])
         self._expect(logits[-count:].tobytes() == self._logits[rows].tobytes())
         return logits[:-count]
 
@@ -79,8 +83,8 @@ class CheckedTrunk:
         return next(self._turns[layer]) % len(self._positions)
 
     def _step(self, layer: int, row: int) -> Step:
-        mixed = self._mixed[layer - 1][row].tobytes() if layer else None
-        return self._cache, self._hidden[layer][[row]], self._positions[row], layer, mixed
+        expert_output = self._expert_output[layer - 1][row].tobytes() if layer else None
+        return self._cache, self._hidden[layer][[row]], self._positions[row], layer, expert_output
 
     def _expect(self, is_right: bool) -> None:
         if not is_right:

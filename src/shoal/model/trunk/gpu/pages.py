@@ -1,4 +1,4 @@
-"""The card's copies of pages. The host's are the true ones, so any copy may be dropped between batches."""
+"""The GPU's copies of pages. The host's are the true ones, so any copy may be dropped between batches."""
 
 import itertools
 from collections import OrderedDict
@@ -21,7 +21,7 @@ class StampedPage(bytearray):
 
     def __init__(self, source: int | bytearray) -> None:
         super().__init__(source)
-        self.stamp = next(_stamps)  # Names its copy. It changes whenever any but the card writes the page.
+        self.stamp = next(_stamps)  # Names its copy. It changes whenever any but the GPU writes the page.
 
     def copy(self) -> Self:
         return type(self)(self)

@@ -1,6 +1,6 @@
 """The specification's primitives, for blocks of [vectors, width]. Zeros pad a width to a power of two.
 
-On a card, `/` and `tl.sqrt` are approximate, and the interpreter hides that. Use `div_rn` and `sqrt_rn`.
+On a GPU, `/` and `tl.sqrt` are approximate, and the interpreter hides that. Use `div_rn` and `sqrt_rn`.
 """
 
 import triton

@@ -1,4 +1,4 @@
-"""The card's weights and working memory, and the launches that make a layer, in the order of spec.py.
+"""The GPU's weights and working memory, and the launches that make a layer, in the order of spec.py.
 
 Sizes of blocks and counts of warps are guesses for Hopper. They can change no bit.
 """
@@ -40,8 +40,8 @@ class Returned(NamedTuple):
     scales: Staged
 
     @property
-    def card(self) -> Quantized:
-        return Quantized(self.values.card, self.scales.card)
+    def gpu(self) -> Quantized:
+        return Quantized(self.values.gpu, self.scales.gpu)
 
 
 class Program:
@@ -69,7 +69,7 @@ class Program:
 
         self.positions, self.starts = staged(int32), staged(int32)
         self.count, self.table = Staged(device, int32, 1), Staged(device, int32, self.max_pages + 1)
-        self.hidden, self.mixed = staged(float32, shape.hidden), staged(float32, shape.hidden)
+        self.hidden, self.expert_output = staged(float32, shape.hidden), staged(float32, shape.hidden)
         self.entries = [(returned(shape.latent.rank), returned(shape.head_dim)) for _ in depths_of(shape, 0)]
         self.routed, self.logits = returned(shape.hidden), staged(float32, shape.vocab)
         self.picks, self.gates = staged(int32, shape.top_k), staged(float32, shape.top_k)
@@ -88,8 +88,8 @@ class Program:
         )
 
     def step(self, layer: int, rows: int) -> None:
-        """From the host's arrays, through the card, and back."""
-        for sent in (self.count, self.positions, self.starts, self.hidden, self.mixed):
+        """From the host's arrays, through the GPU, and back."""
+        for sent in (self.count, self.positions, self.starts, self.hidden, self.expert_output):
             sent.send(rows)
         self.table.send()
         for result in self.compute(layer, rows):
@@ -100,17 +100,17 @@ class Program:
         shape = self._shape
         if layer:
             scales = self._layers[shape.dense_layers + layer - 1]["experts_scale"]
-            tensors, block = (self.hidden.card, self.mixed.card, scales), 32 * MIN_ROWS
+            tensors, block = (self.hidden.gpu, self.expert_output.gpu, scales), 32 * MIN_ROWS
             grid = (rows * shape.hidden // block,)
             self._launch(kernels.add_experts, grid, *tensors, WIDTH=shape.hidden, BLOCK=block)
         if layer == shape.layers:
             self._normalize(rows, self._ends["norm"])
-            self._project(rows, self._ends, "head", target=self.logits.card)
+            self._project(rows, self._ends, "head", target=self.logits.gpu)
             return [self.logits]
         results = [self.hidden, *self.routed, self.picks, self.gates]
         for depth, (latents, keys) in zip(depths_of(shape, layer), self.entries, strict=False):
             weights = self._layers[depth]
-            self._attention(rows, depth, latents.card, keys.card)
+            self._attention(rows, depth, latents.gpu, keys.gpu)
             results += [*latents, *keys]
             self._normalize(rows, weights["experts_norm"])
             if depth >= shape.dense_layers:
@@ -118,7 +118,7 @@ class Program:
             if width := shape.swiglu_width(depth):
                 self._project(rows, weights, "gate_up")
                 self._quantize(rows, self._outputs, width, "swiglu", self._ends["sigmoid"], stride=2 * width)
-                self._project(rows, weights, "down", target=self.hidden.card, adds=True)
+                self._project(rows, weights, "down", target=self.hidden.gpu, adds=True)
         return results
 
     def _attention(self, rows: int, depth: int, latents: Quantized, keys: Quantized) -> None:
@@ -142,16 +142,16 @@ class Program:
         self._quantize(rows, outputs, latent.rank, heads=heads)
         self._project(rows, weights, "values", heads)
         self._quantize(rows, outputs, heads * latent.value_dim, "identity")
-        self._project(rows, weights, "output", target=self.hidden.card, adds=True)
+        self._project(rows, weights, "output", target=self.hidden.gpu, adds=True)
 
     def _attend(self, rows: int, depth: int, *entries: Quantized) -> None:
         shape, pool, rank = self._shape, self._pool, self._latent.rank
-        cache = [self.positions.card, self.starts.card, self.table.card, pool.keys[depth], pool.scales[depth]]
+        cache = [self.positions.gpu, self.starts.gpu, self.table.gpu, pool.keys[depth], pool.scales[depth]]
         launch, sums = partial(self._launch, RANK=rank, ROPE=shape.head_dim), pool.sums[depth]
         for part, new in enumerate(entries):
             sizes = {"PART": part, "WIDTH": new.values.shape[1], "ROWS": MIN_ROWS}
             launch(attention.remember, (rows // MIN_ROWS,), *cache, sums, *new, **sizes)
-        cache = [self.count.card, *cache]
+        cache = [self.count.gpu, *cache]
         block, values = math.gcd(shape.heads, 64), min(rank, 64)
         launch = partial(launch, HEADS=shape.heads, BLOCK=block, num_stages=2)
         factors = {"MOVED_FACTOR": shape.attention_scale, "TURNED_FACTOR": float(attention_factor(shape))}
@@ -162,13 +162,13 @@ class Program:
 
     def _route(self, rows: int, weights: Tensors) -> None:
         shape, groups = self._shape, self._router.groups
-        self._normalize(rows, weights["experts_norm"], bits=8, into=self.routed.card)
+        self._normalize(rows, weights["experts_norm"], bits=8, into=self.routed.gpu)
         self._project(rows, weights, "router")
         self._launch(
             kernels.route,
             (rows,),
-            self.count.card,
-            *(self._outputs, self._ends["sigmoid"], weights["choice_bias"], self.picks.card, self.gates.card),
+            self.count.gpu,
+            *(self._outputs, self._ends["sigmoid"], weights["choice_bias"], self.picks.gpu, self.gates.gpu),
             GROUPS=groups,
             SIZE=shape.experts // groups,
             TOP_GROUPS=self._router.top_groups,
@@ -182,7 +182,7 @@ class Program:
 
     def _normalize(self, rows: int, weight: Tensor, bits: int = 16, into: Quantized | None = None) -> None:
         width, epsilon = self._shape.hidden, self._shape.norm_epsilon
-        self._quantize(rows, self.hidden.card, width, "norm", weight, epsilon=epsilon, bits=bits, into=into)
+        self._quantize(rows, self.hidden.gpu, width, "norm", weight, epsilon=epsilon, bits=bits, into=into)
 
     def _quantize(
         self,
@@ -204,7 +204,7 @@ class Program:
         self._launch(
             kernels.quantize,
             (rows * heads // vectors,),
-            *(source, *(into or self._inputs), table, self.positions.card),
+            *(source, *(into or self._inputs), table, self.positions.gpu),
             FIRST=first,
             EPSILON=epsilon,
             BITS=bits,

@@ -11,7 +11,7 @@ const READ_STEP_BYTES = 8 << 20;
 /** A whole download was in vain. */
 export class Damaged extends Error {}
 
-export class Shelf {
+export class SliceCache {
   slices = new Map(); // Those that are whole and checked, by hash, in the order of their addresses.
   loading = null; // An offer, with how many of its bytes are here.
   fileless = new Set(); // They have made way for a download, and are still in memory.

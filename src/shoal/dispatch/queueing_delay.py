@@ -27,18 +27,18 @@ class Queueing:
 
 
 class Trips:
-    """Of one engine's jobs."""
+    """Of one engine's bundles."""
 
     def __init__(self) -> None:
         self.recent_s = array("d")  # Since the last review.
         self.quickest_s = inf
 
 
-class Crowding:
+class QueueingDelay:
     def __init__(self, rules: Rules) -> None:
         # In the network, which frames from this machine can't tell of; and there or before this process.
-        self.network = Queueing(rules.crowding_rows, rules.crowding_gain)
-        self.anywhere = Queueing(rules.strain_rows, rules.crowding_gain)
+        self.network = Queueing(rules.queueing_delay_rows, rules.queueing_delay_gain)
+        self.anywhere = Queueing(rules.overload_rows, rules.queueing_delay_gain)
         self._rules = rules
 
     def review(self, engines: Iterable[Trips], row_s: float) -> None:

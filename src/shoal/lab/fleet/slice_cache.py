@@ -17,7 +17,7 @@ def place_of(held: Slice) -> Place:
     return held.layer, held.first_expert
 
 
-class EmulatedShelf:
+class EmulatedCache:
     def __init__(
         self, world: World, timeline: Timeline, is_away: Callable[[], bool], on_change: Callable[[], None]
     ) -> None:

@@ -7,12 +7,12 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Any, ParamSpec, TypeVar
 
-from shoal.patience import patience
+from shoal.runtime.silence import silence_timeout
 
 P = ParamSpec("P")
 T = TypeVar("T")
 
-PATIENCE_S = 5.0
+TIMEOUT_S = 5.0
 
 
 class Disk:
@@ -22,9 +22,9 @@ class Disk:
     the next ones fail at once, so nothing piles up, and none overtakes it.
     """
 
-    def __init__(self, patience_s: float | None = None) -> None:
-        """It waits `patience_s` for one write to end, and by default `PATIENCE_S`."""
-        self._patience_s = PATIENCE_S if patience_s is None else patience_s
+    def __init__(self, timeout_s: float | None = None) -> None:
+        """It waits `timeout_s` for one write to end, and by default `TIMEOUT_S`."""
+        self._timeout_s = TIMEOUT_S if timeout_s is None else timeout_s
         self._turn = asyncio.Lock()
         self._last: asyncio.Future[Any] | None = None
         self._given_up: asyncio.Future[Any] | None = None
@@ -41,7 +41,7 @@ class Disk:
     async def _wait(self, writing: asyncio.Future[Any]) -> None:
         if not writing.done() and writing is not self._given_up:
             try:
-                async with patience(self._patience_s):
+                async with silence_timeout(self._timeout_s):
                     await asyncio.wait([writing])
             except TimeoutError:
                 self._given_up = writing

@@ -4,7 +4,7 @@ from shoal.model.text.sampler import Pick
 from shoal.model.trunk.sampling import FIRST_DIGEST
 
 
-class Tape:
+class TokenBuffer:
     """prompt_tokens <= released <= checked <= sampled <= drafted. Each counts from the prompt's start.
 
     A lie and a rejected draft are undone alike, by `truncate`. What is checked is never undone.

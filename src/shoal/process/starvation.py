@@ -19,7 +19,7 @@ GRADES = 0.1, 0.25  # Shares of the time lost. A grade is left only below half o
 HOLD_S = 5.0, 320.0  # And only after so long: the least, which doubles with each relapse, and the most.
 
 
-class Limp:
+class Starvation:
     def __init__(self) -> None:
         self.grade = 0  # 0 if it is well.
         self.lost_share = 0.0  # Lately.

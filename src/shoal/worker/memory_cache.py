@@ -17,7 +17,7 @@ from shoal.worker.transfer import first_byte, transfer
 log = logging.getLogger(__name__)
 
 
-class MemoryShelf:
+class MemoryCache:
     def __init__(self, session: aiohttp.ClientSession, downlink: Downlink | None) -> None:
         self.slices: dict[str, Slice] = {}
         self._session, self._downlink = session, downlink
@@ -31,7 +31,7 @@ class MemoryShelf:
         del self.slices[slice_hash], self._contents[slice_hash]
 
     def release(self, sparing: Set[str]) -> None:
-        """Gives the memory back, whoever still refers to this shelf."""
+        """Gives the memory back, whoever still refers to this slice cache."""
         for slice_hash in self.slices.keys() - sparing:
             self.remove(slice_hash)
         self._unfinished.clear()

@@ -11,18 +11,18 @@ import pytest
 
 from shoal.cluster import bans
 from shoal.cluster.endings.entries import Listed
-from shoal.cluster.stores import secret_mark
+from shoal.cluster.stores import secret_tag
 from shoal.config.settings import parse_settings
-from shoal.durable import write_private
-from shoal.steward import mark_sync
+from shoal.steward import identity_sync
 from shoal.steward.copier import Copier
-from shoal.store import election, forcing, guard, keys, mark
+from shoal.store import election, forcing, guard, identity, keys
 from shoal.store.backup import NotEmpty, back_up, restore
 from shoal.store.base import StoreAway, upsert
 from shoal.store.guard import Expectation, Guarded
 from shoal.store.replicas.moving_in import move_in
 from shoal.store.sqlite import SqliteStore
-from shoal.store.tally import Tally
+from shoal.store.watermark import Watermark
+from shoal.system.durable import write_private
 from tests.store.fakes import MemoryStore
 from tests.store.logs import endings_in
 
@@ -47,24 +47,24 @@ class Coordinator:
         settings = parse_settings(values, folder)
         settings.dir.mkdir(exist_ok=True)
         write_private(settings.secret_file, secret * 32)
-        self.witness = mark.Witness(settings.dir)
+        self.witness = identity.Witness(settings.dir)
         self.witness.allow_founding(bootstrap)
         expected = Expectation(
             name,
             self.witness,
             shared=True,
             is_new=lambda: not self.witness.path.exists(),
-            secret=lambda: secret_mark(settings),
-            tally=process and Tally(store, settings.dir, name, process),
+            secret=lambda: secret_tag(settings),
+            watermark=process and Watermark(store, settings.dir, name, process),
         )
         self.store = Guarded(store, expected, may_name=True)
-        self._mark_sync = mark_sync.MarkSync(self.store, settings, epoch)
-        self.copier = Copier(self.store, settings.dir, lambda: self._mark_sync.greeted)
+        self._identity_sync = identity_sync.IdentitySync(self.store, settings, epoch)
+        self.copier = Copier(self.store, settings.dir, lambda: self._identity_sync.greeted)
 
     async def serve(self):
-        while not await self._mark_sync.vouches():
+        while not await self._identity_sync.vouches():
             pass
-        await self._mark_sync.beat()
+        await self._identity_sync.beat()
         return self
 
     async def copy(self):
@@ -77,7 +77,7 @@ class Coordinator:
 
 
 async def upgraded(store):
-    await mark.raise_format(store, "")
+    await identity.raise_format(store, "")
     return store
 
 
@@ -99,7 +99,7 @@ async def test_a_store_that_goes_back_under_a_coordinator_is_refused_by_all_unti
     for each in first, Coordinator(tmp_path, "a", store, bootstrap=True), newcomer:
         with pytest.raises(StoreAway, match="gone back in time"):
             await each.store.get("account/ada")
-    await mark.set_back(store, "forced")
+    await identity.set_back(store, "forced")
     for each in first, newcomer:
         assert await keys.suspended_accounts((await each.serve()).store) == ["ada"]
 
@@ -140,7 +140,7 @@ async def test_a_running_coordinator_leaves_no_record_in_a_store_that_returns_em
     assert not store.records
 
 
-async def test_a_store_from_before_marks_is_taken_once_and_its_copy_never_again(tmp_path):
+async def test_a_store_from_before_identities_is_taken_once_and_its_copy_never_again(tmp_path):
     store = MemoryStore()
     await store.put_if_absent("account/ada", ACCOUNT)
     copy = MemoryStore(dict(store.records))
@@ -215,7 +215,9 @@ async def test_another_secret_is_refused_also_after_a_restore(tmp_path):
 
 
 @pytest.mark.parametrize("bootstrap", [False, True])
-async def test_a_backup_from_before_marks_takes_no_secret_from_a_store_that_began_empty(tmp_path, bootstrap):
+async def test_a_backup_from_before_identities_takes_no_secret_from_a_store_that_began_empty(
+    tmp_path, bootstrap
+):
     old = MemoryStore()
     await old.put_if_absent("account/ada", ACCOUNT)
     await back_up(old, tmp_path / "backup", "credit/", "credit/head")
@@ -244,7 +246,7 @@ def killed_after(count):
     return network
 
 
-async def test_a_setback_that_is_killed_at_any_step_has_changed_nothing_or_is_finished_before_a_read(
+async def test_a_rollback_that_is_killed_at_any_step_has_changed_nothing_or_is_finished_before_a_read(
     tmp_path,
 ):
     store, _ = await used_store(tmp_path)
@@ -252,13 +254,13 @@ async def test_a_setback_that_is_killed_at_any_step_has_changed_nothing_or_is_fi
     for count in itertools.count():
         copy = MemoryStore(dict(store.records))
         try:
-            await mark.set_back(copy.client(killed_after(count)), "forced")
+            await identity.set_back(copy.client(killed_after(count)), "forced")
             break
         except Killed:
             if copy.records != store.records:
                 assert await keys.suspended_accounts(Coordinator(tmp_path, "a", copy).store) == ["ada", "eve"]
     await keys.reinstate(copy, ["ada"])
-    await mark.set_back(copy, "forced")  # As a member does that was down meanwhile.
+    await identity.set_back(copy, "forced")  # As a member does that was down meanwhile.
     assert await keys.suspended_accounts(copy) == ["eve"]
 
 
@@ -345,7 +347,7 @@ async def test_a_restore_whose_store_goes_back_at_any_step_ends_whole_or_is_not_
         try:
             await restore(restored.client(network), tmp_path / "backup")
         except (StoreAway, NotEmpty):
-            assert not restored.records or mark.RESTORING in restored.records
+            assert not restored.records or identity.RESTORING in restored.records
             await restore(restored, tmp_path / "backup")
         assert restored.records.keys() == store.records.keys()
         if len(before) < count:
@@ -360,12 +362,12 @@ async def test_a_restore_that_is_run_again_after_a_forced_start_is_the_last_to_s
         with contextlib.suppress(Killed):
             await restore(restored.client(killed_after(count)), tmp_path / "backup")
             break
-        await mark.set_back(restored, "forced")
+        await identity.set_back(restored, "forced")
         restored.forced_start = lambda: "forced"
         await restore(restored, tmp_path / "backup")
         expected = Expectation("a", first.witness, True, lambda: False, lambda: first.witness.read().secret)
         served = Guarded(restored, replace(expected, forced_start=restored.forced_start), may_name=False)
-        assert await keys.suspended_accounts(served, await mark.latest_setback(served)) == ["ada"]
+        assert await keys.suspended_accounts(served, await identity.latest_rollback(served)) == ["ada"]
 
 
 @pytest.mark.parametrize("a_client_is_first", [False, True])
@@ -373,7 +375,7 @@ async def test_a_forced_start_stands_for_its_earlier_tries_and_for_no_later_star
     tmp_path, a_client_is_first
 ):
     async def suspends(name, tries=()):
-        await mark.set_back(store, name, tries=tries)
+        await identity.set_back(store, name, tries=tries)
         await keys.reinstate(store, suspended := await keys.suspended_accounts(store))
         return bool(suspended)
 

@@ -53,7 +53,7 @@ def stored_files(folder: Path, pattern: str = "*") -> dict[Path, os.stat_result]
     return files
 
 
-class DiskShelf:
+class DiskCache:
     def __init__(
         self,
         folder: Path,
@@ -101,7 +101,7 @@ class DiskShelf:
         self._delete(self._path(slice_hash))
 
     def release(self) -> None:
-        """Gives the memory back, whoever still refers to this shelf. The files stay."""
+        """Gives the memory back, whoever still refers to this slice cache. The files stay."""
         self.slices.clear()
         self._contents.clear()
         self._fileless.clear()

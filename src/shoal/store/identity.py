@@ -1,4 +1,4 @@
-"""A store's identity and its mark of progress: one record, of which each coordinator keeps a copy.
+"""A store's identity and its identity of progress: one record, of which each coordinator keeps a copy.
 
 Each coordinator counts its own beats in it, so no other can bring a store that went back up to date.
 A bootstrap, a restore and a forced start each begin a new identity, which names those that it succeeds.
@@ -22,11 +22,11 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import asdict, replace
 
-from shoal.disk import Disk
-from shoal.durable import write_whole
 from shoal.store import election, keys, summed
 from shoal.store.base import Store, scan_all, update
 from shoal.store.formats import FIRST, FORMAT
+from shoal.system.disk import Disk
+from shoal.system.durable import write_whole
 
 KEY = "mark"
 RESTORING = "restoring"  # While this key exists, the store holds nothing but part of a backup.
@@ -34,7 +34,7 @@ TRIED = "tried/"  # In `past`, before a name that a forced start stands for. No 
 TRIAL = "trial/"  # In `past`, before a declared trial's identity.
 
 
-class Mark(msgspec.Struct, frozen=True):
+class StoreIdentity(msgspec.Struct, frozen=True):
     id: str
     begun: int = 0  # In seconds since 1970, if an operator began it. It only ever orders identities.
     founded: bool = False  # By a bootstrap or a first start, so with nothing of the stores before it.
@@ -45,47 +45,47 @@ class Mark(msgspec.Struct, frozen=True):
     doubted: bool = False  # A coordinator has seen it further on.
     format: int = FORMAT
 
-    def without_beats(self) -> "Mark":
+    def without_beats(self) -> "StoreIdentity":
         return replace(self, beats={})
 
-    def after_beat(self, name: str) -> "Mark":
+    def after_beat(self, name: str) -> "StoreIdentity":
         return replace(self, beats=self.beats | {name: self.beats.get(name, 0) + 1})
 
     @property
     def is_trial(self) -> bool:
         return TRIAL + self.id in self.past
 
-    def as_trial(self) -> "Mark":
+    def as_trial(self) -> "StoreIdentity":
         return replace(self, past=self.past | {TRIAL + self.id})
 
-    def is_behind(self, seen: "Mark") -> bool:
+    def is_behind(self, seen: "StoreIdentity") -> bool:
         if self.id != seen.id:
             return self.id in seen.past
         return any(self.beats.get(name, 0) < count for name, count in seen.beats.items())
 
-    def follows(self, seen: "Mark", shared: bool, may_found: bool) -> bool:
+    def follows(self, seen: "StoreIdentity", shared: bool, may_found: bool) -> bool:
         """In a bootstrap, the new shared store may be founded by one that knew nothing of the last."""
         is_known = self.id == seen.id or seen.id in self.past
         is_asked_for = shared and may_found and self.founded and self.begun > seen.begun
         return not (self.is_behind(seen) or self.is_trial_to(seen)) and (is_known or is_asked_for)
 
-    def has_replaced(self, old: "Mark") -> bool:
+    def has_replaced(self, old: "StoreIdentity") -> bool:
         """Whether an operator made this store in that one's place. Until it serves, that may be undone."""
         return old.id in self.past and bool(self.beats) and not (self.is_trial or self.doubted)
 
-    def is_trial_to(self, seen: "Mark") -> bool:
+    def is_trial_to(self, seen: "StoreIdentity") -> bool:
         return self.is_trial and not seen.is_trial
 
-    def has_had(self, setback: str) -> bool:
-        return setback == self.id or not self.past.isdisjoint((setback, TRIED + setback))
+    def has_had(self, rollback: str) -> bool:
+        return rollback == self.id or not self.past.isdisjoint((rollback, TRIED + rollback))
 
 
-class Seen(Mark, frozen=True):
-    """A mark as one coordinator's folder has it."""
+class Seen(StoreIdentity, frozen=True):
+    """An identity as one coordinator's folder has it."""
 
     replaced: frozenset[str] = frozenset()  # The `past` of the last store that it served, trials aside.
 
-    def may_accuse(self, found: Mark, name: str) -> bool:
+    def may_accuse(self, found: StoreIdentity, name: str) -> bool:
         """Not if the folder of the coordinator `name` is a clone's, a trial's or another cluster's.
 
         A store that began empty, as after a mistyped address, has replaced only those that its folder knew.
@@ -95,11 +95,11 @@ class Seen(Mark, frozen=True):
         return name in self.beats and (found.id == self.id or found.id in self.replaced or is_rival)
 
 
-def seen_after(last: Seen | None, mark: Mark) -> Seen:
+def seen_after(last: Seen | None, identity: StoreIdentity) -> Seen:
     """For this folder, the store succeeds all that it has seen, even if the restore knew nothing of those."""
-    last = last or Seen(mark.id)
-    past = mark.past | last.past | ({last.id} - {mark.id})
-    return Seen(**asdict(replace(mark, past=past)), replaced=last.replaced if mark.is_trial else past)
+    last = last or Seen(identity.id)
+    past = identity.past | last.past | ({last.id} - {identity.id})
+    return Seen(**asdict(replace(identity, past=past)), replaced=last.replaced if identity.is_trial else past)
 
 
 def _decode_seen(value: bytes) -> Seen:
@@ -112,79 +112,79 @@ def new_id() -> str:
     return secrets.token_hex(8)
 
 
-def encode(mark: Mark) -> bytes:
-    return msgspec.json.encode(mark)
+def encode(identity: StoreIdentity) -> bytes:
+    return msgspec.json.encode(identity)
 
 
-def decode(value: bytes) -> Mark:
-    return msgspec.convert({"format": FIRST} | msgspec.json.decode(value, type=dict), Mark)
+def decode(value: bytes) -> StoreIdentity:
+    return msgspec.convert({"format": FIRST} | msgspec.json.decode(value, type=dict), StoreIdentity)
 
 
-def successor(name: str, *earlier: Mark | None) -> Mark:
-    known = [mark for mark in earlier if mark]
-    begun = max([int(time.time()), *(mark.begun + 1 for mark in known)])
-    past = frozenset(each for mark in known for each in (mark.id, *mark.past))
-    return Mark(name, begun, secret=known[0].secret if known else "", past=past)
+def successor(name: str, *earlier: StoreIdentity | None) -> StoreIdentity:
+    known = [identity for identity in earlier if identity]
+    begun = max([int(time.time()), *(identity.begun + 1 for identity in known)])
+    past = frozenset(each for identity in known for each in (identity.id, *identity.past))
+    return StoreIdentity(name, begun, secret=known[0].secret if known else "", past=past)
 
 
-async def read(store: Store) -> Mark | None:
+async def read(store: Store) -> StoreIdentity | None:
     record = await store.get(KEY)
     return decode(record.value) if record else None
 
 
-async def latest_setback(store: Store) -> str:
+async def latest_rollback(store: Store) -> str:
     """Its name, as `keys` has it."""
-    mark = await read(store)
-    return mark.id if mark and mark.begun else ""
+    identity = await read(store)
+    return identity.id if identity and identity.begun else ""
 
 
-async def beat(store: Store, name: str, of: Mark, secret: str) -> Mark | None:
-    """Counts a beat, if the store still has that identity. Returns the mark, now durable."""
+async def beat(store: Store, name: str, of: StoreIdentity, secret: str) -> StoreIdentity | None:
+    """Counts a beat, if the store still has that identity. Returns the identity, now durable."""
     record = await store.peek(KEY)  # If it is stale, the write fails.
-    while record and (mark := decode(record.value)).id == of.id:
-        if mark.is_behind(of):
+    while record and (identity := decode(record.value)).id == of.id:
+        if identity.is_behind(of):
             break
-        mark = mark.after_beat(name)
-        mark = replace(mark, secret=mark.secret or secret)  # An old backup names none.
-        if await store.cas(KEY, record.revision, encode(mark)):
-            return mark
+        identity = identity.after_beat(name)
+        identity = replace(identity, secret=identity.secret or secret)  # An old backup names none.
+        if await store.cas(KEY, record.edition, encode(identity)):
+            return identity
         record = await store.get(KEY)
     return None
 
 
 async def raise_format(store: Store, secret: str) -> None:
-    """The last step of an upgrade. A store from before release 0.2.1 gets its first mark."""
-    await store.put_if_absent(KEY, encode(Mark(new_id(), secret=secret)))
+    """The last step of an upgrade. A store from before release 0.2.1 gets its first identity."""
+    await store.put_if_absent(KEY, encode(StoreIdentity(new_id(), secret=secret)))
     await update(store, KEY, lambda old: encode(replace(decode(old), format=FORMAT)))
 
 
-async def doubt(store: Store, is_behind: Callable[[Mark], bool]) -> None:
+async def doubt(store: Store, is_behind: Callable[[StoreIdentity], bool]) -> None:
     """Tells the coordinators that have no witness of their own."""
 
     def doubted(value: bytes) -> bytes:
-        mark = decode(value)
-        return encode(replace(mark, doubted=True)) if is_behind(mark) else value
+        identity = decode(value)
+        return encode(replace(identity, doubted=True)) if is_behind(identity) else value
 
     await update(store, KEY, doubted)
 
 
 async def set_back(
-    store: Store, name: str, seen: Mark | None = None, secret: str = "", tries: Collection[str] = ()
+    store: Store, name: str, seen: StoreIdentity | None = None, secret: str = "", tries: Collection[str] = ()
 ) -> None:
     """Goes on from a store that may have lost writes. It is done once for a `name` and its `tries`."""
 
-    def owing(mark: Mark | None) -> bytes:
-        new = replace(successor(name, mark, seen), format=mark.format if mark else FIRST)
-        if mark and mark.is_trial:
+    def owing(identity: StoreIdentity | None) -> bytes:
+        new = replace(successor(name, identity, seen), format=identity.format if identity else FIRST)
+        if identity and identity.is_trial:
             new = new.as_trial()
         return encode(replace(new, owed=True, secret=secret or new.secret))
 
     def succeeded(value: bytes) -> bytes:
-        mark = decode(value)
-        if not mark.has_had(name):
-            mark = decode(value := owing(mark))
-        past = mark.past.union(TRIED + each for each in tries)
-        return value if past == mark.past else encode(replace(mark, past=past))
+        identity = decode(value)
+        if not identity.has_had(name):
+            identity = decode(value := owing(identity))
+        past = identity.past.union(TRIED + each for each in tries)
+        return value if past == identity.past else encode(replace(identity, past=past))
 
     if not await store.scan("", limit=1) or await store.get(RESTORING):
         return  # An empty store has lost nothing, and a restore takes these steps itself.
@@ -195,19 +195,19 @@ async def set_back(
 
 async def settle(store: Store) -> None:
     """Takes the steps that are owed. Any number may do so at once, and be killed at any point."""
-    while (owing := await store.get(KEY)) and (mark := decode(owing.value)).owed:
-        suspend: Callable[[bytes], bytes] = partial(keys.suspended, setback=mark.id)
+    while (owing := await store.get(KEY)) and (identity := decode(owing.value)).owed:
+        suspend: Callable[[bytes], bytes] = partial(keys.suspended, rollback=identity.id)
         changes = {key: suspend async for key, _ in scan_all(store, keys.PREFIX)}
         for key, change in (changes | {election.KEY: election.leapt}).items():
             while (record := await store.get(key)) and (changed := change(record.value)) != record.value:
                 # Once another has finished, this may be a key that the operator has reinstated.
-                if await store.get(KEY) != owing or await store.cas(key, record.revision, changed):
+                if await store.get(KEY) != owing or await store.cas(key, record.edition, changed):
                     break
-        await store.cas(KEY, owing.revision, encode(replace(mark, owed=False)))
+        await store.cas(KEY, owing.edition, encode(replace(identity, owed=False)))
 
 
 class Witness:
-    """The last mark that a coordinator saw. It is saved after the store has it, so it can only lag."""
+    """The last identity that a coordinator saw. It is saved after the store has it, so it can only lag."""
 
     def __init__(self, folder: Path) -> None:
         self.path = folder / "last-mark"
@@ -221,8 +221,8 @@ class Witness:
             return None
         return _decode_seen(value) if value else None
 
-    async def save(self, mark: Mark) -> None:
-        await self._disk.write(write_whole, self.path, summed.with_sum(msgspec.json.encode(mark)))
+    async def save(self, identity: StoreIdentity) -> None:
+        await self._disk.write(write_whole, self.path, summed.with_sum(msgspec.json.encode(identity)))
         self.allow_founding(False)
 
     @property

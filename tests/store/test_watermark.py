@@ -8,10 +8,10 @@ import pytest
 from shoal.cluster import stores
 from shoal.cluster.state import MEMBERS_PREFIX
 from shoal.config.settings import parse_settings
-from shoal.store import election, guard, mark, tally
+from shoal.store import election, guard, identity, watermark
 from shoal.store.base import StoreAway
 from tests.store.fakes import Delay, MemoryStore, direct
-from tests.store.test_mark import Coordinator, used_store
+from tests.store.test_identity import Coordinator, used_store
 
 MEMBERS = {"store_members": {name: {"host": name, "first_port": 9000} for name in "xyz"}}
 
@@ -19,7 +19,7 @@ MEMBERS = {"store_members": {name: {"host": name, "first_port": 9000} for name i
 @pytest.fixture(autouse=True)
 def every_call_is_checked(monkeypatch):
     monkeypatch.setattr(guard, "TRUSTED_S", 0)
-    monkeypatch.setattr(tally, "SAVE_PATIENCE_S", None)
+    monkeypatch.setattr(watermark, "SAVE_TIMEOUT_S", None)
 
 
 def front_of(store, folder, monkeypatch, shared=MEMBERS):
@@ -57,7 +57,7 @@ async def test_another_process_finds_the_loss_and_tells_all_until_the_start_is_f
     for each in everyone:
         with pytest.raises(StoreAway, match="gone back in time"):
             await each.serve()
-    await mark.set_back(store, "forced")
+    await identity.set_back(store, "forced")
     for each in everyone:
         await each.serve()
     assert (await front.put_if_absent("request/2", b"new")).value == b"new"
@@ -82,17 +82,17 @@ async def test_a_count_that_lands_late_or_a_damaged_copy_accuses_no_store(tmp_pa
 async def test_beats_and_deletions_wait_for_no_count(tmp_path, monkeypatch):
     store, _ = await used_store(tmp_path)
     front = front_of(store, tmp_path, monkeypatch)
-    for key in mark.KEY, election.KEY, MEMBERS_PREFIX + "a":
+    for key in identity.KEY, election.KEY, MEMBERS_PREFIX + "a":
         await front.put_if_absent(key, b"")
     await front.delete("account/ada")
-    assert not await store.scan(tally.PREFIX)
+    assert not await store.scan(watermark.PREFIX)
 
 
 async def test_writes_go_on_while_the_coordinators_own_disk_hangs(tmp_path, monkeypatch):
     store, _ = await used_store(tmp_path)
     front, mended = front_of(store, tmp_path, monkeypatch), threading.Event()
-    monkeypatch.setattr(tally, "SAVE_PATIENCE_S", 0)
-    monkeypatch.setattr(tally, "write_whole", lambda path, data: mended.wait())
+    monkeypatch.setattr(watermark, "SAVE_TIMEOUT_S", 0)
+    monkeypatch.setattr(watermark, "write_whole", lambda path, data: mended.wait())
     try:
         async with asyncio.timeout(60):
             await lose_the_last_write(store, front)

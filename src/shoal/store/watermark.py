@@ -1,4 +1,4 @@
-"""A witness of every write, since a shared store could lose what came after the mark's last beat unseen.
+"""A witness of every write, since a shared store could lose what came after the identity's last beat unseen.
 
 After its writes, and before it confirms them, a process raises its count in the store and saves that in its
 coordinator's folder. A store that lacks a write lacks all later ones, so its count is lower.
@@ -11,17 +11,17 @@ from pathlib import Path
 
 import msgspec
 
-from shoal.disk import Disk
-from shoal.durable import write_whole
 from shoal.store import summed
 from shoal.store.base import Record, Store, scan_all
 from shoal.store.turns import Turns
+from shoal.system.disk import Disk
+from shoal.system.durable import write_whole
 
 log = logging.getLogger(__name__)
 
 PREFIX = "tally/"
 SUFFIX = ".tally"
-SAVE_PATIENCE_S = 1.0  # A coordinator whose own disk hangs goes on, like one whose disk is full.
+SAVE_TIMEOUT_S = 1.0  # A coordinator whose own disk hangs goes on, like one whose disk is full.
 
 
 class Count(msgspec.Struct, frozen=True):
@@ -30,7 +30,7 @@ class Count(msgspec.Struct, frozen=True):
     count: int
 
 
-class Tally:
+class Watermark:
     def __init__(
         self, store: Store, folder: Path, coordinator: str, process: str, beats: tuple[str, ...] = ()
     ) -> None:
@@ -42,7 +42,7 @@ class Tally:
         self._record: Record | None = None
         self._last: Count | None = None
         self._turns: Turns[str, bool] = Turns(self._count, slots=1)
-        self._disk, self._is_saved = Disk(SAVE_PATIENCE_S), True
+        self._disk, self._is_saved = Disk(SAVE_TIMEOUT_S), True
 
     async def count(self, identity: str) -> bool:
         """Covers the writes that have ended. False if the store has lost an earlier count."""
@@ -73,9 +73,9 @@ class Tally:
             count = _number(record) + 1
             if last and last.store == identity and count <= last.count:
                 return [False] * len(identities)
-            if await self._store.cas(self._key, record.revision, value := b"%d" % count):
+            if await self._store.cas(self._key, record.edition, value := b"%d" % count):
                 break
-        self._record, self._last = Record(value, record.revision + 1), Count(identity, self._key, count)
+        self._record, self._last = Record(value, record.edition + 1), Count(identity, self._key, count)
         await self._save(self._last)
         return [True] * len(identities)
 

@@ -1,4 +1,4 @@
-"""Keeps this coordinator's copy of the store's mark, and gives a new store what only the folder knows."""
+"""Keeps this coordinator's copy of the store's identity, and gives a new store what only the folder knows."""
 
 import asyncio
 import contextlib
@@ -8,12 +8,12 @@ from functools import partial
 
 from shoal.cluster import legacy
 from shoal.cluster.endings import effects
-from shoal.cluster.stores import is_embedded, secret_mark
+from shoal.cluster.stores import is_embedded, secret_tag
 from shoal.config.settings import Settings
-from shoal.disk import Disk
-from shoal.store import cadence, election, mark
+from shoal.store import cadence, election, identity
 from shoal.store.base import Record, Store, StoreAway
-from shoal.store.mark import Mark, Witness
+from shoal.store.identity import StoreIdentity, Witness
+from shoal.system.disk import Disk
 
 log = logging.getLogger(__name__)
 
@@ -21,14 +21,14 @@ BEAT_S = 0.5
 MOST_BEATS_PER_S = 10  # Of all coordinators together, which contend for one record.
 
 
-class MarkSync:
+class IdentitySync:
     def __init__(self, store: Store, settings: Settings, epoch: int) -> None:
         """`epoch` is the last that this coordinator knew of when it started."""
         self.coordinators: Collection[str] = ()  # In the cluster.
         self._store, self._settings, self._epoch = store, settings, epoch
         self._witness = Witness(settings.dir)
         self._seen = self._witness.read()
-        self._vouched: list[Record | None] = []  # The mark was read after these.
+        self._vouched: list[Record | None] = []  # The identity was read after these.
         self._turn, self._disk = asyncio.Lock(), Disk()
         self._failure = self._ledger_noted_for = ""
 
@@ -43,8 +43,8 @@ class MarkSync:
 
     async def read(self, keys: list[str]) -> list[Record | None] | None:
         """Records that it vouches for. None if the store was new to it, and must be read again."""
-        records = await self._read_beside_mark(keys)
-        # News may be from a store that came just after the mark was read.
+        records = await self._read_beside_identity(keys)
+        # News may be from a store that came just after the identity was read.
         if records is None or (records != self._vouched and not await self.vouches()):
             return None
         self._vouched = records
@@ -52,13 +52,13 @@ class MarkSync:
 
     async def vouches(self) -> bool:
         """For what was just read. If the store is new to it, it greets that, and all must be read again."""
-        return await self._read_beside_mark([]) is not None
+        return await self._read_beside_identity([]) is not None
 
-    async def _read_beside_mark(self, keys: list[str]) -> list[Record | None] | None:
+    async def _read_beside_identity(self, keys: list[str]) -> list[Record | None] | None:
         """Reads that queue together cost a replica set one round."""
         seen = self._seen
-        marked, *records = await asyncio.gather(*map(self._store.get, [mark.KEY, *keys]))
-        found = mark.decode(marked.value) if marked else None
+        marked, *records = await asyncio.gather(*map(self._store.get, [identity.KEY, *keys]))
+        found = identity.decode(marked.value) if marked else None
         shared = not is_embedded(self._settings)
         if found is None or (seen and not found.follows(seen, shared, self._witness.may_found)):
             raise StoreAway("another store has taken its place")
@@ -67,7 +67,7 @@ class MarkSync:
         await self._greet(found)
         return None
 
-    async def _greet(self, found: Mark) -> None:
+    async def _greet(self, found: StoreIdentity) -> None:
         async with self._turn:
             if found.begun:
                 await effects.repeat(self._settings.dir, self._store)
@@ -99,15 +99,15 @@ class MarkSync:
         await cadence.rest(period_s, phase=names.index(self._settings.name) / len(names))
 
     async def beat(self) -> None:
-        secret = secret_mark(self._settings)
+        secret = secret_tag(self._settings)
         async with self._turn:
             if self._seen and (
-                counted := await mark.beat(self._store, self._settings.name, self._seen, secret)
+                counted := await identity.beat(self._store, self._settings.name, self._seen, secret)
             ):
                 await self._save(counted)
 
-    async def _save(self, found: Mark) -> None:
-        self._seen = seen = mark.seen_after(self._seen, found)
+    async def _save(self, found: StoreIdentity) -> None:
+        self._seen = seen = identity.seen_after(self._seen, found)
         try:
             await self._witness.save(seen)
         except OSError as error:

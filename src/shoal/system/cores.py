@@ -6,8 +6,8 @@ import os
 import sys
 from pathlib import Path
 
-from shoal import cgroups
 from shoal.errors import BadInput
+from shoal.system import cgroups
 
 
 def core_numbers() -> list[int]:

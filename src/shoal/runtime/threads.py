@@ -16,7 +16,7 @@ _pools: "weakref.WeakSet[WatchedThreads]" = weakref.WeakSet()
 
 class WatchedThreads(ThreadPoolExecutor):
     def __init__(self, count: int, name: str, *, waits_s: float = 0.0) -> None:
-        """`waits_s` is for how long a healthy job may wait for another process."""
+        """`waits_s` is for how long a healthy task may wait for another process."""
         super().__init__(count, name)
         self.name, self._excused_looks = name, round(waits_s / LOOK_S)
         self._open: set[Future[Any]] = set()
@@ -31,13 +31,13 @@ class WatchedThreads(ThreadPoolExecutor):
         return future
 
     def look(self) -> int:
-        """For how many looks one job has run, or the probe has waited while none ran, beyond `waits_s`."""
+        """For how many looks one task has run, or the probe has waited while none ran, beyond `waits_s`."""
         if self._probe is None or self._probe.done():
             with contextlib.suppress(RuntimeError):  # It has been shut down.
                 self._probe = self.submit(lambda: None)
-        jobs = self._open.copy()
-        watched = {job for job in jobs if job.running()} or jobs & {self._probe}
-        self._looks = {job: self._looks.get(job, -1) + 1 for job in watched}
+        tasks = self._open.copy()
+        watched = {task for task in tasks if task.running()} or tasks & {self._probe}
+        self._looks = {task: self._looks.get(task, -1) + 1 for task in watched}
         return max(0, max(self._looks.values(), default=0) - self._excused_looks)
 
 

@@ -1,4 +1,4 @@
-"""One layer in virtual time under the real ticker, where work takes time, and either end can limp."""
+"""One layer in virtual time under the real ticker, where work takes time, and either end can starvation."""
 
 import asyncio
 import heapq
@@ -32,18 +32,21 @@ SPELL_S = 0.01
 
 
 class Process:
-    """It does one thing at a time. While it limps, it is stopped for that share of the time, in spells."""
+    """It does one thing at a time.
+
+    While it is starved, it is stopped for that share of the time, in spells.
+    """
 
     def __init__(self, rng):
-        self.limp, self._rng, self._running_s = 0.0, rng, 0.0
+        self.starvation, self._rng, self._running_s = 0.0, rng, 0.0
 
     def time_for(self, work_s):
         """How long so much work, or sleep, takes."""
         took_s = work_s
-        self._running_s -= work_s * bool(self.limp)
+        self._running_s -= work_s * bool(self.starvation)
         while self._running_s < 0:
             took_s += self._rng.expovariate(1 / SPELL_S)
-            self._running_s += self._rng.expovariate(self.limp / (1 - self.limp) / SPELL_S)
+            self._running_s += self._rng.expovariate(self.starvation / (1 - self.starvation) / SPELL_S)
         return took_s
 
 
@@ -56,7 +59,7 @@ class Spell(NamedTuple):
     slowest_row_s: float
 
 
-class LimpingLayer(World):
+class StarvedLayer(World):
     """It is the ticker's event loop too. All answers take one `path`, as through one congested router."""
 
     def __init__(self, folder, monkeypatch, sessions, seed=1):

@@ -19,7 +19,7 @@ log = logging.getLogger(__name__)
 LOGGED_EVERY_S = 10.0
 
 
-class Trials:
+class Canaries:
     def __init__(self, pool: Pool, tables: Tables, rules: Rules) -> None:
         self.waiting: OrderedDict[Holder, None] = OrderedDict()
         self._pool, self._tables, self._rules = pool, tables, rules
@@ -34,7 +34,7 @@ class Trials:
         """Of those that are idle, the one that has been quickest is tried, once in so many rows."""
         pool, seats = self._pool, self._tables.seats
         self._rows += pool.rows_per_s * self._rules.review_s
-        if self._rows >= self._rules.rows_a_trial:
+        if self._rows >= self._rules.rows_a_canary:
             seat = pool.ranking.seats
             idle = np.flatnonzero((seats.called_at[seat] < idle_since) & (seats.handicap_s[seat] == 0))
             if len(idle):

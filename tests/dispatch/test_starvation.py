@@ -5,9 +5,9 @@ from itertools import groupby
 
 import pytest
 
-from shoal.process.limp import HOLD_S, NAP_S, Limp
+from shoal.process.starvation import HOLD_S, NAP_S, Starvation
 from shoal.wire.cluster_map import Cell
-from tests.dispatch.limping import Process
+from tests.dispatch.starved import Process
 from tests.promises.rig import Rig
 from tests.promises.toys import LAYERS
 
@@ -15,11 +15,11 @@ from tests.promises.toys import LAYERS
 class Watched:
     def __init__(self, seed):
         self.rng = random.Random(seed)
-        self.limp, self.process, self.now = Limp(), Process(self.rng), 0.0
+        self.starvation, self.process, self.now = Starvation(), Process(self.rng), 0.0
 
     def play(self, seconds, stopped=0.0, busy=0.0, turn_s=5e-4):
         """Returns each grade that it had in turn, and when that began."""
-        self.process.limp, began_at, grades = stopped, self.now, []
+        self.process.starvation, began_at, grades = stopped, self.now, []
         while self.now < began_at + seconds:
             in_turn_s = self.rng.expovariate(1 / turn_s) * (self.rng.random() < busy)
             took_s = ran_s = 0.0
@@ -27,8 +27,8 @@ class Watched:
                 took_s, ran_s = took_s + self.process.time_for(1e-3), ran_s + 1e-3
             took_s += self.process.time_for(in_turn_s)
             self.now += took_s
-            self.limp.note(took_s, busy * ran_s + in_turn_s, self.now)
-            grades.append((self.limp.grade, self.now - began_at))
+            self.starvation.note(took_s, busy * ran_s + in_turn_s, self.now)
+            grades.append((self.starvation.grade, self.now - began_at))
         return [next(run) for _, run in groupby(grades, lambda each: each[0])]
 
 
@@ -36,7 +36,7 @@ class Watched:
 def test_a_limp_is_soon_seen_and_outlasts_the_load_but_not_its_cause(seed):
     watched = Watched(seed)
     assert watched.play(2, 0.6, busy=1)[1][1] < 0.5
-    assert min(watched.play(30, 0.6))[0] and watched.limp.grade == 2
+    assert min(watched.play(30, 0.6))[0] and watched.starvation.grade == 2
     *_, (grade, since_s) = watched.play(20)
     assert grade == 0 and HOLD_S[0] < since_s < HOLD_S[0] + 2
 
@@ -49,7 +49,7 @@ def test_its_own_work_is_no_limp(busy, turn_s):
 def test_a_pause_now_and_then_is_no_limp():
     watched = Watched(0)
     for pause_s in (0.05, 0.5, 60):
-        watched.limp.note(pause_s, 0, watched.now)
+        watched.starvation.note(pause_s, 0, watched.now)
         assert max(watched.play(1))[0] == 0
 
 
@@ -73,7 +73,7 @@ def test_rows_go_to_whichever_limps_less_and_stay_exact_and_credited_once():
     for grades, name in {(0, 0): "d0", (1, 0): "d1", (1, 1): "d0", (2, 1): "d1", (0, 2): "d0"}.items():
         under_way = rig.chat([50 + len(rig.replies)], 60)
         for station, grade in zip(rig.stations.values(), grades, strict=True):
-            station.dispatcher.limp.grade = grade
+            station.dispatcher.starvation.grade = grade
         rig.finish(under_way)
         assert answerers(rig) == {name}
     rig.settle()
@@ -85,7 +85,7 @@ def test_a_standby_with_a_cell_of_its_own_takes_over_only_from_a_bad_limp():
     rig.tell_engine()
     rig.device()
     rig.warm_up()
-    for rig.station.dispatcher.limp.grade, name in (1, "d0"), (2, "d1"):
+    for rig.station.dispatcher.starvation.grade, name in (1, "d0"), (2, "d1"):
         assert answerers(rig) == {name}
     rig.stations["d1"].crash()
     assert answerers(rig) == {"d0"}

@@ -2,7 +2,7 @@
 
 import psutil
 
-from shoal import cgroups
+from shoal.system import cgroups
 
 
 def usable_memory_bytes() -> int:

@@ -6,7 +6,7 @@ These tell a member that was dropped from one that has moved, and old settings f
 import os
 from pathlib import Path
 
-from shoal.durable import write_private
+from shoal.system.durable import write_private
 
 NOTE, KNOWN, DROPPED = "seat", "known-hosts", "dropped-hosts"
 LEFT = "left"  # The folder was set aside for a restore, and its member has not run since.

@@ -7,12 +7,12 @@ import pytest
 
 from shoal.model.experts.work import HEADER, SUMS
 from shoal.wire import frames
-from tests.dispatch.limping import LimpingLayer
+from tests.dispatch.starved import StarvedLayer
 
 
 @pytest.fixture
 def layer_of(tmp_path, monkeypatch):
-    return partial(LimpingLayer, tmp_path, monkeypatch)
+    return partial(StarvedLayer, tmp_path, monkeypatch)
 
 
 def test_a_dispatchers_own_lag_is_not_learned_as_slow_experts(layer_of):
@@ -20,7 +20,7 @@ def test_a_dispatchers_own_lag_is_not_learned_as_slow_experts(layer_of):
     gpus = [each._session.device.seat for each in layer.devices if each.profile.group.name == "gpus"]
     seats = layer.dispatcher._tables.seats
     calm_s = np.median(seats.expert_s[gpus])
-    layer.own.limp = 0.6
+    layer.own.starvation = 0.6
     layer.play(6)
     assert np.median(seats.expert_s[gpus]) < 1.5 * calm_s
 
@@ -28,17 +28,17 @@ def test_a_dispatchers_own_lag_is_not_learned_as_slow_experts(layer_of):
 def test_a_dispatcher_that_limps_makes_fewer_calls_for_a_row(layer_of):
     layer = layer_of(sessions=30)
     calm = layer.play(2)
-    layer.own.limp = 0.6
-    limping = layer.play(6)
-    assert limping.sum_calls + limping.hedges < 0.9 * (calm.sum_calls + calm.hedges)
+    layer.own.starvation = 0.6
+    starved = layer.play(6)
+    assert starved.sum_calls + starved.hedges < 0.9 * (calm.sum_calls + calm.hedges)
 
 
 def test_answers_that_are_all_late_alike_start_no_storm_of_hedges(layer_of):
     layer = layer_of(sessions=300)
     calm = layer.play(1)
-    layer.path.limp = 0.7
+    layer.path.starvation = 0.7
     assert layer.play(4).hedges < 0.5
-    layer.path.limp = 0
+    layer.path.starvation = 0
     layer.play(3)
     assert layer.play(1).row_s < 1.2 * calm.row_s
 
@@ -48,7 +48,7 @@ def test_lateness_that_all_answers_share_is_not_learned_as_slow_experts(layer_of
     gpus = [each._session.device.seat for each in layer.devices if each.profile.group.name == "gpus"]
     seats = layer.dispatcher._tables.seats
     calm_s = np.median(seats.expert_s[gpus])
-    layer.path.limp = 0.7
+    layer.path.starvation = 0.7
     layer.play(4)
     assert np.median(seats.expert_s[gpus]) < 1.5 * calm_s
     assert layer.play(4).sum_calls < 1.2
@@ -71,10 +71,10 @@ def test_a_row_is_hedged_ever_less_often_while_nothing_is_answered(layer_of):
     assert layer.play(4).hedges < 60  # Seven doublings, for its sum and for the proofs of up to eight slices.
 
 
-@pytest.mark.parametrize("limp", [0, 0.6])
-def test_an_outage_of_half_the_devices_is_hedged_at_once(layer_of, limp):
+@pytest.mark.parametrize("starvation", [0, 0.6])
+def test_an_outage_of_half_the_devices_is_hedged_at_once(layer_of, starvation):
     layer = layer_of(sessions=100)
-    layer.own.limp = limp
+    layer.own.starvation = starvation
     layer.play(2)
     for device in layer.devices[::2]:
         device.silent_until = layer.now + 3
@@ -84,7 +84,7 @@ def test_an_outage_of_half_the_devices_is_hedged_at_once(layer_of, limp):
 def test_the_counted_time_of_calls_includes_the_dispatchers_own_lag(layer_of):
     """`shoal bench` subtracts that lag, and would report a network that takes less than no time."""
     layer, sent_at, took_s = layer_of(sessions=320), {}, []
-    layer.own.limp, take = 0.6, layer._ticker._take
+    layer.own.starvation, take = 0.6, layer._ticker._take
 
     def send(device, original, frame):
         original(frame)

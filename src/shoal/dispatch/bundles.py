@@ -1,14 +1,14 @@
-"""Engines' jobs, from when their rows are loaded until they are answered, and confirmed or taken back."""
+"""Engines' bundles, from when their rows are loaded until they are answered, and confirmed or taken back."""
 
 import msgspec
 
 from shoal.dispatch import _kernels
-from shoal.dispatch.crowding import Crowding, Trips
 from shoal.dispatch.outbox import AnswerBatcher, Link, Outbox
 from shoal.dispatch.planning.pool import Pool
+from shoal.dispatch.queueing_delay import QueueingDelay, Trips
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Move, Tables, each_pick, pack_items
-from shoal.wire.row_messages import Mixed, Rows, Stuck, Verdict
+from shoal.wire.row_messages import ExpertOutput, Rows, Stuck, Verdict
 
 
 class EngineClient(Outbox):
@@ -16,14 +16,15 @@ class EngineClient(Outbox):
 
     def __init__(self, link: Link) -> None:
         super().__init__(link)
-        self.jobs: dict[int, Job] = {}  # Those that it still wants, oldest first.
+        self.bundles: dict[int, Bundle] = {}  # Those that it still wants, oldest first.
         self.trips = Trips()
-        # By job, word that it is right, which waits for the next write of credit and for the one under way.
-        self.unwritten: dict[int, Mixed | Verdict] = {}
-        self.writing: dict[int, Mixed | Verdict] = {}
+        # By bundle, word that it is right,
+        # which waits for the next write of credit and for the one under way.
+        self.unwritten: dict[int, ExpertOutput | Verdict] = {}
+        self.writing: dict[int, ExpertOutput | Verdict] = {}
 
 
-class Job(msgspec.Struct, gc=False):
+class Bundle(msgspec.Struct, gc=False):
     client: EngineClient
     id: int
     pool: Pool
@@ -36,37 +37,37 @@ class Job(msgspec.Struct, gc=False):
     lacks: int | None = None  # The slice without a holder that the engine was last told of.
 
 
-class Jobs:
+class Bundles:
     def __init__(self, tables: Tables, rules: Rules) -> None:
         self.has_stuck = self.holds_verdicts = False
         self.clients: dict[Link, EngineClient] = {}
         self.replies, self.replies_s = 0, 0.0  # Those answered, and how long that took.
-        self.crowding = Crowding(rules)
-        self.batcher = AnswerBatcher(self.crowding.network, rules)
+        self.queueing_delay = QueueingDelay(rules)
+        self.batcher = AnswerBatcher(self.queueing_delay.network, rules)
         self._tables, self._rules = tables, rules
 
-    def open(self, client: EngineClient, request: Rows, pool: Pool, now: float) -> Job:
+    def open(self, client: EngineClient, request: Rows, pool: Pool, now: float) -> Bundle:
         tables, is_reply = self._tables, not request.priority
         count, rest = divmod(len(request.rows), pool.layer.row_bytes)
-        if rest or not count or request.job in client.jobs:
-            raise ValueError(f"job {request.job} is open already, or is not whole rows of its layer")
+        if rest or not count or request.bundle in client.bundles:
+            raise ValueError(f"job {request.bundle} is open already, or is not whole rows of its layer")
         head, order = tables.rows.claim(count), now
         if request.is_batch:
-            order += self._rules.batch_job_units * pool.ranking.unit_s
+            order += self._rules.batch_bundle_units * pool.ranking.unit_s
         elif request.prompt_tokens:
             length = min(request.prompt_tokens / self._rules.long_prompt_tokens, 1.0)
             order += length * self._rules.long_prompt_units * pool.ranking.unit_s
-        job = Job(client, request.job, pool, head, count, now, is_reply, request.may_run_ahead)
-        _kernels.load(tables.bound, pool.bound, head, request.rows, order, job, is_reply)
-        client.jobs[request.job] = job
+        bundle = Bundle(client, request.bundle, pool, head, count, now, is_reply, request.may_run_ahead)
+        _kernels.load(tables.bound, pool.bound, head, request.rows, order, bundle, is_reply)
+        client.bundles[request.bundle] = bundle
         # If it is sent anew, the earlier verdict must not pass for its own.
-        client.unwritten.pop(request.job, None)
-        client.writing.pop(request.job, None)
+        client.unwritten.pop(request.bundle, None)
+        client.writing.pop(request.bundle, None)
         if is_reply:
             client.replies_owed += 1
         if request.sent_at:
             client.trips.recent_s.append(now - request.sent_at)
-        pool.recent_jobs.append(request.rows)
+        pool.recent_bundles.append(request.rows)
         if head in pool.long_heads:
             del pool.long_heads[head]
         if request.prompt_tokens and not request.is_batch:
@@ -74,7 +75,7 @@ class Jobs:
                 pool.long_heads[head] = None
             else:
                 self._take_along(pool, count, now)
-        return job
+        return bundle
 
     def _take_along(self, pool: Pool, passing_rows: int, now: float) -> None:
         """Short prompts take long ones along, which would otherwise be passed anew at every layer."""
@@ -82,7 +83,7 @@ class Jobs:
         pool.passed_rows += passing_rows
         while pool.long_heads:
             head = next(iter(pool.long_heads))
-            oldest: Job | None = rows.job[head] if head < rows.size else None
+            oldest: Bundle | None = rows.bundle[head] if head < rows.size else None
             if oldest and oldest.pool is pool and rows.order[head] > now:
                 if pool.passed_rows < (due_rows := self._rules.passing_rows * oldest.count):
                     return
@@ -91,46 +92,46 @@ class Jobs:
             del pool.long_heads[head]
         pool.passed_rows = 0
 
-    def keep(self, job: Job, count: int) -> None:
-        """Only so many of an answered job's rows still matter. The others' proofs go last."""
-        if job.answered and count < job.count:
-            rows, spare = self._tables.rows, slice(job.head + max(count, 0), job.head + job.count)
+    def keep(self, bundle: Bundle, count: int) -> None:
+        """Only so many of an answered bundle's rows still matter. The others' proofs go last."""
+        if bundle.answered and count < bundle.count:
+            rows, spare = self._tables.rows, slice(bundle.head + max(count, 0), bundle.head + bundle.count)
             _kernels.move_rows(self._tables.bound, spare.start, spare.stop - spare.start, Move.SPARED)
-            rows.order[spare] = job.arrived_at + self._rules.long_prompt_units * job.pool.ranking.unit_s
+            rows.order[spare] = bundle.arrived_at + self._rules.long_prompt_units * bundle.pool.ranking.unit_s
 
-    def drop(self, job: Job) -> None:
-        rows, span = self._tables.rows, slice(job.head, job.head + job.count)
-        _kernels.move_rows(self._tables.bound, job.head, job.count, Move.DROPPED)
-        rows.parts[span] = rows.job[job.head] = None
-        rows.is_head[job.head] = False
-        del job.client.jobs[job.id]
-        job.client.replies_owed -= job.is_reply and not job.answered
+    def drop(self, bundle: Bundle) -> None:
+        rows, span = self._tables.rows, slice(bundle.head, bundle.head + bundle.count)
+        _kernels.move_rows(self._tables.bound, bundle.head, bundle.count, Move.DROPPED)
+        rows.parts[span] = rows.bundle[bundle.head] = None
+        rows.is_head[bundle.head] = False
+        del bundle.client.bundles[bundle.id]
+        bundle.client.replies_owed -= bundle.is_reply and not bundle.answered
 
     def detach(self, link: Link) -> None:
         if client := self.clients.pop(link, None):
-            for job in list(client.jobs.values()):
-                self.drop(job)
+            for bundle in list(client.bundles.values()):
+                self.drop(bundle)
 
     def take_back(self, row: int, picks: int) -> None:
         """A sum that is in use is wrong."""
         rows = self._tables.rows
-        job: Job = rows.job[rows.head[row]]
-        if job.answered:
-            self.drop(job)
-            job.client.send(Verdict(job.id, False))
+        bundle: Bundle = rows.bundle[rows.head[row]]
+        if bundle.answered:
+            self.drop(bundle)
+            bundle.client.send(Verdict(bundle.id, False))
         else:
             rows.parts[row, (picks & -picks).bit_length() - 1] = None
-            rows.unsummed_rows[job.head] += not rows.unsummed[row]
+            rows.unsummed_rows[bundle.head] += not rows.unsummed[row]
             _kernels.move(self._tables.bound, pack_items([row], [picks]), Move.SUM_WRONG)
 
     def close_checked(self, now: float) -> None:
-        """Ends the jobs that have a right sum for every pick that matters."""
-        for job in _kernels.take_checked(self._tables.bound):
-            del job.client.jobs[job.id]
-            if job.answered:
-                self._confirm(job, Verdict(job.id, True))
+        """Ends the bundles that have a right sum for every pick that matters."""
+        for bundle in _kernels.take_checked(self._tables.bound):
+            del bundle.client.bundles[bundle.id]
+            if bundle.answered:
+                self._confirm(bundle, Verdict(bundle.id, True))
             else:
-                self.answer(job, True, now)
+                self.answer(bundle, True, now)
         for client in self.clients.values():
             if client.held and not client.replies_owed:
                 client.flush()
@@ -152,50 +153,50 @@ class Jobs:
                 if not client.batch:
                     client.flush()
 
-    def _confirm(self, job: Job, word: Mixed | Verdict) -> None:
+    def _confirm(self, bundle: Bundle, word: ExpertOutput | Verdict) -> None:
         if self.holds_verdicts:
-            job.client.unwritten[job.id] = word
+            bundle.client.unwritten[bundle.id] = word
         else:
-            job.client.held.append(word)
+            bundle.client.held.append(word)
 
     def tell_stuck(self, now: float) -> None:
         """Also tells when a slice that was named is held again. A slow holder that answers is a holder."""
         rows, self.has_stuck = self._tables.rows, False
         for client in self.clients.values():
-            for job in client.jobs.values():
-                if job.arrived_at > now - self._rules.least_patience_s:
+            for bundle in client.bundles.values():
+                if bundle.arrived_at > now - self._rules.least_timeout_s:
                     break
-                ranking = job.pool.ranking
-                if job.lacks is None and not ranking.lacks_holders:
+                ranking = bundle.pool.ranking
+                if bundle.lacks is None and not ranking.lacks_holders:
                     continue
-                unheld = ranking.worked_at < max(job.arrived_at, now - self._rules.slow_holder_s)
-                if unheld.any() if job.lacks is None else not unheld[job.lacks]:
-                    span = slice(job.head, job.head + job.count)
+                unheld = ranking.worked_at < max(bundle.arrived_at, now - self._rules.slow_holder_s)
+                if unheld.any() if bundle.lacks is None else not unheld[bundle.lacks]:
+                    span = slice(bundle.head, bundle.head + bundle.count)
                     lacking = (rows.unsummed[span] | rows.unproved[span]) & rows.unchecked[span]
                     slices = rows.slices[span][each_pick(lacking, rows.width)]
                     if len(uncovered := slices[unheld[slices]]):
-                        job.lacks = int(uncovered.min())
-                        client.send(Stuck(job.id, job.pool.layer.slices[job.lacks].name))
-                    elif job.lacks is not None:
-                        job.lacks = None
-                        client.send(Stuck(job.id, ""))
-                self.has_stuck |= job.lacks is not None
+                        bundle.lacks = int(uncovered.min())
+                        client.send(Stuck(bundle.id, bundle.pool.layer.slices[bundle.lacks].name))
+                    elif bundle.lacks is not None:
+                        bundle.lacks = None
+                        client.send(Stuck(bundle.id, ""))
+                self.has_stuck |= bundle.lacks is not None
 
-    def answer(self, job: Job, checked: bool, now: float) -> None:
+    def answer(self, bundle: Bundle, checked: bool, now: float) -> None:
         """Each of its picks has a sum."""
-        job.answered, client = True, job.client
-        totals = _kernels.take_totals(self._tables.bound, job.head, job.count, job.pool.add_sums)
+        bundle.answered, client = True, bundle.client
+        totals = _kernels.take_totals(self._tables.bound, bundle.head, bundle.count, bundle.pool.add_sums)
         if checked:
-            self._confirm(job, Mixed(job.id, True, totals))
+            self._confirm(bundle, ExpertOutput(bundle.id, True, totals))
         else:
-            client.held.append(Mixed(job.id, False, totals))
-        if not job.is_reply:
+            client.held.append(ExpertOutput(bundle.id, False, totals))
+        if not bundle.is_reply:
             self.batcher.release(client, now)
             return
         self.replies += 1
-        self.replies_s += now - job.arrived_at
+        self.replies_s += now - bundle.arrived_at
         client.replies_owed -= 1
-        if self.crowding.network.level or client.batch:
-            self.batcher.join(client, job.pool.ranking.reply_s, now)
+        if self.queueing_delay.network.level or client.batch:
+            self.batcher.join(client, bundle.pool.ranking.reply_s, now)
         else:
             client.flush()

@@ -28,7 +28,7 @@ class _Countdown:
 
 
 @contextlib.asynccontextmanager
-async def patience(limit_s: float, progress: Callable[[], int] = int) -> AsyncIterator[None]:
+async def silence_timeout(limit_s: float, progress: Callable[[], int] = int) -> AsyncIterator[None]:
     """Raises `TimeoutError` after `limit_s` in which `progress`, a count of those served ahead, stood still.
 
     It counts steps and not seconds, so a process that was paused or busy has lost only one of them.

@@ -1,0 +1,1 @@
+"""Small tools for an event loop: timeouts, threads and rate limits."""
