@@ -23,7 +23,12 @@ from tests.front.scripted import TIMEOUT_S, chat, earn, until
 DEVICE = Credentials("11" * 32)
 FORM = b'--x\r\nContent-Disposition: form-data; name="file"; filename="a"\r\n\r\n%b\r\n--x--\r\n'
 # These act on their headers alone, or their body is itself the proof.
-NOTHING_TO_HOLD = {"/v1/responses/{id}/cancel", "/v1/batches/{id}/cancel", "/v1/deeds/{device}/{key}"}
+NOTHING_TO_HOLD = {
+    "/v1/responses/{id}/cancel",
+    "/v1/batches/{id}/cancel",
+    "/v1/deeds/{device}/{key}",
+    "/v1/job-pause",
+}
 
 
 @pytest.fixture
