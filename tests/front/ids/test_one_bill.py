@@ -320,7 +320,7 @@ async def test_a_prompt_is_paid_for_though_its_client_left_before_its_id_was_bou
     monkeypatch.setattr(records, "_gather", may_bind.wait)
     rig.script(automatic=False)
     asking = asyncio.create_task(rig.ask(body, "id", **ada))
-    await until(lambda: any(each.step is Step.ID_RECORD for each in rig.fronts[0]._replies.open))
+    await until(lambda: any(each.step is Step.BINDING for each in rig.fronts[0]._replies.open))
     asking.cancel()
     await rig.until_metric("open_requests", 0)
     await rig.next_stream()

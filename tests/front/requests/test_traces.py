@@ -5,10 +5,13 @@ import json
 import logging
 import re
 from operator import attrgetter
+from pathlib import Path
 
 import pytest
 
 from shoal.front.requests import senders, trace
+from shoal.front.requests.attempt import _WAITS as STEP_WAITS
+from shoal.front.requests.exchange import _WAITS as STAGE_WAITS
 from shoal.process.event_log import EventLog
 from shoal.wire.chat_messages import Started, Waiting
 from tests.front.jobs.clients import job, jsonl, line, once, results, sdk, submit
@@ -157,3 +160,10 @@ async def test_each_line_of_a_batch_has_its_own(rig: Rig, logged):
     assert (found[good["id"]]["outcome"], found[bad["id"]]["outcome"]) == ("completed", "bad_input")
     assert found[good["id"]]["request_id"] == good["response"]["request_id"]
     assert found[good["id"]]["job"] == batch.id and good["response"]["waits_ms"]
+
+
+def test_each_wait_has_the_name_that_the_manual_gives_it():
+    """Operators scrape them, and most are made from the names of an enum's members."""
+    manual = (Path(__file__).parents[3] / "docs" / "operating.md").read_text()
+    table = manual.partition("| Wait |")[2].partition("\n\n")[0]
+    assert {*STEP_WAITS.values(), *STAGE_WAITS.values()} <= set(re.findall(r"`(\w+)`", table))

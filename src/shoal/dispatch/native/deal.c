@@ -35,7 +35,7 @@ static inline double wait_s(const Plan *p, Size slice) {
 }
 
 static inline bool may_prove(const Plan *p, Size holder, Size slice) {
-    return held_by(p, holder)[slice] && (!LEADERSHIP(handicap_s, holder) || p->l->uncovered[slice]);
+    return held_by(p, holder)[slice] && (!SEAT(handicap_s, holder) || p->l->uncovered[slice]);
 }
 
 /* The slices whose proofs this prover may take. The longer they wait, the higher the ranks that do. */
@@ -87,10 +87,10 @@ static PyObject *deal_queues(const Plan *p, Queue *queues, double standing_share
     PyObject *calls = PyList_New(0);
     for (Size prover = 0; calls && open && prover < l->holder_count; prover++) {
         const Size holder = l->provers[prover];
-        const double growth = is_short(p, holder) || LEADERSHIP(next_door, holder) ? 1 : l->proof_growth;
-        if (isinf(LEADERSHIP(handicap_s, holder)) || queue_s(p, holder) >= growth * batch_s(p, holder) / 2) continue;
+        const double growth = is_short(p, holder) || SEAT(next_door, holder) ? 1 : l->proof_growth;
+        if (isinf(SEAT(handicap_s, holder)) || queue_s(p, holder) >= growth * batch_s(p, holder) / 2) continue;
         const Size found = find_offers(p, queues, prover, standing_share, offers);
-        const double fit = batch_s(p, holder) / later(LEADERSHIP(proof_s, holder), LEADERSHIP(expert_s, holder));
+        const double fit = batch_s(p, holder) / later(SEAT(proof_s, holder), SEAT(expert_s, holder));
         const Size size = (Size)fmin(later(fit + 0.5, 1), (double)l->most_proofs);
         const Size most = (Size)fmin(later(growth * fit + 0.5, 1), (double)l->most_proofs);
         Size offered = 0;
@@ -132,8 +132,8 @@ KERNEL(soonest_prover) {
     double best_s = INFINITY;
     for (Size holder = 0; holder < p->l->holder_count; holder++) {
         if (!held_by(p, holder)[slice] || p->l->seats[holder] == p->avoided_seat) continue;
-        if (LEADERSHIP(handicap_s, holder) || is_short(p, holder) || queue_s(p, holder) >= p->l->batch_s) continue;
-        const double takes_s = later(queue_s(p, holder), 0) + LEADERSHIP(trip_s, holder) + pieces * p->l->piece_s[holder];
+        if (SEAT(handicap_s, holder) || is_short(p, holder) || queue_s(p, holder) >= p->l->batch_s) continue;
+        const double takes_s = later(queue_s(p, holder), 0) + SEAT(trip_s, holder) + pieces * p->l->piece_s[holder];
         if (takes_s < best_s) best = holder, best_s = takes_s;
     }
     return best < 0 ? Py_NewRef(Py_None) : PyLong_FromSsize_t(best);

@@ -3,21 +3,21 @@
 
 /* A call is computed whole before any of it is sent, so a row that joins one also puts off its upload. */
 static inline double sent_from(const Plan *p, Size holder, int pieces) {
-    const double compute_s = pieces * LEADERSHIP(expert_s, holder);
-    if (LEADERSHIP(planned, holder)) return LEADERSHIP(uplink_at, holder) + compute_s;
-    return later(later(LEADERSHIP(cpu_at, holder), p->now) + compute_s, LEADERSHIP(uplink_at, holder));
+    const double compute_s = pieces * SEAT(expert_s, holder);
+    if (SEAT(planned, holder)) return SEAT(uplink_at, holder) + compute_s;
+    return later(later(SEAT(cpu_at, holder), p->now) + compute_s, SEAT(uplink_at, holder));
 }
 
 /* Next door, time goes on reading weights, which a holder does once for all the rows of a call. */
 static inline bool joins_freely(const Plan *p, Size holder) {
-    return LEADERSHIP(next_door, holder) && LEADERSHIP(planned, holder) && LEADERSHIP(planned, holder) + p->l->top_k <= p->l->max_pieces;
+    return SEAT(next_door, holder) && SEAT(planned, holder) && SEAT(planned, holder) + p->l->top_k <= p->l->max_pieces;
 }
 
 static inline double finish_s(const Plan *p, Size holder, int pieces) {
     if (joins_freely(p, holder)) return 0;
     const double before_s = sent_from(p, holder, pieces) - p->now;
-    const double passed_on_s = p->queue_weight * (before_s - pieces * LEADERSHIP(expert_s, holder));
-    return before_s + passed_on_s + LEADERSHIP(sum_s, holder) + LEADERSHIP(trip_s, holder) + LEADERSHIP(handicap_s, holder);
+    const double passed_on_s = p->queue_weight * (before_s - pieces * SEAT(expert_s, holder));
+    return before_s + passed_on_s + SEAT(sum_s, holder) + SEAT(trip_s, holder) + SEAT(handicap_s, holder);
 }
 
 static inline Picks picks_in(const Plan *p, const bool *slices) {
@@ -29,11 +29,11 @@ static inline Picks picks_in(const Plan *p, const bool *slices) {
 /* Books a share for now, so that the next row sees it. */
 static void give(Plan *p, Size holder, Item item) {
     const int pieces = count_of(item.picks);
-    p->shares[p->count] = (Share){holder, p->count, item, LEADERSHIP(cpu_at, holder), LEADERSHIP(uplink_at, holder)};
+    p->shares[p->count] = (Share){holder, p->count, item, SEAT(cpu_at, holder), SEAT(uplink_at, holder)};
     p->count++, p->farthest = Py_MAX(p->farthest, holder);
-    LEADERSHIP(uplink_at, holder) = sent_from(p, holder, pieces) + LEADERSHIP(sum_s, holder);
-    LEADERSHIP(cpu_at, holder) = later(LEADERSHIP(cpu_at, holder), p->now) + pieces * LEADERSHIP(expert_s, holder);
-    LEADERSHIP(planned, holder) += pieces;
+    SEAT(uplink_at, holder) = sent_from(p, holder, pieces) + SEAT(sum_s, holder);
+    SEAT(cpu_at, holder) = later(SEAT(cpu_at, holder), p->now) + pieces * SEAT(expert_s, holder);
+    SEAT(planned, holder) += pieces;
 }
 
 static inline int bundle_rows(const Tables *t, int64_t row) {
@@ -58,7 +58,7 @@ static bool cover_row(Plan *p, Item item) {
     for (Size holder = 0; holder < l->holder_count && l->idle_s[holder] <= deadline_s; holder++) {
         const Picks held = picks_in(p, held_by(p, holder)) & item.picks;
         if (!held || l->seats[holder] == p->avoided_seat) continue;
-        if (isinf(LEADERSHIP(handicap_s, holder)) || (queue_s(p, holder) > longest_s && !joins_freely(p, holder))) continue;
+        if (isinf(SEAT(handicap_s, holder)) || (queue_s(p, holder) > longest_s && !joins_freely(p, holder))) continue;
         p->candidates[found++] = (Candidate){holder, held};
         if (finish_s(p, holder, 1) >= latest_s) continue;
         EACH_PICK(pick, held) {
@@ -81,7 +81,7 @@ static bool cover_row(Plan *p, Item item) {
             int fit = count_of(each->picks & left);
             while (fit >= most && finish_s(p, each->holder, fit) > deadline_s) fit--;
             if (fit < most) continue;
-            const double takes_s = finish_s(p, each->holder, fit) + (LEADERSHIP(planned, each->holder) ? 0 : call_cost_s);
+            const double takes_s = finish_s(p, each->holder, fit) + (SEAT(planned, each->holder) ? 0 : call_cost_s);
             if (fit > most || takes_s < best_s) best = each, most = fit, best_s = takes_s;
         }
         if (best) {
@@ -104,9 +104,9 @@ static bool fill_row(Plan *p, Item item) {
     Size found = 0;
     Picks reachable = 0;
     for (Size holder = 0; holder < p->l->holder_count; holder++) {
-        const bool begun = LEADERSHIP(planned, holder);
-        if (LEADERSHIP(handicap_s, holder)) continue;
-        if (!(begun ? LEADERSHIP(room_s, holder) > 0 || joins_freely(p, holder) : is_free(p, holder))) continue;
+        const bool begun = SEAT(planned, holder);
+        if (SEAT(handicap_s, holder)) continue;
+        if (!(begun ? SEAT(room_s, holder) > 0 || joins_freely(p, holder) : is_free(p, holder))) continue;
         const Picks held = picks_in(p, held_by(p, holder)) & item.picks;
         if (held) p->candidates[found++] = (Candidate){holder, held};
         reachable |= held;
@@ -119,14 +119,14 @@ static bool fill_row(Plan *p, Item item) {
         for (const Candidate *each = p->candidates; each < p->candidates + found; each++) {
             int merit = 4 * count_of(each->picks & left);
             if (!merit || merit + 3 < best_merit) continue;
-            merit += 2 * (LEADERSHIP(planned, each->holder) > 0) + !is_short(p, each->holder);
+            merit += 2 * (SEAT(planned, each->holder) > 0) + !is_short(p, each->holder);
             if (merit > best_merit || (merit == best_merit && is_short(p, each->holder)))
                 best_merit = merit, best = (Candidate){each->holder, each->picks & left};
         }
         const Size holder = best.holder;
-        const double takes_s = later(LEADERSHIP(sum_s, holder), count_of(best.picks) * LEADERSHIP(expert_s, holder));
-        const double room_s = (LEADERSHIP(planned, holder) ? LEADERSHIP(room_s, holder) : batch_s(p, holder)) - takes_s;
-        LEADERSHIP(room_s, holder) = room_s > takes_s / 2 ? room_s : 0;
+        const double takes_s = later(SEAT(sum_s, holder), count_of(best.picks) * SEAT(expert_s, holder));
+        const double room_s = (SEAT(planned, holder) ? SEAT(room_s, holder) : batch_s(p, holder)) - takes_s;
+        SEAT(room_s, holder) = room_s > takes_s / 2 ? room_s : 0;
         give(p, holder, (Item){item.row, best.picks});
         left ^= best.picks;
     }
@@ -141,8 +141,8 @@ static int by_holder(const void *first, const void *second) {
 /* Takes the bookings back, since writing the calls makes them for good, and lists (holder, items) for each. */
 static PyObject *list_calls(Plan *p, Item *items) {
     for (const Share *share = p->shares + p->count; share-- > p->shares;) {
-        LEADERSHIP(cpu_at, share->holder) = share->cpu_at, LEADERSHIP(uplink_at, share->holder) = share->uplink_at;
-        LEADERSHIP(planned, share->holder) = 0, LEADERSHIP(room_s, share->holder) = 0;
+        SEAT(cpu_at, share->holder) = share->cpu_at, SEAT(uplink_at, share->holder) = share->uplink_at;
+        SEAT(planned, share->holder) = 0, SEAT(room_s, share->holder) = 0;
     }
     if (p->count > 1) qsort(p->shares, p->count, sizeof(Share), by_holder);
     PyObject *calls = PyList_New(0);

@@ -25,20 +25,20 @@ typedef struct {
     double queue_weight;    /* and what a queue weighs for it. */
 } Plan;
 
-#define LEADERSHIP(column, holder) (p->t->seats.column[p->l->seats[holder]])
+#define SEAT(column, holder) (p->t->seats.column[p->l->seats[holder]])
 
 static inline double sooner(double a, double b) { return a < b ? a : b; }
 
 static inline double queue_s(const Plan *p, Size holder) {
-    return later(LEADERSHIP(cpu_at, holder), LEADERSHIP(uplink_at, holder)) - p->now;
+    return later(SEAT(cpu_at, holder), SEAT(uplink_at, holder)) - p->now;
 }
 
 static inline const bool *held_by(const Plan *p, Size holder) { return p->l->holds + holder * p->l->slice_count; }
-static inline bool is_short(const Plan *p, Size holder) { return p->now < LEADERSHIP(short_until, holder); }
+static inline bool is_short(const Plan *p, Size holder) { return p->now < SEAT(short_until, holder); }
 
 /* No batch is longer than one of proofs, so a holder that is free for prompts is free for proofs. */
 static inline double batch_s(const Plan *p, Size holder) {
-    const double unit_s = LEADERSHIP(trip_s, holder) + LEADERSHIP(proof_s, holder) + LEADERSHIP(expert_s, holder);
+    const double unit_s = SEAT(trip_s, holder) + SEAT(proof_s, holder) + SEAT(expert_s, holder);
     const double units = is_short(p, holder) ? p->l->short_batch_units : p->long_units;
     return sooner(later(unit_s, p->l->least_unit_s) * units, p->l->batch_s);
 }

@@ -25,7 +25,7 @@ class Step(enum.Enum):
     LOOKUP = "the store, to look its id up"
     PROMPT = "its prompt to be tokenized and checked"
     ENGINE = "an engine to take it"
-    ID_RECORD = "the store, to bind its id"
+    BINDING = "the store, to bind its id"
     QUEUE = "its turn in an engine's line"
     PREFILL = "its prompt to be read"
     DECODE = "its next token"
