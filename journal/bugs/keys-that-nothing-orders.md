@@ -19,9 +19,17 @@
 | Forget every key that the secret lacks | An old copy could wipe the folder's memory of later rotations |
 | **Forget one key, if it is the only one lacked, and the secret's own first key is new to the folder** | Chosen. A folder that saw any later key replaced knows at least two. The founding key stays refused, since it lacks the new one |
 
-**Still open.** A coordinator that missed *every* rotation has the founding key, which looks like that of a cluster that never rotated.
-The upgrade notes what its own secret has replaced. But if it runs on that very coordinator, the key works there until another one starts.
-Closing that would take the key from every cluster of 0.2.1, and from every restore of its backups.
+**The founding key.** A coordinator that missed *every* rotation has the founding key, which looks like that of a cluster that never rotated. If the upgrade ran there, the key worked until another coordinator started.
+So an upgrade or a restore now ends that key too, and says so, unless something shows that no rotation is hidden:
 
-**Tests.** `tests/cluster/test_admin_keys.py`, and `tests/open/test_admin_keys.py` for the rest. With real installs of 0.2.1 and 0.3.1, every key of 0.2.1 got 401 from the first answer on, and the next rotation's got 200.
+| The store | Must rotate | Why |
+| --- | --- | --- |
+| Each coordinator in its identity has a beat of 0.3.x since the last of 0.2.1, or 0.3.x founded it | No | Each has noted the keys that its secret replaced |
+| In a folder of `shoal up`, upgraded by that command | No | It has compared every copy of the secret |
+| Any other, also halfway through a rolling upgrade to 0.3.x | Once | A coordinator that has yet to start may have a later secret |
+
+We did not spare a lone coordinator of 0.2.1, since a restore or a forced start empties the list of beats. The note has a name of its own: an ordinary one would make a restore call a sound secret outdated.
+That costs an operator's request a second read, beside the first. 0.3.0 forgot a coordinator that stayed away for its whole upgrade of two days. A secret that only such a one has is unknown, as under any release.
+
+**Tests.** `tests/cluster/test_admin_keys.py`, and `tests/upgrade/test_first_admin_key.py`. With real installs of 0.2.1 and 0.3.1, every key of 0.2.1 got 401 from the first answer on, and the next rotation's got 200.
 The two cases that showed the bugs had asked that the latest key of 0.2.1 works. They now ask that none does, and that one rotation mends it.

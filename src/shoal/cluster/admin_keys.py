@@ -13,16 +13,18 @@ from shoal.store import identity
 from shoal.store.base import Store, StoreAway
 
 PREFIX = "replaced-admin-key/"  # Before the key's digest, or the trace of a whole secret.
+UNPROVEN = f"{PREFIX}unproven-"  # Before the digest of a first key that 0.2.x may have replaced unseen.
 LOOK_S = 1.0
 REPLACED = (
-    "This admin key has been replaced, or a release before 0.3.0 rotated it in. Copy the latest `secret` "
+    "This admin key has been replaced, or a release before 0.3.0 may have done so. Copy the latest `secret` "
     "to this coordinator, and use its key. If this is the latest, run `shoal rotate admin-key`."
 )
 
 
 async def is_replaced(store: Store, admin_key: str) -> bool:
     """A rotation before 0.3.0 left no trace, so any key that one made may have been replaced by the next."""
-    return is_unordered(admin_key) or await store.get(PREFIX + key_digest(admin_key)) is not None
+    notes = (store.get(prefix + key_digest(admin_key)) for prefix in (PREFIX, UNPROVEN))
+    return is_unordered(admin_key) or any(await asyncio.gather(*notes))
 
 
 def notes_of(secrets: Secrets) -> set[str]:

@@ -3,19 +3,33 @@
 import contextlib
 import hashlib
 import os
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
 
 from shoal.cluster import admin_keys
 from shoal.cluster.library import SEAL_BYTES, Library
-from shoal.config.secrets import Secrets
+from shoal.config.secrets import Secrets, key_digest
 from shoal.ledger import records
 from shoal.store.base import Store
 from shoal.system.disk import Disk
 from shoal.system.durable import write_whole
 
 LEDGERS_NOTE = "known-ledgers"
+ROTATE = (
+    "The admin key no longer works, since a release before 0.3.0 may have replaced it unseen. "
+    "Run `shoal rotate admin-key` in the site's folder, and copy each coordinator's `secret` to it."
+)
+
+
+class _Beats(msgspec.Struct):
+    """Of a store's identity. The last three are from 0.3.x, and a beat of 0.2.1 drops them."""
+
+    beats: dict[str, int] = {}
+    new_beats: dict[str, int] = {}
+    is_upgraded: bool = False
+    stragglers: list[str] = []
 
 
 def ledger_name(head: bytes) -> str:
@@ -58,3 +72,18 @@ async def note_replaced_keys(store: Store, secrets: Secrets) -> None:
     """Their rotations stored nothing, and a coordinator that missed one may be the first to start."""
     for name in admin_keys.notes_of(secrets):
         await store.put_if_absent(admin_keys.PREFIX + name, b"")
+
+
+def knows_every_rotation(old_identity: bytes | None) -> bool:
+    """Whether each coordinator of that store has served under 0.3.x, and so noted the keys that it ended."""
+    found = msgspec.json.decode(old_identity or b"{}", type=_Beats)
+    if found.is_upgraded:
+        return not found.stragglers
+    return bool(found.beats) and found.beats.keys() <= found.new_beats.keys()
+
+
+async def end_first_key(store: Store, secrets: Secrets, say: Callable[[str], None]) -> None:
+    """A secret that missed every rotation by 0.2.x looks just like one that never had any."""
+    await store.put_if_absent(admin_keys.UNPROVEN + key_digest(secrets.unrotated().admin_key), b"")
+    if not secrets.retired_admins:
+        say(ROTATE)

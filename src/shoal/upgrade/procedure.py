@@ -12,7 +12,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from shoal.cluster import folders
+from shoal.cluster import folders, legacy
 from shoal.cluster.stores import format_of_store, has_embedded, open_own_or_shared, secret_tag, spare_bytes
 from shoal.config.secrets import in_use
 from shoal.config.settings import Settings
@@ -47,6 +47,7 @@ class Upgrade:
     say: Callable[[str], None]
     backup_file: Path | None = None
     fails_jobs: bool = False
+    has_latest_secret: bool = False  # Its caller has compared every coordinator's copy.
 
     async def run(self) -> None:
         settings = self.settings
@@ -64,6 +65,7 @@ class Upgrade:
                 elif not await self._begin(store):
                     found = FORMAT
                 if found < FORMAT:
+                    await self._end_unproven_key(store, found)
                     await migrate(in_use(settings.secret_file), store, found)
                     await identity.raise_format(store, secret_tag(settings))
                 if begun := await store.get(BEGUN):
@@ -82,6 +84,12 @@ class Upgrade:
                 await self._check(store)
                 await migrate(in_use(self.settings.secret_file), store, backup.format_of(file))
         self.say(f"The store could be upgraded, as {file} has it.")
+
+    async def _end_unproven_key(self, store: Store, found: int) -> None:
+        if found == formats.FIRST and not self.has_latest_secret:
+            old = await store.get(identity.KEY)
+            if not legacy.knows_every_rotation(old.value if old else None):
+                await legacy.end_first_key(store, in_use(self.settings.secret_file), self.say)
 
     async def _format(self) -> int:
         deadline_s = time.monotonic() + TIMEOUT_S
