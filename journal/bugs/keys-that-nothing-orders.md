@@ -25,7 +25,7 @@ So an upgrade or a restore now ends that key too, and says so, unless something 
 | The store | Must rotate | Why |
 | --- | --- | --- |
 | Each coordinator in its identity has a beat of 0.3.x since the last of 0.2.1, or 0.3.x founded it | No | Each has noted the keys that its secret replaced |
-| In a folder of `shoal up`, upgraded by that command | No | It has compared every copy of the secret |
+| In a folder of `shoal up` whose copies of the secret agree | No | There are no others. At first only `shoal up` itself was spared, so it could not publish after a restore |
 | Any other, also halfway through a rolling upgrade to 0.3.x | Once | A coordinator that has yet to start may have a later secret |
 
 We did not spare a lone coordinator of 0.2.1, since a restore or a forced start empties the list of beats. The note has a name of its own: an ordinary one would make a restore call a sound secret outdated.

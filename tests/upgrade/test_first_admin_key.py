@@ -1,6 +1,5 @@
 """A coordinator that missed every rotation by 0.2.x has the first admin key, and nothing says so."""
 
-import asyncio
 import json
 import shutil
 import tarfile
@@ -10,7 +9,8 @@ import pytest
 from shoal.cluster import admin_keys, legacy
 from shoal.config.secrets import read_secrets
 from shoal.config.settings import load_settings
-from shoal.upgrade.local import start_upgraded
+from shoal.system.durable import write_private
+from tests.deploy.test_secret_copies import as_of_0_2_1
 from tests.store.test_backup import lone_coordinator, shoal_store
 from tests.upgrade.test_fence import FIXTURES, Site
 
@@ -53,10 +53,17 @@ def test_its_secret_still_restores_a_later_backup(tmp_path):
     assert site.refuses(site.secrets)
 
 
-def test_shoal_up_keeps_it_since_it_sees_every_copy_of_the_secret(tmp_path):
+@pytest.mark.parametrize("has_missed_one", [False, True])
+def test_a_folder_of_shoal_up_keeps_it_if_all_copies_of_the_secret_agree(tmp_path, has_missed_one):
     site = OldSite(tmp_path, "8a0946a")
-    asyncio.run(start_upgraded(tmp_path, [site.settings], lambda: None, print, False))
-    assert not site.refuses(site.secrets)
+    site.data.rename(tmp_path / "up/c0/data")
+    site.config = tmp_path / "up/c0/shoal.toml"
+    site.settings = load_settings(site.config)
+    other = as_of_0_2_1(site.secrets.with_new_admin_key()) if has_missed_one else site.secrets
+    (tmp_path / "up/c1").mkdir()
+    write_private(tmp_path / "up/c1/secret", other.text())
+    assert site.upgrade().exit_code == 0
+    assert site.refuses(site.secrets) == has_missed_one
 
 
 @pytest.mark.parametrize(

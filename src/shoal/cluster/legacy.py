@@ -10,7 +10,7 @@ import msgspec
 
 from shoal.cluster import admin_keys
 from shoal.cluster.library import SEAL_BYTES, Library
-from shoal.config.secrets import Secrets, key_digest
+from shoal.config.secrets import Secrets, in_use, key_digest
 from shoal.ledger import records
 from shoal.store.base import Store
 from shoal.system.disk import Disk
@@ -82,8 +82,21 @@ def knows_every_rotation(old_identity: bytes | None) -> bool:
     return bool(found.beats) and found.beats.keys() <= found.new_beats.keys()
 
 
-async def end_first_key(store: Store, secrets: Secrets, say: Callable[[str], None]) -> None:
+def _has_every_copy(secret_file: Path) -> bool:
+    """A folder of `shoal up` holds all its coordinators, so a rotation would show in a copy that differs."""
+    folder = secret_file.absolute().parent.parent
+    if (folder / "choices.json").exists():
+        with contextlib.suppress(OSError):
+            return {copy.read_bytes() for copy in folder.glob("c*/secret")} == {secret_file.read_bytes()}
+    return False
+
+
+async def end_first_key(
+    store: Store, secret_file: Path, old_identity: bytes | None, say: Callable[[str], None]
+) -> None:
     """A secret that missed every rotation by 0.2.x looks just like one that never had any."""
-    await store.put_if_absent(admin_keys.UNPROVEN + key_digest(secrets.unrotated().admin_key), b"")
-    if not secrets.retired_admins:
-        say(ROTATE)
+    if not (knows_every_rotation(old_identity) or _has_every_copy(secret_file)):
+        secrets = in_use(secret_file)
+        await store.put_if_absent(admin_keys.UNPROVEN + key_digest(secrets.unrotated().admin_key), b"")
+        if not secrets.retired_admins:
+            say(ROTATE)

@@ -36,7 +36,7 @@ async def start_upgraded(
 
         say("Upgrading the store")
         try:
-            await Upgrade(earlier[0], say, fails_jobs=fails_jobs, has_latest_secret=True).run()
+            await Upgrade(earlier[0], say, fails_jobs=fails_jobs).run()
         except Declined:
             for settings in plan:
                 folders.unfence(settings.dir)

@@ -47,7 +47,6 @@ class Upgrade:
     say: Callable[[str], None]
     backup_file: Path | None = None
     fails_jobs: bool = False
-    has_latest_secret: bool = False  # Its caller has compared every coordinator's copy.
 
     async def run(self) -> None:
         settings = self.settings
@@ -86,10 +85,9 @@ class Upgrade:
         self.say(f"The store could be upgraded, as {file} has it.")
 
     async def _end_unproven_key(self, store: Store, found: int) -> None:
-        if found == formats.FIRST and not self.has_latest_secret:
+        if found == formats.FIRST:
             old = await store.get(identity.KEY)
-            if not legacy.knows_every_rotation(old.value if old else None):
-                await legacy.end_first_key(store, in_use(self.settings.secret_file), self.say)
+            await legacy.end_first_key(store, self.settings.secret_file, old.value if old else None, self.say)
 
     async def _format(self) -> int:
         deadline_s = time.monotonic() + TIMEOUT_S

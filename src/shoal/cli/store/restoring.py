@@ -22,7 +22,7 @@ from shoal.cluster.stores import (
     lacks_embedded,
     secret_tag,
 )
-from shoal.config.secrets import Secrets, in_use
+from shoal.config.secrets import in_use
 from shoal.config.settings import Settings
 from shoal.deploy import replacing
 from shoal.errors import BadInput
@@ -107,10 +107,10 @@ def _set_aside(config: Settings, fill: Callable[[Store], Awaitable[int]] | None 
             click.echo(f"The old store is kept in {kept}.")
 
 
-async def _migrate(file: Path, secrets: Secrets, store: Store, found: int) -> None:
-    if found == FIRST and not legacy.knows_every_rotation(backup.read(file, identity.KEY)):
-        await legacy.end_first_key(store, secrets, click.echo)
-    await migrate(secrets, store, found)
+async def _migrate(file: Path, secret_file: Path, store: Store, found: int) -> None:
+    if found == FIRST:
+        await legacy.end_first_key(store, secret_file, backup.read(file, identity.KEY), click.echo)
+    await migrate(in_use(secret_file), store, found)
 
 
 def _check_replaceable(file: Path, config: Settings, trial: bool) -> None:
@@ -152,9 +152,7 @@ def restore(file: Path, config: Settings, trial: bool, replaces: bool, yes: bool
             "give the restore an empty `dir`, or the live one"
         )
     _check_secret(file, config)
-    migrated = (
-        partial(_migrate, file, in_use(config.secret_file)) if backup.format_of(file) < FORMAT else None
-    )
+    migrated = partial(_migrate, file, config.secret_file) if backup.format_of(file) < FORMAT else None
     tell_of_lost_writes(file)
     click.echo(VOIDS.format(since="after the backup began"))
     click.echo(TRIAL if trial else REAL)
