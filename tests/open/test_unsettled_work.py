@@ -15,7 +15,8 @@ def test_a_receipt_outlasts_a_loss_of_power_together_with_its_dispatcher(tmp_pat
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/unpaid-calls.md")
-def test_calls_that_a_killed_dispatcher_had_not_yet_logged_are_paid_after_a_new_secret():
+def test_the_last_calls_of_a_machine_that_lost_power_are_paid_after_a_new_secret():
+    """Neither its log nor its memory has them."""
     rig = Rig()
     device = rig.device()
     rig.warm_up()

@@ -32,8 +32,8 @@ def admin_key(folder: Path) -> None:
 
 @command.command()
 @folder_argument
-# It also pays for calls that a crashed dispatcher had not recorded, but whoever has the old secret can forge
-# claims. So use it only for a rotation that follows a crash and no theft (journal/replaced-secrets.md).
+# It also pays for calls whose record went with a machine's power or disk, but whoever has the old secret can
+# forge claims. So use it only for a rotation that follows such a loss and no theft (journal/unpaid-calls.md).
 @click.option(
     "--honour-tickets",
     is_flag=True,

@@ -199,6 +199,10 @@ class Dispatcher:
         """A commit covers all that was checked before the last of them."""
         return self._credit.sweeps
 
+    def note_calls(self, on_asked: Callable[[str, bytes, int, int], None]) -> None:
+        """It gets the device, run, first piece and count of each call for a chat, before that leaves."""
+        self._planner.caller.on_asked = on_asked
+
     def hold_verdicts(self, on_checked: Callable[[], None] | None) -> None:
         """From now on, engines hear that a bundle is right only through `release_verdicts`.
 

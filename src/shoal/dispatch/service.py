@@ -28,6 +28,7 @@ from shoal.dispatch.duties import Duties
 from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.planning.planner import MakePolicy
 from shoal.dispatch.planning.policy import Policy
+from shoal.dispatch.recent_calls import RecentCalls
 from shoal.dispatch.register import Sighting
 from shoal.dispatch.roles.roles import Reached
 from shoal.dispatch.rules import Rules
@@ -233,6 +234,8 @@ async def main(
     )
     service = DispatcherService(role, dispatcher, rules, make_ticker)
     credit_log = CreditLog(settings.dir, role.index, dispatcher)
+    recent_calls = RecentCalls(settings.dir, role.index, role.secret("tickets" + trial))
+    dispatcher.note_calls(recent_calls.note)
     role.follow_map(service.on_map)
     ticker, accepts = service.ticker, ToDispatcher | FromMarket | ListDevices | ToProver
     role.report_metrics(ticker.metrics)
@@ -257,5 +260,5 @@ async def main(
             end_once_corrected(role.library, corrected_at),
         )
     except asyncio.CancelledError:
-        await service.settle(unstored, credit_log.paths)
+        await service.settle(unstored, (*credit_log.paths, recent_calls.path))
         raise

@@ -2,7 +2,7 @@
 
 Devices could claim that work, but not once the secret is replaced, for which all coordinators stop.
 A file's name has its dispatcher's number and its checksum, so no stop overwrites one that is still unread.
-The pages of an earlier process's log of credit are read in the same way.
+The pages of an earlier process's log of credit are read in the same way, and so are its last calls.
 """
 
 import contextlib
@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 
 from shoal.dispatch.credit_log import PAGE_PREFIX, read_page
+from shoal.dispatch.recent_calls import left_behind
 from shoal.ledger.records import CreditBatch, encode
 from shoal.ledger.writer import CreditWriter
 from shoal.system.disk import Disk
@@ -41,6 +42,10 @@ class Unstored:
                     self._adopted.add(path)  # A crash cut its writing short. Other files have its credit.
                 else:
                     self._adopt(path, name["checksum"])
+        for path, calls in left_behind(folder, index, dispatchers):
+            for call in calls:
+                writer.credit(*call)
+            self._adopted.add(path)
 
     def on_committed(self) -> None:
         while self._adopted:

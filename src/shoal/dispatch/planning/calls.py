@@ -52,6 +52,7 @@ class Caller:
     ) -> None:
         self.lag = lag
         self.alarm_at = inf  # No call is overdue before then.
+        self.on_asked: Callable[[str, bytes, int, int], None] = lambda *_: None
         self._tables, self._number_pieces = tables, number_pieces
 
     def send(
@@ -70,6 +71,8 @@ class Caller:
             tables.bound, holder.pool.bound, slot, holder.seat, wants, items, purpose is REPLY, sent_at
         )
         run, first = self._number_pieces(device.id, pieces)
+        if not is_probe:
+            self.on_asked(device.id, run, first, pieces)
         ticket, flags, nonce = holder.tickets.issue(run, first, pieces, work, is_probe), 0, b""
         call = device.owed[call_id] = Call(slot, call_id, holder, wants, items, work, purpose)
         _kernels.note_sent(tables.bound, slot, call, run, first, now)
