@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import secrets
 import sqlite3
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -11,16 +12,23 @@ from shoal.cluster.stores import EMBEDDED_NAME, has_embedded, open_mongo
 from shoal.config.settings import Settings
 from shoal.errors import BadInput
 from shoal.store import sqlite_file
-from shoal.store.base import Store, closing
+from shoal.store.base import Store, closing, upsert
 from shoal.store.formats import FIRST_TABLE, TABLE
 
 if TYPE_CHECKING:
     from shoal.store.mongo import MongoStore
 
+RUNS_TABLE, LATEST_RUN = "upgrades", "latest"
+
 Look = Callable[[Store], Awaitable[None]]
 
 
 class Fence(Protocol):
+    async def take_over(self) -> None:
+        """From any earlier run of the upgrade, which may be dead, paused or at work."""
+
+    async def is_taken_over(self) -> bool: ...
+
     async def look_before(self, look: Look) -> None:
         """Shows the records of a store that has no fence, if a coordinator might be using them."""
 
@@ -41,6 +49,12 @@ class SqliteFence:
 
     def __init__(self, path: Path) -> None:
         self._path = path
+
+    async def take_over(self) -> None:
+        pass
+
+    async def is_taken_over(self) -> bool:
+        return False
 
     async def look_before(self, look: Look) -> None:
         pass
@@ -63,7 +77,16 @@ class SqliteFence:
 
 class MongoFence:
     def __init__(self, settings: Settings) -> None:
-        self._settings = settings
+        self._settings, self._run = settings, secrets.token_bytes(16)
+
+    async def take_over(self) -> None:
+        async with self._opened(RUNS_TABLE) as runs:
+            await upsert(runs, LATEST_RUN, lambda _: self._run)
+
+    async def is_taken_over(self) -> bool:
+        async with self._opened(RUNS_TABLE) as runs:
+            latest = await runs.get(LATEST_RUN)
+        return latest is None or latest.value != self._run
 
     async def look_before(self, look: Look) -> None:
         async with self._opened(FIRST_TABLE) as store:

@@ -2,6 +2,7 @@
 
 Until the backup is noted in the store, no record has changed, and a refusal takes the fence down again.
 From then on there is only the way forward, and that backup. A run that was killed is simply repeated.
+Of runs that overlap, only the last may take the fence down or note its backup.
 """
 
 import asyncio
@@ -28,13 +29,14 @@ from shoal.store.formats import FORMAT
 from shoal.store.sqlite import SqliteStore
 from shoal.system.durable import free_name
 from shoal.system.terminal import printable
-from shoal.upgrade.fences import fence_of
+from shoal.upgrade.fences import Fence, fence_of
 from shoal.upgrade.migrations import migrate
 
 BEGUN = "upgrading"  # This record names the backup, while records may have either format.
 BACKUP_NAME = "before-upgrade.backup"
 QUIET_S = 2.0  # A steward writes twice a second. One that sleeps through this meets the fence.
 TIMEOUT_S, LOOK_S = 120.0, 0.25  # For members to start.
+TAKEN_OVER = "another run of `shoal store upgrade` has taken over. If that one fails, run this again"
 
 
 class Declined(BadInput):
@@ -58,10 +60,12 @@ class Upgrade:
         with own_folder(settings.dir) if is_alone else contextlib.nullcontext():
             if (found := await self._format()) > FORMAT:
                 raise BadInput(formats.refusal(found))
+            await (fence := fence_of(settings)).take_over()
             async with closing(open_own_or_shared(settings)) as store:
-                if found == FORMAT or await _has_begun(store):
-                    await fence_of(settings).refuse_two_stores()
-                elif not await self._begin(store):
+                # In this order, since another run may have begun, and may end at any time.
+                if await _has_begun(store) or (found := await self._format()) == FORMAT:
+                    await fence.refuse_two_stores()
+                elif not await self._begin(store, fence):
                     found = FORMAT
                 if found < FORMAT:
                     await self._end_unproven_key(store, found)
@@ -101,11 +105,13 @@ class Upgrade:
                     raise StoreAway(f"{error}. Start every member under this release first") from error
             await asyncio.sleep(LOOK_S)
 
-    async def _begin(self, store: Store) -> bool:
+    async def _begin(self, store: Store, fence: Fence) -> bool:
         """False if the store is empty, and so needs only its fence."""
-        fence, folder = fence_of(self.settings), self.settings.dir
+        folder = self.settings.dir
         try:
             await fence.look_before(self._check_unfenced)
+            if await fence.is_taken_over():
+                raise BadInput(TAKEN_OVER)
             folder.mkdir(mode=0o700, parents=True, exist_ok=True)
             folders.fence(folder)  # First, since MongoDB looks empty to an old release in between.
             await fence.set_up()
@@ -114,12 +120,17 @@ class Upgrade:
             await self._check(store)
             file = await self._back_up(store)
         except (BadInput, OSError, StoreAway) as error:
+            if await fence.is_taken_over():
+                raise BadInput(TAKEN_OVER) from None
             if isinstance(error, StoreAway) and not has_embedded(self.settings):
                 raise  # A command that has timed out may still take effect, so the fences stay.
             if not await _has_begun(store):  # By a second run of this command.
                 await fence.take_down()
                 folders.unfence(folder)
             raise Declined(f"{error}\nThe store is not upgraded, and the old release can use it.") from None
+        if await fence.is_taken_over():  # The records may have had their old name for part of the backup.
+            file.unlink()
+            raise BadInput(TAKEN_OVER)
         await store.put_if_absent(BEGUN, f"{file} on {self.settings.name}".encode(errors="replace"))
         return True
 
