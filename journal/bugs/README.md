@@ -372,6 +372,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Growing to three dropped the live store](growth-dropped-the-live-store.md)
 - [New addresses stopped a healthy store](new-addresses-stopped-the-store.md)
 - [Repairs left the store down](repairs-left-the-store-down.md)
+- [A repair saw no damage in a store that did not work](a-repair-saw-no-damage.md)
 - [`store_away` came without the wait of 5 s](store-away-without-waiting.md)
 - [Three hosts had a store of two members](three-hosts-had-two-members.md)
 - [A primary took no new connection, and calls waited for one](a-primary-took-no-new-connection.md)
@@ -493,6 +494,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [An upgrade fails a running job with tools](upgrade-failed-running-job.md)
 - [A job with a schema waited out a whole upgrade](a-job-waited-out-an-upgrade.md)
 - [An upgraded front kept jobs that it could not run](an-upgraded-front-kept-jobs-it-could-not-run.md)
+- [One upgrade took the fence down under another](two-upgrades-at-once.md)
 - [After a restore, going back to 0.3.0 ran a cancelled job](going-back-revived-what-a-restore-had-ended.md)
 - [After going back to 0.3.0, an open chat refused its own coordinators](going-back-ended-failover-on-loopback.md)
 

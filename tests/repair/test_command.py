@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import shutil
+import tarfile
 from pathlib import Path
 
 import aiohttp
@@ -24,6 +25,7 @@ from tests.repair.rig import Site, spoil
 from tests.store.test_backup import shoal_store
 from tests.store.test_undoing import ends_within
 
+FIXTURES = Path(__file__).parents[1] / "upgrade"
 VALUES = {"request/1": b"first value", "request/2": b"second value"}
 MENDED = VALUES | {"request/1": b"lost"}
 
@@ -169,3 +171,33 @@ async def test_a_cluster_keeps_its_credit_and_answers_and_a_lost_id_gets_410(up)
         status, refusal = await ask("lost")
         assert (status, refusal["error"]["code"]) == (410, "id_lost")
         assert await ask("kept") == kept and (await ask("new"))[0] == 200 and await credit() >= earned
+
+
+@pytest.mark.parametrize(
+    ("text", "offset", "bit"),
+    [
+        pytest.param(b"SQLite format", 18, 0x80, id="it turns read-only"),
+        pytest.param(b"SQLite format", 39, 0x10, id="free pages"),
+        pytest.param(b"tablecommits", 5, 0x20, id="a table's name"),
+        pytest.param(b"DELETE FROM checksums", 14, 0x01, id="a trigger's table"),
+        pytest.param(b"key = old.key", 4, 0x01, id="a trigger's meaning"),
+    ],
+)
+def test_damage_that_reads_do_not_show_is_mended(lone, text, offset, bit):
+    lone.put(VALUES)
+    data = bytearray(lone.file.read_bytes())
+    data[data.index(text) + offset] ^= bit
+    lone.file.write_bytes(data)
+    assert "every record is sound" in lone.repair()
+    lone.put({"request/1": b"later"})
+    assert requests_of(lone) == VALUES | {"request/1": b"later"}
+
+
+@pytest.mark.parametrize("archive", sorted(FIXTURES.glob("*-1.tar.xz")), ids=lambda path: path.name)
+def test_a_whole_store_of_an_earlier_release_has_no_damage_before_or_after_its_upgrade(tmp_path, archive):
+    with tarfile.open(archive) as packed:
+        packed.extractall(tmp_path, filter="data")
+    (config := tmp_path / "c0/shoal.toml").write_text('name = "c0"\ndir = "data"\nsecret_file = "secret"\n')
+    assert "has no damage" in shoal_store("repair", "--config", config).output
+    assert shoal_store("upgrade", "--fail-jobs", "--config", config).exit_code == 0
+    assert "has no damage" in shoal_store("repair", "--config", config).output

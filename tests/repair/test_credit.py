@@ -146,3 +146,10 @@ async def test_calls_that_were_only_asked_for_never_become_credit(lone, tmp_path
     del ledger.store.records[key := records.run_key(unpaid)]
     mending = await plan(ledger.store, Damage({key: Remains()}), lone.settings, None)
     assert not mending.changes.get(key), "a thief of that secret could claim whatever it lists"
+
+
+async def test_totals_that_are_lost_with_their_runs_are_owned_up_to(lone, tmp_path, monkeypatch):
+    ledger = await live(tmp_path, monkeypatch, hours=[1])
+    keys = keys_of(ledger, records.SHARDS) + keys_of(ledger, records.RUNS)
+    at_once, _, report = await repaired(ledger, lone, keys, None)
+    assert at_once.total() < ledger.earned.total() / 2 and "may lack any credit" in report

@@ -18,7 +18,7 @@ from shoal.front.ids.records import IdempotencyRecord, Records
 from shoal.ledger import attestations
 from shoal.model.text.body import Defaults
 from shoal.repair.kinds import UNKNOWN, kind_of
-from shoal.store import backup, election, identity
+from shoal.store import backup, election, formats, identity
 from shoal.store.base import StoreAway
 from tests.repair.rig import spoil
 from tests.store.test_backup import shoal_store
@@ -192,3 +192,15 @@ def test_one_record_of_each_kind_in_a_released_store(tmp_path):
         assert all(name.startswith("credit/") and key == "credit/head" for name in others)
         done = shoal_store("upgrade", "--fail-jobs", "--config", config, catch_exceptions=False)
         assert "is upgraded" in done.output, done.output
+
+
+def test_an_earlier_releases_backup_gives_no_key_since_nothing_says_whether_it_was_revoked(lone):
+    old = msgspec.structs.replace(lone.use(identity.read), format=formats.FIRST)
+    lone.put({identity.KEY: identity.encode(old)})
+    lone.put({"account/eve": b'{"account": {"name": "eve", "chats": 3}, "key_hash": "stolen"}'})
+    lone.use(lambda store: backup.back_up(store, lone.backup, "credit/", "credit/head"))
+    lone.put({"account/eve": b'{"account": {"name": "eve", "chats": 3}, "key_hash": null}'})
+    lone.damage("account/eve")
+    report, mended = lone.repair(), backup.read(lone.file, "account/eve")
+    assert b"stolen" not in mended and "shoal keys rotate eve" in report
+    assert msgspec.json.decode(mended)["account"]["chats"] == 3

@@ -145,9 +145,11 @@ async def _rebuild_shards(mending: Mending, head: Head, shards: dict[str, Totals
         if shard is not None and device not in sound:
             shard.totals[device] = total
             shard.labels |= {device: labels[device]} if device in labels else {}
+    doubt = "They may lack credit from over a day ago that no backup had, or from the last minutes"
+    if mending.lost_under(records.RUNS) or mending.lost_under(records.DAYS):
+        doubt = "They may lack any credit that no backup had, and whole devices"
     for key, shard in rebuilt.items():
         shards[key], mending.changes[key] = shard, encode(shard)
-        doubt = "They may lack credit from over a day ago that no backup had, or from the last minutes"
         devices = " ".join(sorted(shard.totals))
         mending.tell(
             key, f"the totals were added up again. {'They are whole' if is_whole else doubt}: {devices}"

@@ -1,6 +1,7 @@
 """Repairs an SQLite store: its sound records go to a new file, which takes its place once it is whole."""
 
 import contextlib
+import re
 import shutil
 import sqlite3
 from collections.abc import Callable
@@ -59,7 +60,7 @@ async def _make_draft(
         async with closing(SqliteStore(draft)) as sound:
             mending = await plan(sound, damage, settings, file)
             stored, is_upgrading = await mending.get(identity.KEY), await mending.get(BEGUN) is not None
-        if not (damage.records or damage.voids_promises) and _passes(store):
+        if not (damage.records or damage.voids_promises) and _passes(store) and _works(copy, like=db):
             return False
         agree(damage)
         db.execute("BEGIN")
@@ -101,6 +102,25 @@ def _passes(store: Path) -> bool:
         return not backup.lost_writes(store)
     except BadInput:
         return False
+
+
+def _works(copy: Path, like: sqlite3.Connection) -> bool:
+    """Damage to a file's header or schema may show only in a write, or in an upgrade."""
+    try:
+        with contextlib.closing(sqlite_file.connect(copy, fences=True)) as db:
+            has_schema = _schema(db) >= _schema(like)
+            db.execute(
+                f"DROP VIEW {formats.FIRST_TABLE}"
+            )  # With a view, SQLite may not check the free pages.
+            return has_schema and db.execute("PRAGMA integrity_check(1)").fetchall() == [("ok",)]
+    except (sqlite3.DatabaseError, UnicodeDecodeError):
+        return False
+
+
+def _schema(db: sqlite3.Connection) -> set[str]:
+    """SQLite quotes a table's name when it renames it."""
+    rows = db.execute("SELECT type, name, tbl_name, sql FROM sqlite_master")
+    return {re.sub(r'["\s]', "", "|".join(map(str, row))) for row in rows}
 
 
 async def _put_in_place(settings: Settings, folder: Path) -> list[str]:

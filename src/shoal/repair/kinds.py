@@ -25,7 +25,7 @@ from shoal.ledger import attestations
 from shoal.ledger import records as ledger
 from shoal.market import detour
 from shoal.repair.mending import Mending
-from shoal.store import election, holds, identity, keys, lineage, watermark
+from shoal.store import backup, election, formats, holds, identity, keys, lineage, watermark
 from shoal.upgrade.procedure import BEGUN
 
 ANSWERS = "answer/"
@@ -68,12 +68,15 @@ async def _id(mending: Mending, key: str) -> bytes:
 async def _account(mending: Mending, key: str) -> bytes:
     """Unlike a revoked one, it keeps its jobs."""
     name = key.removeprefix(keys.PREFIX)
-    if earlier := mending.earlier(key):
+    earlier = mending.earlier(key)
+    # No log says which keys an earlier release has revoked since its backup.
+    if earlier and mending.history and backup.format_of(mending.history) > formats.FIRST:
         mending.tell(key, "it is as in the backup, and suspended: reinstate it, or rotate its key")
-    else:
-        mending.tell(key, f"its key and limits are lost: run `shoal keys rotate {name}`")
-    unknown = msgspec.json.encode({"account": {"name": name}, "key_hash": NOBODYS_KEY})
-    return keys.suspended(earlier or unknown, "repair")
+        return keys.suspended(earlier, "repair")
+    lost = "its key is" if earlier else "its key and limits are"
+    mending.tell(key, f"{lost} lost: run `shoal keys rotate {name}`, unless you had revoked it")
+    account = msgspec.json.decode(earlier)["account"] if earlier else {"name": name}
+    return keys.suspended(msgspec.json.encode({"account": account, "key_hash": NOBODYS_KEY}), "repair")
 
 
 async def _deed(mending: Mending, key: str) -> bytes:
