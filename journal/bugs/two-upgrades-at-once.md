@@ -22,3 +22,10 @@ Each run writes a random token to the collection `upgrades`. It looks at that ag
 Going back and upgrading again kept each folder's `ended` from the time that was given up. Its entries outrank whatever the old release does later, since that writes no stamps.
 So the next repair or restore lifted a ban that had been made again, and ended a key that had been rotated again. The manual's steps now remove that folder.
 The upgrade can't do so by itself: a folder that was copied, or restored into, looks the same and needs its log.
+
+## A batch's line failed after the upgrade
+
+The look for jobs took it that a batch always runs. But real 0.3.0 ran a line whose `max_tokens` and `max_completion_tokens` differ, and after an upgrade the same line failed.
+It now reads the lines that are left of 0.3.0's batches, and names one that only the old parser takes. Batches of 0.3.1 are not read, since no refusal has been added since.
+
+It still has no model, so it would miss a waiting job whose schema a new release can't compile. We looked for one: 38 odd schemas, as a format and as a loose and a strict tool, got the same verdict from 0.3.0, 0.3.1 and 0.4.

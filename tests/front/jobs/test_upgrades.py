@@ -1,5 +1,7 @@
 """Jobs across an upgrade that may change their replies: those that are named fail, and no others."""
 
+import asyncio
+
 import pytest
 
 from shoal.front.jobs import unfinishable
@@ -76,3 +78,22 @@ async def test_text_that_may_be_a_special_token_counts_before_revision_6(
     id = (await here.responses.create(**job("Say <|user|>"))).id
     await once(here.responses.retrieve, id, "in_progress")
     assert await named_ids(rig) == [id] * is_named
+
+
+@pytest.mark.parametrize(
+    ("is_of_0_3_0", "fields", "is_named"),
+    [
+        (True, {"max_completion_tokens": 9}, True),
+        (True, {"temperature": "no release took this"}, False),
+        (True, {}, False),
+        (False, {"max_completion_tokens": 9}, False),
+    ],
+)
+async def test_a_batch_is_named_if_only_its_own_release_takes_one_of_its_lines(
+    rig, here, monkeypatch, is_of_0_3_0, fields, is_named
+):
+    monkeypatch.setattr("shoal.front.jobs.batch_runs._Run._run_lines", lambda _: asyncio.Event().wait())
+    if is_of_0_3_0:
+        monkeypatch.setattr("shoal.front.jobs.clock.Clock.uptime_in", lambda *_: None)
+    batch = await submit(here, jsonl([line("a"), b"no JSON", line("b", **fields)]))
+    assert await named_ids(rig) == [batch.id] * is_named

@@ -2,22 +2,26 @@
 
 An id that is bound under an earlier revision can't get this release's reply, which might be its second.
 A response that no engine has taken has no such idempotency record.
-Nor has any line of a batch, so a batch always runs.
+Nor has any line of a batch.
 """
 
 import asyncio
 import contextlib
+import itertools
 import re
 from typing import NamedTuple
 
+from shoal.api.legacy import parse_as_before
 from shoal.api.request import parse_request
 from shoal.config.secrets import Secrets
-from shoal.front.errors import IdLost, Unreadable
-from shoal.front.ids.records import Records, request_key
+from shoal.front.errors import ApiError, IdLost, Unreadable
+from shoal.front.ids.records import JOBS_REVISION, Records, request_key
 from shoal.front.ids.signed import SignedId
-from shoal.front.jobs.records import ResponseJob
+from shoal.front.jobs.batch_runs import KINDS
+from shoal.front.jobs.lines import Entries, Splitter
+from shoal.front.jobs.records import BatchJob, ResponseJob
 from shoal.front.jobs.storage import Storage
-from shoal.model.text.body import Request
+from shoal.model.text.body import Kind, Request
 from shoal.model.text.fields import RequestError
 from shoal.model.text.request import REVISION_OF_SHIELD, revision_of_tools
 from shoal.store.base import Store
@@ -36,12 +40,41 @@ class Unfinishable(NamedTuple):
 
 async def find(store: Store, secrets: Secrets) -> list[Unfinishable]:
     """It only reads. A job whose records are damaged is left out, since no release can finish it."""
-    found = []
-    async for job in Storage(store, secrets.derive_all("jobs")).each_head(ResponseJob, "response/"):
+    found, storage = [], Storage(store, secrets.derive_all("jobs"))
+    async for job in storage.each_head(ResponseJob, "response/"):
         with contextlib.suppress(Unreadable, IdLost):
             if job.is_open and (cause := await _obstacle(store, job)):
                 found.append(Unfinishable(job.id, job.account, cause))
+    async for batch in storage.each_head(BatchJob, "batch/"):
+        # Only those of 0.3.0 have no `due`, and only that release took lines which this one refuses.
+        if batch.status == "in_progress" and not batch.due and (cause := await _refused_line(storage, batch)):
+            found.append(Unfinishable(batch.id, batch.account, cause))
     return found
+
+
+async def _refused_line(storage: Storage, batch: BatchJob) -> str | None:
+    splitter, entries, indexes = Splitter(), Entries(batch.endpoint), itertools.count()
+    for part in (*batch.input.content.parts, None):
+        try:
+            data = await storage.part(batch.input.name, part) if part else b""
+        except ApiError as error:
+            if isinstance(error, Unreadable) or error.status == 410:
+                return None
+            raise
+        for entry in map(entries.read, splitter.feed(data)):
+            if not batch.is_done(next(indexes)) and (why := _new_refusal(entry.body, KINDS[batch.endpoint])):
+                return f"this release refuses its line {entry.number}: {why}"
+    return None
+
+
+def _new_refusal(body: bytes, kind: Kind) -> RequestError | None:
+    try:
+        parse_request(body, kind)
+    except RequestError as error:
+        with contextlib.suppress(RequestError):
+            parse_as_before(body, kind, JOBS_REVISION)
+            return error
+    return None
 
 
 async def _obstacle(store: Store, job: ResponseJob) -> str | None:
