@@ -208,14 +208,14 @@ def test_a_star_is_not_flooded_and_is_back_soon_after_its_fault(fault):
     asker = Asker(rig)
     asker.chat(30)
     rig.run(2)
-    usual, most_owed = asker.rate(2), 0
+    usual, most_owed, owed = asker.rate(2), 0, rig.station.dispatcher._planner.caller.owed
     if fault == "slow":
         star.piece_s *= 100
     for device in {"pause": [star], "slow": [], "all pause": [star, *others]}[fault]:
         device.pause()
     for _ in range(40):
         rig.run(0.1)
-        most_owed = max(most_owed, len(star.wire.session.device.owed))
+        most_owed = max(most_owed, len(owed[star.wire.session.device.seat]))
     star.piece_s = 0.00005
     for device in rig.devices:
         device.wake()
@@ -336,4 +336,4 @@ def test_proofs_that_were_dealt_to_a_device_that_then_leaves_go_to_another(monke
     rig.run(1)
     asker.chats = 0
     rig.run_until(lambda: asker.checked_at.keys() == asker.asked_at.keys())
-    assert left and not left[0].owed
+    assert left and not rig.station.dispatcher._planner.caller.owed[left[0].seat]

@@ -34,7 +34,10 @@ def rig(monkeypatch):
     def spy(lease_manager, holder, slices, now):
         probe(lease_manager, holder, slices, now)
         (wire,) = (wire for wire in rig.station.wires if wire.far_end is holder.device.connection)
-        wire.probes = {*getattr(wire, "probes", ()), list(holder.device.owed)[-1]}
+        wire.probes = {
+            *getattr(wire, "probes", ()),
+            list(lease_manager._planner.caller.owed[holder.seat])[-1],
+        }
 
     monkeypatch.setattr(LeaseManager, "probe", spy)
     return rig

@@ -22,7 +22,7 @@ def check_tables(dispatcher):
     ]
     _check_bundles(tables.rows, bundles, dispatcher._roles.prover.orders)
     away = [row for split in dispatcher._roles.splits.values() for row in split.away.values()]
-    _check_calls(tables, owed, devices)
+    _check_calls(tables, owed, planner.caller.owed, devices)
     _check_sums(tables, dispatcher._roles.prover.orders)
     dealt = [items for policy in planner.policies.values() for _, items in policy.dealt]
     _check_responsibility(tables, owed, dealt, away, planner.caller.alarm_at)
@@ -64,15 +64,17 @@ def _check_bundles(rows, bundles, orders):
     assert _within(rows.queued, rows.unproved)
 
 
-def _check_calls(tables, owed, devices):
+def _check_calls(tables, owed, by_seat, devices):
     calls, rows = tables.calls, tables.rows
     assert tables.seats.taken[calls.seat[calls.taken]].all(), "a call outlived its seat"
-    assert len(owed) == sum(len(device.owed) for device in devices)
+    assert (
+        len(owed) == sum(len(by_seat[device.seat]) for device in devices) == sum(map(len, by_seat.values()))
+    )
     assert np.count_nonzero(calls.overdue_at < inf) == sum(calls.overdue_at[call.slot] < inf for call in owed)
     assert not calls.took_s[~calls.taken].any()
     for call in owed:
         device, size = call.holder.device, input_bytes(call.holder.pool.layer.hidden)
-        assert device.owed[call.id] is call and calls.number[call.slot] % CALL_IDS == call.id
+        assert by_seat[device.seat][call.id] is call and calls.number[call.slot] % CALL_IDS == call.id
         assert calls.seat[call.slot] == device.seat
         for row, _ in np.frombuffer(call.items, ITEM).tolist():
             assert rows.taken[row], "a call outlived its row"

@@ -339,7 +339,7 @@ class Dispatcher:
             is_fair = (calls.sent_at[answered] > self._timeouts.stalled_until) & ~calls.misleads[answered]
             fair = answered[is_fair]
             self.lag.on_answers(calls.seat[fair], calls.took_s[fair] - calls.expected_s[fair])
-            self.lag.sound(self._tables.seats.device[calls.seat[fair]], now)
+            self.lag.sound(self._tables.seats.device[calls.seat[fair]], self._planner.caller.owed, now)
             learn(self._tables.seats, calls, fair, self._rules, self.lag.path_s)
             calls.took_s[answered], calls.misleads[answered] = 0.0, False
 

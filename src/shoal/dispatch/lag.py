@@ -3,7 +3,7 @@
 Blaming devices for either would split rows and hedge calls, and so load what is already behind.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping, Sized
 from math import inf
 
 from shoal.dispatch.devices.device import ConnectedDevice
@@ -67,11 +67,11 @@ class Lag:
         self._answers.add(zip(seats.tolist(), late_s.tolist(), strict=True))
         self.grace_s = self._answers.seconds
 
-    def sound(self, devices: Iterable[ConnectedDevice], now: float) -> None:
-        """While all are late, pings a few that have no result to send first."""
+    def sound(self, devices: Iterable[ConnectedDevice], owed: Mapping[int, Sized], now: float) -> None:
+        """While all are late, pings a few that have no result to send first. `owed` is by seat."""
         if self._path_pings and (self.path_s or self.grace_s > self._rules.least_slack_s):
             for device in devices:
-                if self._path_pings and not (device.owed or device.path_ping):
+                if self._path_pings and not (owed[device.seat] or device.path_ping):
                     self._path_pings -= 1
                     device.sound(now)
 

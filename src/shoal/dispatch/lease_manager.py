@@ -185,9 +185,10 @@ class LeaseManager:
         }
 
     def _prove(self, device: ConnectedDevice, pool: Pool, slices: list[int], now: float) -> None:
-        if not slices or device.leaving or len(device.owed) >= limits.CALLS_OWED_TO_PROVE:
+        owed = self._planner.caller.owed[device.seat]
+        if not slices or device.leaving or len(owed) >= limits.CALLS_OWED_TO_PROVE:
             return
-        asked = {lease for call in device.owed.values() for lease in call.holder.lease_ids}
+        asked = {lease for call in owed.values() for lease in call.holder.lease_ids}
         slices = [at for at in slices if device.leases.by_hash[pool.layer.slices[at].hash] not in asked]
         most = pool.layer.max_pieces
         for some in (slices[start : start + most] for start in range(0, len(slices), most)):

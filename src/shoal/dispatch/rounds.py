@@ -31,13 +31,8 @@ class Rounds:
         timeouts: Timeouts,
         rules: Rules,
     ) -> None:
-        self._seats, self._lease_manager, self._planner, self._results = (
-            seats,
-            lease_manager,
-            planner,
-            results,
-        )
-        self._reports, self._timeouts, self._rules = reports, timeouts, rules
+        self._seats, self._lease_manager, self._planner = seats, lease_manager, planner
+        self._results, self._reports, self._timeouts, self._rules = results, reports, timeouts, rules
         self._greeting: dict[Session, None] = {}
         self._sessions: dict[ConnectedDevice, Session] = {}
         self._unvisited: list[ConnectedDevice] = []
@@ -105,7 +100,8 @@ class Rounds:
             leases = device.leases
             unproven = len(device.proven) < len(leases.by_hash)
             device.outdated |= device.was_barred and not self._lease_manager.bars.left_s(device.id, now)
-            if device.outdated or (unproven and not device.owed) or (leases.expired(now) and leases.by_hash):
+            can_prove = unproven and not self._planner.caller.owed[device.seat]
+            if device.outdated or can_prove or (leases.expired(now) and leases.by_hash):
                 device.outdated = False
                 self._lease_manager.reconcile(device, now)
             self._watch_silence(device, now - max(heard_at, self._timeouts.stalled_until), now)
@@ -123,7 +119,7 @@ class Rounds:
             self._reports.led_at, self._sessions[device].opened_at, self._timeouts.stalled_until
         )
         is_placed = device.leases.by_hash or (device.assignment and device.assignment.slices)
-        return waited_s > limits.UNPLACED_S and not is_placed and not device.owed
+        return waited_s > limits.UNPLACED_S and not is_placed and not self._planner.caller.owed[device.seat]
 
     def _watch_silence(self, device: ConnectedDevice, quiet_s: float, now: float) -> None:
         rules, lags = self._rules, device.conduct.pong_s

@@ -2,7 +2,6 @@
 
 import random
 from math import inf
-from typing import TYPE_CHECKING
 
 from shoal.dispatch.devices.health import COUNTING, NEXT, TAKING_CALLS, Conduct, Event, State, Timeouts
 from shoal.dispatch.devices.leases import LeaseSet
@@ -15,9 +14,6 @@ from shoal.wire import messages
 from shoal.wire.connection import Connection
 from shoal.wire.credentials import device_id
 from shoal.wire.market_messages import Grant
-
-if TYPE_CHECKING:
-    from shoal.dispatch.planning.calls import Call
 
 
 class ConnectedDevice:
@@ -35,11 +31,8 @@ class ConnectedDevice:
         self.id, self.key = device_id(hello.key, hello.attestation), hello.key
         self.budget_bytes, self.name, self.owner = hello.budget_bytes, hello.name or "", hello.owner or ""
         self.connection, self.domain, self.leases = connection, domain, leases
-        self.slice_cache, self.release, self.arithmetic = (
-            SliceCache(hello.holdings),
-            hello.release,
-            hello.arithmetic,
-        )
+        self.release, self.arithmetic = hello.release, hello.arithmetic
+        self.slice_cache = SliceCache(hello.holdings)
         self.address = ""  # As we observe it. It is only for the operator.
         self.connected = True
         self.leaving = self.rests = False
@@ -65,7 +58,6 @@ class ConnectedDevice:
         self.path_ping: tuple[int, float] | None = None  # A ping that judges the path, and not the device.
         self._seats, self._timeouts, self._rules = seats, timeouts, rules
 
-        self.owed: dict[int, Call] = {}  # By id.
         self.forgotten: set[int] = set()  # Calls that were given up on.
         self.fates: dict[str, list[int]] = {}  # Durable, and not yet told.
 

@@ -34,14 +34,14 @@ class Results:
     ) -> None:
         self._tables, self._planner, self._caller, self._bundles = tables, planner, planner.caller, bundles
         self._credit, self._timeouts, self._rules, self._on_proven = credit, timeouts, rules, on_proven
-        self._lag = planner.caller.lag
+        self._lag, self._owed = planner.caller.lag, planner.caller.owed
 
     def take(self, device: ConnectedDevice, frame: bytes, now: float) -> bool:
         """Proofs are checked now, and sums once their proofs are in. Returns False if it was not owed."""
         call_id, sums, proofs = (
             unpack_result(frame) if len(frame) < COPIED_BYTES else unpack_result(memoryview(frame))
         )
-        call = device.owed.pop(call_id, None)
+        call = self._owed[device.seat].pop(call_id, None)
         if call is None:
             self._credit.on_stray(device, call_id)
             return False
@@ -100,7 +100,7 @@ class Results:
         """It is there, so it has missed whatever was overdue when it was pinged."""
         if device.state in COUNTING:
             self._tables.seats.worked_at[device.seat] = now
-        for call in list(device.owed.values()):
+        for call in list(self._owed[device.seat].values()):
             if call.overdue and self._timeouts.stalled_until < self.sent_at(call) < pinged_at:
                 self._on_missed(call, now)
         is_late = self._timeouts.is_over(pinged_at, 0.0, now) and not device.slice_cache.loading
@@ -118,15 +118,15 @@ class Results:
     def stuck_at(self, device: ConnectedDevice) -> Call | None:
         """Its oldest overdue call. One that a later call has overtaken is taken for lost."""
         answered, numbers = self._tables.seats.answered[device.seat], self._tables.calls.number
-        late = (call for call in device.owed.values() if call.overdue and numbers[call.slot] > answered)
-        return next(late, None)
+        owed = self._owed[device.seat].values()
+        return next((call for call in owed if call.overdue and numbers[call.slot] > answered), None)
 
     def on_path_pong(self, device: ConnectedDevice, took_s: float) -> None:
         self._caller.lag.on_path_pong(device.seat, took_s - self._tables.seats.quickest_s.item(device.seat))
 
     def on_decline(self, device: ConnectedDevice, call_id: int, now: float) -> bool:
         """Returns False if no such call is owed."""
-        if (call := device.owed.get(call_id)) is None:
+        if (call := self._owed[device.seat].get(call_id)) is None:
             return False
         self._on_missed(call, now)
         device.on(Event.SILENT, now)
@@ -135,7 +135,7 @@ class Results:
 
     def review_owed(self, device: ConnectedDevice, now: float) -> None:
         """Calls whose leases have ended can't be used. If they are answered, they are still credited."""
-        for call in list(device.owed.values()):
+        for call in list(self._owed[device.seat].values()):
             if not device.connected:
                 self._withdraw(call, now)
             elif self.sent_at(call) < now - self._rules.call_timeout_s:

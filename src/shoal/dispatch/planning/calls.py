@@ -1,6 +1,7 @@
 """Sends calls, and knows which are owed and which are overdue."""
 
 import secrets
+from collections import defaultdict
 from collections.abc import Callable
 from enum import Enum, auto
 from math import inf
@@ -51,6 +52,8 @@ class Caller:
         self, tables: Tables, number_pieces: Callable[[str, int], tuple[bytes, int]], lag: Lag
     ) -> None:
         self.lag = lag
+        # By seat and id. A seat is not given to another device while a call names it.
+        self.owed: defaultdict[int, dict[int, Call]] = defaultdict(dict)
         self.alarm_at = inf  # No call is overdue before then.
         self.on_asked: Callable[[str, bytes, int, int], None] = lambda *_: None
         self._tables, self._number_pieces = tables, number_pieces
@@ -74,7 +77,7 @@ class Caller:
         if not is_probe:
             self.on_asked(device.id, run, first, pieces)
         ticket, flags, nonce = holder.tickets.issue(run, first, pieces, work, is_probe), 0, b""
-        call = device.owed[call_id] = Call(slot, call_id, holder, wants, items, work, purpose)
+        call = self.owed[holder.seat][call_id] = Call(slot, call_id, holder, wants, items, work, purpose)
         _kernels.note_sent(tables.bound, slot, call, run, first, now)
         if wants == PROOFS and pieces >= holder.pool.compact_from and not device.pace.is_next_door:
             nonce = secrets.token_bytes(frames.NONCE_BYTES)  # A device that foresaw it could forge a proof.
@@ -97,5 +100,5 @@ class Caller:
     def withdraw(self, call: Call) -> None:
         """No result is awaited any more."""
         calls = self._tables.calls
-        del call.holder.device.owed[call.id]
+        del self.owed[call.holder.seat][call.id]
         calls.owed[call.slot], calls.fate[call.slot], calls.overdue_at[call.slot] = None, Fate.SETTLED, inf
