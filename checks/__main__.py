@@ -209,7 +209,7 @@ def judge(folder: Path, models: tuple[Path, ...], skew_ms: int) -> None:
 @click.option("--faults", type=click.Choice(list(FAULTS)), default="all")
 @click.option("--herd", default=2000, help="Chats in a herd, if the faults have any.")
 @click.option("--set", "settings", multiple=True, metavar="KEY=VALUE", help="For every coordinator.")
-@click.option("--arithmetic", default=1, help="Of the models. Compact proofs need revision 2.")
+@click.option("--arithmetic", default=1, help="Of the models. Compact proofs need level 2.")
 @click.option("--multi-token", is_flag=True, help="The models have a module that drafts.")
 @click.option("--no-judge", is_flag=True, help="Only record.")
 @click.option("--inside", is_flag=True, hidden=True)

@@ -1,6 +1,6 @@
 """Clocks that stand still while this process is stopped, starved or collecting garbage.
 
-A test whose tenants all run in one process can then set a short deadline, and no pause uses it up.
+A test whose parts all run in one process can then set a short deadline, and no pause uses it up.
 Sleeping and computing still count, and so does blocking that lets other threads run.
 """
 

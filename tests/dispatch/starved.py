@@ -1,4 +1,4 @@
-"""One layer in virtual time under the real ticker, where work takes time, and either end can starvation."""
+"""One layer in virtual time under the real ticker, where work takes time, and either end can be starved."""
 
 import asyncio
 import heapq

@@ -53,7 +53,7 @@ def test_a_pause_now_and_then_is_no_limp():
         assert max(watched.play(1))[0] == 0
 
 
-def test_a_machine_that_limps_on_and_off_is_left_for_ever_longer():
+def test_a_machine_that_is_starved_on_and_off_is_left_for_ever_longer():
     watched = Watched(0)
     returns = [watched.play(3, 0.6) and watched.play(12)[-1][0] == 0 for _ in range(8)]
     assert returns == [True] * 2 + [False] * 6
@@ -66,7 +66,7 @@ def answerers(rig):
     return {name for name, station in rig.stations.items() if station.answers > before[name]}
 
 
-def test_rows_go_to_whichever_limps_less_and_stay_exact_and_credited_once():
+def test_rows_go_to_whichever_is_less_starved_and_stay_exact_and_credited_once():
     rig = Rig(2)
     rig.device()
     rig.warm_up()

@@ -25,7 +25,7 @@ def test_a_dispatchers_own_lag_is_not_learned_as_slow_experts(layer_of):
     assert np.median(seats.expert_s[gpus]) < 1.5 * calm_s
 
 
-def test_a_dispatcher_that_limps_makes_fewer_calls_for_a_row(layer_of):
+def test_a_dispatcher_that_is_starved_makes_fewer_calls_for_a_row(layer_of):
     layer = layer_of(sessions=30)
     calm = layer.play(2)
     layer.own.starvation = 0.6

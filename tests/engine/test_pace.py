@@ -50,7 +50,7 @@ def neighbour(**changes):
     return replace(Load(100, 1, [], {"v": 512}, decode_s=1.0, busy=0.4), **changes)
 
 
-def test_an_engine_that_limps_gives_all_but_one_reply_away_at_once_until_it_is_well():
+def test_an_engine_that_is_starved_gives_all_but_one_reply_away_at_once_until_it_is_well():
     pace = starved(3)
     assert pace.review(1.0, 100, [neighbour()], 0.2) == 99 and pace.is_slow
     for _ in range(200):

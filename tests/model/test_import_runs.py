@@ -136,7 +136,7 @@ def test_an_earlier_releases_wrong_theta_is_not_kept(deepseek, tmp_path, monkeyp
     config = source / "config.json"
     edit_json(config, rope_scaling=json.loads(config.read_text())["rope_parameters"])
     with monkeypatch.context() as earlier, contextlib.suppress(KeyboardInterrupt):
-        earlier.setattr(importer, "IMPORTER_REVISION", 0)
+        earlier.setattr(importer, "IMPORTER_GENERATION", 0)
         earlier.setattr(Config, "rope", lambda self: rope(self._replace(rope_theta=7.0)))
         if not is_finished:
             earlier.setattr("shoal.model.importing.importer.write_picks", Mock(side_effect=KeyboardInterrupt))

@@ -1,4 +1,4 @@
-"""The second revision of the arithmetic rounds each piece's accumulators."""
+"""The second level of the arithmetic rounds each piece's accumulators."""
 
 import hashlib
 from fractions import Fraction
@@ -56,5 +56,5 @@ def test_rounding_changes_only_the_sums_and_each_revision_has_its_own_keys():
 
 def test_a_slice_of_a_later_revision_is_refused():
     tensors = safetensors.numpy.load(FILES[1]) | {"layout": np.array([*ROUNDED.layout, 3], np.int32)}
-    with pytest.raises(BadInput, match="revision 3"):
+    with pytest.raises(BadInput, match="level 3"):
         Slice(tensors)

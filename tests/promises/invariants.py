@@ -58,7 +58,7 @@ def _check_bundles(rows, bundles, orders):
         assert bundle.answered == (bundle.may_run_ahead and not unsummed)
         has_bundle[span] = True
     assert rows.taken[has_bundle].all()
-    assert not rows.is_head[rows.head[rows.taken & ~has_bundle]].any(), "a row was adopted by another job"
+    assert not rows.is_head[rows.head[rows.taken & ~has_bundle]].any(), "a row was adopted by another bundle"
     assert not rows.unchecked[~has_bundle].any() and not rows.queued[~rows.taken].any()
     assert _within(rows.unplaced, rows.unsummed) and _within(rows.unsummed, rows.unchecked)
     assert _within(rows.queued, rows.unproved)

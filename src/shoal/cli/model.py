@@ -56,7 +56,7 @@ def command() -> None:
     default="plain",
     help="deepseek_v3 has latent attention, a sigmoid router, shared experts and an added dense layer.",
 )
-@click.option("--arithmetic", default=1, help="Its revision. Imports have 2, which allows compact proofs.")
+@click.option("--arithmetic", default=1, help="Its level. Imports have 2, which allows compact proofs.")
 @click.option("--multi-token", is_flag=True, help="Add a module that drafts, as DeepSeek-V3 has.")
 def toy(out: Path, **options: Any) -> None:
     """Make a model with random weights in the folder OUT."""

@@ -127,7 +127,7 @@ def _find_identity(folder: Path, device_id: str | None, installs: bool) -> Ident
     "--hours", type=_hours, metavar="SPANS", help="Lend only then, by the local clock: 22-7,9:30-17."
 )
 # An H200 takes 141 µs for a full-size row, and a core 15 ms (journal/arithmetic.md). It needs an extra,
-# and takes the card's memory from its owner. Use it with any NVIDIA card that can be spared.
+# and takes the GPU's memory from its owner. Use it with any NVIDIA GPU that can be spared.
 @click.option("--device", type=click.Choice(["cpu", "cuda"]), default="cpu", show_default=True)
 # It needs no disk for slices, but every start downloads them all again, at the origin's cost. Use it on a
 # machine with more memory than disk (journal/slice-store.md).

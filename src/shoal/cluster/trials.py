@@ -29,7 +29,7 @@ def note_restore(folder: Path, is_trial: bool) -> None:
 
 
 def is_trials_folder(folder: Path) -> bool | None:
-    """None if it can't tell. It has a mark only once it has served."""
+    """None if it can't tell. It has an identity only once it has served."""
     seen = identity.Witness(folder).read()
     return seen.is_trial if seen else os.access(folder / _NOTE, os.F_OK) or None
 

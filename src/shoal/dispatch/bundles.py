@@ -18,8 +18,7 @@ class EngineClient(Outbox):
         super().__init__(link)
         self.bundles: dict[int, Bundle] = {}  # Those that it still wants, oldest first.
         self.trips = Trips()
-        # By bundle, word that it is right,
-        # which waits for the next write of credit and for the one under way.
+        # By bundle, word that it is right, held for the next write of credit and for the one under way.
         self.unwritten: dict[int, ExpertOutput | Verdict] = {}
         self.writing: dict[int, ExpertOutput | Verdict] = {}
 
@@ -50,7 +49,7 @@ class Bundles:
         tables, is_reply = self._tables, not request.priority
         count, rest = divmod(len(request.rows), pool.layer.row_bytes)
         if rest or not count or request.bundle in client.bundles:
-            raise ValueError(f"job {request.bundle} is open already, or is not whole rows of its layer")
+            raise ValueError(f"bundle {request.bundle} is open already, or is not whole rows of its layer")
         head, order = tables.rows.claim(count), now
         if request.is_batch:
             order += self._rules.batch_bundle_units * pool.ranking.unit_s

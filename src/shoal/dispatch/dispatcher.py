@@ -204,10 +204,7 @@ class Dispatcher:
         self._planner.caller.on_asked = on_asked
 
     def hold_verdicts(self, on_checked: Callable[[], None] | None) -> None:
-        """From now on, engines hear that a bundle is right only through `release_verdicts`.
-
-        None ends that.
-        """
+        """Engines then hear that a bundle is right only through `release_verdicts`. None ends that."""
         self._bundles.on_write()
         self._bundles.release_verdicts()
         self._on_checked, self._bundles.holds_verdicts = on_checked, bool(on_checked)

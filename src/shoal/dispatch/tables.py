@@ -207,10 +207,7 @@ class Wait(IntEnum):
 
 
 class Rows(Table):
-    """A bundle's rows lie in a run, and the first is its head.
-
-    A row outlives its bundle while credit needs it.
-    """
+    """A bundle's rows lie in a run, with its head first. A row outlives its bundle while credit needs it."""
 
     bundle: Objects = column(object, None)  # These four are the head's.
     bundle_rows: Ints = column(np.int32)

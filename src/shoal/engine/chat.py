@@ -73,7 +73,7 @@ class DraftState:
     def __init__(self) -> None:
         self.is_open = False  # The drafter has been told of the chat.
         self.guesser: Guesser | None = None
-        self.chances: dict[int, float] = {}  # Of the drafts on the token buffer, by position.
+        self.chances: dict[int, float] = {}  # Of the drafts in the token buffer, by position.
         self.allowance = 0.0  # For the present decode. Its fraction is carried to the next.
         self.count = 0  # How many that decode has.
         self.record = GuessRecord()
@@ -92,11 +92,11 @@ class Timing(msgspec.Struct, gc=False):
 
 
 class Chat:
-    """While it runs, sequence.settled <= fed <= token buffer.drafted, and its passes end at `fed` without a
-    hole.
+    """While it runs, sequence.settled <= fed <= token_buffer.drafted.
 
-    `prefill_until` stays as it was when the chat was let in. Admission feeds it up to `feed_until`, which is
-    the same, except in batch work: there each token of the reply waits for admission too.
+    Its passes end at `fed` without a hole. `prefill_until` stays as it was when the chat was let in.
+    Admission feeds it up to `feed_until`, which is the same, except in batch work: there each token of the
+    reply waits for admission too.
     """
 
     def __init__(self, request: Start, sequence: Sequence) -> None:
@@ -179,10 +179,8 @@ class Chat:
 
     def tell(self) -> None:
         """Sends each listener the released tokens that it lacks."""
-        picks, released = (
-            self.token_buffer.picks,
-            self.token_buffer.released - self.token_buffer.prompt_tokens,
-        )
+        picks = self.token_buffer.picks
+        released = self.token_buffer.released - self.token_buffer.prompt_tokens
         for listener, has in self.listeners.items():
             for at in range(has, released):
                 listener.link.send(Token(listener.stream, *picks[at]))

@@ -4,9 +4,8 @@ Its host passes in links, messages and ticks. Then it schedules a batch, runs it
 engine with it, as plan/scheduler.py tells. Replies and prompts have a thread each, so a reply waits for no
 prompt. A quick batch runs on the loop.
 
-It runs ahead on unchecked sums.
-A lie and a rejected draft both truncate a chat's token buffer, and only what is
-checked is released, shared or mirrored. A silent dispatcher's bundles go to the standby too.
+It runs ahead on unchecked sums. A lie and a rejected draft both truncate a chat's token buffer, and only what
+is checked is released, shared or mirrored. A silent dispatcher's bundles go to the standby too.
 """
 
 import math

@@ -105,9 +105,7 @@ TICK_S = 0.1  # Every other one is a review.
 TIMER_S = 0.001  # The event loop's resolution.
 TIMEOUT_S = 3.0  # With a silent link. A quiet dispatcher's rows go to its standby long before.
 QUIET_TICKS = 4  # A dispatcher reports about every other tick. One that misses its turn is passed over.
-UNREPORTED_TICKS = (
-    15  # Unless it goes on answering bundles, as one with a full core does. It then has so long.
-)
+UNREPORTED_TICKS = 15  # It has so long if it goes on answering bundles, as one with a full core does.
 ENOUGH_STRENGTH = 0.85  # A primary that has just started takes over once it has this share of the devices.
 HUNG_S, HUNG_FACTOR = 120.0, 100  # A batch has hung after so long, plus so many times its expected time.
 JAM_S = 10.0

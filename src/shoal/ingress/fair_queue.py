@@ -30,7 +30,7 @@ class FairQueue(Generic[P, T]):
         self._slots, self._due_s = slots, due_s
         self._held = Counter[P]()
         self._taken = 0  # The sum of those, and at most `slots` unless that has just been lowered.
-        # A tenant with a line is either in the round or resting.
+        # A tenant with a queue is either in the round or resting.
         self._round: OrderedDict[P, None] = OrderedDict()
         self._resting: list[tuple[float, int, P]] = []  # A heap, by when they are due.
         self._newcomers: dict[P, None] = {}  # Those of the round that have had no turn.

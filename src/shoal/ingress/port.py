@@ -193,7 +193,7 @@ class PublicPort:
             hello = await until_hello(accepted)  # Or handshakes that began in turn could all come at once.
         snapshot = self._shedder.join(self._handshakes.backlog, time.monotonic())
         await self._handshakes.wait(visit.stranger or visit)  # A proxy's may each be another client's.
-        check_open(accepted)  # Or a line that is longer than its clients wait would serve nobody.
+        check_open(accepted)  # Or a queue that is longer than its clients wait would serve nobody.
         visit.pay_for_opening(HANDSHAKE_CPU_S)
         METER.set(visit)
         is_shed = self.refusal and self._shedder.sheds(snapshot, self._handshakes.backlog, time.monotonic())

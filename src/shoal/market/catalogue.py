@@ -26,7 +26,7 @@ class Offering(NamedTuple):
     cells: list[int]
     versions: dict[str, Layers]
     serving: str | None
-    arithmetic: Mapping[str, int] = {}  # The level that each version needs. The first, if it is left out.
+    arithmetic: Mapping[str, int] = {}  # The level that each version needs, or 1 if it is left out.
     picks: Mapping[str, Picks] = {}  # By version, layer and slice: what its calibration counted, if any.
     is_staged: bool = False  # The wanted version is not to serve yet.
     drafting: frozenset[str] = frozenset()  # The versions whose last layer only drafts.

@@ -188,8 +188,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     def __post_init__(self) -> None:
         if not 1 <= self.arithmetic <= ARITHMETIC_LEVEL:
             raise BadInput(
-                f"it needs revision {self.arithmetic} of the arithmetic, "
-                f"and this Shoal has revisions 1 to {ARITHMETIC_LEVEL}"
+                f"it needs level {self.arithmetic} of the arithmetic, "
+                f"and this Shoal has levels 1 to {ARITHMETIC_LEVEL}"
             )
         shape = self.architecture
         counts = dict.fromkeys(("slices", "floors"), shape.served_layers)

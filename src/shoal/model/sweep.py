@@ -80,12 +80,9 @@ class Sweeper:
                 if index < self._shape.depth - 1:  # The logits add the last layer's.
                     hidden = add_experts(hidden, expert_output, layer.routing)
             self._on_layer()
-        last_expert_output = np.frombuffer(expert_output, np.float32).reshape(hidden.shape)
-        parts = zip(sequences, np.split(hidden, cuts), np.split(last_expert_output, cuts), strict=True)
-        return [
-            Swept(tokens, trunk, own_hidden, own_expert_output)
-            for tokens, own_hidden, own_expert_output in parts
-        ]
+        last_output = np.frombuffer(expert_output, np.float32).reshape(hidden.shape)
+        parts = zip(sequences, np.split(hidden, cuts), np.split(last_output, cuts), strict=True)
+        return [Swept(tokens, trunk, own_hidden, own_output) for tokens, own_hidden, own_output in parts]
 
     def _run_experts(self, layer: int, rows: bytes) -> bytes:
         manifest, top_k = self._model.manifest, self._shape.top_k

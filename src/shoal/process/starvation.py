@@ -56,9 +56,9 @@ class Starvation:
             nap = loop.call_later(NAP_S, wake, now, cpu_s)
             self.note(now - began_at, cpu_s - began_cpu_s, now)
             if self.grade and not before:
-                log.info("this process limps: its machine keeps it from running")
+                log.info("this process is starved of CPU: its machine keeps it from running")
             elif before and not self.grade:
-                log.info("this process limps no more")
+                log.info("this process is no longer starved of CPU")
 
         nap = loop.call_later(NAP_S, wake, time.monotonic(), time.process_time())
         try:

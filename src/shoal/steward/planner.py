@@ -43,9 +43,8 @@ class Planner:
         self.roster = Membership(inherited.members or list(settings.store_members), settings.away_s)
         self._rollout = Rollout()
         self._settled_s = self._outdone_s = 0.0
-        self.successor: str | None = (
-            None  # Who should lead instead, since it has long reached more of the others.
-        )
+        # Who should lead instead, since it has long reached more of the others.
+        self.successor: str | None = None
 
     @property
     def unused(self) -> frozenset[str]:

@@ -46,11 +46,9 @@ async def outrank(store: Store, epoch: int) -> None:
 
     def raised(leadership: bytes) -> bytes:
         old = msgspec.json.decode(leadership, type=Leadership)
-        return (
-            leadership
-            if old.epoch > epoch
-            else leapt(msgspec.json.encode(Leadership(epoch, old.name, old.candidate)))
-        )
+        if old.epoch > epoch:
+            return leadership
+        return leapt(msgspec.json.encode(Leadership(epoch, old.name, old.candidate)))
 
     await store.put_if_absent(KEY, msgspec.json.encode(Leadership(0, "", "")))
     await update(store, KEY, raised)
@@ -110,12 +108,10 @@ class Election:
         leadership = self._observe(
             record or await self._store.put_if_absent(KEY, self._encode_first_leadership())
         )
-        silence_timeout = (
-            TAKEOVER_BEATS if leadership.successor in (None, self._name) else SUCCESSOR_AWAITED_BEATS
-        )
+        wait_beats = TAKEOVER_BEATS if leadership.successor in (None, self._name) else SUCCESSOR_AWAITED_BEATS
         if leadership.candidate == self._candidate:
             await self._hold(leadership)
-        elif self._quiet_beats >= silence_timeout:
+        elif self._quiet_beats >= wait_beats:
             await self._hold(Leadership(leadership.epoch + 1, self._name, self._candidate))
 
     async def _sees_renewal(self) -> bool:
@@ -152,10 +148,7 @@ class Election:
         await self._store.cas(KEY, self._edition, msgspec.json.encode(leadership))
 
     async def _hold(self, leadership: Leadership) -> bool:
-        """Take or renew the leadership.
-
-        The term counts from before the write, so it ends before any takeover.
-        """
+        """Takes or renews it. The term counts from before the write, so it ends before any takeover."""
         assert self._edition is not None
         began = self._monotonic()
         if not await self._store.cas(KEY, self._edition, msgspec.json.encode(leadership)):

@@ -1,4 +1,4 @@
-"""A store's identity and its identity of progress: one record, of which each coordinator keeps a copy.
+"""A store's identity, and how far it has come: one record, of which each coordinator keeps a copy.
 
 Each coordinator counts its own beats in it, so no other can bring a store that went back up to date.
 A bootstrap, a restore and a forced start each begin a new identity, which names those that it succeeds.

@@ -44,8 +44,8 @@ class Start(Message):
     mirror: str | None  # The engine that should hold a copy, to take over if this one dies.
     options: bytes = b""  # The sampler's other settings, which only it reads.
     timeout_s: float = math.inf  # Refuse if it could not start within this. Infinite once it is accepted.
-    waited_s: float = 0.0  # In line at an engine that was lost.
-    tenant: str = ""  # Accounts of one tenant take their turns in line as one.
+    waited_s: float = 0.0  # In the queue of an engine that was lost.
+    tenant: str = ""  # Accounts of one tenant take their turns in the queue as one.
     may_go_on: bool = False  # The reply's own limit is higher than `max_tokens`, which is all that fits.
     is_batch: bool = False  # Nobody reads along. It gets only the capacity and the memory that others leave.
     owner: str = ""  # Within a tenant, the accounts of one owner take their turns as one.

@@ -31,10 +31,7 @@ class Rows(Message, gc=False):
 
 
 class Keep(Message, gc=False):
-    """Only the first so many rows of an answered bundle still matter.
-
-    Its verdict need not wait for the rest.
-    """
+    """Only the first so many rows of an answered bundle still matter. Its verdict need not await the rest."""
 
     bundle: int
     rows: int

@@ -47,7 +47,7 @@ def choose_backend(device: str, cores: int, budget_bytes: int) -> Compute:
 
 
 class Fallback:
-    """The GPU, and the CPU while that fails, as it does when a game takes the card's memory."""
+    """The GPU, and the CPU while that fails, as it does when a game takes its memory."""
 
     def __init__(self, gpu: Compute, cpu: Compute, monotonic: Callable[[], float] = time.monotonic) -> None:
         self._gpu, self._cpu, self._monotonic = gpu, cpu, monotonic
@@ -73,7 +73,7 @@ def _passes(name: str, backend: Compute) -> bool:
         expert.self_test(partial(_row_by_row, backend))
     except expert.WrongArithmetic:
         return False
-    except Exception as error:  # CuPy's have no common base. A card may be too old for its compiler.
+    except Exception as error:  # CuPy's have no common base. A GPU may be too old for its compiler.
         log.warning("Could not compute with %s: %s", name, error)
         return False
     return True

@@ -67,7 +67,7 @@ class DiskCache:
     ) -> None:
         """Trims the folder, and reads its slices or `only` some, unless it `is_unwanted` meanwhile.
 
-        `for_gpu` maps large slices, since a card may have more memory than its host.
+        `for_gpu` maps large slices, since a GPU may have more memory than its host.
         """
         self.slices: dict[str, Slice] = {}
         self._folder, self._session, self._downlink, self._for_gpu = folder, session, downlink, for_gpu

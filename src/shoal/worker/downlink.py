@@ -48,9 +48,7 @@ class Throttle:
 
 
 class Downlink:
-    """Shared by the slice cache, which asks it before reading on, and the connections, which time round
-    trips.
-    """
+    """The slice cache asks it before reading on, and the connections tell it of their round trips."""
 
     def __init__(
         self, owner_bytes_per_s: float | None = None, count: Callable[[int], None] = lambda _: None

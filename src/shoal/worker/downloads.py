@@ -133,9 +133,7 @@ class Downloader:
 
     def _spares(self) -> list[str]:
         """In the order in which they go."""
-        spares = (
-            slice_hash for slice_hash in self._host.slice_cache.slices if slice_hash not in self._wanted
-        )
+        spares = (name for name in self._host.slice_cache.slices if name not in self._wanted)
         assigned, needed = {offer.hash for offer in self._assignment.slices}, self._receipts.needed_slices()
         return sorted(spares, key=lambda name: (name in assigned, name in needed))
 
@@ -208,7 +206,7 @@ class Downloader:
             self._computed.set()
 
     async def _download(self, offer: Offer) -> None:
-        """Returns when the slice is on the slice cache, has failed for now, or is interrupted."""
+        """Returns when the slice is in the cache, has failed for now, or is interrupted."""
         fetching = self._fetching = asyncio.create_task(self._fetch(offer))
         try:
             while True:

@@ -49,10 +49,7 @@ class SliceCache(Protocol):
 
 @runtime_checkable
 class HasFiles(Protocol):
-    """A slice cache with each slice both in memory and on disk.
-
-    So one can give up its file and go on serving.
-    """
+    """A cache with each slice both in memory and on disk. So one can give up its file and go on serving."""
 
     def worth_deleting(self, spares: list[str], offer: Offer) -> list[str]:
         """Those that still have a file. Raises DiskFull if the slice would not fit even without them."""

@@ -238,11 +238,10 @@ class Lending:
             return
         arguments = terms.folder / "slices", terms.budget_bytes, self._session, self._downlink
         try:
-            self._slice_cache = self._machine.slice_cache = (
-                self._display.slice_cache
-            ) = await asyncio.to_thread(
+            cache = await asyncio.to_thread(
                 DiskCache, *arguments, for_gpu=terms.for_gpu, is_unwanted=unwanted.is_set, only=only
             )
+            self._slice_cache = self._machine.slice_cache = self._display.slice_cache = cache
         finally:
             unwanted.set()
         self.receipts.retry_stranded()

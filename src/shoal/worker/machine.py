@@ -149,10 +149,7 @@ class Machine:
         enrol: Callable[[str], Awaitable[None]] | None = None,
         most_cores: float | None = None,
     ) -> None:
-        """`downlink` is the one that paces the slice cache.
-
-        `enrol` is given each coordinator that answers.
-        """
+        """`downlink` paces the slice cache. `enrol` is given each coordinator that answers."""
         self._lookups = Turns(random.choice)
         self._inline_weights = INLINE_WEIGHTS
         if most_cores:  # A paced call may sleep, which the event loop must not.

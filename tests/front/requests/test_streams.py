@@ -122,7 +122,7 @@ async def test_turns_of_a_conversation_stay_together_but_a_shared_system_prompt_
     assert len(used) == 3
 
 
-async def test_overload_is_refused_before_id_record_but_a_retry_is_let_in(rig: Rig):
+async def test_overload_is_refused_before_its_id_is_bound_but_a_retry_is_let_in(rig: Rig):
     rig.script(automatic=False, room=1)
     await rig.until_metric("room", 3)
     responses = await asyncio.gather(*(rig.post(chat(stream=True), f"id-{i}") for i in range(10)))

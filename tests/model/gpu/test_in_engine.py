@@ -50,7 +50,7 @@ def test_a_wrong_gpu_loads_no_version(model, monkeypatch):
 def test_a_missing_gpu_is_named(model, monkeypatch):
     monkeypatch.setenv("TRITON_INTERPRET", "0")
     monkeypatch.setattr("torch.cuda.is_available", lambda: False)
-    with pytest.raises(BadInput, match="NVIDIA card"):
+    with pytest.raises(BadInput, match="NVIDIA GPU"):
         Version(model, gpu_cache_bytes=CACHE_BYTES)
 
 

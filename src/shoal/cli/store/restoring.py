@@ -84,10 +84,7 @@ def _check_secret(file: Path, config: Settings) -> None:
 
 
 def _has_another_ledger(file: Path, config: Settings) -> bool:
-    """For a backup without an identity.
-
-    If no ledger tells, it must at least name one of these coordinators.
-    """
+    """For a backup with no identity. If no ledger tells, it must at least name one of these coordinators."""
     own, known = backup.read(file, records.HEAD), legacy.known_ledgers(config.dir)
     with contextlib.suppress(msgspec.DecodeError):
         known.add(legacy.ledger_name(run(replacing.read_present(config, records.HEAD)) or b""))

@@ -56,9 +56,7 @@ class Pool:
         is_compact = rules.compact_proofs and layer.rounded
         self.compact_from = rules.least_compact_pieces if is_compact else inf  # Proofs in one call.
         self.proof_growth = 1.0  # A batch takes up to so many times its usual proofs, if they already wait.
-        self.recent_bundles: deque[bytes] = deque(
-            maxlen=layer.top_k + rules.probe_pieces
-        )  # For probes' looks.
+        self.recent_bundles = deque[bytes](maxlen=layer.top_k + rules.probe_pieces)  # For probes' looks.
         self.waiting_replies = self.waiting_prompts = 0  # Rows.
         self.long_heads = OrderedDict[int, None]()  # Of long prompts' bundles, oldest first. Some have ended.
         self.passed_rows = 0  # Of shorter prompts, that have gone before the first of those.

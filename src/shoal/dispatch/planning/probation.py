@@ -1,9 +1,8 @@
 """Ids are free, so a bar stops nobody who takes a new one. Right work is not free.
 
 Where several devices have failed, a device must have done some before chats depend on it. Until then it gets
-canaries, which are paid, and for which nothing waits.
-Its work at other dispatchers counts once the leader has
-told of it (market/standings.py).
+canaries, which are paid, and for which nothing waits. Its work at other dispatchers counts once the leader
+has told of it (market/standings.py).
 """
 
 from collections import OrderedDict

@@ -24,8 +24,7 @@ class Split:
     ) -> None:
         """`offer` is what the standby must say: terms under other keys would convict honest devices."""
         self.cell, self.is_on = offer[0], False
-        # By number: each row's slot,
-        # and the bundle's bytes and the offset that show it to be still that row's.
+        # By number: each row's slot, and the bundle's bytes and the offset that show it is still that row's.
         self.away: dict[int, tuple[int, bytes, int]] = {}
         self._link, self._offer, self._tables, self._bookings = link, offer, tables, bookings
         self._rules, self._sent = rules, 0

@@ -96,10 +96,7 @@ def chain_length(most: int, bar: float, layers: int) -> int:
 def follow_passes(
     module: MultiToken, ended: Sequence[tuple[Pass, list[int], list[Pick]]]
 ) -> dict[Pass, Lead]:
-    """In a batch.
-
-    Each pass comes with its token buffer's tokens and its picks. Rejected drafts are left out.
-    """
+    """In a batch. Each pass comes with its chat's tokens and its picks. Rejected drafts are left out."""
     steps: dict[Pass, DraftStep] = {}
     for pass_, known, picks in ended:
         assert pass_.expert_output is not None

@@ -31,7 +31,7 @@ class Prefixes:
         return page, end
 
     def recall_scores(self, sequence: Sequence) -> None:
-        """Puts those of a scored prompt's tokens on its token buffer that another sequence has scored."""
+        """Puts those of a scored prompt's tokens in its buffer that another sequence has scored."""
         token_buffer, given = sequence.token_buffer, sequence.given
         while True:
             page, end = self._furthest(sequence, given, token_buffer.checked, len(given))

@@ -99,10 +99,8 @@ class Budget:
 
     def _note_replies(self, usage: Usage, elapsed_s: float) -> None:
         last, self._usage, layers = self._usage, usage, self.fleet.layers
-        bundles, bundles_s = (
-            usage.reply_bundles - last.reply_bundles,
-            usage.reply_bundles_s - last.reply_bundles_s,
-        )
+        bundles = usage.reply_bundles - last.reply_bundles
+        bundles_s = usage.reply_bundles_s - last.reply_bundles_s
         self._replies_per_s = bundles / layers / elapsed_s if layers else 0.0
         earned_tokens = self._rules.batch_of_replies * self._replies_per_s * elapsed_s
         self.owed_batch_tokens = min(self.owed_batch_tokens + earned_tokens, self._rules.chunk_tokens)

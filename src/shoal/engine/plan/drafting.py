@@ -4,9 +4,8 @@ Rows slow every pass by about the share of it that is spent in queues, whatever 
 its chance exceeds that share of what a row yields now. The bar is higher still if a draft slows its own pass
 by more, or the fleet is loaded. The budget limits how many drafts a pass has, however sure they are.
 
-A drafter whose guesses turn out worse than it says is believed less.
-Guesses that come late follow as a bundle
-of their own.
+A drafter whose guesses turn out worse than it says is believed less. Guesses that come late follow as a
+bundle of their own.
 """
 
 import logging

@@ -29,11 +29,8 @@ class OutputStreamer:
         """More of its tokens may be checked. The chat ends with its last."""
         token_buffer = chat.token_buffer
         is_complete = token_buffer.checked == token_buffer.sampled and chat.sampled_all
-        unpaced = (
-            token_buffer.checked
-            if chat.request.is_batch
-            else min(len(chat.sequence.given), token_buffer.checked)
-        )
+        checked = token_buffer.checked
+        unpaced = checked if chat.request.is_batch else min(len(chat.sequence.given), checked)
         if token_buffer.released < unpaced:  # Nobody reads along with batch work, or with a prompt's scores.
             token_buffer.released = unpaced
             chat.tell()

@@ -1,6 +1,6 @@
 """Whether this engine's passes take longer than the others', and how many replies it should give away.
 
-Each engine judges itself, so all fronts hear one verdict, and only one tenant meters the moves.
+Each engine judges itself, so all fronts hear one verdict, and only one place meters the moves.
 """
 
 from collections.abc import Collection
@@ -16,7 +16,7 @@ class Pace:
         self.decode_s = 0.0
         self.lateness = 0.0  # By what share its decode is longer than the others' median, lately.
         self.starvation = Starvation()
-        self.is_leaving = False  # It is starved badly, and the others can take all of its replies.
+        self.is_leaving = False  # It is badly starved of CPU, and the others can take all of its replies.
         self._rules = rules
         self._due_moves = 0.0
 
@@ -41,7 +41,7 @@ class Pace:
         return min(int(self._due_moves), max(running - 1, 0))
 
     def _should_leave(self, running: int, others: Collection[Load], usual_s: float) -> bool:
-        """Fewer chats would not mend a starvation, so these moves need no meter. Each costs a pass."""
+        """Fewer chats would not mend starvation, so these moves need no meter. Each costs a pass."""
         if not self.starvation.is_bad or self.starvation.lasted_s < self._rules.starved_decodes * usual_s:
             return False
         well = [load for load in others if load.context and not load.is_starved]

@@ -70,7 +70,7 @@ class Passes:
         if chat.fed >= chat.feed_until:
             return 0
         start, end = chat.fed, min(chat.fed + self._rules.chunk_tokens, chat.feed_until)
-        # A scored prompt's tokens go on the token buffer like drafts that are always right.
+        # A scored prompt's tokens go into the token buffer like drafts that are always right.
         chat.token_buffer.tokens += chat.sequence.given[chat.token_buffer.drafted : end + 1]
         self._start_pass(chat, end)
         chat.passes[-1].is_owed = is_owed
@@ -237,10 +237,8 @@ class Passes:
                 self._events.on_grammar_failed(chat, now)
                 return
             end = passes.popleft().end
-            sequence.settled, token_buffer.checked = (
-                max(sequence.settled, end),
-                max(token_buffer.checked, end + 1),
-            )
+            sequence.settled = max(sequence.settled, end)
+            token_buffer.checked = max(token_buffer.checked, end + 1)
         self.work_tokens += sequence.settled - was_settled
         if was_settled < chat.feed_until:
             self.moved.add(chat)

@@ -85,7 +85,7 @@ class WaitingQueue:
         return start + tokens, tenant_due
 
     def due_of_later(self, since: float) -> float:
-        """That of the first chat in line that came after this time."""
+        """That of the first chat in the queue that came after this time."""
         return next((chat.turn.due for chat in self.waiting if chat.turn.since > since), math.inf)
 
     def join(self, chat: Chat) -> None:
@@ -177,7 +177,7 @@ class WaitingQueue:
         tenant, owner = chat.request.tenant, chat.request.in_tenant_as
         clock = self._tenant_clocks[tenant]
         tokens = chat.turn.tenant_due - clock.free_at(owner)
-        if tokens <= 0:  # It has been in line with this turn before.
+        if tokens <= 0:  # It has been queued with this turn before.
             return
         clock.last_dues[owner] = chat.turn.tenant_due
         for other in self._chats_of(tenant):

@@ -40,8 +40,7 @@ class SentBundle(msgspec.Struct, gc=False):
 
 class Bundles:
     def __init__(self, routes: Routes, outcomes: Outcomes, on_ready: Callable[[Pass], None]) -> None:
-        # Of replies' bundles: how many were answered,
-        # their time until then, and from then to the next bundle.
+        # Of replies' bundles: how many were answered, their time until then, and from then to the next.
         self.reply_bundles, self.away_s, self.inside_s = 0, 0.0, 0.0
         self.layer_s: dict[int, float] = defaultdict(float)  # What the last few dozen have taken.
         self._layer_bundles = Counter[int]()
@@ -88,9 +87,8 @@ class Bundles:
                     took_s, pass_.answered_at = now - bundle.sent_at, now
                     self.reply_bundles += 1
                     self.away_s += took_s
-                    self._layer_bundles[bundle.layer] = count = min(
-                        self._layer_bundles[bundle.layer] + 1, LEAST_SAMPLES
-                    )
+                    count = min(self._layer_bundles[bundle.layer] + 1, LEAST_SAMPLES)
+                    self._layer_bundles[bundle.layer] = count
                     self.layer_s[bundle.layer] += (took_s - self.layer_s[bundle.layer]) / count
                     self.quickest_s *= QUICKEST_FADES
                     if took_s < self.quickest_s:
@@ -160,8 +158,7 @@ class Bundles:
             bundle = self._bundles[bundle_id]
             peer, cell = self._routes.best(bundle.layer) or (None, bundle.cell)
             if peer and peer in bundle.peers and cell != bundle.cell and not peer.strength(bundle.cell):
-                # A dispatcher has a bundle in one cell only,
-                # and here another of its cells is the covered one.
+                # A dispatcher has a bundle in one cell only, and another of its cells is the covered one.
                 peer.send(Drop(bundle.id))
                 self._leave(bundle, peer)
                 self._send(bundle, (peer, cell), False)

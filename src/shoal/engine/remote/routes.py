@@ -1,4 +1,4 @@
-"""Which dispatcher gets a layer's rows: the cell's primary, unless it is away, far weaker or is starved."""
+"""Which dispatcher gets a layer's rows: the cell's primary, unless it is away, far weaker or starved."""
 
 import heapq
 import random
@@ -15,9 +15,7 @@ class Peer:
 
     def __init__(self, send: Callable[[Message], None]) -> None:
         self.send, self.alone = send, (self,)
-        self.held: list[
-            Message
-        ] = []  # What only saves it work goes with the next bundle, or at the next tick.
+        self.held: list[Message] = []  # What only saves it work goes with the next bundle, or the next tick.
         self.cells: dict[int, CellHealth] = {}
         self.quiet_ticks = self.unreported_ticks = self.starvation = 0
         self.was_heard = False  # Since the last tick.
@@ -162,7 +160,7 @@ class Routes:
         return chosen or self.every(layer)[:1]
 
     def _fittest(self, cell: int) -> Peer | None:
-        """A standby that must share its core with other work is as bad as a slight starvation."""
+        """A standby that must share its core with other work is as bad as slight starvation."""
         names = self.cells[cell].dispatchers
         strengths = {name: self.peers[name].strength(cell) for name in names if name in self.peers}
         if not (most := max(strengths.values(), default=0)):

@@ -61,12 +61,9 @@ def compute(batch: Batch) -> None:
 
 
 def _scored(pass_: Pass) -> Last:
-    """A multi-token module needs every row's `expert_output`, which is float32, and the head only the last
-    ones.
-    """
-    return pass_.hidden, pass_.expert_output and pass_.expert_output[
-        -4 * pass_.scored * pass_.version.width :
-    ]
+    """A multi-token module needs all rows of the experts' float32 output, and the head only the last."""
+    output = pass_.expert_output
+    return pass_.hidden, output and output[-4 * pass_.scored * pass_.version.width :]
 
 
 def _sample(sampling: Sampling, logits: Hidden, first: int) -> list[Pick]:

@@ -74,7 +74,7 @@ class Checkpoints:
         self._running: dict[Callable[[], ReplyProgress | None], tuple[bytes, Seal]] = {}
         self._stopped: dict[bytes, tuple[float, msgspec.Raw]] = {}  # Each with its expiry, oldest first.
         self._written: dict[bytes, msgspec.Raw] | None = None  # None until the record has been read.
-        self._revision: int | None = None
+        self._edition: int | None = None
         self._reads: Cache[list[ReplyCheckpoint]] = Cache(READ_KEPT_S)
 
     @contextlib.contextmanager
@@ -123,15 +123,15 @@ class Checkpoints:
         if replies == self._written:
             return 0
         value = _encode(ReplyCheckpoint(time.time(), replies))
-        revision, self._revision = self._revision, None  # Unknown, should the write's outcome be.
-        if revision is None:
+        edition, self._edition = self._edition, None  # Unknown, should the write's outcome be.
+        if edition is None:
             record = await self._store.put_if_absent(self._key, value)
-            revision = record.edition
+            edition = record.edition
             if record.value == value:
-                self._written, self._revision = replies, revision
+                self._written, self._edition = replies, edition
                 return len(value)
-        if await self._store.cas(self._key, revision, value):
-            self._written, self._revision = replies, revision + 1
+        if await self._store.cas(self._key, edition, value):
+            self._written, self._edition = replies, edition + 1
         return len(value)
 
     async def sweep(self, now_s: float) -> None:

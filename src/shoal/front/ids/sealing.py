@@ -79,10 +79,7 @@ class Sealing:
         return next((_seal(packed, secret) for secret in matching), None)
 
     def spare_key(self, key: str, body: bytes, seal: Seal) -> bytes:
-        """For the idempotency record.
-
-        It gives the seal to whoever has the canonical `body`, however that is parsed.
-        """
+        """For the id's record. It gives the seal to whoever has the canonical `body`, however parsed."""
         return _seal_of_body(body, self._content_secrets[0]).close(seal.key, key.encode())
 
     def seal_by_body(self, key: str, body: bytes, spare_key: bytes) -> Seal | None:
@@ -101,8 +98,6 @@ class Sealing:
         return None
 
     def seed(self, key: str) -> int:
-        """Derived, not drawn, so a retry gets the same one even from a store that has lost its idempotency
-        record.
-        """
+        """Derived, not drawn, so a retry gets the same one even if the store has lost its id's record."""
         derived = hashlib.blake2b(key.encode(), key=self._seed_secret, digest_size=8)
         return int.from_bytes(derived.digest()) >> (64 - SEED_BITS)

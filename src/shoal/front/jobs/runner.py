@@ -108,10 +108,8 @@ class Runner:
 
     async def accept(self, kind: Kind, head: J, over: Name | None = None, version: str = "") -> J:
         """Returns the job that has its id, which is an earlier one if there is one."""
-        queue_entry, progress = (
-            replace(self._queue_entry(kind, head), version=version),
-            self.progress(head.name),
-        )
+        queue_entry = replace(self._queue_entry(kind, head), version=version)
+        progress = self.progress(head.name)
         progress.due_s = time.monotonic() + head.ends_s - self.clock.now()
         self.check_room(kind, head.account, head.name.key)
         self._coming[head.name] = queue_entry

@@ -60,7 +60,7 @@ class Completions:
         accounts: Accounts,
         replies: Replies,
         quotas: Quotas,
-        line: WaitQueue,
+        queue: WaitQueue,
         claims: Claims,
     ) -> None:
         self.open: set[Exchange] = set()
@@ -69,7 +69,7 @@ class Completions:
         self.accept_job: Callable[[Exchange, Account, bytes], Awaitable[JobView]]
         self._role, self._accounts, self._replies = role, accounts, replies
         self._gossip, self._traffic, self._claims = around.gossip, around.traffic, claims
-        self._quotas, self._queue, self._deadlines = quotas, line, Deadlines()
+        self._quotas, self._queue, self._deadlines = quotas, queue, Deadlines()
         self._heavy_bodies = Rests()
         self._heavy_jobs = weakref.WeakValueDictionary[str, asyncio.Lock]()
 

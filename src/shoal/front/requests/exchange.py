@@ -1,4 +1,4 @@
-"""One open request: its headers, its place in line, its deadline and its open response."""
+"""One open request: its headers, its place in the queue, its deadline and its open response."""
 
 import asyncio
 import contextlib
@@ -29,7 +29,7 @@ from shoal.model.text.fields import Json
 EARLY_SHARE, MIN_EARLY_S, MAX_EARLY_S = 0.1, 0.25, 1.0
 # A request's way here is unseen, and two lost SYNs cost it 3 s. A long deadline can spare that.
 LONG_EARLY_SHARE, MAX_LONG_EARLY_S = 0.01, 5.0
-QUEUE_SILENT_S = 1.0  # A client that asks for it has its stream opened after so long in line.
+QUEUE_SILENT_S = 1.0  # A client that asks for it has its stream opened after so long queued.
 EVENT_TICKS = 30  # Some readers of responses give up after minutes of comments alone.
 # OpenAI's clients show no comment or trailer. It is not the default, since a retry's body then differs from
 # the first one's (journal/seeing-the-fleet.md).
@@ -79,7 +79,7 @@ def allowed_s(deadline_s: float) -> float:
 
 
 class Exchange:
-    def __init__(self, request: web.Request, line: WaitQueue, deadlines: Deadlines, trace: Trace) -> None:
+    def __init__(self, request: web.Request, queue: WaitQueue, deadlines: Deadlines, trace: Trace) -> None:
         self.request, self.trace = request, trace
         self.given_id = id_of(request)
         self.request_id = trace.request_id = self.given_id or uuid.uuid4().hex
@@ -87,13 +87,13 @@ class Exchange:
         self.outlet: OpenResponse | None = None
         self.stage = Stage.KEY
         self.outcome: str | None = None
-        self.is_early = False  # Its outlet was opened in line.
+        self.is_early = False  # Its outlet was opened in the queue.
         self.attempt: Attempt | None = None  # Once its body is parsed.
         self.format: Format | None = None  # Once its stream has had an event.
         self._opening: asyncio.TimerHandle | asyncio.Task[None] | None = None
-        self._queue, self._deadlines = line, deadlines
-        self._booking = contextlib.ExitStack()  # Of the time to end it, once it has left the line.
-        self._place: Place | None = None  # In the line, and then in one of its slots until the reply begins.
+        self._queue, self._deadlines = queue, deadlines
+        self._booking = contextlib.ExitStack()  # Of the time to end it, once it has left the queue.
+        self._place: Place | None = None  # In the queue, and then in one of its slots until the reply begins.
         self.asked_s, self._read_s = Visit.of(request).asked_s, time.monotonic()
         self.ends_s = self.asked_s + allowed_s(self.deadline_s)
         # Without a deadline of the client's, the default one begins anew whenever a chat makes progress.

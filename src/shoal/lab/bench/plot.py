@@ -52,9 +52,9 @@ def _draw_gaps(panel: Axes, gaps: Gaps, duration_s: float) -> None:
 
 def _mark_events(panels: list[Axes], merged: Merged) -> None:
     planned = (event for event in merged.scenario.events if not isinstance(event, CoordinatorEvent))
-    marks = [(event.do, event.at_s, event.at_s + getattr(event, "for_s", 0)) for event in planned]
-    marks += [(f"{do} {each.coordinator}", each.from_s, each.until_s) for do, each in merged.faults]
-    for number, (label, from_s, until_s) in enumerate(sorted(marks, key=lambda mark: mark[1])):
+    spans = [(event.do, event.at_s, event.at_s + getattr(event, "for_s", 0)) for event in planned]
+    spans += [(f"{do} {each.coordinator}", each.from_s, each.until_s) for do, each in merged.faults]
+    for number, (label, from_s, until_s) in enumerate(sorted(spans, key=lambda span: span[1])):
         for panel in panels:
             panel.axvspan(from_s, until_s, color="grey", alpha=0.12, linewidth=0)
             panel.axvline(from_s, color="grey", linewidth=0.6)

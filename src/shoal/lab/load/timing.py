@@ -35,11 +35,11 @@ class Gaps:
     """Every wait between two tokens of a reply, and after the last token of an unfinished one."""
 
     def __init__(self, timings: Sequence[Timing]) -> None:
-        marks = [np.array(_marks(timing), np.float64) for timing in timings]
-        self.start_s: Times = np.concatenate([[], *(times[:-1] for times in marks)])
-        self.end_s: Times = np.concatenate([[], *(times[1:] for times in marks)])
+        moments = [np.array(_moments(timing), np.float64) for timing in timings]
+        self.start_s: Times = np.concatenate([[], *(times[:-1] for times in moments)])
+        self.end_s: Times = np.concatenate([[], *(times[1:] for times in moments)])
         self.length_s: Times = self.end_s - self.start_s
-        self.reply = np.repeat(np.arange(len(marks)), [len(times[1:]) for times in marks])
+        self.reply = np.repeat(np.arange(len(moments)), [len(times[1:]) for times in moments])
 
     def of(self, reply: int) -> slice:
         return slice(*np.searchsorted(self.reply, [reply, reply + 1]))
@@ -53,7 +53,7 @@ class Gaps:
         return [quantile(self.length_s[window], 0.99) for window in windows]
 
 
-def _marks(timing: Timing) -> list[float]:
+def _moments(timing: Timing) -> list[float]:
     times_s = list(timing.token_times_s)
     if times_s and not timing.finished:
         times_s.append(max(timing.ended_s, times_s[-1]))

@@ -95,7 +95,7 @@ def rounding_shift(holder: ExpertRange, squares: float, gate: float) -> int:
     """The largest s up to 15 with 2 * 4^s * gate^2 <= the row's squared length, or else 0.
 
     That leaves about six bits of an accumulator, and fewer where the gate is small. Both sides are exact in
-    float64. Slices of the first level are not rounded.
+    float64. Slices of the arithmetic's first level are not rounded.
     """
     shifts = range(MAX_ROUNDING_SHIFT, 0, -1) if holder.rounded else ()
     return next((shift for shift in shifts if 2 * 4**shift * gate * gate <= squares), 0)

@@ -39,7 +39,7 @@ class Checker:
         self.hidden, self.intermediate = hidden, intermediate
         self._r1 = _draw(secret, "gate_up", 2 * intermediate)
         self._r2 = _draw(secret, "down", hidden)
-        self._mark = _draw(secret, "mark", 1)
+        self._secret_tag = _draw(secret, "mark", 1)
 
     def make_keys(self, slice: Slice) -> bytes:
         """Keys must stay as secret as the secret. With them, the slice itself is no longer needed."""
@@ -47,7 +47,7 @@ class Checker:
         keys = {
             "gate_up_keys": _project(self._r1, slice.gate_up),
             "down_keys": _project(self._r2, slice.down),
-            "mark": np.frombuffer(self._mark, "<u8"),
+            "mark": np.frombuffer(self._secret_tag, "<u8"),
         }
         return safetensors.numpy.save({**slice.common_tensors(), **keys})
 
@@ -67,7 +67,7 @@ class Checker:
     def load_keys(self, data: bytes) -> SliceKeys:
         tensors = view_tensors(data)
         # With another secret's keys, every honest worker would be taken for a liar.
-        if take(tensors, "mark", np.uint64, 1).tobytes() != self._mark:
+        if take(tensors, "mark", np.uint64, 1).tobytes() != self._secret_tag:
             raise BadInput("the keys were made with another secret")
         keys = SliceKeys(tensors)
         self._require_shape(keys)

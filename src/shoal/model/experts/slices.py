@@ -74,12 +74,12 @@ class ExpertRange:
     """What a slice and the keys that check it have in common: all but the weights."""
 
     def __init__(self, tensors: Tensors) -> None:
-        # The level lengthens the layout, so that a worker which does not know it refuses the file.
+        # The arithmetic's level lengthens the layout, so a worker that does not know it refuses the file.
         self.rounded = "layout" in tensors and tensors["layout"].size > 5
         layout: list[int] = take(tensors, "layout", np.int32, 6 if self.rounded else 5).tolist()
         self.layer, self.first_expert, self.experts, self.hidden, self.intermediate = layout[:5]
         if self.rounded and layout[5] != ROUNDING_LEVEL:
-            raise BadInput(f"the experts need revision {layout[5]} of the arithmetic")
+            raise BadInput(f"the experts need level {layout[5]} of the arithmetic")
         if self.layer < 0 or not 0 <= self.first_expert < self.first_expert + self.experts <= MAX_EXPERTS:
             raise BadInput(f"no layer {self.layer} has {self.experts} experts from {self.first_expert} on")
         for width in (self.hidden, self.intermediate):

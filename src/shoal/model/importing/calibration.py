@@ -30,9 +30,8 @@ from shoal.system.cores import usable_cores
 _MAX_TOKENS = 1024
 MAX_TEXT_CHARACTERS = 100_000
 _BITS_BELOW_MEDIAN = 2
-_CANDIDATE_FLOORS = range(
-    -48, 48, MAX_SHIFT
-)  # Between them, their shifts measure any exponent that can occur.
+# Between them, their shifts measure any exponent that can occur.
+_CANDIDATE_FLOORS = range(-48, 48, MAX_SHIFT)
 
 
 class Calibration:
@@ -111,7 +110,7 @@ def _standard_tokens(tokenizer: Tokenizer, shape: Architecture) -> list[int]:
 
 
 def _shifts(batch: ExpertPieces[Slice]) -> NDArray[np.int64]:
-    """How far each row's exponent lies above the lowest of the trial floors."""
+    """How far each row's exponent lies above the lowest of the candidate floors."""
     accumulators = matmul_int8(batch.values, batch.holder.gate_up[batch.offset]).astype(np.int64)
     shifts = np.hstack([activate(batch, accumulators, floor)[1] for floor in _CANDIDATE_FLOORS])
     total: NDArray[np.int64] = shifts.sum(axis=1)

@@ -42,7 +42,7 @@ from shoal.model.uploading import Uploader
 from shoal.system.cores import usable_cores
 
 # Raise it with any fix to how a checkpoint is read. Earlier imports are then checked before they are reused.
-IMPORTER_REVISION = 1
+IMPORTER_GENERATION = 1
 _DEFAULT_EXPERTS_PER_SLICE = 16
 _PHONE_SLICE_MB = 800
 _SLICE_OVERHEAD_BYTES = 34_000  # The header and the sigmoid table.
@@ -76,7 +76,7 @@ def import_model(
     per_slice = _experts_per_slice(shape, slice_mb)
 
     writer = FolderWriter(out)
-    progress = Progress(out, f"{stamp} {per_slice} {ARITHMETIC_LEVEL} {IMPORTER_REVISION}", uploader)
+    progress = Progress(out, f"{stamp} {per_slice} {ARITHMETIC_LEVEL} {IMPORTER_GENERATION}", uploader)
     with _alone_in(out):
         try:
             # Each thread has its own products, so BLAS needs no more.

@@ -15,7 +15,7 @@ from shoal.model.importing.source import folder_stamp
 from shoal.model.picks import PICKS_NAME
 
 _STAMP_NAME = "source.stamp"
-_IMPORTER_NAME = "importer.stamp"  # The revision of the last importer that made it, or found it right.
+_IMPORTER_NAME = "importer.stamp"  # The generation of the last importer that made it, or found it right.
 _UNCHECKED = (
     "an earlier release made {place}, and may have misread its checkpoint. {cause}. "
     "To use that import as it is, give its folder, as in `--model {place}`"
@@ -25,7 +25,7 @@ _UNCHECKED = (
 def find_or_import(source: str, imports: Path, say: Callable[[str], None]) -> Path:
     """The model folder for `source`, which is one itself, a checkpoint's folder, or a Hugging Face name.
 
-    A name stays at the revision that it had when it was first imported, unless that import was wrong.
+    A name stays at the Hugging Face revision of its first import, unless that import was wrong.
     """
     if (Path(source) / MANIFEST_NAME).exists():
         return Path(source).absolute()
@@ -78,11 +78,11 @@ def _model_in(place: Path) -> Model:
 
 def _is_stamped(place: Path) -> bool:
     path = place / _IMPORTER_NAME
-    return path.exists() and path.read_bytes() == b"%d" % importer.IMPORTER_REVISION
+    return path.exists() and path.read_bytes() == b"%d" % importer.IMPORTER_GENERATION
 
 
 def _stamp(place: Path) -> None:
-    (place / _IMPORTER_NAME).write_bytes(b"%d" % importer.IMPORTER_REVISION)
+    (place / _IMPORTER_NAME).write_bytes(b"%d" % importer.IMPORTER_GENERATION)
 
 
 def _recheck(place: Path, source: str) -> bool:

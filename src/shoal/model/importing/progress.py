@@ -14,7 +14,7 @@ from shoal.model.uploading import Uploader
 
 PROGRESS_FOLDER = "importing"
 
-_OWN_FOLDER = re.compile(r"[0-9a-f]{16}|[0-9a-f]{40}")  # A recipe's records, or a revision's downloads.
+_OWN_FOLDER = re.compile(r"[0-9a-f]{16}|[0-9a-f]{40}")  # A recipe's records, or a commit's downloads.
 
 
 class ImportedPart(msgspec.Struct, frozen=True):

@@ -87,7 +87,7 @@ class HubSource(FolderSource):
             for pattern in _SMALL_FILES:
                 for file in fnmatch.filter(self._listed, pattern):
                     self._cache(file)
-        self._scratch = scratch / self.folder.name  # By revision: a killed import may have left another's.
+        self._scratch = scratch / self.folder.name  # By commit: a killed import may have left another's.
 
     def stamp(self) -> str:
         return f"{self.name} {self.folder.name}"

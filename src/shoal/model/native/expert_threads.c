@@ -7,11 +7,11 @@ typedef struct {
     const ShoalCall *call;
     ShoalPhase phase;
     size_t parts;
-} Job;
+} Task;
 
 static void run_part(const void *argument, size_t part, size_t thread) {
-    const Job *job = argument;
-    job->path->run(job->call, job->phase, part, job->parts);
+    const Task *task = argument;
+    task->path->run(task->call, task->phase, part, task->parts);
 }
 
 /* How many threads a phase can keep busy. Waking one costs about as much as a few pieces' small steps. */
@@ -28,7 +28,7 @@ static size_t useful_threads(const ShoalCall *call, ShoalPhase phase) {
 
 void shoal_run_phases(const ShoalPath *path, const ShoalCall *call, size_t parts, size_t threads) {
     for (ShoalPhase phase = 0; phase < SHOAL_PHASES; phase++) {
-        const Job job = {path, call, phase, threads < 2 ? 1 : parts};
-        pool_run(run_part, &job, job.parts, Py_MIN(threads, useful_threads(call, phase)));
+        const Task task = {path, call, phase, threads < 2 ? 1 : parts};
+        pool_run(run_part, &task, task.parts, Py_MIN(threads, useful_threads(call, phase)));
     }
 }

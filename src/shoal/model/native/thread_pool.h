@@ -1,7 +1,7 @@
 /* A pool of threads, on Python's portable locks. Include it in one file of a module.
  *
  * The cores are shared with other processes. So no thread is pinned or spins for long, nobody waits for a
- * helper that has not come, and those that have come take over its parts. Several jobs may run at once. */
+ * helper that has not come, and those that have come take over its parts. Several tasks may run at once. */
 #pragma once
 #include <Python.h>
 #include <stdatomic.h>
@@ -9,12 +9,12 @@
 #include <time.h>
 
 #define POOL_MAX_THREADS 64
-#define POOL_MAX_JOBS 4     /* at once. Any more get no help */
+#define POOL_MAX_TASKS 4     /* at once. Any more get no help */
 #define POOL_SPIN_NS 100000 /* about what it takes to wake a thread */
 #define POOL_OWN_LINE _Alignas(64)
 
-/* `thread` is below the number of threads asked for, so it can index the job's scratch memory. */
-typedef void (*PoolWork)(const void *job, size_t part, size_t thread);
+/* `thread` is below the number of threads asked for, so it can index the task's scratch memory. */
+typedef void (*PoolWork)(const void *task, size_t part, size_t thread);
 
 /* ---- Signals, for which one thread waits ---- */
 
@@ -51,7 +51,7 @@ static void pool_await(PoolSignal *signal) {
     atomic_store(&signal->state, POOL_QUIET);
 }
 
-/* ---- Jobs ---- */
+/* ---- Tasks ---- */
 
 /* Each thread begins with its own range of the parts, so that it reads memory in order. */
 typedef struct {
@@ -70,43 +70,43 @@ typedef struct {
     const void *argument;
     size_t threads;
     PoolRange ranges[POOL_MAX_THREADS];
-} PoolJob;
+} PoolTask;
 
 static struct {
     atomic_flag is_hiring;
     atomic_size_t helpers;
-    PoolSignal calls[POOL_MAX_THREADS]; /* by thread. Thread 0 is a job's owner */
-    PoolJob jobs[POOL_MAX_JOBS];
+    PoolSignal calls[POOL_MAX_THREADS]; /* by thread. Thread 0 is a task's owner */
+    PoolTask tasks[POOL_MAX_TASKS];
 } pool = {.is_hiring = ATOMIC_FLAG_INIT};
 
-static void pool_take_parts(PoolJob *job, size_t thread) {
+static void pool_take_parts(PoolTask *task, size_t thread) {
     /* Waking a thread takes a system call, so those that are awake share that too. */
-    for (size_t other; (other = atomic_fetch_add(&job->next_to_call, 1)) < job->threads;) {
+    for (size_t other; (other = atomic_fetch_add(&task->next_to_call, 1)) < task->threads;) {
         pool_raise(&pool.calls[other]);
     }
-    for (size_t i = 0; i < job->threads; i++) {
-        PoolRange *range = &job->ranges[(thread + i) % job->threads];
+    for (size_t i = 0; i < task->threads; i++) {
+        PoolRange *range = &task->ranges[(thread + i) % task->threads];
         while (atomic_load(&range->next) < range->end) {
             const size_t part = atomic_fetch_add(&range->next, 1);
-            if (part < range->end) job->work(job->argument, part, thread);
+            if (part < range->end) task->work(task->argument, part, thread);
         }
     }
 }
 
-static void pool_visit(PoolJob *job, size_t thread) {
-    int state = atomic_load(&job->state);
+static void pool_visit(PoolTask *task, size_t thread) {
+    int state = atomic_load(&task->state);
     do {
         if (!(state & POOL_OPEN)) return;
-    } while (!atomic_compare_exchange_weak(&job->state, &state, state + POOL_ONE_HELPER));
-    if (thread < job->threads) pool_take_parts(job, thread);
-    if (atomic_fetch_sub(&job->state, POOL_ONE_HELPER) == POOL_OWNED + POOL_ONE_HELPER) pool_raise(&job->all_left);
+    } while (!atomic_compare_exchange_weak(&task->state, &state, state + POOL_ONE_HELPER));
+    if (thread < task->threads) pool_take_parts(task, thread);
+    if (atomic_fetch_sub(&task->state, POOL_ONE_HELPER) == POOL_OWNED + POOL_ONE_HELPER) pool_raise(&task->all_left);
 }
 
 static void pool_help(void *argument) {
     PoolSignal *call = argument;
     for (;;) {
         pool_await(call);
-        for (size_t i = 0; i < POOL_MAX_JOBS; i++) pool_visit(&pool.jobs[i], (size_t)(call - pool.calls));
+        for (size_t i = 0; i < POOL_MAX_TASKS; i++) pool_visit(&pool.tasks[i], (size_t)(call - pool.calls));
     }
 }
 
@@ -124,34 +124,34 @@ static size_t pool_hire(size_t wanted) {
     return Py_MIN(helpers, wanted);
 }
 
-static PoolJob *pool_own_job(void) {
-    for (PoolJob *job = pool.jobs; job < pool.jobs + POOL_MAX_JOBS; job++) {
+static PoolTask *pool_own_task(void) {
+    for (PoolTask *task = pool.tasks; task < pool.tasks + POOL_MAX_TASKS; task++) {
         int unused = 0;
-        if (!atomic_compare_exchange_strong(&job->state, &unused, POOL_OWNED)) continue;
-        if (pool_prepare(&job->all_left)) return job;
-        atomic_store(&job->state, 0);
+        if (!atomic_compare_exchange_strong(&task->state, &unused, POOL_OWNED)) continue;
+        if (pool_prepare(&task->all_left)) return task;
+        atomic_store(&task->state, 0);
     }
     return NULL;
 }
 
-/* Does every part of a job, on the caller's thread and up to threads - 1 others. Needs no GIL. */
+/* Does every part of a task, on the caller's thread and up to threads - 1 others. Needs no GIL. */
 static void pool_run(PoolWork work, const void *argument, size_t parts, size_t threads) {
-    PoolJob *job = threads < 2 ? NULL : pool_own_job();
-    if (!job) {
+    PoolTask *task = threads < 2 ? NULL : pool_own_task();
+    if (!task) {
         for (size_t part = 0; part < parts; part++) work(argument, part, 0);
         return;
     }
-    job->work = work;
-    job->argument = argument;
-    job->threads = 1 + pool_hire(Py_MIN(threads, POOL_MAX_THREADS) - 1);
-    for (size_t i = 0; i < job->threads; i++) {
-        atomic_store_explicit(&job->ranges[i].next, parts * i / job->threads, memory_order_relaxed);
-        job->ranges[i].end = parts * (i + 1) / job->threads;
+    task->work = work;
+    task->argument = argument;
+    task->threads = 1 + pool_hire(Py_MIN(threads, POOL_MAX_THREADS) - 1);
+    for (size_t i = 0; i < task->threads; i++) {
+        atomic_store_explicit(&task->ranges[i].next, parts * i / task->threads, memory_order_relaxed);
+        task->ranges[i].end = parts * (i + 1) / task->threads;
     }
-    atomic_store(&job->next_to_call, 1);
-    atomic_fetch_add(&job->state, POOL_OPEN);
-    pool_take_parts(job, 0);
-    atomic_fetch_sub(&job->state, POOL_OPEN);
-    while (atomic_load(&job->state) != POOL_OWNED) pool_await(&job->all_left);
-    atomic_store(&job->state, 0);
+    atomic_store(&task->next_to_call, 1);
+    atomic_fetch_add(&task->state, POOL_OPEN);
+    pool_take_parts(task, 0);
+    atomic_fetch_sub(&task->state, POOL_OPEN);
+    while (atomic_load(&task->state) != POOL_OWNED) pool_await(&task->all_left);
+    atomic_store(&task->state, 0);
 }

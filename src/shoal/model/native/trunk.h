@@ -98,9 +98,9 @@ SHOAL_INLINE size_t row_bytes(const Trunk *trunk) {
     return trunk->expert_layers ? 4 + trunk->hidden + 2 + trunk->top_k * 6 : 0;
 }
 
-/* Does every part of a job, on as many of the trunk's threads as so many products can keep busy. */
-typedef void (*PartWork)(const void *job, size_t part, size_t thread);
-void trunk_spread(const Trunk *trunk, PartWork work, const void *job, size_t parts, size_t products);
+/* Does every part of a task, on as many of the trunk's threads as so many products can keep busy. */
+typedef void (*PartWork)(const void *task, size_t part, size_t thread);
+void trunk_spread(const Trunk *trunk, PartWork work, const void *task, size_t parts, size_t products);
 
 /* So much memory, or NULL. It is the calling thread's until it asks again. */
 void *trunk_scratch(size_t bytes);

@@ -103,16 +103,16 @@ typedef void (*RowWork)(Batch *batch, size_t row, float *vector);
 typedef struct {
     Batch *batch;
     RowWork work;
-} RowJob;
+} RowTask;
 
 static void work_on_row(const void *argument, size_t row, size_t thread) {
-    const RowJob *job = argument;
-    job->work(job->batch, row, job->batch->vectors + thread * job->batch->trunk->widest);
+    const RowTask *task = argument;
+    task->work(task->batch, row, task->batch->vectors + thread * task->batch->trunk->widest);
 }
 
 KERNEL void for_each_row(Batch *batch, RowWork work) {
     const size_t products = batch->count * batch->trunk->hidden * FLOAT_PRODUCTS;
-    trunk_spread(batch->trunk, work_on_row, &(RowJob){batch, work}, batch->count, products);
+    trunk_spread(batch->trunk, work_on_row, &(RowTask){batch, work}, batch->count, products);
 }
 
 /* Makes x the row's input to the next projection, and leaves rot(x) in its place. */
@@ -130,18 +130,18 @@ KERNEL size_t projection_products(const Batch *batch, const Linear *linear) {
     return (READING_ROWS + batch->count) * linear->outputs * linear->inputs;
 }
 
-TARGET static void project_block(const void *job, size_t block, size_t thread) {
-    Projection part = *(const Projection *)job;
+TARGET static void project_block(const void *task, size_t block, size_t thread) {
+    Projection part = *(const Projection *)task;
     const size_t first = block * BLOCK;
     part.outputs += first;
     project_range(&part, first, smaller(BLOCK, part.linear->outputs - first));
 }
 
 TARGET static void project_into(Batch *batch, const Linear *linear, float *outputs, size_t output_step) {
-    const Projection job = {linear, batch->count, batch->inputs, batch->trunk->widest, batch->input_scales, 1,
+    const Projection task = {linear, batch->count, batch->inputs, batch->trunk->widest, batch->input_scales, 1,
                             outputs, output_step};
     const size_t products = projection_products(batch, linear);
-    trunk_spread(batch->trunk, project_block, &job, whole_parts(linear->outputs, BLOCK), products);
+    trunk_spread(batch->trunk, project_block, &task, whole_parts(linear->outputs, BLOCK), products);
 }
 
 KERNEL void project(Batch *batch, const Linear *linear) {

@@ -107,8 +107,8 @@ KERNEL void attend_tile(const Batch *batch, size_t first, size_t rows, size_t he
 }
 
 /* A head's tiles follow each other, so that a prompt's keys stay in the CPU's cache. */
-TARGET static void attend_part(const void *job, size_t part, size_t thread) {
-    const Batch *batch = job;
+TARGET static void attend_part(const void *task, size_t part, size_t thread) {
+    const Batch *batch = task;
     const size_t *starts = batch->tile_starts + part % batch->tiles;
     const size_t rows = starts[1] - starts[0], head = part / batch->tiles;
     if (batch->trunk->head_dim == NARROW_HEAD) {

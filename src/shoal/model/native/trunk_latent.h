@@ -34,8 +34,8 @@ TARGET static void place_latent(Batch *batch, size_t index, float *vector) {
 }
 
 /* Makes one head's queries, of all rows, ready to meet the cached keys. */
-TARGET static void move_queries(const void *job, size_t head, size_t thread) {
-    const Batch *batch = job;
+TARGET static void move_queries(const void *task, size_t head, size_t thread) {
+    const Batch *batch = task;
     const Trunk *trunk = batch->trunk;
     const size_t rank = trunk->rank, key_dim = trunk->key_dim, head_dim = trunk->head_dim;
     int16_t inputs[MOVED_ROWS * MAX_HEAD_DIM];
@@ -133,8 +133,8 @@ KERNEL size_t tile_heads(const Batch *batch) {
 }
 
 /* Replaces some of a row's queries by what they attend to, as inputs of a projection. */
-TARGET static void attend_to_latents(const void *job, size_t part, size_t thread) {
-    const Batch *batch = job;
+TARGET static void attend_to_latents(const void *task, size_t part, size_t thread) {
+    const Batch *batch = task;
     const Trunk *trunk = batch->trunk;
     const AttentionScratch *scratch = &batch->attention[thread];
     const size_t most = tile_heads(batch), tiles = whole_parts(trunk->heads, most), row = part / tiles;
@@ -161,8 +161,8 @@ TARGET static void attend_to_latents(const void *job, size_t part, size_t thread
     }
 }
 
-TARGET static void expand_values(const void *job, size_t head, size_t thread) {
-    const Batch *batch = job;
+TARGET static void expand_values(const void *task, size_t head, size_t thread) {
+    const Batch *batch = task;
     const Trunk *trunk = batch->trunk;
     const Projection values = {&batch->layer->values, batch->count,
                                latents_of(batch, 0, head), latents_step(trunk),

@@ -126,9 +126,9 @@ KERNEL void prefetch(const void *from, size_t bytes) {
 }
 
 /* Gives `count` of the linear's outputs, from `first` on, as the first of the projection's. */
-TARGET static void project_range(const Projection *job, size_t first, size_t count) {
+TARGET static void project_range(const Projection *task, size_t first, size_t count) {
     enum { WIDTH = TILE_PANELS * PANEL, PAIR_BYTES = 2 * PANEL };
-    const Linear *linear = job->linear;
+    const Linear *linear = task->linear;
     const size_t pairs = linear->inputs / 2;
     const bool needs_carry = pairs > EXACT_PAIRS;
     _Alignas(CACHE_LINE) int32_t parts[MAX_BATCH_ROWS * WIDTH];
@@ -144,14 +144,14 @@ TARGET static void project_range(const Projection *job, size_t first, size_t cou
                                 .panels = step / PANEL, .panel_step = pairs * PAIR_BYTES,
                                 .words = smaller(EXACT_PAIRS, pairs - pair), .word_step = PAIR_BYTES,
                                 .ahead = (next_pair - pair) * PAIR_BYTES,
-                                .inputs = job->inputs + 2 * pair, .rows = job->rows,
-                                .input_step = job->input_step, .sums = parts, .sums_step = step});
+                                .inputs = task->inputs + 2 * pair, .rows = task->rows,
+                                .input_step = task->input_step, .sums = parts, .sums_step = step});
             if (!needs_carry) break;
-            for (size_t i = 0; i < job->rows * step; i++) sums[i] = (pair ? sums[i] : 0) + parts[i];
+            for (size_t i = 0; i < task->rows * step; i++) sums[i] = (pair ? sums[i] : 0) + parts[i];
         }
-        for (size_t row = 0, at = 0; row < job->rows; row++, at += step) {
-            float *restrict out = job->outputs + row * job->output_step + done;
-            const float scale = job->scales[row * job->scale_step];
+        for (size_t row = 0, at = 0; row < task->rows; row++, at += step) {
+            float *restrict out = task->outputs + row * task->output_step + done;
+            const float scale = task->scales[row * task->scale_step];
             for (size_t i = 0; i < width; i++) {
                 const float sum = needs_carry ? (float)sums[at + i] : (float)parts[at + i];
                 out[i] = sum * scales[i] * scale + bias[i];

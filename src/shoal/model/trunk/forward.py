@@ -73,10 +73,9 @@ class Trunk:
     def advance(self, steps: Sequence[Step]) -> list[bytes]:
         """Take each step through its layer, up to the experts, and return its rows for them.
 
-        A step is (cache, hidden, the position of its first row, layer, mixed).
-        `expert_output` is the output of the
-        experts of the layer before, or None at layer 0. `hidden` and `cache` change in place. Steps may be
-        of different chats and layers; those of one chat and layer come in order of position.
+        A step is (cache, hidden, the position of its first row, layer, expert_output). The last is from the
+        experts of the layer before, or None at layer 0. `hidden` and `cache` change in place. Steps may be of
+        different chats and layers; those of one chat and layer come in order of position.
 
         A step at layer 0 first goes through the dense layers. In a model without experts that is all, and
         its rows are empty. Other threads run during a long call, and may change the caches' lists of pages.
@@ -84,9 +83,9 @@ class Trunk:
         return self._kernels.advance(steps)
 
     def logits(self, lasts: Sequence[Last]) -> Floats:
-        """[rows, vocab].
-        Each is a hidden state, and the last layer's `expert_output` for its last one or more rows.
+        """Returns [rows, vocab].
 
-        In a model without experts `expert_output` is None, and all rows count.
+        Each of `lasts` is a hidden state, and the last layer's `expert_output` for its last one or more rows.
+        In a model without experts that is None, and all rows count.
         """
         return self._kernels.logits(lasts)

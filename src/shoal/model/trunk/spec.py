@@ -25,9 +25,7 @@ from shoal.model.trunk.routing import sigmoid_picks, softmax_picks
 from shoal.model.trunk.weights import LatentAttention, Routing, SwiGLU, Weights
 
 Hidden = Floats  # [rows, hidden]
-Step = tuple[
-    KVCache, Hidden, int, int, bytes | None
-]  # With its first position, its layer, and `expert_output`.
+Step = tuple[KVCache, Hidden, int, int, bytes | None]  # With its first position, layer and `expert_output`.
 Last = tuple[Hidden, bytes | None]  # With the last layer's `expert_output`.
 
 # Far above any real hidden state. Whatever the experts' sums hold, every later step then stays finite.

@@ -1,14 +1,14 @@
 """An operator's leave to found a store. Without it, members that are all empty make none.
 
-It is a mark in the member's own folder, so an interrupted first start goes on, and a lost folder takes the
-leave with it. No store lets a client in until every member has durably removed its mark.
+It is a file in the member's own folder, so an interrupted first start goes on, and a lost folder takes the
+leave with it. No store lets a client in until every member has durably removed its file.
 """
 
 from shoal.store.replicas.mongod import Mongod
 from shoal.store.replicas.settings import MemberSettings
 from shoal.system.durable import sync
 
-MARK = "founding"
+FLAG_FILE = "founding"
 UNOPENED = "unopened"  # Its data began empty, and it has not seen the store open to clients since.
 
 
@@ -16,12 +16,12 @@ def allow(settings: MemberSettings) -> None:
     """Does nothing to a member that has data."""
     settings.dir.mkdir(mode=0o700, parents=True, exist_ok=True)
     if not Mongod(settings).has_data:
-        (settings.dir / MARK).touch()
+        (settings.dir / FLAG_FILE).touch()
         sync(settings.dir)
 
 
 def is_allowed(settings: MemberSettings) -> bool:
-    return (settings.dir / MARK).exists()
+    return (settings.dir / FLAG_FILE).exists()
 
 
 def note_opened(settings: MemberSettings, opened: bool) -> None:
@@ -37,5 +37,5 @@ def was_opened(settings: MemberSettings) -> bool:
 
 
 def end(settings: MemberSettings) -> None:
-    (settings.dir / MARK).unlink(missing_ok=True)
+    (settings.dir / FLAG_FILE).unlink(missing_ok=True)
     sync(settings.dir)

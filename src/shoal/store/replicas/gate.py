@@ -71,9 +71,8 @@ class GateReport(msgspec.Struct, rename={"home": "seat", "identity": "mark"}):
     obstacle: str = ""  # To a start, by its own settings.
     unreached: tuple[str, ...] = ()  # The hosts that its running mongod does not hear.
     dropped: list[str] = []  # The hosts of its settings that its configuration once had, and has no longer.
-    identity: StoreIdentity | None = (
-        None  # The last in its log, read only once stores differ. With no id, it has none.
-    )
+    # The last in its log, read only once stores differ. With no id, it has none.
+    identity: StoreIdentity | None = None
     put_back: bool = False  # An operator has moved its folder back, to undo a restore.
 
 

@@ -3,7 +3,7 @@
 import { recall, remember } from "../join/settings.js";
 import { getJson, isOnLoopback, isStranger, OWN_URL } from "../page.js";
 
-const PATIENCE_MS = 8000; // A stream has a comment every 2 s.
+const SILENCE_MS = 8000; // A stream has a comment every 2 s.
 const UPLOAD_MS = 30000; // What a front gives a body. A slow upload looks like silence.
 const SMALL_BODY_BYTES = 4096;
 const FINAL_STATUSES = [400, 409, 410, 422];
@@ -36,7 +36,7 @@ export async function* readLines(front, path, { method, headers, body, signal } 
     timer = setTimeout(() => ending.abort(), ms);
   };
   try {
-    allow(PATIENCE_MS + (body?.size > SMALL_BODY_BYTES ? UPLOAD_MS : 0));
+    allow(SILENCE_MS + (body?.size > SMALL_BODY_BYTES ? UPLOAD_MS : 0));
     const response = await fetch(front + path, {
       method,
       body,
@@ -49,7 +49,7 @@ export async function* readLines(front, path, { method, headers, body, signal } 
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     let partial = "";
     for (let read; !(read = await reader.read()).done; ) {
-      allow(PATIENCE_MS);
+      allow(SILENCE_MS);
       const lines = (partial + read.value).split("\n");
       partial = lines.pop();
       yield* lines;

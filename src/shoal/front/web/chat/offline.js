@@ -1,6 +1,6 @@
 // A service worker. Chats are kept under one coordinator's address, so the page must open while that one is down.
 
-const PATIENCE_MS = 3000;
+const SILENCE_MS = 3000;
 const MODULES = ["cluster", "drafts", "history", "literal", "main", "markdown", "replies", "view"].map((name) => `chat/${name}.js`);
 const PARTS = [...MODULES, "chat.css", "shoal.css", "logo.svg", "linked-key.js", "page.js", "join/settings.js", "vendor/markdown-it.js"];
 const FILES = ["chat", ...PARTS.map((part) => `web/${part}`)].map((path) => new URL(path, location).href);
@@ -14,7 +14,7 @@ async function load(request) {
   const kept = await caches.match(request, { ignoreSearch: true, ignoreVary: true });
   if (!kept) return fetch(request);
   if (isDown) return kept;
-  const silence = new Promise((resolve) => setTimeout(resolve, PATIENCE_MS));
+  const silence = new Promise((resolve) => setTimeout(resolve, SILENCE_MS));
   const response = await Promise.race([fetch(request).catch(() => null), silence]);
   if (response && response.status < 500) return response;
   isDown = true;

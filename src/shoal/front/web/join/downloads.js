@@ -110,15 +110,15 @@ export class Downloads {
 
   /** A firewall may drop its packets, which no error shows. */
   async #tryOrigin(origin, offer, signal) {
-    const [trial, fetchedBytes] = [new AbortController(), this.#sliceCache.fetchedBytes(offer)];
-    signal.addEventListener("abort", () => trial.abort());
+    const [watched, fetchedBytes] = [new AbortController(), this.#sliceCache.fetchedBytes(offer)];
+    signal.addEventListener("abort", () => watched.abort());
     const timer = setTimeout(() => {
       if (this.#sliceCache.fetchedBytes(offer) > fetchedBytes) return;
       this.#detours = DETOURS;
-      trial.abort();
+      watched.abort();
     }, SILENT_MS);
-    if (signal.aborted) trial.abort();
-    return this.#fetchFrom(origin, offer, trial.signal).finally(() => clearTimeout(timer));
+    if (signal.aborted) watched.abort();
+    return this.#fetchFrom(origin, offer, watched.signal).finally(() => clearTimeout(timer));
   }
 
   /** It keeps to a source for as long as that gets it further. Returns the error that ends that. */

@@ -85,11 +85,11 @@ export class Line {
   #leaveRelay(url, pauseMs) {
     const tryDirect = () => {
       if (![WebSocket.CONNECTING, WebSocket.OPEN].includes(this.#socket.readyState)) return;
-      const trial = Object.assign(dial(url), {
-        onopen: () => [trial, this].forEach((each) => each.close()),
+      const probe = Object.assign(dial(url), {
+        onopen: () => [probe, this].forEach((each) => each.close()),
         onclose: () => this.#leaveRelay(url, Math.min(2 * pauseMs, LONGEST_RELAYED_MS)),
       });
-      setTimeout(() => trial.close(), DIAL_TIMEOUT_MS);
+      setTimeout(() => probe.close(), DIAL_TIMEOUT_MS);
     };
     setTimeout(tryDirect, (pauseMs * (1 + Math.random())) / 2);
   }

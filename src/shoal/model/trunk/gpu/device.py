@@ -39,7 +39,7 @@ class Gpu(Device):
 
     def __init__(self) -> None:
         if not torch.cuda.is_available():
-            raise BadInput("the GPU trunk needs an NVIDIA card, and PyTorch finds none")
+            raise BadInput("the GPU trunk needs an NVIDIA GPU, and PyTorch finds none")
         self._graphs: dict[Hashable, torch.cuda.CUDAGraph] = {}
 
     def run(self, key: Hashable, work: Callable[[], None]) -> None:
