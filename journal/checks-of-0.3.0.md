@@ -130,3 +130,8 @@ The rig flags those errors, and three jobs that met such a front. Signed ids kep
 **Not covered.** A running 0.2.1 that is cut off until the upgrade has ended, and finished jobs through a return to 0.2.1: the rig itself crashed in both tries, seeds 9412 and 9413. No whole run followed the two mends.
 
 The run with split cells, compact proofs and colluders was repeated after the last mends, at `aa608182`, on ten cores of its own. With seed 11901 it passed: 2,003 completed replies, and 63 splits.
+
+## The upgrade from 0.2.1, in all
+
+Seven runs played it, with three coordinators, toy models, and faults between the steps. All 10,371 completed replies were exact, no id got two answers, and no credit was lost.
+In one run of `python -m benchmarks.cluster.upgrade` without faults, none of 1,064 requests failed, and no client waited over 1.4 s for a reply. That was on four shared cores, with clients that retry.

@@ -92,3 +92,25 @@ A second reading found that none was as strict as before, and all have their fir
 doubted all waits for 20 s from its own start. Whatever ended the last leader began at least a takeover's 3 s earlier, so the doubt now dates from then.
 On the fresh seeds 7001 to 7060 that changed a figure in one case, and the same 13 miss a limit either way. The test still has to supply the waits: by design,
 layers that nobody waits for stay uneven.
+
+## The figures at the end
+
+**Real sockets**, with `shoal bench`: one run each, on one 8-core AMD EPYC VM (six for the fifth row). The names are those of [scenarios](../scenarios/README.md), and times count from each one's event.
+The simulator's figures are from `benchmarks/market/agreement.py`. "The best" is the least time that any placement could take.
+
+| Scenario | Figure | Measured | Simulated | Downloads, measured and simulated |
+| --- | --- | --- | --- | --- |
+| `double-outage` | The 134 lost slices have holders after | 42 s, or 1.20 times the best | 43 s | 464, 460 |
+| The same, `--seed 1041` | The 154 lost slices have holders after | 47 s, or 1.17 times the best | 44 s | 492, 519 |
+| `market/cold-crawlers` | Every slice has a holder after | 59 s, or 1.31 times the best | 68 s | 538, 547 |
+| `herd` | The most downloads at once. No slice ever lacked a holder | 204 | 200 | 597, 600 |
+| `stars-fifth` | The new version serves after | 13 s, where 60 are allowed. Killing the leader made no device move | 9 s | 814, 860 |
+| `market/slow-holders` | The longest pause of chats, p99 | 39 s, for a download of 35 s | | 56, 31 |
+
+Some slices' only holders left before second copies had arrived. So in `double-outage`, a slice was last without a holder 55 s and 70 s after the loss.
+
+**Narrow slices**, on real sockets and 32 cores, one run each: `market/narrow-slices` serves 69% of the tokens a second that its uplinks allow during a publish, and makes 0.46 downloads for each copy of a slice that the fleet holds.
+At three times the size, the downloads are 0.47, but it serves only 50%, because its dispatchers are nearly full. [Expected demand](expected-demand.md) has the seeds, and the leader's cost at 250,000 devices.
+
+**Simulated**, [the shipped cases](../scenarios/market/README.md) have their own table. Of the generated cases 3000 to 3099, 81 meet their limits. There are 20 of each kind. All cold starts and rollouts pass, as do 17 with steady demand, 14 with slow holders and 10 with outages.
+Most misses have a bound under 20 s, of which noticing the loss takes 2 to 6. Others wait for a slow link that had never been measured. Small fleets whose devices come and go also move more than the allowed 0.5% of them in four minutes.

@@ -90,3 +90,7 @@ against outages, and that was not measured. With the real market, [the cause was
 - **At full scale the gap belongs to the slowest coordinator.** Within a reply, the p99 gap is only 1.11 times the mean. The slow replies all lived on the one or two VMs whose hosts
   took 10 to 19% of their CPU. In the one run with no such VM, the gap was 2.21 s. A front that steered chats away from a slow engine is the next thing to try.
 - **Coordinators' memory rose** steadily through a full-scale run, from 22 to 35 GB in all. We did not find out why.
+
+## A row at full width
+
+`benchmarks.dispatch.full_width` took from 380 to 670 µs a row at full load in 0.2.0, on two AMD EPYC VMs. One later pair of runs took [a tenth less](#what-a-row-costs). The manual's sizing uses 430.

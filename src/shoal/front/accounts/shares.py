@@ -1,7 +1,7 @@
 """The operator's terms for volunteers' API keys.
 
 Limits grow in step with credit, and have no ceiling. So several identities never get more than one would
-that had done all their work. Turns in an engine's line go by account, so there all volunteers count as one.
+that had done all their work. Turns in an engine's queue go by account, so there all volunteers count as one.
 Their owners divide those turns.
 """
 
