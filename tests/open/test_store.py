@@ -45,7 +45,7 @@ async def test_a_member_knows_its_store_after_a_refusal_that_filled_its_whole_lo
 def test_a_member_that_both_others_have_dropped_is_not_awaited():
     reports = stopped(a=log(1, 1)) | {"b": running("ab")}
     for name, report in reports.items():
-        report.config, report.home = gate.Config("1", 3, list(reports)), name
+        report.config, report.last_host = gate.Config("1", 3, list(reports)), name
     assert gate.next_step("b", reports, "abc").name == "STOP"
 
 
@@ -53,7 +53,11 @@ def test_a_member_that_both_others_have_dropped_is_not_awaited():
 @pytest.mark.parametrize("outdated", "ab")
 def test_a_dropped_member_is_not_awaited_beside_an_empty_disk(outdated):
     reports = stopped(a=log(1, 1), b=gate.Disk())
-    reports["a"].config, reports["a"].home, reports["a"].dropped = gate.Config("1", 3, ["a", "b"]), "a", ["c"]
+    reports["a"].config, reports["a"].last_host, reports["a"].dropped = (
+        gate.Config("1", 3, ["a", "b"]),
+        "a",
+        ["c"],
+    )
     assert gate.left_behind(outdated, reports, {name: name for name in ALL}) == ["c"]
 
 

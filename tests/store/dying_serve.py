@@ -12,7 +12,7 @@ from pymongo.asynchronous.database import AsyncDatabase
 
 from shoal.cli.main import main
 from shoal.store.mongo import MongoStore
-from shoal.store.replicas import founding, home, replica_set
+from shoal.store.replicas import founding, host_notes, replica_set
 from shoal.store.replicas.mongod import Mongod
 
 CHANGES = ("replSetInitiate", "replSetReconfig", "createUser")
@@ -47,7 +47,12 @@ def die_after(owner, name, step_of=None):
 
 
 if __name__ == "__main__":
-    for owner, name in (founding, "allow"), (founding, "end"), (home, "note"), (home, "note_hosts"):
+    for owner, name in (
+        (founding, "allow"),
+        (founding, "end"),
+        (host_notes, "note"),
+        (host_notes, "note_hosts"),
+    ):
         die_after(owner, name)
     die_after(founding, "note_opened", lambda settings, opened: f"opened {opened}")
     die_after(Mongod, "start")

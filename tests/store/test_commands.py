@@ -13,7 +13,7 @@ import pytest
 
 from shoal.config.ports import reserve_ports
 from shoal.store import backup
-from shoal.store.replicas import home
+from shoal.store.replicas import host_notes
 from shoal.store.sqlite import SqliteStore
 from shoal.system.durable import write_private
 from tests.store.test_backup import identity_file, put, shoal_store
@@ -74,7 +74,7 @@ def test_restore_into_a_new_replica_set_then_lose_a_member_and_force_the_start(t
     assert "not a readable backup" in shoal_store("set-aside", tmp_path / "a.toml", *config).output
     assert contents(tmp_path / "a" / "store") == before
     assert contents(kept_in(shoal_store("set-aside", tmp_path / "again", *config)) / "store") == before | {
-        Path(home.LEFT): b""
+        Path(host_notes.LEFT): b""
     }
     assert before and not (tmp_path / "a" / "store").exists()
 

@@ -154,7 +154,7 @@ def test_a_silent_host_counts_as_taken_out_only_of_settings_that_once_had_it():
 def test_the_operator_is_told_how_a_member_that_was_replaced_may_come_back():
     reports = stopped(a=log(1, 1), b=log(1, 1), c=log(1, 1))
     for name, report in reports.items():
-        report.config, report.home = gate.Config("1", 2, ["a:1", "b:1", "d:1"]), f"{name}:1"
+        report.config, report.last_host = gate.Config("1", 2, ["a:1", "b:1", "d:1"]), f"{name}:1"
     assert "to take c back instead, empty its" in obstacle(reports, [*ALL, "d:1"])
     reports["a"].known, reports["b"].known = ["a:1", "b:1", "d:1"], ["a:1", "b:1"]
     advice = obstacle(reports, [*ALL, "d:1"])  # An empty c would not count for b, whose settings never had d.

@@ -18,7 +18,7 @@ from shoal.config.settings import load_settings
 from shoal.steward.identity_sync import IdentitySync
 from shoal.store import backup, identity, sqlite_file
 from shoal.store.base import StoreAway
-from shoal.store.replicas import gate, home
+from shoal.store.replicas import gate, host_notes
 from shoal.store.sqlite import SqliteStore
 from shoal.system.durable import write_private
 from tests.store.test_backup import shoal_store
@@ -130,7 +130,7 @@ class Site:
                 report.disk, report.config = gate.Disk((1, 1, 0)), gate.Config(report.store, 1, list(HOSTS))
                 if self.has(report.store, identity.KEY):
                     report.identity = identity.decode(backup.read(self.folder / report.store, identity.KEY))
-                report.put_back = home.is_put_back(self.settings(host).dir / "store")
+                report.put_back = host_notes.is_put_back(self.settings(host).dir / "store")
                 if report.store == running:
                     report.phase, report.voters = gate.Phase.RUNNING, list(HOSTS)
         return reports

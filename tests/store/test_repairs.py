@@ -13,7 +13,7 @@ from tests.store.test_gate import log, running, stopped
 def test_an_old_disk_and_a_retired_machine_await_the_member_that_neither_knows():
     reports = stopped(a=log(1, 1), retired=log(1, 1))
     for name, report in reports.items():
-        report.config, report.home = gate.Config("1", 1, list(reports)), name
+        report.config, report.last_host = gate.Config("1", 1, list(reports)), name
     assert {gate.next_step(name, reports, ["a", "retired", "b"]).name for name in reports} == {"WAIT"}
 
 
@@ -25,7 +25,7 @@ def test_an_old_disk_and_a_retired_machine_await_the_member_that_neither_knows()
 def test_only_a_member_that_was_seen_dropped_is_not_awaited(listed, dropped, others_hosts, excused):
     reports = stopped(a=log(1, 1), b=log(1, 1))
     for name, hosts in ("a", "ab"), ("b", others_hosts):
-        reports[name].config, reports[name].home = gate.Config("1", 3, list(hosts)), name
+        reports[name].config, reports[name].last_host = gate.Config("1", 3, list(hosts)), name
     reports["a"].dropped = list(dropped)
     assert gate.left_behind("a", reports, {name: name for name in listed}) == list(excused)
 

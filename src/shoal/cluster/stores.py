@@ -17,7 +17,7 @@ from shoal.store import election, forcing, formats, identity, sqlite_file
 from shoal.store.base import Store, StoreAway, closing
 from shoal.store.guard import Expectation, Guarded
 from shoal.store.identity import Witness
-from shoal.store.replicas import founding, home
+from shoal.store.replicas import founding, host_notes
 from shoal.store.replicas.mongod import MIN_FREE_BYTES
 from shoal.store.replicas.settings import MemberAddress, MemberSettings, TlsFiles
 from shoal.store.sqlite import SqliteStore
@@ -85,7 +85,9 @@ def open_guarded(settings: Settings, *, may_name: bool, process: str = "command"
         is_new=lambda: _is_new(settings),
         secret=lambda: secret_tag(settings),
         is_forced=lambda: bool(settings.count("store") and forcing.owed(settings.dir / MEMBER_FOLDER)),
-        is_put_back=lambda: bool(settings.count("store") and home.is_put_back(settings.dir / MEMBER_FOLDER)),
+        is_put_back=lambda: bool(
+            settings.count("store") and host_notes.is_put_back(settings.dir / MEMBER_FOLDER)
+        ),
         forced_start=lambda: forcing.named_by(store),
         watermark=None
         if is_embedded(settings)

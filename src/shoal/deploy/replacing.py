@@ -16,7 +16,7 @@ from shoal.config.settings import Settings
 from shoal.errors import BadInput
 from shoal.store import backup, drafts, election, identity, sqlite_file, watermark
 from shoal.store.base import Store
-from shoal.store.replicas import home
+from shoal.store.replicas import host_notes
 from shoal.store.sound import scan_sound
 from shoal.store.sqlite import SqliteStore
 from shoal.system.durable import sync
@@ -102,7 +102,7 @@ async def set_aside(settings: Settings) -> str | None:
         paths.append(settings.dir / MEMBER_FOLDER)
     try:
         if settings.store_members and paths[-1].exists():
-            home.note_set_aside(paths[-1])
+            host_notes.note_set_aside(paths[-1])
         return _move_files(settings.dir, [path for path in paths if path.exists()])
     except OSError as error:
         raise BadInput(f"cannot move the old store aside: {error}") from None

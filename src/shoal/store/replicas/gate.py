@@ -51,7 +51,7 @@ class Plan(msgspec.Struct, frozen=True):
     config_version: int
 
 
-class GateReport(msgspec.Struct, rename={"home": "seat", "identity": "mark"}):
+class GateReport(msgspec.Struct, rename={"last_host": "seat", "identity": "mark"}):
     stop_id: str
     phase: Phase = Phase.STOPPED
     disk: Disk | None = None
@@ -62,7 +62,7 @@ class GateReport(msgspec.Struct, rename={"home": "seat", "identity": "mark"}):
     moving_in: bool = False  # It has an embedded store to copy, before the new one may open.
     name: str = ""
     config: Config | None = None
-    home: str = ""  # The address at which it last found itself in its configuration.
+    last_host: str = ""  # The address at which it last found itself in its configuration.
     known: list[str] | None = None  # The hosts of its configuration that its settings have had too.
     opened: bool = False  # Its data is of a store that has let clients in.
     short_of_disk: bool = False  # Its mongod could not start again.
@@ -152,7 +152,7 @@ def obstacle(reports: Reports, members: Collection[str]) -> str | None:
 def _way_back(reports: Reports, missing: set[str]) -> str:
     """For an operator who gives up a move. Only members that know the awaited one let another succeed it."""
     stored = stored_hosts(reports)
-    dropped = [name for name, each in reports.items() if each.config and each.home not in ("", *stored)]
+    dropped = [name for name, each in reports.items() if each.config and each.last_host not in ("", *stored)]
     if not dropped:
         return ""
     strangers = missing.intersection(stored)
@@ -238,7 +238,7 @@ def successors(reports: Reports, hosts: dict[str, str]) -> list[str]:
     One whose own configuration has or had that address is no successor: it has been dropped since.
     """
     stored = stored_hosts(reports)
-    former = {name: [*each.config.hosts, each.home] for name, each in reports.items() if each.config}
+    former = {name: [*each.config.hosts, each.last_host] for name, each in reports.items() if each.config}
     return [name for name, host in hosts.items() if host not in (*stored, *former.get(name, []))]
 
 
@@ -248,7 +248,9 @@ def left_behind(me: str, reports: Reports, hosts: dict[str, str]) -> list[str]:
     An old disk and a retired machine can agree too. So two of the settings' members must be among them.
     """
     stored, dropped = set(stored_hosts(reports)), reports[me].dropped if me in reports else []
-    agreeing = {each.home for each in reports.values() if each.config and set(each.config.hosts) == stored}
+    agreeing = {
+        each.last_host for each in reports.values() if each.config and set(each.config.hosts) == stored
+    }
     if agreeing != stored or len(stored.intersection(hosts.values())) < 2:
         return []
     return [name for name, host in hosts.items() if name not in reports and host in set(dropped) - stored]

@@ -18,7 +18,7 @@ from shoal.store import forcing, identity
 from shoal.store.base import StoreAway
 from shoal.store.formats import TABLE
 from shoal.store.mongo import MongoStore, brief
-from shoal.store.replicas import founding, gate, home
+from shoal.store.replicas import founding, gate, host_notes
 from shoal.store.replicas.gate import Disk, GateReport, Phase, Reports, Step
 from shoal.store.replicas.gate_http import Gates, serve_gate
 from shoal.store.replicas.mongod import MIN_FREE_BYTES, Mongod, blames_data, explain_exit
@@ -100,8 +100,9 @@ class Member:
         if settings.bootstrap:
             founding.allow(settings)
         self._report = GateReport(secrets.token_hex(8), founding=founding.is_allowed(settings))
-        self._home, self._known = home.read(settings.dir), home.read_hosts(settings.dir / home.KNOWN)
-        self._dropped = home.read_hosts(settings.dir / home.DROPPED) or []
+        self._last_host = host_notes.read(settings.dir)
+        self._known = host_notes.read_hosts(settings.dir / host_notes.KNOWN)
+        self._dropped = host_notes.read_hosts(settings.dir / host_notes.DROPPED) or []
         self._open = False
         self._outdated = False  # The others' log no longer reaches back to this member's.
         self._members = settings.members  # With those that only the stored configuration has.
@@ -275,7 +276,7 @@ class Member:
             raise MongodFailed(f"the disk of {self._settings.dir} is full")
         if not self._mongod.has_data:
             founding.note_opened(self._settings, False)
-        home.end_put_back(self._settings.dir)
+        host_notes.end_put_back(self._settings.dir)
         self._timeout_s = START_TIMEOUT_S
         await self._mongod.start(self._settings.address.mongod_port)
 
@@ -359,23 +360,23 @@ class Member:
         self._timeout_s = DEAF_S
         if self._report.config:
             self._mongod.note_store(self._report.config.store)
-            self._note_home(self._report.config.hosts)
+            self._note_hosts(self._report.config.hosts)
         return standing
 
-    def _note_home(self, stored: list[str]) -> None:
+    def _note_hosts(self, stored: list[str]) -> None:
         settings = self._settings
-        if (host := settings.address.mongod) in stored and host != self._home:
-            home.note(settings.dir, host)
-            self._home = host
+        if (host := settings.address.mongod) in stored and host != self._last_host:
+            host_notes.note(settings.dir, host)
+            self._last_host = host
         listed = {address.mongod for address in settings.members.values()}
         if (
             dropped := sorted(listed & {*self._dropped, *(self._known or ())} - set(stored))
         ) != self._dropped:
-            home.note_hosts(settings.dir / home.DROPPED, dropped)
+            host_notes.note_hosts(settings.dir / host_notes.DROPPED, dropped)
             self._dropped = dropped
         ever = listed.union(self._known or ())
         if (known := sorted(ever.intersection(stored))) != self._known:
-            home.note_hosts(settings.dir / home.KNOWN, known)
+            host_notes.note_hosts(settings.dir / host_notes.KNOWN, known)
             self._known = known
 
     async def _open_to_clients(self, reports: Reports) -> None:
@@ -422,9 +423,10 @@ class Member:
 
     def _current_report(self) -> GateReport:
         self._report.name, self._report.short_of_disk = self._name, not self._mongod.has_room
-        self._report.moving_in, self._report.home = self._embedded is not None, self._home
+        self._report.moving_in, self._report.last_host = self._embedded is not None, self._last_host
         self._report.known, self._report.store = self._known, self._mongod.store
-        self._report.dropped, self._report.put_back = self._dropped, home.is_put_back(self._settings.dir)
+        self._report.dropped = self._dropped
+        self._report.put_back = host_notes.is_put_back(self._settings.dir)
         return self._report
 
     async def _renew_certificate(self) -> None:
