@@ -189,7 +189,7 @@ def test_a_bad_shape_is_refused_by_name(tmp_path, bad):
 @pytest.mark.parametrize(
     ("spoil", "cause"),
     [
-        (lambda manifest: manifest.update(arithmetic=99), "revision 99"),
+        (lambda manifest: manifest.update(arithmetic=99), "level 99"),
         (lambda manifest: manifest["ends"].update(hash="../../secret"), "ends.hash"),
         (lambda manifest: manifest["slices"][1].pop(2), "slices of layer 1"),
         (lambda manifest: manifest["floors"].pop(), "floors"),
