@@ -5,7 +5,7 @@ from pathlib import Path
 from setuptools import Extension, setup
 from setuptools.command.build_ext import build_ext
 
-NATIVE, DISPATCH = Path("src/shoal/model/native"), Path("src/shoal/dispatch/native")
+NATIVE, DISPATCH, LAB = (Path("src/shoal", package, "native") for package in ("model", "dispatch", "lab"))
 # Contraction into fused multiply-adds would change the bits. The kernels pick their instructions at run
 # time, so there is no -march.
 GNU_FLAGS = ["-O3", "-ffp-contract=off", "-fno-math-errno", "-fno-trapping-math", "-fvisibility=hidden"]
@@ -42,6 +42,12 @@ setup(
     + [
         Extension(
             "shoal.dispatch._kernels", files("*.c", DISPATCH), depends=files("*.h", DISPATCH), optional=True
-        )
+        ),
+        Extension(
+            "shoal.lab._kernels",
+            files("*.c", LAB),
+            depends=files("*.h", LAB) + files("*.[ch]"),
+            optional=True,
+        ),
     ],
 )

@@ -161,7 +161,7 @@ class Emulated:
         self.timeline.receive(world.now, call_bytes)
         size_bytes, proving_s = charges.result_bytes(rows, pieces, wants, sums, proofs), 0.0
         if nonce := frames.nonce_of(frame):
-            size_bytes, proving_s = charges.compact_result(work, proofs)
+            size_bytes, proving_s = charges.compact_bytes(work, proofs), charges.proving_s(pieces)
             proofs = compact(self._slices, work, proofs, nonce + ticket)
         due = self.timeline.answer(charges.expert_times(work, rows, pieces), size_bytes, proving_s)
         result = frames.pack_result(call, sums, proofs if wants & PROOFS else b"")

@@ -23,6 +23,7 @@ from shoal.lab.bench.many_machines import run_part
 from shoal.lab.bench.merge import merge
 from shoal.lab.bench.one_machine import run_here
 from shoal.lab.bench.parts import BenchOptions
+from shoal.lab.bench.release import Release
 from shoal.lab.scenario import Scenario, load_scenario
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
@@ -41,6 +42,7 @@ _COUNT = click.IntRange(1, 1024)
 @click.option("--dispatch", metavar="NAME", help="A baseline dispatcher, such as random or hedged-random.")
 @click.option("--placement", metavar="NAME", help="A baseline market, such as naive.")
 @click.option("--set", "changes", metavar="KEY=VALUE", multiple=True, help="A coordinators' setting.")
+@click.option("--release", type=_FOLDER, help="Another release's source, for the coordinators to run.")
 @click.option("--cores", type=_COUNT, help="The cores that the coordinators share on this machine.")
 @click.option("--fleet-processes", type=_COUNT, help="Processes for this machine's devices.")
 @click.option("--client-processes", type=_COUNT, help="Processes for this machine's chats.")
@@ -66,7 +68,8 @@ def command(scenario_file: Path, folders: tuple[Path, ...], merging: bool, **giv
     if bool(given["part"]) != bool(given["hosts"]) or bool(given["part"]) != bool(given["start_at"]):
         raise BadInput("--part, --hosts and --start-at go together")
     settings = _settings(given["changes"], given["dispatch"], given["placement"])
-    options = BenchOptions(settings, given["cores"], given["fleet_processes"], given["client_processes"])
+    counts = given["cores"], given["fleet_processes"], given["client_processes"]
+    options = BenchOptions(settings, *counts, Release(given["release"]))
     if given["report"]:
         _make_folder(given["report"].parent)
     if given["part"]:

@@ -26,6 +26,7 @@ BENCH_FIELDS = (
     "first_try_share",
     "tokens_per_s",
     "work_tokens_per_s",
+    "rows_per_s",
     "bound_tokens_per_s",
     "work_over_bound",
     "uplink_share",

@@ -16,6 +16,7 @@ Z_95 = 1.6448536269514722  # the 95th percentile of the standard normal distribu
 MAX_EXTENDS_DEPTH = 8
 MATRICES_PER_EXPERT = 3
 BYTES_PER_MBIT = 1e6 / 8
+FOLDED_WIDTHS = range(32, 8192, 32)
 
 # Upper bounds also refuse infinity and NaN, which TOML can spell.
 Positive = Annotated[float, msgspec.Meta(gt=0, le=1e9)]
@@ -75,6 +76,7 @@ class ModelShape(StrictTable, frozen=True, kw_only=True):
     hot_layout: Literal["scattered", "adjacent"] = "scattered"
     architecture: Literal["plain", "deepseek_v3", "deepseek_v3_trunk"] = "plain"
     arithmetic: Literal[1, 2] = 2
+    folded: bool = False
     full_hidden: Width
     full_intermediate: Width
 
@@ -85,6 +87,10 @@ class ModelShape(StrictTable, frozen=True, kw_only=True):
         for key in ("hidden", "intermediate"):
             if getattr(self, key) > getattr(self, f"full_{key}"):
                 raise ValueError(f"`full_{key}` is less than `{key}`")
+            if self.folded and getattr(self, key) not in FOLDED_WIDTHS:
+                raise ValueError(f"with `folded`, `{key}` must be a multiple of 32, below 8192")
+            if self.folded and getattr(self, key) != getattr(self, f"full_{key}"):
+                raise ValueError(f"with `folded`, `{key}` must equal `full_{key}`")
 
     @property
     def full_slice_bytes(self) -> int:
@@ -277,6 +283,10 @@ class Scenario(StrictTable, frozen=True, kw_only=True):
     origin_gbit: Positive
     download_speedup: Positive = 1.0
     lease_s: Positive | None = None
+    tls: bool = False
+    # It shows what small packets cost a dispatcher. It needs root, and costs the emulator more than the
+    # product, so turn it on only for a second figure (journal/real-bytes-benchmark.md).
+    paced: bool = False
     model: ModelShape
     devices: Annotated[list[DeviceGroup], msgspec.Meta(min_length=1)]
     chats: list[ChatKind] = []
@@ -301,6 +311,8 @@ class Scenario(StrictTable, frozen=True, kw_only=True):
     def _problem_with(self, event: Event) -> str | None:
         if event.at_s > self.duration_s:
             return "`at_s` is after `duration_s`"
+        if isinstance(event, Publish) and self.model.folded:
+            return "a `folded` model has only one version"
         if isinstance(event, CoordinatorEvent) and event.which not in ("leader", *range(self.coordinators)):
             return f"`which` is {event.which}, but `coordinators` is {self.coordinators}"
         if isinstance(event, DeviceEvent) and not any(

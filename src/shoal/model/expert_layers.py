@@ -1,6 +1,6 @@
 """All of a model's experts on one machine, which may have less memory than they take."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import psutil
 
@@ -13,8 +13,8 @@ MEMORY_SHARE = 0.5
 class ExpertLayers:
     """Yields each layer's slices, verified. The layers that do not fit in memory are read on every pass."""
 
-    def __init__(self, model: Model) -> None:
-        self._model = model
+    def __init__(self, model: Model, read_slice: Callable[[bytes], Slice] = Slice.from_bytes) -> None:
+        self._model, self._read_slice = model, read_slice
         self._kept: dict[int, tuple[Slice, ...]] = {}
         room_bytes = MEMORY_SHARE * psutil.virtual_memory().available
         for layer, infos in enumerate(model.manifest.slices[: model.manifest.architecture.layers]):
@@ -28,5 +28,5 @@ class ExpertLayers:
 
     def _read(self, layer: int) -> tuple[Slice, ...]:
         return tuple(
-            Slice.from_bytes(self._model.read(info.hash)) for info in self._model.manifest.slices[layer]
+            self._read_slice(self._model.read(info.hash)) for info in self._model.manifest.slices[layer]
         )

@@ -46,6 +46,7 @@ class Reference:
         model: Model,
         kernels: Callable[[Weights], NumpyTrunk | NativeTrunk] = NumpyTrunk,
         compute: expert.Compute = expert_numpy.compute,
+        read_slice: Callable[[bytes], expert.Slice] = expert.Slice.from_bytes,
     ) -> None:
         """Benchmarks, which check millions of rows, pass C kernels in place of the specification."""
         expert.self_test(compute)
@@ -57,7 +58,7 @@ class Reference:
         self._weights = Weights.load(model)
         self._shape = self._weights.architecture
         self._trunk = kernels(self._weights)
-        self._slices = ExpertLayers(model)
+        self._slices = ExpertLayers(model, read_slice)
         self._thread_pools = ThreadpoolController()
         self._tokens: list[int] = []
         self._cache = KVCache(self._shape, 0)

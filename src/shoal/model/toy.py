@@ -68,10 +68,12 @@ def make_toy(
     with_slices: bool = True,
     arithmetic: int = 1,  # So that a seed gives the version that it always gave.
     multi_token: bool = False,
+    encode_slice: Callable[[int, Architecture, int, int, int, int], bytes] | None = None,
 ) -> Model:
     """Each router sends `hot_share` of its picks to `hot_experts` of the layer, or all they can take.
 
     Without slices, only their hashes are kept, and `ToySlice` generates them where they are needed.
+    `encode_slice` makes other files in their place, from the seed and the rest of that class's arguments.
     """
     shape = _architecture(layers, experts, top_k, hidden, intermediate, context)
     if architecture == "deepseek_v3":
@@ -86,7 +88,7 @@ def make_toy(
     skew = _Skew(float(hot_experts), float(hot_share), hot_layout)
     if experts_per_slice < 1:
         raise BadInput(f"experts_per_slice must be at least 1, not {experts_per_slice}")
-    if with_slices and 3 * layers * experts * hidden * intermediate > MAX_EXPERT_BYTES:
+    if with_slices and not encode_slice and 3 * layers * experts * hidden * intermediate > MAX_EXPERT_BYTES:
         raise BadInput(f"a toy's experts may take at most {MAX_EXPERT_BYTES // 2**30} GiB")
     writer = FolderWriter(out)
     ranges = [
@@ -98,6 +100,8 @@ def make_toy(
         return toy_layer(f"{seed} layer {index}", shape, index, floor)
 
     def make_slice(layer: int, span: tuple[int, int]) -> SliceInfo:
+        if encode_slice:
+            return writer.add_slice(encode_slice(seed, shape, arithmetic, layer, *span), layer, *span)
         made = ToySlice(str(seed), shape, arithmetic, layer, *span)
         return _add_slice(writer, made) if with_slices else made.info()
 

@@ -13,7 +13,7 @@ import picows
 from picows import WSCloseCode, WSFrame, WSMsgType, WSTransport
 
 from shoal.system.addresses import EVERY_ADDRESS, forwarded_for
-from shoal.wire.connection import Connection, Listener
+from shoal.wire.connection import Listener
 from shoal.wire.frames import CALL, MAX_FRAME_BYTES
 
 log = logging.getLogger(__name__)
@@ -113,6 +113,11 @@ class Socket(picows.WSListener):
         peer = self._transport.underlying_transport.get_extra_info("peername")
         return str(peer[0]) if peer else "0.0.0.0"
 
+    @property
+    def tcp(self) -> socket.socket:
+        beneath: socket.socket = self._transport.underlying_transport.get_extra_info("socket")
+        return beneath
+
     def on_ws_connected(self, transport: WSTransport) -> None:
         self._transport, self.upgraded = transport, True
         self._is_closing = transport.underlying_transport.is_closing
@@ -170,7 +175,7 @@ class Socket(picows.WSListener):
 
 async def dial(
     url: str, listener: Listener, headers: Mapping[str, str] | None = None, tls: ssl.SSLContext | None = None
-) -> Connection:
+) -> Socket:
     """Raises OSError. Before this returns, the listener may hear a refusal, but nothing else."""
     connection = Socket(lambda _: listener)
     try:

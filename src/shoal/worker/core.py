@@ -46,9 +46,10 @@ class Worker:
         save_up: Callable[[int], Awaitable[None]] | None = None,
         claims_in_parts: bool = True,
         cluster: Callable[[], str] = str,
+        compacts: bool = True,
     ) -> None:
         """`fronts` relay for a device that can dial no other port. `save_up` waits until a limit on the
-        uplink lets so many bytes of claims through at once."""
+        uplink lets so many bytes of claims through at once. Unless it `compacts` proofs, its host may."""
         self.lines: dict[str, Line] = {}
         self.assignment = NO_ASSIGNMENT
         self.receipts = receipts or Receipts()
@@ -66,7 +67,7 @@ class Worker:
         self._hello = partial(credentials.hello, budget_bytes, name=name, owner=owner)
         self._keepers: dict[str, asyncio.Task[None]] = {}
         self._claimer: asyncio.Task[None] | None = None
-        self._save_up, self._claims_in_parts = save_up, claims_in_parts
+        self._save_up, self._claims_in_parts, self._compacts = save_up, claims_in_parts, compacts
         self._cut_claims = 0  # Large ones in a row whose connection ended first.
         self._reporter: asyncio.Task[None] | None = None
         self._unreported = False
@@ -177,6 +178,7 @@ class Worker:
                 self._on_assignment,
                 in_parts=self._claims_in_parts,
                 is_stranger=shuns,
+                compacts=self._compacts,
             )
             await self._converse(url, line)
             self._stirred.set()

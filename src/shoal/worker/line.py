@@ -34,6 +34,7 @@ class Line:
         *,
         in_parts: bool = False,
         is_stranger: Callable[[str], bool] = lambda cluster: False,
+        compacts: bool = True,
     ) -> None:
         """With `in_parts`, results and heartbeats pass a large claim, however slow the uplink is."""
         self.awaiting = Awaiting()
@@ -49,7 +50,7 @@ class Line:
         self._unsent: list[bytes] = []  # What waits for the welcome.
         self._unsent_claims: deque[bytes] = deque()  # Their frames, while a part awaits its answer.
         self._in_parts, self._awaits_more = in_parts, False
-        self._is_stranger = is_stranger
+        self._is_stranger, self._compacts = is_stranger, compacts
         self._in_hand = self._claims_in_hand = self._unread_claim_bytes = 0
         self._leased: dict[bytes, tuple[tuple[Slice, ...], bytes]] = {}
 
@@ -147,7 +148,7 @@ class Line:
             self._in_hand -= 1
             if (sums, proofs) != NO_RESULT:
                 self._receipts.keep_result(receipt, (sums, proofs))
-                if nonce:
+                if nonce and self._compacts:
                     proofs = compact(slices, work, proofs, nonce + ticket)
                 self.send(frames.pack_result(call, sums, proofs if work[WANTS_AT] & PROOFS else b""))
             elif self.awaiting.calls.pop(call, None):

@@ -75,7 +75,7 @@ def test_a_compact_result_is_charged_likewise(toy: Layer, full: Layer, picks: in
     for start in range(0, len(rows), size):
         monkeypatch.setattr(toy, "rows", rows[start : start + size])
         small = toy.claim(picks, PROOFS)
-        charged.append(Charges(SHAPE).compact_result(small.work, small.proofs)[0])
+        charged.append(Charges(SHAPE).compact_bytes(small.work, small.proofs))
     assert 0.99 <= np.mean(charged) / len(frame) <= 1.05  # One call's gates move its size by a percent.
 
 

@@ -15,6 +15,7 @@ from shoal.lab.bench.layer_time import COUNTERS
 from shoal.lab.bench.observer import POLL_S, TIMEOUT_S
 from shoal.lab.clock import Clock
 from shoal.lab.load.timing import WINDOW_S
+from shoal.lab.trust import trusted
 
 MEDIAN, P99 = "shoal_unpaced_gap_p50_seconds", "shoal_unpaced_gap_p99_seconds"
 DRAFTS, KEPT = "shoal_drafts_total", "shoal_drafts_kept_total"
@@ -27,7 +28,7 @@ async def watch_metrics(urls: Sequence[str], clock: Clock, journal: Journal) -> 
         with contextlib.suppress(aiohttp.ClientError, TimeoutError):
             timeout = aiohttp.ClientTimeout(TIMEOUT_S)
             async with aiohttp.request(
-                "GET", f"{url}/metrics", timeout=timeout, raise_for_status=True
+                "GET", f"{url}/metrics", timeout=timeout, raise_for_status=True, ssl=trusted()
             ) as reply:
                 note_metrics(await reply.text(), round(clock.now_s(), 3), journal)
         await asyncio.sleep(2 * POLL_S)

@@ -46,6 +46,8 @@ async def run_part(
     folder: Path,
 ) -> None:
     """The ramp begins at the Unix time `start_at`, and the warm-up at once."""
+    if scenario.tls or scenario.paced or scenario.model.folded:
+        raise BadInput("a scenario with `tls`, `paced` or `folded` runs on one machine, without --part")
     clock = Clock(start_at + scenario.ramp_s)
     if part.kind != "coordinator" and clock.now_s() > -scenario.ramp_s:
         raise BadInput(f"--start-at was {clock.now_s() + scenario.ramp_s:.0f} s ago")
@@ -55,12 +57,12 @@ async def run_part(
         raise BadInput(f"{out} exists, and only a coordinator's part can resume")
     for path in (out, folder):
         path.mkdir(parents=True, exist_ok=True)
-    common = parts.common_settings(scenario, folder)
+    common = parts.common_settings(scenario, options.release, folder)
     overrides = [options.over(common | hosts.settings(index)) for index in range(scenario.coordinators)]
     plan = plan_cluster(folder, overrides)
     try:
         if part.kind == "coordinator":
-            await _run_coordinator(scenario, plan, part.number, hosts.secret, clock, out, folder)
+            await _run_coordinator(scenario, options, plan, part.number, hosts.secret, clock, out, folder)
         else:
             run = await _prepare(scenario, plan, hosts.secret, out, folder)
             async with meanwhile(Meter([]).run(clock, Journal(out))):
@@ -77,7 +79,14 @@ async def _prepare(scenario: Scenario, plan: list[Settings], secret: str, out: P
 
 
 async def _run_coordinator(
-    scenario: Scenario, plan: list[Settings], index: int, secret: str, clock: Clock, out: Path, folder: Path
+    scenario: Scenario,
+    options: BenchOptions,
+    plan: list[Settings],
+    index: int,
+    secret: str,
+    clock: Clock,
+    out: Path,
+    folder: Path,
 ) -> None:
     """Started again, as after a power cut, it neither founds a second store nor repeats a fault."""
     # A machine that replaces another in mid-run has an empty disk too, but comes after the start.
@@ -87,7 +96,7 @@ async def _run_coordinator(
     if not first_start:
         alive_s = max((entry.until_s for entry in only(Usage, earlier)), default=None)
         Journal(out).add(Restarted(index, alive_s, clock.now_s()), durable=True)
-    stage = Stage(scenario, plan, [index], secret, out)
+    stage = Stage(scenario, plan, [index], secret, out, options.release)
     async with stage.running(bootstrap=first_start), meanwhile(Meter([plan[index]]).run(clock, Journal(out))):
         run = await _prepare(scenario, plan, secret, out, folder)
         while clock.now_s() < -scenario.ramp_s - 1:

@@ -46,7 +46,7 @@ def merge(scenario: Scenario, folders: Sequence[Path]) -> Merged:
     timings = [each for record in clients for each in record.timings]
     findings = combine([record.findings for record in clients])
     gaps, faults = Gaps(timings), seen_faults(scenario, entries)
-    fleet = _fleet_fields(scenario, folders, serving_spans(only(Sighting, entries), clients[0].slices))
+    fleet = fleet_fields(scenario, folders, serving_spans(only(Sighting, entries), clients[0].slices))
     usage = usage_fields(scenario, only(Usage, entries), fleet["pieces_used"])
     series = fleet.pop("series") | usage.pop("series")
     layer = layer_fields(only(Counters, entries), fleet.pop("sum_calls"), duration_s)
@@ -112,7 +112,7 @@ def _served_at_s(sightings: list[Sighting], version: str) -> float | None:
     return min((sighting.at_s for sighting in sightings if sighting.serving == version), default=None)
 
 
-def _fleet_fields(scenario: Scenario, folders: Sequence[Path], versions: list[Serving]) -> dict[str, Any]:
+def fleet_fields(scenario: Scenario, folders: Sequence[Path], versions: list[Serving]) -> dict[str, Any]:
     records, ledgers = read_records(folders), load_records(LedgerRecord, folders)
     if (
         len(ledgers) != len({path.parent for folder in folders for path in folder.rglob("*.fleet")})

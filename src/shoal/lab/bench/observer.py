@@ -11,6 +11,7 @@ import aiohttp
 
 from shoal.lab.bench.journal import Journal, Sighting, Unreachable
 from shoal.lab.clock import Clock
+from shoal.lab.trust import trusted
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +26,9 @@ async def fetch(url: str, timeout_s: float = TIMEOUT_S, **query: str) -> Any:
     """The JSON at `url`, or None if it is not to be had."""
     with contextlib.suppress(aiohttp.ClientError, TimeoutError):
         timeout = aiohttp.ClientTimeout(timeout_s)
-        async with aiohttp.request("GET", url, params=query, timeout=timeout, raise_for_status=True) as reply:
+        async with aiohttp.request(
+            "GET", url, params=query, timeout=timeout, raise_for_status=True, ssl=trusted()
+        ) as reply:
             return await reply.json()
     return None
 

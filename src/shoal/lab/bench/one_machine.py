@@ -1,11 +1,14 @@
 """A whole run on this machine's loopback."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import os
 import time
+from collections.abc import AsyncIterator
 from pathlib import Path
+from typing import NamedTuple
 
 from shoal.config.secrets import new_secret
 from shoal.config.settings import Settings
@@ -14,18 +17,20 @@ from shoal.errors import BadInput
 from shoal.lab.bench import parts
 from shoal.lab.bench.gauges import LAST_READING_S, watch_metrics
 from shoal.lab.bench.journal import Journal
-from shoal.lab.bench.models import make_versions
+from shoal.lab.bench.models import make_versions, plant_keys
 from shoal.lab.bench.observer import Json, watch_status
 from shoal.lab.bench.parts import BenchOptions, Clients, Run, meanwhile
-from shoal.lab.bench.pool import open_pool
+from shoal.lab.bench.pool import ProcessPool, open_pool
 from shoal.lab.bench.stage import Stage
 from shoal.lab.bench.switchboard import proxied_hosts
 from shoal.lab.bench.usage import Meter
 from shoal.lab.clock import Clock
+from shoal.lab.fleet.cable import Cable
 from shoal.lab.fleet.launch import Fleet, count_shards
 from shoal.lab.fleet.plan import FleetPlan
 from shoal.lab.load.audit import trunk_bytes
 from shoal.lab.scenario import IsolateCoordinator, Scenario
+from shoal.lab.trust import certify_loopback
 from shoal.model.format import Model
 from shoal.system.cores import core_numbers, usable_cores
 
@@ -42,33 +47,46 @@ SETTLED_FOR_S = 1.0
 LEAD_S = 2.0  # For the processes to learn when the ramp begins.
 
 
+class Ready(NamedTuple):
+    run: Run
+    stage: Stage
+    fleet: Fleet
+
+
 async def run_here(scenario: Scenario, options: BenchOptions, out: Path, folder: Path) -> None:
     """Leaves its records in `out`, and models and the coordinators' data in `folder`."""
+    processes = options.client_processes or parts.count_client_processes(scenario)
+    with open_pool(processes) as pool:
+        async with warmed_up(scenario, options, pool, out, folder) as (run, stage, fleet):
+            clients, clock = Clients(run, pool, processes), Clock(time.time() + LEAD_S + scenario.ramp_s)
+            await _play(run, clock, stage, fleet, clients)
+    await clients.audit(clock)
+
+
+@contextlib.asynccontextmanager
+async def warmed_up(
+    scenario: Scenario, options: BenchOptions, pool: ProcessPool, out: Path, folder: Path
+) -> AsyncIterator[Ready]:
+    """A cluster that has the model, and its fleet. The pool must not have started a process yet."""
+    cable = Cable() if scenario.paced else None
     proxied = any(isinstance(event, IsolateCoordinator) for event in scenario.events)
     plan = _plan(scenario, options, folder, proxied)
     shards = options.fleet_processes or count_shards(scenario, max(1, int(usable_cores() * FLEET_SHARE)))
-    processes = options.client_processes or parts.count_client_processes(scenario)
     log.info(
-        "coordinators: %d, with %d dispatchers and %d engines; fleet processes: %d; client processes: %d",
+        "coordinators: %d, with %d dispatchers and %d engines; fleet processes: %d",
         len(plan),
         *(sum(settings.count(kind) for settings in plan) for kind in ("dispatcher", "engine")),
         shards,
-        processes,
     )
     secret = new_secret()
-    stage = Stage(scenario, plan, range(len(plan)), secret, out)
-    with open_pool(processes) as pool:
-        async with stage.running(bootstrap=True, proxied=proxied):
-            run = Run(scenario, plan, await pool.run(make_versions, scenario, folder), out, secret)
-            clients = Clients(run, pool, processes)
-            async with Fleet(
-                FleetPlan(scenario, run.urls, run.toy_slice_bytes, shards), out / "fleet"
-            ) as fleet:
-                _keep_off_pinned_cores(fleet.pids, plan)
-                await _warm_up(run, stage, fleet)
-                clock = Clock(time.time() + LEAD_S + scenario.ramp_s)
-                await _play(run, clock, stage, fleet, clients)
-    await clients.audit(clock)
+    stage = Stage(scenario, plan, range(len(plan)), secret, out, options.release)
+    async with stage.running(bootstrap=True, proxied=proxied):
+        run = Run(scenario, plan, await pool.run(make_versions, scenario, folder), out, secret)
+        fleet_plan = FleetPlan(scenario, run.urls, run.toy_slice_bytes, shards)
+        async with Fleet(fleet_plan, out / "fleet", cable) as fleet:
+            _keep_off_pinned_cores(fleet.pids, plan)
+            await _warm_up(run, stage, fleet)
+            yield Ready(run, stage, fleet)
 
 
 def _plan(scenario: Scenario, options: BenchOptions, folder: Path, proxied: bool) -> list[Settings]:
@@ -77,7 +95,8 @@ def _plan(scenario: Scenario, options: BenchOptions, folder: Path, proxied: bool
     if scenario.model.architecture == "deepseek_v3_trunk":
         needed = usable_cores()
     cores = options.cores or min(needed, int(usable_cores() * COORDINATORS_SHARE))
-    common = parts.common_settings(scenario, folder) | {"api_keys": False}
+    common = parts.common_settings(scenario, options.release, folder) | {"api_keys": False}
+    common |= certify_loopback(folder) if scenario.tls else {}
     common |= {"cores": max(2, cores // scenario.coordinators), "trusted_proxies": ["127.0.0.0/8"]}
     hosts: list[Json] = [proxied_hosts(index) if proxied else {} for index in range(scenario.coordinators)]
     if cores >= PINNING_CORES:
@@ -117,6 +136,8 @@ async def _warm_up(run: Run, stage: Stage, fleet: Fleet) -> None:
         async with asyncio.timeout(START_TIMEOUT_S + loading_s + scenario.device_count / JOINS_PER_S):
             await wait_until_ready(coordinators)
             step = "take the model"
+            if scenario.model.folded:
+                await asyncio.to_thread(plant_keys, run.versions[0], run.plan, run.secret)
             await parts.publish_version(run, 0)
             step = "welcome every device"
             await fleet.joined()

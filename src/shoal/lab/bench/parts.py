@@ -5,7 +5,7 @@ import contextlib
 import logging
 import math
 from collections.abc import AsyncIterator, Coroutine, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +18,7 @@ from shoal.lab.bench.models import largest_slice_bytes, publish_events, slices_b
 from shoal.lab.bench.observer import POLL_S, read_ledger
 from shoal.lab.bench.pool import ProcessPool, open_pool
 from shoal.lab.bench.records import ClientsRecord, LedgerRecord, save_record
+from shoal.lab.bench.release import Release
 from shoal.lab.clock import Clock
 from shoal.lab.fleet.launch import Fleet
 from shoal.lab.fleet.records import read_records
@@ -49,6 +50,7 @@ class BenchOptions:
     cores: int | None = None
     fleet_processes: int | None = None
     client_processes: int | None = None
+    release: Release = field(default_factory=Release)
 
     def over(self, settings: dict[str, Any]) -> dict[str, Any]:
         modules = settings.get("modules", {}) | self.settings.get("modules", {})
@@ -77,18 +79,19 @@ class Run:
         return Scale(self.scenario, self.toy_slice_bytes).origin_gbit / self.scenario.coordinators
 
 
-def common_settings(scenario: Scenario, folder: Path) -> dict[str, Any]:
+def common_settings(scenario: Scenario, release: Release, folder: Path) -> dict[str, Any]:
     """Writes the files that they name into `folder`."""
     table = folder / "prefixes.txt"
     table.write_text(prefix_table(scenario))
     settings: dict[str, Any] = {"prefix_table": str(table), "origin_gbit": UNTHROTTLED_GBIT}
+    modules = {"dispatcher": release.guest("deep_dispatch")} if scenario.model.folded else {}
     if scenario.lease_s:
         settings["lease_s"] = scenario.lease_s
     if scenario.drafts:
         acceptance = folder / "acceptance.txt"
         acceptance.write_text(str(scenario.drafts.acceptance))
-        settings |= {"drafter": str(acceptance), "modules": {"engine": "shoal.lab.emulated_drafts"}}
-    return settings
+        settings["drafter"], modules["engine"] = str(acceptance), release.guest("emulated_drafts")
+    return settings | {"modules": modules}
 
 
 def coordinator_events(scenario: Scenario) -> dict[int, CoordinatorEvent]:

@@ -13,6 +13,7 @@ from shoal.config.settings import Settings
 from shoal.deploy.local import LocalCoordinator
 from shoal.lab.bench.journal import Healed, Journal, Struck
 from shoal.lab.bench.observer import POLL_S, newest_status
+from shoal.lab.bench.release import Release
 from shoal.lab.bench.switchboard import Switchboard
 from shoal.lab.clock import Clock
 from shoal.lab.scenario import CoordinatorEvent, KillCoordinator, PauseCoordinator, Scenario, SlowCoordinator
@@ -47,7 +48,13 @@ class GuardedCoordinator(LocalCoordinator):
 
 class Stage:
     def __init__(
-        self, scenario: Scenario, plan: Sequence[Settings], own: Collection[int], secret: str, out: Path
+        self,
+        scenario: Scenario,
+        plan: Sequence[Settings],
+        own: Collection[int],
+        secret: str,
+        out: Path,
+        release: Release,
     ) -> None:
         """`plan` has every coordinator of the cluster, and `own` the indexes of those to run here."""
         self.coordinators: Mapping[int, GuardedCoordinator] = {
@@ -55,6 +62,7 @@ class Stage:
         }
         for coordinator in self.coordinators.values():
             coordinator.log = out / f"{coordinator.settings.name}.log"
+            coordinator.command[:0] = release.prefix
         self.switchboard = Switchboard(self.coordinators)
         self._scenario, self._plan, self._journal = scenario, plan, Journal(out)
 

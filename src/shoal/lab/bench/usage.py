@@ -63,6 +63,8 @@ class Meter:
                 return f"{Path(config).parent.name}/{self._roles[module]}-{index}"
             case [_, "-m", "shoal.lab.fleet", _, shard]:
                 return f"fleet-{shard}"
+            case [_, "-m", "shoal.lab.oracle", _]:
+                return f"oracle-{process.pid}"
             case [*_, "--multiprocessing-fork"]:
                 return f"clients-{process.pid}"
         parent = process.parent()

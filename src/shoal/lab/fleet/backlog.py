@@ -21,10 +21,12 @@ class Backlog:
     def __init__(self) -> None:
         self._heap: list[tuple[float, int, Callable[[], None]]] = []
         self._serials = count()
+        self._has_turn = False
 
     def add(self, compute: Callable[[], None], needed_at: float) -> None:
         """Its result can't be due before `needed_at`. From then on, computing it comes before reading."""
-        if not self._heap:
+        if not self._has_turn:
+            self._has_turn = True
             asyncio.get_running_loop().call_later(GATHERING_S, self._take_turn)
         heappush(self._heap, (needed_at, next(self._serials), compute))
 
@@ -35,5 +37,6 @@ class Backlog:
                 _, _, compute = heappop(heap)
                 compute()
         finally:
+            self._has_turn = bool(heap)
             if heap:
                 asyncio.get_running_loop().call_soon(self._take_turn)

@@ -77,16 +77,21 @@ class Charges:
         size_bytes = RESULT_HEADER_BYTES + self._sums.full_bytes(rows, len(sums))
         return size_bytes + self._proofs.full_bytes(pieces, len(proofs)) if wants & PROOFS else size_bytes
 
-    def compact_result(self, work: bytes, proofs: bytes) -> tuple[float, float]:
-        """Its bytes, and a server core's seconds to prove it. The values weigh what the exact `proofs` would,
-        less the bits that are rounded off."""
+    def compact_bytes(self, work: bytes, proofs: bytes) -> float:
+        """Its values weigh what the exact `proofs` would, less the bits that are rounded off."""
         shifts, width = self._full_shifts(work), self._full_width
-        depth = (len(shifts) - 1).bit_length() + (width - 1).bit_length()
+        depth = self._depth(len(shifts))
         values_bytes = self._proofs.full_bytes(len(shifts), len(proofs)) - sum(shifts) * width / 8
         counts_bytes = sum([_counts_bytes(*its, width) for its in Counter(shifts).items()])
         elements_bytes = depth * (depth + 1) // 2 * MESSAGE_BYTES + width * ELEMENT_BYTES
-        size_bytes = RESULT_HEADER_BYTES + len(MARK) + values_bytes + counts_bytes + elements_bytes
-        return size_bytes, 2**depth * PROVING_S_PER_LEAF
+        return RESULT_HEADER_BYTES + len(MARK) + values_bytes + counts_bytes + elements_bytes
+
+    def proving_s(self, pieces: int) -> float:
+        """What a server's core takes for a compact proof."""
+        return (1 << self._depth(pieces)) * PROVING_S_PER_LEAF
+
+    def _depth(self, pieces: int) -> int:
+        return (pieces - 1).bit_length() + (self._full_width - 1).bit_length()
 
     def _full_shifts(self, work: bytes) -> list[int]:
         picks, at = [], HEADER.size

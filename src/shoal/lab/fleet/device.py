@@ -8,6 +8,7 @@ from collections.abc import Callable
 import msgspec
 
 from shoal.errors import BadInput
+from shoal.lab.fleet.charges import RESULT_HEADER_BYTES
 from shoal.lab.fleet.origin import http_get
 from shoal.lab.fleet.roster import Profile
 from shoal.lab.fleet.session import EmulatedConnection
@@ -15,13 +16,15 @@ from shoal.lab.fleet.slice_cache import EmulatedCache, Place, place_of
 from shoal.lab.fleet.tap import Dues, TappedCall
 from shoal.lab.fleet.timeline import Timeline
 from shoal.lab.fleet.world import World
-from shoal.model.experts.expert import Slice, compute
-from shoal.model.experts.work import PROOFS
+from shoal.lab.folded import CompactProof, compact, compute, compute_sums
+from shoal.model.experts.compact_numpy import MARK
+from shoal.model.experts.expert import Slice
+from shoal.model.experts.work import PROOFS, SUMS
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.credentials import Credentials
 from shoal.wire.messages import MAX_NAME_CHARS, Directory
 from shoal.worker.core import Worker
-from shoal.worker.receipts import Receipts
+from shoal.worker.receipts import MAX_RESULT_BYTES, Receipts
 
 log = logging.getLogger(__name__)
 
@@ -72,11 +75,20 @@ class EmulatedDevice:
         self._started = self._lost_connections = False
         budget_bytes = world.scale.budget_bytes(profile.group.budget_gb)
         name = f"{profile.group.name}-{profile.number}"[-MAX_NAME_CHARS:]
-        receipts = Receipts(work_bytes=world.charges.work_bytes)
+        # A fleet's real results would take gigabytes, so a claim computes its own again.
+        kept_bytes = 0 if world.is_folded else MAX_RESULT_BYTES
+        receipts = Receipts(work_bytes=world.charges.work_bytes, max_result_bytes=kept_bytes)
         credentials = Credentials(profile.secret)
         # Its sessions read each claim whole, and charge it at full width.
         self.worker = Worker(
-            self, credentials, budget_bytes, name, rng=world.rng, receipts=receipts, claims_in_parts=False
+            self,
+            credentials,
+            budget_bytes,
+            name,
+            rng=world.rng,
+            receipts=receipts,
+            claims_in_parts=False,
+            compacts=not world.is_folded,
         )
 
     async def run(self, delay_s: float) -> None:
@@ -117,18 +129,26 @@ class EmulatedDevice:
     def compute(self, slices: tuple[Slice, ...], work: bytes, done: Callable[[bytes, bytes], None]) -> None:
         """Computes at once. The result's frame is then held back until the device would have sent it."""
         call, charges = self.call, self._charges
-        sums, proofs = compute(slices, work)
         if call is None:  # For a claim.
-            done(sums, proofs)
+            done(*compute(slices, work))
             return
         if self._lies or self._faked:
-            sums, proofs = self._cheat(call, slices, work, sums, proofs)
-        if call.is_compact:
-            call.result_bytes, proving_s = charges.compact_result(work, proofs)
+            sums, proofs = self._cheat(call, slices, work, *compute(slices, work))
+        elif not (call.nonce and self._world.is_folded):
+            sums, proofs = compute(slices, work, with_proofs=bool(call.wants & PROOFS))
+        else:  # The session finishes the proof, of which the worker gets only the first byte.
+            call.proof = CompactProof(slices, work, call.nonce + call.ticket)
+            sums, proofs = compute_sums(slices, work)[0] if call.wants & SUMS else b"", MARK
+        if call.proof:
+            call.result_bytes = RESULT_HEADER_BYTES + len(sums) + call.proof.size_bytes
+        elif call.nonce:
+            call.result_bytes = charges.compact_bytes(work, proofs)
+            if self._world.is_folded:
+                proofs = compact(slices, work, proofs, call.nonce + call.ticket)
         else:
             call.result_bytes = charges.result_bytes(call.rows, call.pieces, call.wants, sums, proofs)
-            proving_s = 0.0
         expert_times = charges.expert_times(work, call.rows, call.pieces)
+        proving_s = charges.proving_s(call.pieces) if call.nonce else 0.0
         call.due = self.timeline.answer(expert_times, call.result_bytes, proving_s)
         done(sums, proofs)
 

@@ -1,7 +1,9 @@
 """Runs one machine's part of the fleet, a process for each shard."""
 
 import asyncio
+import contextlib
 import math
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -10,6 +12,7 @@ from typing import Self
 import msgspec
 
 from shoal.errors import BadInput
+from shoal.lab.fleet.cable import Cable
 from shoal.lab.fleet.plan import FleetFolder, FleetPlan
 from shoal.lab.scenario import Scenario
 
@@ -17,6 +20,7 @@ POLL_S = 0.05
 DEVICES_PER_SHARD = 100  # Fewer do not earn a process of their own.
 MAX_DEVICES_PER_SHARD = 4000  # Each has up to a few sockets, and a process 20,000 descriptors.
 LOG_TAIL_CHARS = 2000
+HEAP = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20)}  # Or each compact proof would fault its megabytes in afresh.
 
 
 def count_shards(scenario: Scenario, cores: int, machines: int = 1) -> int:
@@ -31,8 +35,9 @@ class Fleet:
     Waiting raises BadInput if a shard fails. Shards end by themselves if this process dies.
     """
 
-    def __init__(self, plan: FleetPlan, folder: Path) -> None:
+    def __init__(self, plan: FleetPlan, folder: Path, cable: Cable | None = None) -> None:
         self._plan, self._folder = plan, FleetFolder(folder)
+        self._place = cable.far_end if cable else contextlib.nullcontext
         self._processes: list[subprocess.Popen[bytes]] = []
 
     async def __aenter__(self) -> Self:
@@ -40,9 +45,11 @@ class Fleet:
         self._folder.plan.write_bytes(msgspec.json.encode(self._plan))
         for shard in range(self._plan.shards):
             command = [sys.executable, "-m", __package__, str(self._folder.path), str(shard)]
-            with self._folder.log(shard).open("wb") as log:
+            with self._folder.log(shard).open("wb") as log, self._place():
                 self._processes.append(
-                    subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log)
+                    subprocess.Popen(
+                        command, stdin=subprocess.PIPE, stdout=log, stderr=log, env=os.environ | HEAP
+                    )
                 )
         return self
 

@@ -14,6 +14,7 @@ import aiohttp
 from shoal.errors import BadInput
 from shoal.lab.fleet.plan import FleetPlan
 from shoal.lab.fleet.timeline import Timeline
+from shoal.lab.folded import read_slice
 from shoal.lab.scenario import BYTES_PER_MBIT
 from shoal.model.experts.expert import Slice
 
@@ -54,7 +55,7 @@ class SliceLibrary:
                 data = await http_get(self._session, f"{origin}/{slice_hash}")
                 if hashlib.sha256(data).hexdigest() != slice_hash:
                     raise BadInput(f"{origin} sent a slice that does not match the hash {slice_hash}")
-                self._slices[slice_hash] = Slice.from_bytes(data)
+                self._slices[slice_hash] = read_slice(data)
         return self._slices[slice_hash]
 
 

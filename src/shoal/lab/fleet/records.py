@@ -71,6 +71,7 @@ class ShardRecord(msgspec.Struct):
     lateness: dict[int, int]  # How many timers of the timed part fired how many bins late.
     unsettled_devices: int
     answered: Answered = msgspec.field(default_factory=Answered)
+    traffic: dict[str, int] = {}  # On the real sockets in the timed part, as `tcp.read_traffic` counts it.
 
 
 def write_record(record: ShardRecord, folder: Path, shard: int) -> None:

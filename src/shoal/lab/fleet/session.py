@@ -2,12 +2,17 @@
 
 from __future__ import annotations
 
+import contextlib
+from collections import Counter
+from functools import partial
 from time import monotonic
 from typing import TYPE_CHECKING
 
+from shoal.lab.fleet import tcp
 from shoal.lab.fleet.backlog import FATES_A_PART, LEAST_TRIP_S, SETTLING_S
 from shoal.lab.fleet.tap import Tap, TappedCall
 from shoal.lab.fleet.world import World
+from shoal.model.experts.compact_numpy import MARK
 from shoal.wire import frames, messages, sockets
 from shoal.wire.connection import Listener
 
@@ -25,12 +30,14 @@ class EmulatedConnection:
         "_dated",
         "_device",
         "_has_queued",
+        "_paced_byte_s",
         "_rtt_s",
         "_socket",
         "_socket_open",
         "_tally",
         "_timeline",
         "_timers",
+        "_traffic",
         "_unread",
         "_unsent",
         "_unsettled",
@@ -49,6 +56,8 @@ class EmulatedConnection:
         self._dated: list[tuple[bytes, float]] = []  # Its calls in the backlog. No later frame passes them.
         self._unsettled: list[messages.Fates] = []  # Parts in the backlog. Only an end waits for them.
         self._socket_open = True
+        self._paced_byte_s = 1 / device.profile.group.up_bytes_per_s if world.is_paced else 0.0
+        self._traffic: Counter[str] = Counter()
         self._has_queued = False  # A call or a claim.
         self._unread: list[tuple[bytes, TappedCall | None]] = []
         self._unsent: list[TappedCall | tuple[bytes, float]] = []
@@ -56,6 +65,8 @@ class EmulatedConnection:
     async def open(self) -> None:
         headers = {"X-Forwarded-For": self._device.profile.address}
         self._socket = await sockets.dial(self._url, self, headers)
+        if self._paced_byte_s and self._socket_open:
+            tcp.pace(self._socket.tcp, 1 / self._paced_byte_s)
         try:
             await self._device.present.wait()
         except BaseException:
@@ -129,7 +140,10 @@ class EmulatedConnection:
             assert call
             call.result = frame
             self.tap.answered[call.id] = call
-            self._timers.at(call.due, self._emit_result, call)
+            if call.proof:
+                self._prove_later(call)
+            else:
+                self._send_when_due(call)
         elif frame[0] == frames.CLAIM:
             claim = frames.unpack_claim(frame)
             if (call := self._device.book.claimable.get(claim.ticket)) and call.corrupt:
@@ -141,7 +155,34 @@ class EmulatedConnection:
         else:
             self.say(frame, len(frame))
 
+    def _prove_later(self, call: TappedCall) -> None:
+        self._backlog.add(partial(self._prove, call), call.due - call.result_bytes * self._paced_byte_s)
+
+    def _prove(self, call: TappedCall) -> None:
+        """A whole proof takes milliseconds, for which no other device of the process should wait."""
+        assert call.proof
+        if not self._socket_open:
+            call.proof = None
+        elif proofs := call.proof.advance():
+            call.proof, call.result = None, call.result.removesuffix(MARK) + proofs
+            self._send_when_due(call)
+        else:
+            self._prove_later(call)
+        self._timers.fire()
+
+    def _send_when_due(self, call: TappedCall) -> None:
+        call.due -= len(call.result) * self._paced_byte_s  # Then its last byte leaves on time.
+        self._timers.at(call.due, self._emit_result, call)
+
+    def count_traffic(self) -> None:
+        """Adds what has crossed the socket since the last count. One that has broken tells nothing more."""
+        with contextlib.suppress(OSError):
+            if self._socket_open:
+                before, self._traffic = self._traffic, tcp.read_traffic(self._socket.tcp)
+                self._tally.traffic += self._traffic - before
+
     def close(self) -> None:
+        self.count_traffic()
         self._socket_open = False
         self._socket.close()
         self._leave()

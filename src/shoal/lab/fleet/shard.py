@@ -88,12 +88,20 @@ class Shard:
         """Lasts until the timed part is over, and returns how late its timers were."""
         tally, timers, duration_s = self._world.tally, self._world.timers, self._scenario.duration_s
         await clock.sleep_until(0)
+        self._count_traffic()
+        tally.traffic.clear()
         timers.lateness.clear()
         for second in range(math.ceil(duration_s)):
             tally.start_second(sum(device.check_in(monotonic()) for device in self._devices))
             await clock.sleep_until(min(second + 1, duration_s))
+        self._count_traffic()
         tally.stop_timing()
         return dict(timers.lateness)
+
+    def _count_traffic(self) -> None:
+        for device in self._devices:
+            for session in device.sessions:
+                session.count_traffic()
 
     async def _settle(self) -> int:
         """Returns how many devices were left with results that have no fate."""

@@ -11,6 +11,8 @@ from shoal.lab import recovery
 from shoal.lab.fleet.records import LATENESS_BIN_S, DownloadRecord, Second, ShardRecord, Span
 from shoal.lab.scenario import Scenario
 
+WAYS = "from_devices", "to_devices"
+
 
 class Serving(NamedTuple):
     """From `from_s` until the next one's, new requests go to a version with these slice hashes."""
@@ -56,6 +58,7 @@ def summarize(
         **_verdicts(records),
         **_credit(records, balances),
         **_work(seconds),
+        **_rows(scenario, records, seconds),
         "sum_calls": _sum_calls(records, seconds),
         **_downloads(downloads, duration_s),
         **recovery.coverage_fields(scenario, gaps),
@@ -102,6 +105,18 @@ def _work(seconds: list[Second]) -> dict[str, Any]:
         "pieces_used": sum(second.pieces_used for second in seconds),
         "hedge_share": sum(second.pieces_hedged for second in seconds) / max(1, asked),
         "work_share": {group: pieces / max(1, done.total()) for group, pieces in done.items()},
+    }
+
+
+def _rows(scenario: Scenario, records: list[ShardRecord], seconds: list[Second]) -> dict[str, Any]:
+    rows = sum(second.pieces_used for second in seconds) / scenario.model.top_k
+    traffic = sum((Counter(record.traffic) for record in records), Counter[str]())
+    return {
+        "rows_per_s": rows / scenario.duration_s,
+        **{
+            f"{unit}_per_row": {way: traffic[f"{unit}_{way}"] / rows for way in WAYS if rows}
+            for unit in ("bytes", "packets")
+        },
     }
 
 

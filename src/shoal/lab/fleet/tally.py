@@ -15,8 +15,10 @@ class Tally:
         self.second = Second()  # Outside the timed part, one that is thrown away.
         self.verdicts = Verdicts()
         self.answered = Answered()
+        self.traffic: Counter[str] = Counter()
         self.downloads: list[DownloadRecord] = []
         self._seconds: list[Second] = []
+        self._timed_traffic: dict[str, int] = {}
         self._holders: Counter[str] = Counter()
         self._held: defaultdict[str, list[Span]] = defaultdict(list)
 
@@ -25,7 +27,7 @@ class Tally:
         self._seconds.append(self.second)
 
     def stop_timing(self) -> None:
-        self.second = Second()
+        self.second, self._timed_traffic = Second(), dict(self.traffic)
 
     def hold(self, before: Set[str], after: Set[str], now: float) -> None:
         """One connection was a live holder of the slices `before`, and now is of those `after`."""
@@ -60,4 +62,5 @@ class Tally:
             lateness,
             unsettled_devices,
             self.answered,
+            self._timed_traffic,
         )

@@ -9,6 +9,7 @@ import msgspec
 
 from shoal.lab.fleet.records import LONGEST_CALL_S, Earnings, Second
 from shoal.lab.fleet.tally import Tally
+from shoal.lab.folded import CompactProof
 from shoal.model.experts.work import HEADER, SUMS
 from shoal.wire import frames, messages
 
@@ -25,7 +26,8 @@ class TappedCall(msgspec.Struct, gc=False):
     wants: int
     second: Second
     read_at: float
-    is_compact: bool = False
+    nonce: bytes = b""  # If its proofs may be compact.
+    proof: CompactProof | None = None  # While it is being made.
     due: float = 0.0  # When its result should leave.
     result: bytes = b""  # The frame, until it is sent.
     result_bytes: float = 0.0  # At full size.
@@ -119,8 +121,9 @@ class Tap:
         second.pieces_asked += pieces
         if flags & frames.HEDGE:
             second.pieces_hedged += pieces
-        is_compact = bool(flags & frames.COMPACT)
-        return TappedCall(call_id, ticket, lease_ids, rows, pieces, wants, second, now, is_compact)
+        return TappedCall(
+            call_id, ticket, lease_ids, rows, pieces, wants, second, now, frames.nonce_of(frame)
+        )
 
     def on_control(self, message: messages.ToDevice, now: float) -> None:
         match message:

@@ -18,6 +18,7 @@ class World:
     def __init__(self, plan: FleetPlan, shard: int, folder: Path, http: aiohttp.ClientSession) -> None:
         self.urls, self.http = plan.urls, http
         self.rng: random.Random = plan.scenario.stream("shard", plan.machine, shard)
+        self.is_folded, self.is_paced = plan.scenario.model.folded, plan.scenario.paced
         self.scale = Scale(plan.scenario, plan.toy_slice_bytes)
         self.charges = Charges(plan.scenario.model)
         self.library = SliceLibrary(http)

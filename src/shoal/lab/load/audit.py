@@ -8,8 +8,8 @@ from pathlib import Path
 import msgspec
 
 from shoal.api.request import parse_request
+from shoal.lab.folded import compute_sums, read_slice
 from shoal.lab.load.records import Conversation, Findings, Stream, Turn
-from shoal.model.experts import expert
 from shoal.model.format import Model
 from shoal.model.reference import Reference
 from shoal.model.text.request import Request
@@ -17,7 +17,8 @@ from shoal.model.toy import toy_words
 from shoal.model.trunk.forward import fastest_kernels
 
 MAX_EXAMPLES = 10
-MOST_NUMPY_BYTES = 1 << 28  # NumPy would take hours over a larger trunk, so the C kernels stand in for it.
+# NumPy would take hours over a larger or wider trunk, so the C kernels stand in for it.
+MOST_NUMPY_BYTES, MOST_NUMPY_WIDTH = 1 << 28, 1024
 
 
 def audit(versions: Sequence[Path], conversations: Sequence[Conversation], threads: int = 1) -> Findings:
@@ -51,9 +52,9 @@ def _load_references(versions: tuple[Path, ...], threads: int) -> dict[str, Refe
 
 
 def _load_reference(model: Model, threads: int) -> Reference:
-    if trunk_bytes(model) <= MOST_NUMPY_BYTES:
-        return Reference(model, compute=expert.compute)
-    return Reference(model, functools.partial(fastest_kernels, threads=threads), expert.compute)
+    if trunk_bytes(model) <= MOST_NUMPY_BYTES and model.manifest.architecture.hidden <= MOST_NUMPY_WIDTH:
+        return Reference(model, compute=compute_sums, read_slice=read_slice)
+    return Reference(model, functools.partial(fastest_kernels, threads=threads), compute_sums, read_slice)
 
 
 @functools.cache

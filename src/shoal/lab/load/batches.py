@@ -14,6 +14,7 @@ from shoal.errors import BadInput
 from shoal.lab.clock import Clock
 from shoal.lab.load.records import BatchTally, Conversation, Stream, Turn
 from shoal.lab.scenario import Batch, Scenario
+from shoal.lab.trust import trusted
 from shoal.model.toy import toy_words
 
 log = logging.getLogger(__name__)
@@ -51,7 +52,7 @@ async def play_batch(
     await clock.sleep_until(batch.at_s)
     try:
         async with (
-            aiohttp.ClientSession() as http,
+            aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=trusted())) as http,
             asyncio.timeout(scenario.duration_s + CLOSING_S - clock.now_s()),
         ):
             api = _Api(http, urls)

@@ -1,0 +1,80 @@
+# Real bytes as the benchmark
+
+The headline figures came from rows of toy width, whose links were only charged for real ones. With real rows, TLS and real checks, a prototype
+of the same load took 45 to 48 ms a layer, not 17. So the benchmark left out the largest cost, and no work on dispatch could be judged by it.
+
+Figures here come from four cores of a crowded Intel Xeon VM, with a load of 40 to 75 on its 32 cores. **They are only indications.** Compare only within a table.
+
+## Which experts the devices compute
+
+| Option | A row's sum | Verdict |
+| --- | --- | --- |
+| Real weights | 7,185 µs, and 34 GB for three layers | No machine holds the fleet |
+| The same few rows again, answered from memory, as `full_width` does | None | No real engine, and a compact proof depends on its call's nonce |
+| **Folded: dense matrices of rank 32** | 110 µs | Kept |
+
+| kB a row | Sum | Exact proofs | Compact, 16, 32 and 64 to a call |
+| --- | --- | --- | --- |
+| Folded | 17.8 | 76.2 | 60.6, 41.8, 31.9 |
+| Full rank | 17.4 | 76.2 | 61.0, 41.9, 31.9 |
+
+## Seams in place of patches
+
+The prototype replaced `Slice.__init__`, the kernels' `compute` and two methods of `Checker` at run time, in every process. Now the toy's maker, the calibration and the
+reference take the reader of slices as an argument.
+
+The origin was the hard case. It makes check keys from slices, and when 0.3.1 is compared it must be 0.3.1's origin. Teaching it folded files would have put the lab into the product, and
+a stand-in origin would have to follow two releases. But an origin makes no keys that it already has, and their file is a stored format, so it is stable. The bench therefore writes them into the library before it publishes.
+
+Two roles still need the lab's code inside a coordinator: the emulated drafter, and the rule that gives proofs a deep model's batches. Each is now one file that imports only what both releases have.
+The drafter's oracle became a program of its own, so that it is today's in both.
+
+The other way to compare is to copy today's lab into the old release. It fails on every renamed module, and would give the old release the old worker, which is part of the emulator.
+
+## The emulator's cost
+
+The first version used a worker's arithmetic, and took 1,780 µs a row on `real-bytes-small.toml`. I had expected Python and TLS to be half of that, as they are at toy width.
+By `perf` they were 10% and 3%. **The kernels were 75%,** and most of that was compact proofs. I then guessed that the proof's 12 MB of tables missed the cache. But alone, and warm, it took nearly as long: it is arithmetic.
+
+A proof takes 8.5 products in the field for each leaf. These changes keep its bytes:
+
+| Change | What it saves (derived) |
+| --- | --- |
+| A round's third coefficient comes from the claim, and the low coordinates' weights go into the left table once | 2.5 of the 8.5 products |
+| IFMA for fixed factors and for sums of products | A third of the instructions of the rest |
+| Leaves are an element less a 15-bit number, so they are never written out. The first two rounds on them need only 16 weighted sums of small products | Half of the last level, and two thirds of the memory |
+| No exact proofs are packed and unpacked on the way, and none for a call that wants only sums | About 20 µs a piece |
+
+| µs a row, with `benchmarks.model.folded`'s calls | 16 to a call | 32 | 64 |
+| --- | --- | --- | --- |
+| A worker's prover, on folded experts | 1,405 | 1,369 | 1,121 |
+| The first change alone, in another run | 1,048 | 1,123 | 1,217 |
+| All four | 620 | 554 | 534 |
+
+The others were not timed apart. What is left is flat. Its largest part is the product's own `pack`, so quicker kernels there will make the emulator quicker too, for both releases.
+Workers could take the second and third changes. The first divides, which the specification avoids.
+
+Two ideas would have saved far more, and were not built:
+
+- **Repeating the basis's lines,** so that the tables repeat. The counts of remainders would then be multiples of the repeat, and the checker's work depends on their bits. That changes the load.
+- **Forging proofs with the check secret,** which the bench knows. It would cost almost nothing, and the dispatcher's work would be the same. But the run would no longer show that honest proofs pass.
+
+## Lateness
+
+A proof of 64 pieces held its process for about 10 ms here, and every other device's sums waited. The prototype kept GPUs in processes of their own, which unbalances them, and GPUs prove too.
+A thread at idle priority could hold the interpreter's lock while it waits for a core. So a proof is now made in steps, which take their turns with other calls by their deadlines.
+The first step writes the values and counts. That fixes the proof's size, so the uplink is charged its real bytes, where the prototype estimated them.
+
+## Small packets
+
+The prototype set loopback's MTU to 1,500 and paced each socket. Linux then still sends a millisecond's bytes at once: eight packets at 100 Mbit/s, which is most of the work.
+Forbidding that on loopback would forbid it for the dispatcher too, which a real card allows. So the devices have their own namespace, behind a virtual cable whose two ends differ.
+
+| An upload, five times | Ideal, ms | Took | Reads |
+| --- | --- | --- | --- |
+| 17.8 kB at 100 Mbit/s | 1.4 | 1.7 to 2.2 | 8 to 13 |
+| 170 kB at 100 Mbit/s | 13.6 | 14.8 to 17.8 | 63 to 97 |
+| 17.8 kB at 20 Mbit/s | 7.1 | 7.1 to 8.6 | 12 to 13 |
+| 170 kB at 10 Mbit/s | 136 | 135.4 | 118 |
+
+It errs on the slow side. It is off by default, because it needs root, and the emulator pays for every packet's timer and delivery.

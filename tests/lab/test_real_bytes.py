@@ -1,0 +1,74 @@
+"""Whole runs with folded experts and TLS, at a tiny size."""
+
+import json
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from shoal.errors import BadInput
+from shoal.lab.bench.release import Release
+from shoal.lab.scenario import load_scenario
+
+ROOT, TINY = Path(__file__).parents[2], Path(__file__).with_name("real-bytes-tiny.toml")
+PACKET_BYTES = 1500
+
+
+def run(*arguments):
+    done = subprocess.run(
+        [sys.executable, "-m", *map(str, arguments)], cwd=ROOT, capture_output=True, text=True
+    )
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+@pytest.mark.cluster
+def test_a_scenario_runs_against_another_releases_coordinators(tmp_path):
+    shutil.copytree(ROOT / "src", tmp_path / "other/src", ignore=shutil.ignore_patterns("lab"))
+    (tmp_path / "other/src/shoal/dispatch/__init__.py").write_text(
+        "print('the other dispatcher', flush=True)"
+    )
+    run("shoal", "bench", TINY, "--release", tmp_path / "other", "--out", tmp_path / "out", "--dir", tmp_path)
+    report, log = (
+        json.loads((tmp_path / "out/report.json").read_text()),
+        (tmp_path / "out/c0.log").read_text(),
+    )
+    assert "the other dispatcher" in log and "https://" in log and "Traceback" not in log
+    assert report["bytes_per_row"]["from_devices"] > report["bytes_per_row"]["to_devices"] > 256
+    assert report["cpu_us_per_row"].keys() >= {"dispatcher", "engine", "front", "fleet"}
+
+
+@pytest.mark.cluster
+def test_one_layer_runs_with_small_packets():
+    if subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode:
+        pytest.skip("this user may make no network namespace")
+    arguments = "--scenario", TINY, "--rows", 200, "--paced", "--cores", 2, "--fleet-processes", 1
+    report = json.loads(run("benchmarks.dispatch.real_bytes", *arguments))
+    assert report["rows_per_s"] > 0 and report["reply_ms"]
+    sent_bytes, packets = (report[f"{unit}_per_row"]["from_devices"] for unit in ("bytes", "packets"))
+    assert PACKET_BYTES < sent_bytes < packets * PACKET_BYTES
+
+
+def test_a_release_needs_its_source_and_its_kernels(tmp_path):
+    with pytest.raises(BadInput, match="no src/shoal"):
+        Release(tmp_path)
+    (tmp_path / "src/shoal").mkdir(parents=True)
+    with pytest.raises(BadInput, match="build_ext --inplace"):
+        Release(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("change", "complaint"),
+    [
+        ("[model]\nhidden = 240\nfull_hidden = 240", "multiple of 32"),
+        ("[model]\nhidden = 8192\nfull_hidden = 8192", "below 8192"),
+        ("[model]\nintermediate = 128", "must equal `full_intermediate`"),
+        ("events = [{ at_s = 1, do = 'publish', seed = 1 }]", "only one version"),
+    ],
+)
+def test_what_folded_experts_cannot_do_is_refused(tmp_path, change, complaint):
+    (tmp_path / "s.toml").write_text(f"extends = '{TINY}'\n{change}")
+    with pytest.raises(BadInput, match=complaint):
+        load_scenario(tmp_path / "s.toml")
