@@ -150,11 +150,13 @@ class Response:
     def _finished(self, answer: ChoiceAnswer) -> Json:
         usage = TokenUsage.of([answer], 1)
         was_cut = answer.finish_reason == "length"
+        # Clients that do without the details still need `cached_tokens` in them.
+        details = {"input_tokens_details": usage.cached | {"cache_write_tokens": 0}} if usage.cached else {}
         return self._object(_status(answer)) | {
             "incomplete_details": {"reason": "max_output_tokens"} if was_cut else None,
             "usage": {
                 "input_tokens": usage.prompt_tokens,
-                "input_tokens_details": usage.cached | {"cache_write_tokens": 0},
+                **details,
                 "output_tokens": usage.completion_tokens,
                 "output_tokens_details": {"reasoning_tokens": self._reasoning_tokens},
                 "total_tokens": usage.prompt_tokens + usage.completion_tokens,

@@ -291,3 +291,12 @@ async def test_a_wall_clock_alone_deletes_nothing(rig: Rig, kept, swept_for_days
     assert await kept.find("key", ID_RECORD, SEAL) == HELLO
     await kept.sweep(time.time() + 2 * ANSWER_KEPT_S, ANSWER_KEPT_S + answers.CLOCK_LAG_S)
     assert await kept.find("key", ID_RECORD, SEAL) == []
+
+
+async def test_a_response_that_ends_while_the_store_is_away_has_no_half_of_its_tokens_details(rig: Rig):
+    """Codex takes a usage without them, but fails on details that lack `cached_tokens`."""
+    body = {"input": "hello", "max_output_tokens": 4}
+    rig.store.away = True
+    async with rig.session.post(f"{rig.urls[0]}/v1/responses", json=body) as response:
+        usage = (await response.json())["usage"]
+    assert usage["output_tokens"] == 4 and "input_tokens_details" not in usage
