@@ -32,6 +32,7 @@ NAME_BYTES = 8  # Of a request, among its account's of one minute.
 
 class Usage:
     def __init__(self, store: Store, front: str, folder: Path) -> None:
+        self.now: Callable[[], float] = time.time  # Its front puts the time by most coordinators here.
         self._store = store
         self._coordinator, _, name = front.rpartition("/")
         self._path, self._disk = folder / (name + readings.SUFFIX), Disk()
@@ -75,7 +76,7 @@ class Usage:
 
     def count_request(self, account: str) -> None:
         if account not in self._counters:
-            self._counters[account] = self._ended(account, minute_of(now_s := time.time(), now_s), "")
+            self._counters[account] = self._ended(account, minute_of(now_s := self.now(), now_s), "")
         self._counters[account].on_request()
 
     def count_batch(self, account: str, created_s: float, name: str, tokens: int) -> None:

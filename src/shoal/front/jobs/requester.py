@@ -174,7 +174,7 @@ class Requester:
                 raise
             account = Account(job.account)  # As a running chat does, it outlives its key.
         attempt = _attempt_of(job, account, progress.trace)
-        attempt.is_under_way = has_started
+        attempt.accepted_s, attempt.is_under_way = job.created_s, has_started
         return await self._run(attempt, progress)
 
     async def run_line(self, name: str, kind: Kind, body: bytes, progress: Progress) -> Reply:

@@ -1,0 +1,105 @@
+"""Attempts meet in a page that a clock picks. Neither a long stop nor one wrong clock changes a charge."""
+
+import asyncio
+import time
+
+from shoal.front import server
+from shoal.front.accounts import use_records
+from shoal.front.accounts.keys import Account
+from shoal.front.jobs import clock as clocks
+from tests.front.accounts.test_keys import bearer
+from tests.front.ids.test_one_bill import used_tokens
+from tests.front.jobs.clients import ended, job, sdk
+from tests.front.jobs.test_lone_clock import lone_clock
+from tests.front.jobs.test_passing_states import NINE_DAYS_S, set_clocks
+from tests.front.scripted import until
+
+BODY = {"prompt": [5] * 100, "max_tokens": 6}
+
+
+def with_one_wrong_clock(rig, monkeypatch, ahead_s):
+    """Both fronts are then on that machine. Two others have the right time."""
+    now = time.time
+    monkeypatch.setattr(time, "time", lambda: now() + ahead_s)
+    monkeypatch.setattr(clocks.Clock, "_readings", lambda self: [self.own(), now(), now()])
+
+
+async def close_old_pages(rig):
+    """The account has been in use for days."""
+    usage = rig.fronts[0]._usage
+    usage.count_batch("ada", time.time() - 1.5 * use_records.PAGE_KEPT_S, "old", 1000)
+    await usage.write()
+    await use_records.sweep(rig.store, time.time(), 60)
+
+
+async def test_a_job_that_goes_on_after_a_stop_of_days_pays_once(rig, monkeypatch):
+    stopped, heir = (front._jobs.runner for front in rig.fronts)
+    monkeypatch.setattr(stopped.roster, "is_mine", lambda entry: True)
+    monkeypatch.setattr(heir.roster, "is_mine", lambda entry: stopped._has_stopped)
+    await lone_clock(rig, monkeypatch)
+    rig.script(automatic=False)
+    async with sdk(rig.urls[0], key := await rig.fronts[0]._accounts.create(Account("ada"))) as here:
+        id = (await here.responses.create(**job())).id
+    (await rig.next_stream()).send(2)
+    await until(lambda: rig.fronts[0]._traffic.tokens == 2)
+    await until(lambda: any(attempt.heading for attempt in rig.fronts[0]._replies.open))
+    monkeypatch.setattr(stopped.clock, "left_s", lambda job: 3600)
+    set_clocks(rig, monkeypatch, 60 * 3600)
+    rig.script(automatic=True)
+    await stopped.stop("its machine was shut down")
+    async with sdk(rig.urls[1], key) as there:
+        usage = (await ended(there, id)).usage
+    assert await used_tokens(rig) == usage.total_tokens - usage.input_tokens_details.cached_tokens
+
+
+async def test_a_job_under_an_id_that_is_days_old_is_not_free(rig, monkeypatch):
+    key, named = await rig.fronts[0]._accounts.create(Account("ada")), {"Idempotency-Key": "one"}
+    rig.script(automatic=False)
+    async with sdk(rig.urls[0], key) as ada:
+        async with await ada.responses.create(**job(background=False), stream=True, extra_headers=named):
+            await rig.next_stream()
+        await rig.until_metric("open_requests", 0)
+        before = await used_tokens(rig)
+        set_clocks(rig, monkeypatch, NINE_DAYS_S)
+        await use_records.sweep(rig.store, time.time(), NINE_DAYS_S)
+        rig.script(automatic=True)
+        await ended(ada, (await ada.responses.create(**job(), extra_headers=named)).id)
+    assert await used_tokens(rig) >= before + 6
+
+
+async def test_a_coordinator_whose_clock_is_days_behind_charges_all_the_same(rig, monkeypatch):
+    ada = await bearer(rig, "create", "ada")
+    await close_old_pages(rig)
+    with_one_wrong_clock(rig, monkeypatch, -NINE_DAYS_S)
+    assert (await rig.ask(BODY, "id", **ada))[0] == 200
+    assert await rig.fronts[0]._usage.read_all() == {"ada": {"requests": 1, "tokens": 1000 + 50 + 6}}
+
+
+async def test_a_retry_at_a_coordinator_whose_clock_is_days_ahead_pays_once(rig, monkeypatch):
+    ada = await bearer(rig, "create", "ada")
+    rig.script(automatic=False)
+    async with await rig.post(BODY | {"stream": True}, "id", **ada):
+        (await rig.next_stream()).send(2)
+        await until(lambda: rig.fronts[0]._traffic.tokens == 2)
+    await rig.until_metric("open_requests", 0)
+    with_one_wrong_clock(rig, monkeypatch, NINE_DAYS_S)
+    rig.script(automatic=True)
+    assert (await rig.ask(BODY, "id", front=1, **ada))[0] == 200
+    assert await used_tokens(rig) == 50 + 6
+
+
+async def test_a_sweep_at_a_coordinator_whose_clock_is_days_ahead_closes_no_page(rig, monkeypatch):
+    async def sweep(*arguments):
+        await real_sweep(*arguments)
+        has_swept.set()
+
+    real_sweep, has_swept = use_records.sweep, asyncio.Event()
+    await rig.ask(BODY, "id", **await bearer(rig, "create", "ada"))
+    await rig.fronts[0]._usage.write()
+    with_one_wrong_clock(rig, monkeypatch, NINE_DAYS_S)
+    monkeypatch.setattr(use_records, "sweep", sweep)
+    monkeypatch.setattr(server, "SWEEP_PERIOD_S", 0.01)
+    sweeping = asyncio.create_task(rig.fronts[0]._sweep_forever())
+    await until(has_swept.is_set)
+    sweeping.cancel()
+    assert await rig.store.real.scan(use_records.PAGES)
