@@ -82,6 +82,6 @@ An account with one short request a round so takes two writes where it took one,
 - A lost disk loses what the store had not heard: up to 10 s of finished replies, and up to 30 s of running ones. A retry then pays for those tokens, once.
 - A limit may hold the same tokens twice for up to about 10 s, or 30 s if two attempts stream at once, or for as long as the store is away.
 - A request that gets 503 because its id could not be bound counts against its limit only.
-- A retry that comes before any checkpoint shows its own engine's `cached_tokens`, though the account pays for the first reading of the prompt.
+- A retry that comes to another engine before any checkpoint shows [that engine's `cached_tokens`](bugs/a-retry-found-its-own-work-cached.md), though the account pays for the first reading of the prompt.
 - Which start was the earliest is judged by the fronts' clocks.
 - A page holds about 300,000 requests, which is 5,000 a second from one account (derived). Beyond that they are not charged, and the front logs an error.

@@ -171,6 +171,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Retries under one id filled a front with parsed bodies](retries-held-large-bodies.md)
 - [Starved parsers were taken for frozen](starved-parsers-were-taken-for-frozen.md)
 - [A killed front forgot the tokens of its unfinished replies](a-killed-front-forgot-tokens.md)
+- [Clocks changed what an account paid](clocks-changed-charges.md)
+- [A retry found its own work cached](a-retry-found-its-own-work-cached.md)
+- [A response had half of its usage's details](half-of-a-usages-details.md)
 - [After a lost engine, a retry paid for its prompt again](a-lost-engine-charged-a-prompt-again.md)
 - [Echoes of a cached prompt filled the store](cached-echoes-filled-the-store.md)
 - [After an upgrade, a retry with a long decimal got a false 409](a-long-decimal-gave-a-false-409.md)

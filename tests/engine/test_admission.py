@@ -295,3 +295,18 @@ def test_a_front_hears_how_far_a_prompt_is_read():
     reply = ask(fleet, LONG)
     fleet.run_until(lambda: reply.read_tokens or reply.done)
     assert 0 < reply.read_tokens < LONG
+
+
+@pytest.mark.parametrize("reached", ["read_tokens", "tokens", "done"])
+def test_a_retry_is_not_told_that_its_own_earlier_work_was_cached(reached):
+    """That work is paid for once, though the first attempt's front may never have charged it."""
+    fleet = narrow_fleet()
+    fleet.rows_a_turn = 1
+    first = fleet.start(Reply(range(LONG), 6))
+    fleet.run_until(lambda: getattr(first, reached))
+    first.stop_on(fleet.engine, fleet.now)
+    retry = fleet.start(Reply(first.prompt, first.max_tokens))
+    run_out(fleet, [retry])
+    other = fleet.start(Reply(first.prompt, first.max_tokens, seed=2))
+    run_out(fleet, [other])
+    assert (first.cached_tokens, retry.cached_tokens, other.cached_tokens) == (0, 0, LONG - 1)

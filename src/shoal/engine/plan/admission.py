@@ -296,7 +296,7 @@ class Admission:
             self._batch[chat] = None
         else:
             self._running.add(chat)
-        chat.cached_tokens = min(sequence.settled, len(sequence.given))
+        chat.cached_tokens = sequence.note_start(min(sequence.settled, len(sequence.given)))
         if chat.is_under_way:
             self.recomputed_tokens += chat.uncomputed_tokens - 1
         chat.say_started()

@@ -67,7 +67,7 @@ class Chats:
             self.interactive.add(chat)
         self._listen(chat, listener, request)
         if chat.sampled_all:
-            link.send(Started(request.stream, len(chat.sequence.given)))
+            link.send(Started(request.stream, chat.sequence.note_start(len(chat.sequence.given))))
             chat.tell()
             self._end(chat, now)
         else:
