@@ -57,6 +57,7 @@ class OldMongo:
         self._records.delete_one({"_id": key})
 
     def scan(self):
+        self._records.database["barriers"].update_one({"_id": 0}, {"$inc": {"n": 1}}, upsert=True)
         return {each["_id"]: each["value"] for each in self._records.find({"_id": {"$gte": ""}}).sort("_id")}
 
     def close(self):

@@ -129,6 +129,7 @@ class MongoStore:
                 retryWrites=False,
                 unicode_decode_error_handler="replace",  # Such a key then fails its checksum.
                 retryReads=False,
+                driver=mongo_fence.DRIVER,
                 connectTimeoutMS=2000,
                 heartbeatFrequencyMS=2500,
                 maxPoolSize=READ_SLOTS + PEEK_SLOTS + INSERT_SLOTS + OTHER_SLOTS,
@@ -141,7 +142,7 @@ class MongoStore:
         database = self._client.get_default_database("shoal")
         self._records = database.get_collection(self._table, read_concern=ReadConcern("majority"))
         self._latest = self._records.with_options(read_concern=ReadConcern("linearizable"))
-        self._barriers = database["barriers"]
+        self._barriers = database[mongo_fence.BARRIERS]
 
     async def get(self, key: str) -> Record | None:
         return _sound(await _persist(lambda: self._reads.ask(key, _share(key))))
@@ -248,6 +249,9 @@ class MongoStore:
 
     async def has_first_table(self) -> bool:
         return await self._alone(lambda: mongo_fence.has_first_table(self._records.database))
+
+    async def old_clients(self) -> list[str]:
+        return await self._alone(lambda: mongo_fence.old_clients(self._records.database))
 
     async def set_up_fence(self) -> None:
         await self._alone(lambda: mongo_fence.set_up(self._records.database))

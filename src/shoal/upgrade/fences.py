@@ -92,6 +92,7 @@ class MongoFence:
         async with self._opened(FIRST_TABLE) as store:
             if await store.has_first_table():
                 await look(store)
+                await self._refuse_sleepers(store)
 
     async def set_up(self) -> None:
         async with self._opened(TABLE) as store:
@@ -109,6 +110,15 @@ class MongoFence:
                     f"`{FIRST_TABLE}`: rename the one that is not live, and run this again"
                 )
             await store.set_up_fence()
+
+    async def _refuse_sleepers(self, store: "MongoStore") -> None:
+        """Without keys, 0.2.0 could bind a used id if it woke between the fence's two commands."""
+        if self._settings.store_uri and not self._settings.api_keys and (found := await store.old_clients()):
+            hosts = ", ".join(sorted({client.rpartition(":")[0] for client in found}))
+            raise BadInput(
+                f"an old coordinator is still connected to MongoDB from {hosts}: stop it, even if it is "
+                "paused. If that is another program, add an `appName` of your choice to `store_uri`"
+            )
 
     def _opened(self, table: str) -> "contextlib.AbstractAsyncContextManager[MongoStore]":
         return closing(open_mongo(self._settings, table))
