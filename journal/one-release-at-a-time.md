@@ -38,20 +38,33 @@ From 0.2.1 on, a coordinator refuses an empty store. 0.2.0 doesn't, and without 
 With members, two things close the gap. Every password between coordinators derives from the format, so no old client logs in to new members.
 And the command first fences its own member's folder. The two other members can't start the store without that one.
 
-Under `store_uri` the gap stays open, for a coordinator that was paused, or started, against the manual. It is in [the known issues](../docs/known-issues.md). We reasoned about these, and built none:
+Under `store_uri` the passwords are not ours. There the gap is made as harmless as it can be:
 
-| Option | Why not |
+| Part | Without it |
 | --- | --- |
-| Copy the records, then swap in a collection that rejects all writes, by one rename | What an old coordinator writes between the copy and the swap is lost, which is the same bug. A change stream could carry it over, at twice the disk, and old releases would say "the store is empty" |
-| Rename the fields of every record, and let a partial unique index reject the old ones | It stops no delete, gives tracebacks, and a refusal has to rewrite every record again |
-| Run the command in every coordinator's folder first | The paused one is just the one that would be left out with a flag |
+| Old releases write to `barriers` before each scan. That becomes a view first, until `records` is one. This release has `barriers2` | After a kill in the gap, 0.3.0 with `--bootstrap` found the store empty and founded another. Its folder then had every coordinator refuse the real one. We had believed that only 0.2.0 mattered |
+| The same while a refusal takes the fence down | That has the same gap |
+| Without API keys, the command refuses while `$currentOp` shows a connection of its own login from an old release's driver | A paused 0.2.0 needs no scan to bind an id. A real one now made the command refuse, and went on serving when it woke |
+| The rename waits for no majority, and no listing follows it | From sending the rename to sending the view took 4.2 ms, and now 1.7: medians of 15, with one member on a crowded machine. The longest were 10 and 38 ms |
 
-Whatever is written in the gap is kept, in a collection `replaced-*`.
+All of it ran under a login with only `readWrite`. MongoDB does not say which database an idle connection uses, so another program with the same login and driver is refused too. An `appName` in `store_uri` tells them apart.
+
+**What is left** is a keyless 0.2.0 that is paused, has no connection to the primary, and comes back in the gap. What it writes is kept in a collection `replaced-*`, and the command warns of that.
+No order of commands gives both no gap and reads that fail. Only a view fails reads. A view can be made only at a free name, and a free name takes any insert. We tried these on MongoDB 8.0:
+
+| Option | Result |
+| --- | --- |
+| Rename a view over `records`, make one over it, or turn it into one with `collMod` | MongoDB refuses each |
+| An index with `prepareUnique` on a missing field | It refuses every insert, in place. But the records must still leave that name, and it stops no update or delete while they are copied |
+| Copy the records, and rename a collection whose validator refuses all over `records`. A change stream carries over the last writes | The swap has no gap. We did not build the stream. That collection can never become a view, so old releases read an empty store for good. A real 0.2.0 then called a valid key revoked, listed no keys with exit status 0, and told `keys revoke` that the account does not exist |
+
+The last would trade a wrong answer in one moment for wrong answers at any later time, from the same forgotten coordinator. It would also drop the only original of every store, and lose the last writes if the stream's log passes after a kill.
 
 ### The folder
 
 An old release would also rewrite files in `<dir>`. We read the start of all four for a place to stop them. The first file that each opens there is `owner.lock`, so that is now a folder, which holds the lock and the format.
 They stop before any change, but say only "Is a directory". A file in that folder has the real sentence as its name.
+No other path helps: they print only the operator's own name for the folder and the system's text for the error, never the path that failed.
 A folder of that name in `library/ready` would get the sentence printed, but only after the start has changed other files, and it would not stop `shoal up` or `shoal store`.
 
 ## The command

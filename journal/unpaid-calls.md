@@ -17,16 +17,22 @@ For the same reason the old check keys may judge such a claim, if its version ha
 
 **A wrong first version.** The record did not say which secret had signed a call. So a thief could go on leaving new calls unanswered, and claim them with old tickets and a result that it had at hand. A test earned 12 pieces in that way. The suffix now names the secret.
 
-**What is left.** A dispatcher that is killed has not written the calls of its last 40 ms and one sync. If the secret is replaced before their devices claim them, they go unpaid, unless the operator passes `--honour-tickets`. So do the unclaimed calls of 0.3.1, which recorded none.
-An orderly stop leaves nothing out. None of these options was built:
+**The last 50 ms.** The log lists a call up to 40 ms and one sync after it left, so at first a kill lost those. Now each call is also put in a ring of 8,192 in `/dev/shm`, before it leaves. The folder's next dispatcher stores them as unpaid.
+The ring has exactly what was asked, and no probe, so a thief gains nothing. We had turned this down, since it ends with the power and a killed cluster leaves it behind. But it covers every kill of a process or a service.
+A file is 416 KiB. Any dispatcher's start removes those whose folder is gone, and reads only its own user's.
 
 | Option | Why not |
 | --- | --- |
-| Append each ticket before its call leaves, unsynced, or keep counts in a mapped file | Either blocks the event loop on a disk that hangs, and so stops chats. Neither outlasts a loss of power |
-| Keep them in `/dev/shm` | It ends with the container or the power, which are the usual crashes, and every killed cluster would leave memory behind |
+| Append each ticket before its call leaves, unsynced, or map a file on the disk | Either blocks the event loop on a disk that hangs: a page that was written back faults into the file system at its next change. Neither outlasts a loss of power |
+| Let a thread append, while the call waits for a limited time | Each call would wait for two switches of threads, and it outlasts no loss of power either |
 | Record each device's count ahead of time | A thief could claim the part that was never asked for |
 | Sign again with a key that each write renews | A thief with a copy of the crashed coordinator's folder could mint without limit |
 | Put every device's count in every batch | It is simpler, but adds an entry for each device to every commit, and closes no gap |
+
+**What is left.** A machine that loses power loses the ring, as does a container whose `/dev/shm` ends with it. If the secret is then replaced before the devices claim, those calls go unpaid. So do the unclaimed calls of a lost disk, and of 0.3.1, which recorded none. `--honour-tickets` stays for these.
+
+What survives such a loss is the same whether the call was made or not, unless each call waits for a sync. So the ticket would have to prove itself against a thief who has all that the cluster has stored. No shared key can do that, and no signature fits in the 16 bytes that workers keep.
+One way is left in theory: a hash chain for each device, with a link for each piece and its end stored ahead. A ticket would show its last link. We did not build it. It costs a hash for each piece, shares those 16 bytes with the present check, and still fails if the disk hangs before a chain's end is stored.
 
 **Cost.** We played `fifth` with `benchmarks.dispatch.one_layer` at 6,320 rows a second, and added the log's write every 40 ms of virtual time, without its sync. Both versions ran side by side, three times, on a crowded machine.
 
@@ -39,6 +45,8 @@ An orderly stop leaves nothing out. None of these options was built:
 `benchmarks.dispatch.full_width` ran once each way, at only 180 to 360 rows a second on four cores, so its CPU told nothing. The dispatcher's writes to its disk rose from 85 and 106 kB/s to 118 and 129.
 It still syncs at most 25 times a second. But a new call can now start a write, so on a quiet cluster a verdict may wait up to 40 ms where it did not. We did not time that.
 
+The ring costs 0.7 µs a call by itself, on a crowded machine, and a row of `fifth` has about 1.2 calls. Side by side in `one_layer`, a row took 91.5, 83.6 and 92.6 µs without it, and 97.2, 83.5 and 95.7 with it. So it costs 1% by the first figure, and 0 to 6% by the second, whose runs differ by more than that.
+
 If the latest secret is lost, its tickets look forged, so a device that claims one is barred for a minute. The new name used to prevent that.
 
-**Tests.** `tests/dispatch/test_old_tickets.py`. One rotates a real cluster after a stop and after a kill.
+**Tests.** `tests/dispatch/test_old_tickets.py`. One rotates a real cluster after a stop and after a kill. `test_recent_calls.py` does so with the log removed.

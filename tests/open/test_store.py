@@ -66,5 +66,6 @@ def test_a_dropped_member_is_not_awaited_beside_an_empty_disk(outdated):
     strict=True, raises=AssertionError, reason="MongoDB renames and makes a view in two commands"
 )
 def test_an_old_release_binds_no_id_under_store_uri_between_the_fences_two_commands(tmp_path, server):  # noqa: F811
+    """One that the upgrade could not see. See journal/admitted.md."""
     (site := Site(tmp_path, server["between"])).upgrade_until("records renamed")
     assert not binds_anew(site.old, USED)
