@@ -19,6 +19,7 @@ from shoal.config.settings import parse_settings
 from shoal.deploy.certificates import make_authority, make_certificate
 from shoal.errors import BadInput
 from shoal.store.base import StoreAway
+from shoal.store.formats import TABLE
 from shoal.store.keys import reinstate, suspended_accounts
 from shoal.store.mongo import MongoStore
 from shoal.store.replicas import mongod, repairs
@@ -158,7 +159,7 @@ async def test_a_member_that_crashes_once_on_a_bad_block_copies_everything_befor
         await members.whole()
         settings = members.settings("a")
         async with contextlib.aclosing(OwnMember(settings, settings.address.mongod_port)) as own:
-            records = own._client.shoal.records
+            records = own._client.shoal[TABLE]
 
             async def own_copy():
                 with contextlib.suppress(PyMongoError):
