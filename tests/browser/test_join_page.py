@@ -190,6 +190,7 @@ async def test_credit_that_an_outage_left_unsettled_is_claimed_in_the_next_spell
         peer.connection.close()
         await shows(page, "#state", "Connecting")
         await script.next_peer()  # It has dialled again, in vain.
+        await saves_a_receipt(page)
         await page.reload()
     peer = await script.welcome()
     claim = await peer.hear(frames.Claim)

@@ -9,13 +9,11 @@ from pathlib import Path
 import psutil
 import pytest
 
-from shoal.cluster.stores import tidy_embedded
 from shoal.config.secrets import new_secret
 from shoal.deploy.local import LocalCoordinator, plan_cluster
 from shoal.errors import BadInput
 from shoal.process import supervisor
 from tests.clusters import TIMEOUT_S, eventually, members_of
-from tests.store.test_damage import store_without_checksums
 
 pytestmark = pytest.mark.cluster
 KINDS = ("front", "engine", "dispatcher", "steward", "origin")
@@ -68,15 +66,6 @@ def systemd(monkeypatch):
 async def test_the_supervisor_keeps_telling_systemd_that_it_lives(systemd, coordinator):
     for _ in range(2):
         assert (await asyncio.to_thread(systemd.recv, 100)).split() == [b"READY=1", b"WATCHDOG=1"]
-
-
-def test_a_first_start_on_a_large_old_store_keeps_asking_systemd_for_time(systemd, tmp_path):
-    [settings] = plan_cluster(tmp_path, [{}])
-    settings.dir.mkdir(parents=True, exist_ok=True)
-    store_without_checksums(settings.dir / "store.sqlite", 20_001)
-    tidy_embedded(settings)
-    systemd.setblocking(False)
-    assert [systemd.recv(100) for _ in range(3)] == [b"EXTEND_TIMEOUT_USEC=600000000"] * 3
 
 
 async def test_nothing_outlives_a_killed_supervisor(coordinator):

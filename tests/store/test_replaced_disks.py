@@ -77,7 +77,9 @@ async def test_a_disk_from_before_a_restore_is_kept_aside_and_its_member_catches
 
     async with founded(tmp_path) as members:
         async with members.store() as store:
+            await store.delete("serving")  # A store with records and no identity is an old one.
             await until(Coordinator(tmp_path, "coordinator", store, bootstrap=True).serve)
+            await members.serving()
             await until(lambda: backup.back_up(store, tmp_path / "backup", "ledger/", "ledger/head"))
         await members.stop("c")
         members.start("c")

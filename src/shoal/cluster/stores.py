@@ -23,7 +23,6 @@ from shoal.store.replicas.settings import MemberAddress, MemberSettings, TlsFile
 from shoal.store.sqlite import SqliteStore
 from shoal.store.watermark import Watermark
 from shoal.system.durable import sync, write_private
-from shoal.system.watchdog import ask_for_time
 
 if TYPE_CHECKING:
     from shoal.store.mongo import MongoStore
@@ -142,7 +141,7 @@ def tidy_embedded(settings: Settings) -> None:
     """Before the roles start, and after they have stopped."""
     if is_embedded(settings):
         try:
-            sqlite_file.tidy(settings.dir / EMBEDDED_NAME, ask_for_time)
+            sqlite_file.tidy(settings.dir / EMBEDDED_NAME)
         except (sqlite3.Error, OSError) as error:
             log.error("the store in %s failed: %s", settings.dir / EMBEDDED_NAME, error)
 

@@ -6,7 +6,6 @@ triggers keep their writes from looking like damage. A coordinator's start fills
 
 import sqlite3
 import zlib
-from collections.abc import Callable
 
 import msgspec
 
@@ -49,8 +48,8 @@ def verify_all(db: sqlite3.Connection) -> None:
             raise Damaged(key)
 
 
-def fill_in(db: sqlite3.Connection, on_progress: Callable[[], None]) -> None:
-    """It can take minutes, so each page of keys is a commit, and an interrupted start keeps its work."""
+def fill_in(db: sqlite3.Connection) -> None:
+    """It can take minutes, so each page of keys is a commit, and an interrupted upgrade keeps its work."""
     [(is_short,)] = db.execute(f"SELECT (SELECT count(*) FROM {TABLE}) > (SELECT count(*) FROM checksums)")
     if not is_short:
         return
@@ -60,14 +59,12 @@ def fill_in(db: sqlite3.Connection, on_progress: Callable[[], None]) -> None:
     while last := db.execute(page, (after, FILLED_AT_ONCE)).fetchall()[0][0]:
         if not isinstance(last, str) or last <= after:
             raise Damaged(last)
-        filled = db.execute(
+        db.execute(
             f"INSERT INTO checksums SELECT key, checksum_of(key, value, revision) FROM {TABLE} AS records "
             "WHERE key > ? AND key <= ? AND NOT EXISTS (SELECT 1 FROM checksums WHERE key = records.key)",
             (after, last),
         )
         after = last
-        if filled.rowcount:
-            on_progress()
 
 
 def of(key: str, value: bytes | memoryview, edition: int) -> int:

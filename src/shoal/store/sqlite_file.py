@@ -9,7 +9,6 @@ import fcntl
 import os
 import re
 import sqlite3
-from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -151,10 +150,10 @@ def commit(db: sqlite3.Connection, path: Path) -> None:
             os.close(file)
 
 
-def tidy(path: Path, on_progress: Callable[[], None] = lambda: None) -> None:
+def tidy(path: Path) -> None:
     """While no role runs. Afterwards every record has its checksum, and the main file alone holds all."""
     with contextlib.closing(connect(path)) as db, turn(path, 5.0):
-        checksums.fill_in(db, on_progress)
+        checksums.fill_in(db)
         db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
 

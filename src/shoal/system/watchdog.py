@@ -6,18 +6,12 @@ import os
 import socket
 
 PULSE_S = 1.0
-STEP_S = 600
 
 
 async def pulse_to_systemd() -> None:
     while True:
         _notify(b"READY=1\nWATCHDOG=1")
         await asyncio.sleep(PULSE_S)
-
-
-def ask_for_time() -> None:
-    """After each step of work that may outlast the unit's limit for a start."""
-    _notify(b"EXTEND_TIMEOUT_USEC=%d" % (STEP_S * 10**6))
 
 
 def _notify(message: bytes) -> None:
