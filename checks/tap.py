@@ -22,7 +22,7 @@ RESULT = struct.Struct("<BxxxII")  # Kind, id, size of the sums.
 CLAIM = struct.Struct("<BxHI16sQI16xII")  # Kind, slices, id, run, first, pieces, sizes of work and sums.
 CALL_KIND, RESULT_KIND, CLAIM_KIND = 1, 2, 3
 HEDGE_FLAG, COMPACT_FLAG = 1, 2
-NONCE_BYTES, COMPACT_MARK = 32, b"\xff"
+NONCE_BYTES, COMPACT_MAGIC = 32, b"\xff"
 
 
 def note(event: records.Event) -> None:
@@ -103,7 +103,7 @@ class Tap:
             return
         if frame[0] == RESULT_KIND:
             _, call, sums_bytes = RESULT.unpack_from(frame)
-            is_compact = frame.startswith(COMPACT_MARK, RESULT.size + sums_bytes)
+            is_compact = frame.startswith(COMPACT_MAGIC, RESULT.size + sums_bytes)
             note(records.Answered(now_ms(), self.number, call, trick, is_compact))
         elif frame[0] == CLAIM_KIND:
             claim = CLAIM.unpack_from(frame)[2]

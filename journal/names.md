@@ -75,6 +75,7 @@ Six words had several meanings each. A search for `ticket` found a call's signed
 | Seat, of a member | `last_host`, `host_notes` | Where a member last belonged to the replica set |
 | Mark, of a store | Identity, `StoreIdentity` | Which store this is, and how far it has come |
 | Mark, of a job | Ending | A cancel or a delete |
+| Mark, of a compact proof | `MAGIC` | Its first byte |
 | Marks, of a prompt or a slice | `PromptHashes`, short hashes | Hashes that stand for them |
 
 A job is now a background response or a batch, a trial a rehearsed restore, a ticket a call's signed number, a seat a device's row in a dispatcher's tables, and a mark a tag in a reply. Hugging Face's revision is always called that.

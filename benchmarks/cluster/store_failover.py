@@ -2,7 +2,7 @@
 
     python -m benchmarks.cluster.store_failover   (needs mongod on PATH)
 
-Three trials each, on a busy AMD EPYC VM: writes pause 0.2 s when the primary stops cleanly, 2.1 to 2.2 s when
+Three runs each, on a busy AMD EPYC VM: writes pause 0.2 s when the primary stops cleanly, 2.1 to 2.2 s when
 it is killed, and 3.2 to 3.6 s when it is frozen or cut off. After the last two a write takes 50 ms, not 5.
 With one member behind and one on an old disk, the store serves 4.2 to 5.2 s after the third starts.
 """

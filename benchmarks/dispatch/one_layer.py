@@ -101,9 +101,9 @@ class Chats:
         def on_answer(size, since):
             nonlocal left
             left, self._in_flight = left - 1, self._in_flight - size
-            self.took["prompt job"].append(self.world.now - since)
+            self.took["prompt bundle"].append(self.world.now - since)
             if not left:
-                others_s = self.world.rng.choices(self.took["prompt job"][-200:], k=self.layers - 1)
+                others_s = self.world.rng.choices(self.took["prompt bundle"][-200:], k=self.layers - 1)
                 self._sleep(sum(others_s))(then)
             self._admit()
 

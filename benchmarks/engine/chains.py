@@ -180,7 +180,7 @@ def report(world):
         f"{len(gaps) / world.options.seconds:.1f} tokens/s,",
         f"gap {np.median(gaps):.2f} s, p99 {np.quantile(gaps, 0.99):.2f} s, at worst {max(p99s):.2f} s,",
         f"first token {np.median(firsts):.1f} s, p99 {np.quantile(firsts, 0.99):.1f} s,",
-        f"{world.rows / tokens:.2f} rows and {world.bundles / tokens:.2f} jobs a token",
+        f"{world.rows / tokens:.2f} rows and {world.bundles / tokens:.2f} bundles a token",
     )
 
 

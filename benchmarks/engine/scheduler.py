@@ -61,7 +61,7 @@ class Player:
         self._others = [Link(None) for _ in range(self.layers - 1)]
         world.at(WARM_UP_S - 1, self._tick)
 
-    def seat(self, kind, number, is_batch=False):
+    def slot(self, kind, number, is_batch=False):
         rng = self.scenario.stream("seat", kind.name, number, is_batch)
         system = self.scenario.stream("system", kind.name).randbytes(kind.system_tokens)
 
@@ -179,11 +179,11 @@ def run(scenario, rules, cpu, batch, split=False):
         devices += [standby.connect(device) for device in devices]
     player = Player(world, scenario, layer, rules, standby)
     for kind in scenario.chats:
-        for seat in range(0, kind.sessions, player.layers):
-            at_s = scenario.ramp_s * (seat / kind.sessions - 1) if kind.start_s is None else kind.start_s
-            world.at(player.zero + at_s, player.seat(kind, seat))
-    for seat in range(0, batch, player.layers):
-        world.at(player.zero, player.seat(scenario.chats[0], seat, is_batch=True))
+        for slot in range(0, kind.sessions, player.layers):
+            at_s = scenario.ramp_s * (slot / kind.sessions - 1) if kind.start_s is None else kind.start_s
+            world.at(player.zero + at_s, player.slot(kind, slot))
+    for slot in range(0, batch, player.layers):
+        world.at(player.zero, player.slot(scenario.chats[0], slot, is_batch=True))
     for event in scenario.events:
         if isinstance(event, DeviceEvent):
             world.at(player.zero + event.at_s, inflict, world, devices, event, event.for_s)

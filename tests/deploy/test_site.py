@@ -43,7 +43,7 @@ def test_a_removed_members_name_goes_only_to_a_host_at_its_address(tmp_path, hos
     assert (added.name, added.store_members) == (name, first.store_members)
 
 
-def test_a_third_host_gets_its_seat_when_an_interrupted_init_is_run_again(tmp_path):
+def test_a_third_host_becomes_a_member_when_an_interrupted_init_is_run_again(tmp_path):
     add_coordinators(tmp_path, ["a.example", "b.example"], {})
     before = contents(tmp_path)
     with pytest.raises(BadInput, match="not both"):

@@ -142,10 +142,10 @@ class Pair:
         self.fleet, self.successor = fleet or Fleet(), successor or Fleet()
         self.sent, self.in_flight, self._answers = [], [], []
         self.link, self._back = Link(self._send), Link(self._answers.append)
-        self.fleet.engine.on_engine("heir", self.link)
+        self.fleet.engine.on_engine("successor", self.link)
 
     def start(self, reply):
-        reply.mirror = "heir"
+        reply.mirror = "successor"
         return self.fleet.start(reply)
 
     def deliver(self):

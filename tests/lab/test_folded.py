@@ -65,7 +65,7 @@ def test_compact_proofs(pair, rows):
     proof, steps = folded.CompactProof(slices, work, BINDING), 1
     while not (made := proof.advance()):
         steps += 1
-    assert made.startswith(compact_numpy.MARK)
+    assert made.startswith(compact_numpy.MAGIC)
     assert made == compact(dense, work, proofs, BINDING) == folded.compact(slices, work, proofs, BINDING)
     assert (proof.size_bytes, proof.advance()) == (len(made), made)
     assert (steps > 1) == (rows > 1 and slices[0].intermediate != ODD[1])

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from shoal.model.experts import compact, compact_numpy, expert
-from shoal.model.experts.compact_numpy import MARK, MESSAGE_BYTES, Statement, count, pack_counts, prove
+from shoal.model.experts.compact_numpy import MAGIC, MESSAGE_BYTES, Statement, count, pack_counts, prove
 from shoal.model.experts.expert import Slice, compute, encode_slice
 from shoal.model.experts.expert_native import kernels
 from shoal.model.experts.expert_numpy import evaluate, read_call, round_off
@@ -140,7 +140,7 @@ def test_a_call_has_from_one_piece_to_two_million_leaves(pieces, is_provable):
     else:
         asked = slices, case.work, case.exact, BINDING
         assert {each.compact(*asked) for each in each_implementation()} == {None}
-        assert compact.compact(*asked) == case.exact and case.refuses(MARK + case.exact)
+        assert compact.compact(*asked) == case.exact and case.refuses(MAGIC + case.exact)
 
 
 @pytest.mark.parametrize("amount", [-1, 1])
@@ -175,7 +175,7 @@ def test_two_values_cannot_swap_their_steps(case, in_blend_too):
     messages, point = compact_numpy.prove_product(transcript, leaves)
     pairs = Field(remainders, shifts if in_blend_too else case.statement.shifts)
     blend = compact_numpy.blend_of(case.statement, pairs, point)
-    assert case.refuses(b"".join([MARK, *told, *messages, bytes(blend)]))
+    assert case.refuses(b"".join([MAGIC, *told, *messages, bytes(blend)]))
 
 
 @pytest.mark.parametrize("padding_at", [96, 3 * 128], ids=["a column", "a piece"])
@@ -264,4 +264,4 @@ def test_a_lie_cannot_hide_in_the_blends_imaginary_parts(case):
     amounts = [(u * c + v * d) * inverse % P, -(u * a + v * b) * inverse % P]
     blend = true + Field(0, np.array(amounts + [0] * 94))
     assert (weights * blend).sum().equals((weights * false).sum())
-    assert case.refuses(b"".join([MARK, *told, *messages, bytes(blend)]))
+    assert case.refuses(b"".join([MAGIC, *told, *messages, bytes(blend)]))

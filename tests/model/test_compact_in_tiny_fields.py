@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from shoal.model.experts import compact_numpy, field, proof_numpy
-from shoal.model.experts.compact_numpy import MARK, Statement, count, pack_counts, prove, verify
+from shoal.model.experts.compact_numpy import MAGIC, Statement, count, pack_counts, prove, verify
 from shoal.model.experts.expert_numpy import round_off
 from shoal.model.experts.field import Field, between, weights_at
 from shoal.model.experts.packing import pack
@@ -53,7 +53,7 @@ def steered_lie(statement, values, remainders, counts, rng):
     blend += (
         Field(np.eye(WIDTH, dtype=int)[at]) * (alpha - claim - (weights * blend).sum()) * inverse(weights[at])
     )
-    return b"".join([MARK, *told, *messages, bytes(blend)])
+    return b"".join([MAGIC, *told, *messages, bytes(blend)])
 
 
 @pytest.mark.parametrize("prime", [11, 31])

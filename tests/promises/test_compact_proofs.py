@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from shoal.model.experts.compact_numpy import MARK
+from shoal.model.experts.compact_numpy import MAGIC
 from shoal.model.experts.packing import PROOF_BITS, pack, split, unpack
 from shoal.model.experts.work import HEADER, PROOFS
 from shoal.wire import frames
@@ -35,7 +35,7 @@ def chat(rig):
 
 
 def is_compact(frame):
-    return frame[0] == frames.RESULT and frames.unpack_result(frame)[2].startswith(MARK)
+    return frame[0] == frames.RESULT and frames.unpack_result(frame)[2].startswith(MAGIC)
 
 
 def compact_results(devices):

@@ -44,7 +44,7 @@ class Witness:
         if (isinstance(message, ExpertOutput) and message.checked) or (
             isinstance(message, Verdict) and message.right
         ):
-            self._require(PROOFS, link, message.bundle, "a job was confirmed by a proof without a lease")
+            self._require(PROOFS, link, message.bundle, "a bundle was confirmed by a proof without a lease")
             del self._bundles[link, message.bundle]
 
     def _require(self, kind, link, bundle, complaint):

@@ -294,15 +294,15 @@ async def test_a_copy_of_a_stores_file_is_restored_without_a_write_to_its_folder
     await live.put_if_absent("request/1", b"first answer")
     if not crashed:
         await live.close()
-    (slice_cache := tmp_path / "shelf").mkdir()
+    (aside := tmp_path / "aside").mkdir()
     for name in ("store.sqlite", "store.sqlite-wal")[: 1 + crashed]:
-        shutil.copy(tmp_path / name, slice_cache)
+        shutil.copy(tmp_path / name, aside)
     if crashed:
         await live.close()
-    before = {path: path.read_bytes() for path in slice_cache.iterdir()}
-    await restore(restored := MemoryStore(), slice_cache / "store.sqlite")
+    before = {path: path.read_bytes() for path in aside.iterdir()}
+    await restore(restored := MemoryStore(), aside / "store.sqlite")
     assert restored.records["request/1"].value == b"first answer"
-    assert {path: path.read_bytes() for path in slice_cache.iterdir()} == before
+    assert {path: path.read_bytes() for path in aside.iterdir()} == before
 
 
 def state_in_epoch(version, epoch, serial, begun=0):

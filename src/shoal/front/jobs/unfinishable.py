@@ -1,8 +1,7 @@
 """The accepted jobs that this release would fail, and that the one which began them can still finish.
 
 An id that is bound under an earlier revision can't get this release's reply, which might be its second.
-A response that no engine has taken has no such idempotency record.
-Nor has any line of a batch.
+A response that no engine has taken has no such id. Nor has any line of a batch.
 """
 
 import asyncio

@@ -126,7 +126,7 @@ class Attempt:
 
     @property
     def expected_wait_s(self) -> float | None:
-        """In an engine's line."""
+        """In an engine's queue."""
         waits_s = [chat.expected_wait_s for chat in self.running if chat.expected_wait_s is not None]
         return min(waits_s, default=None)
 
@@ -162,7 +162,7 @@ class Listener:
         return None
 
     def start(self, index: int) -> None:
-        """The choice has left its engine's line. A stored one never does."""
+        """The choice has left its engine's queue. A stored one never does."""
 
     async def catch_up(self, index: int) -> None:
         """The choice has all its pieces. The next one waits for this."""

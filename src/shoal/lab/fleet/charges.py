@@ -11,7 +11,7 @@ import numpy as np
 
 from shoal.lab.scenario import ModelShape
 from shoal.model.experts import packing
-from shoal.model.experts.compact_numpy import MARK, MESSAGE_BYTES, Statement, pack_counts
+from shoal.model.experts.compact_numpy import MAGIC, MESSAGE_BYTES, Statement, pack_counts
 from shoal.model.experts.expert_numpy import MAX_ROUNDING_SHIFT
 from shoal.model.experts.field import ELEMENT_BYTES
 from shoal.model.experts.work import COUNT, HEADER, PICK, PROOFS, input_bytes
@@ -84,7 +84,7 @@ class Charges:
         values_bytes = self._proofs.full_bytes(len(shifts), len(proofs)) - sum(shifts) * width / 8
         counts_bytes = sum([_counts_bytes(*its, width) for its in Counter(shifts).items()])
         elements_bytes = depth * (depth + 1) // 2 * MESSAGE_BYTES + width * ELEMENT_BYTES
-        return RESULT_HEADER_BYTES + len(MARK) + values_bytes + counts_bytes + elements_bytes
+        return RESULT_HEADER_BYTES + len(MAGIC) + values_bytes + counts_bytes + elements_bytes
 
     def proving_s(self, pieces: int) -> float:
         """What a server's core takes for a compact proof."""

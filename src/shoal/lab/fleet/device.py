@@ -17,7 +17,7 @@ from shoal.lab.fleet.tap import Dues, TappedCall
 from shoal.lab.fleet.timeline import Timeline
 from shoal.lab.fleet.world import World
 from shoal.lab.folded import CompactProof, compact, compute, compute_sums
-from shoal.model.experts.compact_numpy import MARK
+from shoal.model.experts.compact_numpy import MAGIC
 from shoal.model.experts.expert import Slice
 from shoal.model.experts.work import PROOFS, SUMS
 from shoal.wire.connection import Connection, Listener
@@ -138,7 +138,7 @@ class EmulatedDevice:
             sums, proofs = compute(slices, work, with_proofs=bool(call.wants & PROOFS))
         else:  # The session finishes the proof, of which the worker gets only the first byte.
             call.proof = CompactProof(slices, work, call.nonce + call.ticket)
-            sums, proofs = compute_sums(slices, work)[0] if call.wants & SUMS else b"", MARK
+            sums, proofs = compute_sums(slices, work)[0] if call.wants & SUMS else b"", MAGIC
         if call.proof:
             call.result_bytes = RESULT_HEADER_BYTES + len(sums) + call.proof.size_bytes
         elif call.nonce:

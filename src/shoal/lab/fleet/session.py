@@ -12,7 +12,7 @@ from shoal.lab.fleet import tcp
 from shoal.lab.fleet.backlog import FATES_A_PART, LEAST_TRIP_S, SETTLING_S
 from shoal.lab.fleet.tap import Tap, TappedCall
 from shoal.lab.fleet.world import World
-from shoal.model.experts.compact_numpy import MARK
+from shoal.model.experts.compact_numpy import MAGIC
 from shoal.wire import frames, messages, sockets
 from shoal.wire.connection import Listener
 
@@ -164,7 +164,7 @@ class EmulatedConnection:
         if not self._socket_open:
             call.proof = None
         elif proofs := call.proof.advance():
-            call.proof, call.result = None, call.result.removesuffix(MARK) + proofs
+            call.proof, call.result = None, call.result.removesuffix(MAGIC) + proofs
             self._send_when_due(call)
         else:
             self._prove_later(call)

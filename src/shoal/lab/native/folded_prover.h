@@ -85,7 +85,7 @@ TARGET static size_t begin_proof(const ShoalCall *call, ShoalBytes binding, Shoa
     *g = draft;
 
     Prover *p = &g->prover;
-    p->proof[0] = COMPACT_MARK;
+    p->proof[0] = COMPACT_MAGIC;
     p->next = p->proof + 1;
     shoal_fill(p->counts, 0, 2 * s->longest * sizeof *p->counts);
     for (size_t piece = 0; piece < s->pieces; piece++) write_piece(p, &call->pieces[piece], places_of(g, piece));

@@ -8,7 +8,7 @@ remainder e = v - (q << s) is within half a step. It shows so for a whole call, 
    That takes one sumcheck for each level of a tree of products, and leaves one claim about the leaves.
 3. It sends the blend: the pieces' vectors e + is, weighted as that claim says. The secret keys check it.
 
-    compact = MARK | packed q of each piece | packed counts of each shift | messages | blend
+    compact = MAGIC | packed q of each piece | packed counts of each shift | messages | blend
 
 The `binding` is the call's nonce and then its ticket. The work is not hashed, so the nonce must be drawn
 after the work is fixed, and for one call alone.
@@ -27,7 +27,7 @@ from shoal.model.experts.proof_numpy import P, SliceKeys, dot, read_secret, term
 from shoal.model.experts.slices import WIDTH_STEP, ExpertRange, Slice
 from shoal.model.experts.work import Work
 
-MARK = b"\xff"  # No packed vector begins so.
+MAGIC = b"\xff"  # No packed vector begins so.
 LABEL = b"shoal compact proofs 1"
 NONCE_BYTES = 32
 MAX_DEPTH = 21
@@ -141,7 +141,7 @@ def prove(statement: Statement, values: Vector, remainders: Vector, counts: Coun
     transcript = statement.transcript(*told)
     messages, point = prove_product(transcript, leaves_of(statement, remainders, transcript.challenge()))
     blend = blend_of(statement, Field(remainders, statement.shifts), point)
-    return b"".join([MARK, *told, *messages, bytes(blend)])
+    return b"".join([MAGIC, *told, *messages, bytes(blend)])
 
 
 def prove_product(transcript: Transcript, leaves: Field) -> tuple[list[bytes], list[Field]]:
@@ -223,10 +223,10 @@ def _parse(
     statement: Statement, proof: bytes
 ) -> tuple[Transcript, Vector, Counts, Iterator[Field], Field] | None:
     """Every size follows from the statement, and every part has just one encoding."""
-    reader, totals = _Reader(proof[len(MARK) :]), statement.totals()
+    reader, totals = _Reader(proof[len(MAGIC) :]), statement.totals()
     values = reader.vectors([(statement.width, ROUNDED_BITS - s) for s in statement.shifts[:, 0].tolist()])
     tables = reader.vectors([(max(1 << shift, WIDTH_STEP), PROOF_BITS) for shift in totals])
-    if not proof.startswith(MARK) or values is None or tables is None:
+    if not proof.startswith(MAGIC) or values is None or tables is None:
         return None
     counts: Counts = {}
     for (shift, total), table in zip(totals.items(), tables[1], strict=True):

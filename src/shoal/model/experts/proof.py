@@ -80,7 +80,7 @@ class Checker:
 
         They may be compact only if the call had a nonce. `binding` is then that nonce and the ticket.
         """
-        if binding and proofs[:1] == compact_numpy.MARK:
+        if binding and proofs[:1] == compact_numpy.MAGIC:
             kernels = expert_native.kernels if expert_native.BUILT else compact_numpy
             terms: list[int] | None = kernels.compact_terms(self._r1, keys, work, proofs, binding)
             return terms

@@ -7,7 +7,7 @@
 #include "expert_sha256.h"
 #include "expert_unpacking.h"
 
-#define COMPACT_MARK 0xff
+#define COMPACT_MAGIC 0xff
 #define COMPACT_LABEL "shoal compact proofs 1"
 #define NONCE_BYTES 32
 #define MAX_DEPTH 21

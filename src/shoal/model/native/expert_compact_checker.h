@@ -185,7 +185,7 @@ TARGET static bool blend_is_right(Checker *c, const ShoalCall *call, const uint6
 TARGET static bool compact_terms(const ShoalCall *call, const uint64_t *r1, ShoalBytes proof,
                                  ShoalBytes binding, ShoalMemory *memory, uint64_t *out) {
     Checker c;
-    if (!proof.size || proof.data[0] != COMPACT_MARK || !read_statement(&c.statement, call, binding)) return false;
+    if (!proof.size || proof.data[0] != COMPACT_MAGIC || !read_statement(&c.statement, call, binding)) return false;
     if (!memory->reserve(memory, lay_out_checker(&c, 0) + SHOAL_CACHE_LINE)) return false;
     lay_out_checker(&c, (uintptr_t)memory->start);
 

@@ -185,7 +185,7 @@ TARGET static ShoalBytes compact(const ShoalCall *call, ShoalBytes exact, ShoalB
     if (!memory->reserve(memory, lay_out_prover(&p, 0) + SHOAL_CACHE_LINE)) return none;
     lay_out_prover(&p, (uintptr_t)memory->start);
 
-    p.proof[0] = COMPACT_MARK;
+    p.proof[0] = COMPACT_MAGIC;
     p.next = p.proof + 1;
     if (!write_values(&p, call, exact)) return none;
     const ShoalBytes values = shoal_span(p.proof + 1, p.next);
