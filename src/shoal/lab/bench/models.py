@@ -1,10 +1,7 @@
 """The toy model's versions. Every machine makes the same bytes from the scenario."""
 
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-
-from tokenizers import Tokenizer
 
 from shoal.cluster.library import Library
 from shoal.config.secrets import Secrets
@@ -15,11 +12,8 @@ from shoal.model.experts.proof import Checker
 from shoal.model.experts.slices import view_tensors
 from shoal.model.format import Model
 from shoal.model.importing.calibration import calibrate
-from shoal.model.picks import Picks, count_picks, write_picks
-from shoal.model.sweep import Sweeper
 from shoal.model.toy import make_toy, vary_toy
 from shoal.model.toy_text import toy_sample
-from shoal.model.trunk.forward import fastest_kernels
 
 
 def publish_events(scenario: Scenario) -> list[Publish]:
@@ -50,24 +44,8 @@ def make_versions(scenario: Scenario, folder: Path) -> list[Path]:
         folders.append(folder / f"version-{number}")
         model = vary_toy(model, folders[-1], seed=event.seed, changed=event.changed)
     for each in folders:
-        (_calibrate_folded if shape.folded else calibrate)(Model.open(each), toy_sample())
+        calibrate(Model.open(each), toy_sample(), read_slice=folded.read_slice, compute=folded.compute)
     return folders
-
-
-def _calibrate_folded(model: Model, text: str) -> None:
-    tokens = Tokenizer.from_buffer(model.read(model.manifest.tokenizer.hash)).encode(text).ids
-    picks: Picks = []
-    with ThreadPoolExecutor(1) as pool:
-        sweeper = Sweeper(
-            model,
-            lambda info: folded.read_slice(model.read(info.hash)),
-            fastest_kernels,
-            folded.compute_sums,
-            pool,
-        )
-        sequences = [tokens[start : start + 1024] for start in range(0, len(tokens), 1024)]
-        sweeper.sweep(sequences, lambda rows: picks.append(count_picks(rows, model.manifest.architecture)))
-    write_picks(model.files.parent, picks)
 
 
 def plant_keys(folder: Path, coordinators: Sequence[Settings], secret: str) -> None:

@@ -80,7 +80,13 @@ class Calibration:
         return _CANDIDATE_FLOORS[0] + int(np.median(loudest))
 
 
-def calibrate(model: Model, text: str | None = None, on_layer: Callable[[], object] = lambda: None) -> None:
+def calibrate(
+    model: Model,
+    text: str | None = None,
+    on_layer: Callable[[], object] = lambda: None,
+    read_slice: Callable[[bytes], Slice] = Slice.from_bytes,
+    compute: expert.Compute = expert.compute,
+) -> None:
     """Counts the picks of a finished model, as its import would, and writes them into its folder."""
     shape, cores = model.manifest.architecture, usable_cores()
     tokenizer = Tokenizer.from_buffer(model.read(model.manifest.tokenizer.hash))
@@ -93,9 +99,9 @@ def calibrate(model: Model, text: str | None = None, on_layer: Callable[[], obje
     with ThreadPoolExecutor(cores) as pool:
         sweeper = Sweeper(
             model,
-            lambda info: Slice.from_bytes(model.read(info.hash)),
+            lambda info: read_slice(model.read(info.hash)),
             functools.partial(fastest_kernels, threads=cores),
-            expert.compute,
+            compute,
             pool,
             on_layer,
         )
