@@ -10,11 +10,11 @@ The full rate needs 32 cores. It prints its report as JSON, and exits with 3 if 
 
 import argparse
 import asyncio
+import dataclasses
 import itertools
 import json
 import logging
 import math
-import random
 import sys
 import tempfile
 import time
@@ -27,7 +27,7 @@ import numpy as np
 import uvloop
 from msgspec.structs import replace
 
-from shoal.config.settings import Settings, parse_assignments
+from shoal.config.settings import parse_assignments
 from shoal.config.tls import peer_security
 from shoal.lab import folded
 from shoal.lab.bench import parts, verdict
@@ -54,7 +54,7 @@ BUNDLE_ROWS = {Priority.REPLY: 1, Priority.PROMPT: 32}
 REPLY_SHARE = 0.35  # Of the rows.
 ROWS_PER_PROCESS_S = 4000
 MOST_OPEN_S = 3.0  # With so many seconds' rows unchecked, further ones are not sent.
-TICK_S, LEAD_S, WINDOW_S = 0.001, 8.0, 5
+TICK_S, LEAD_S, WINDOW_S = 0.001, 5.0, 5
 SHOWN = "hedge_share", "work_share", "bytes_per_row", "packets_per_row", "emulator_late_p99_ms"
 
 
@@ -75,7 +75,8 @@ class Seen:
     wrong: int = 0
 
 
-def make_bundles(model: Model, priority: Priority) -> list[Bundle]:
+def make_bundles(folder: Path, priority: Priority) -> list[Bundle]:
+    model = Model.open(folder)
     trunk, shape, size = Trunk(model), model.manifest.architecture, BUNDLE_ROWS[priority]
     tokens = np.random.default_rng(0).integers(shape.vocab, size=DISTINCT_ROWS).tolist()
     (routed,) = trunk.advance([(trunk.new_cache(DISTINCT_ROWS), trunk.embed(tokens), 0, 0, None)])
@@ -90,22 +91,36 @@ def make_bundles(model: Model, priority: Priority) -> list[Bundle]:
     ]
 
 
-class StandIns:
-    """Some of the engines, in one process."""
+class Task(NamedTuple):
+    """For some of the engines, which share a process."""
 
-    def __init__(self, scenario: Scenario, model: Model, clock: Clock, rng: random.Random) -> None:
+    run: parts.Run
+    token: bytes
+    bundles: dict[Priority, list[Bundle]]
+    time_zero: float
+    engines: range
+    rows_per_s: float
+
+
+class StandIns:
+    def __init__(self, task: Task) -> None:
         self.seen = Seen()
-        self._scenario, self._version, self._clock, self._rng = scenario, model.version, clock, rng
-        self._bundles = {priority: make_bundles(model, priority) for priority in BUNDLE_ROWS}
+        self._scenario, self._version = task.run.scenario, Model.open(task.run.versions[0]).version
+        self._clock, self._rng = Clock(task.time_zero), self._scenario.stream("rows", task.engines[0])
         self._ids, self._open_rows = itertools.count(), 0
         self._open: dict[int, tuple[Bundle, float]] = {}
 
-    async def play(self, settings: Settings, engines: int, rows_per_s: float) -> Seen:
-        place = settings.local_host, settings.peer_port("dispatcher"), peer_security(settings)
+    async def play(self, task: Task) -> Seen:
+        settings, rows_per_s = task.run.plan[0], task.rows_per_s
+        security = dataclasses.replace(peer_security(settings), token=task.token)
+        place = settings.local_host, settings.peer_port("dispatcher"), security
         dialers = [
             peers.Dialer(*place, FromDispatcher, self._hear, lambda link: link.send(Attach()), timeout_s=60)
-            for _ in range(engines)
+            for _ in task.engines
         ]
+        async with asyncio.timeout(LEAD_S):
+            while not all(dialer.link for dialer in dialers):
+                await asyncio.sleep(TICK_S)
         shares = {Priority.REPLY: REPLY_SHARE, Priority.PROMPT: 1 - REPLY_SHARE}
         await self._clock.sleep_until(-self._scenario.ramp_s)
         due_s = dict.fromkeys(shares, self._clock.now_s())
@@ -114,7 +129,7 @@ class StandIns:
                 while due_s[priority] < now_s:
                     due_s[priority] += self._rng.expovariate(rows_per_s * shares[priority] / size)
                     if self._open_rows < MOST_OPEN_S * rows_per_s:
-                        self._send(self._rng.choice(dialers).link, self._rng.choice(self._bundles[priority]))
+                        self._send(self._rng.choice(dialers).link, self._rng.choice(task.bundles[priority]))
                     elif now_s >= 0:
                         self.seen.unsent_rows += size
             await asyncio.sleep(TICK_S)
@@ -122,7 +137,9 @@ class StandIns:
             dialer.close()
         return self.seen
 
-    def _send(self, link: peers.Link, bundle: Bundle) -> None:
+    def _send(self, link: peers.Link | None, bundle: Bundle) -> None:
+        if link is None:
+            raise ConnectionError("the dispatcher has dropped an engine's link; --out keeps its log")
         number = next(self._ids)
         self._open[number] = bundle, self._clock.now_s()
         self._open_rows += BUNDLE_ROWS[bundle.priority]
@@ -147,10 +164,8 @@ class StandIns:
                 seen.check_s.append(now_s - sent_s)
 
 
-def play_stand_ins(run: parts.Run, time_zero: float, process: int, processes: int, rows_per_s: float) -> Seen:
-    scenario, engines = run.scenario, len(range(process, ENGINES, processes))
-    own = StandIns(scenario, Model.open(run.versions[0]), Clock(time_zero), scenario.stream("rows", process))
-    return uvloop.run(own.play(run.plan[0], engines, rows_per_s * engines / ENGINES))
+def play_stand_ins(task: Task) -> Seen:
+    return uvloop.run(StandIns(task).play(task))
 
 
 def one_layer_of(whole: Scenario, **changes: Any) -> Scenario:
@@ -162,14 +177,20 @@ async def play(scenario: Scenario, options: parts.BenchOptions, rows_per_s: floa
     processes = min(ENGINES, math.ceil(rows_per_s / ROWS_PER_PROCESS_S))
     with tempfile.TemporaryDirectory() as folder, open_pool(processes) as pool:
         async with warmed_up(scenario, options, pool, out, Path(folder)) as (run, stage, fleet):
+            bundles = {
+                priority: await pool.run(make_bundles, run.versions[0], priority) for priority in BUNDLE_ROWS
+            }
+            token = options.release.peer_token(stage.coordinators[0].config)
             clock = Clock(time.time() + LEAD_S + scenario.ramp_s)
+            hands = [range(first, ENGINES, processes) for first in range(processes)]
+            tasks = [
+                Task(run, token, bundles, clock.time_zero, each, rows_per_s * len(each) / ENGINES)
+                for each in hands
+            ]
             fleet.begin(clock.time_zero)
             async with parts.meanwhile(Meter(run.plan).run(clock, Journal(out))):
                 *seen, _, _ = await asyncio.gather(
-                    *(
-                        pool.run(play_stand_ins, run, clock.time_zero, n, processes, rows_per_s)
-                        for n in range(processes)
-                    ),
+                    *(pool.run(play_stand_ins, task) for task in tasks),
                     stage.play(clock, run.origin_gbit, {}),
                     parts.settle_fleet(run, fleet),
                 )

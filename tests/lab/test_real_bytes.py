@@ -24,13 +24,21 @@ def run(*arguments):
     return done.stdout
 
 
-@pytest.mark.cluster
-def test_a_scenario_runs_against_another_releases_coordinators(tmp_path):
+@pytest.fixture
+def other(tmp_path):
+    """A release that has no lab, and whose processes greet each other in their own way."""
     shutil.copytree(ROOT / "src", tmp_path / "other/src", ignore=shutil.ignore_patterns("lab"))
-    (tmp_path / "other/src/shoal/dispatch/__init__.py").write_text(
-        "print('the other dispatcher', flush=True)"
-    )
-    run("shoal", "bench", TINY, "--release", tmp_path / "other", "--out", tmp_path / "out", "--dir", tmp_path)
+    package = tmp_path / "other/src/shoal"
+    (package / "dispatch/__init__.py").write_text("print('the other dispatcher', flush=True)")
+    links = (package / "config/tls.py").read_text()
+    assert '"peers"' in links
+    (package / "config/tls.py").write_text(links.replace('"peers"', '"other peers"'))
+    return tmp_path / "other"
+
+
+@pytest.mark.cluster
+def test_a_scenario_runs_against_another_releases_coordinators(tmp_path, other):
+    run("shoal", "bench", TINY, "--release", other, "--out", tmp_path / "out", "--dir", tmp_path)
     report, log = (
         json.loads((tmp_path / "out/report.json").read_text()),
         (tmp_path / "out/c0.log").read_text(),
@@ -41,11 +49,11 @@ def test_a_scenario_runs_against_another_releases_coordinators(tmp_path):
 
 
 @pytest.mark.cluster
-def test_one_layer_runs_with_small_packets():
+def test_one_layer_runs_with_small_packets(other):
     if subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode:
         pytest.skip("this user may make no network namespace")
     arguments = "--scenario", TINY, "--rows", 200, "--paced", "--cores", 2, "--fleet-processes", 1
-    report = json.loads(run("benchmarks.dispatch.real_bytes", *arguments))
+    report = json.loads(run("benchmarks.dispatch.real_bytes", *arguments, "--release", other))
     assert report["rows_per_s"] > 0 and report["reply_ms"]
     sent_bytes, packets = (report[f"{unit}_per_row"]["from_devices"] for unit in ("bytes", "packets"))
     assert PACKET_BYTES < sent_bytes < packets * PACKET_BYTES

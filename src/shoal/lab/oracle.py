@@ -14,7 +14,7 @@ from shoal.lab.folded import compute_sums, read_slice
 from shoal.model.arithmetic import Floats
 from shoal.model.expert_layers import ExpertLayers
 from shoal.model.format import Model
-from shoal.model.reference import run_experts
+from shoal.model.reference import ROWS_PER_PASS, run_experts
 from shoal.model.trunk.forward import KVCache, Trunk
 from shoal.model.trunk.sampling import sample
 
@@ -43,8 +43,10 @@ class Oracle:
         tokens = array("i", [*request.prompt, *request.reply])
         cache, read = self._take_turn(tokens)
         while len(tokens) < len(request.prompt) + request.max_tokens:
-            logits, read = self._read(cache, tokens[read:].tolist(), read), len(tokens)
-            tokens.append(sample(logits, request.seed, read, request.temperature, request.top_p))
+            unread = tokens[read : read + ROWS_PER_PASS].tolist()
+            logits, read = self._read(cache, unread, read), read + len(unread)
+            if read == len(tokens):
+                tokens.append(sample(logits, request.seed, read, request.temperature, request.top_p))
         self._turns.appendleft((tokens[:read].tobytes(), cache))
         return tokens[len(request.prompt) :].tolist()
 

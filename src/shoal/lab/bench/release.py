@@ -1,12 +1,20 @@
 """Whose code the coordinators run: the lab's own release, or another. Devices and chats stay the lab's."""
 
 import os
+import subprocess
+import sys
 from pathlib import Path
 
 from shoal.errors import BadInput
 from shoal.lab import guests
 
 KERNELS = "model/_expert_kernels.*so", "model/_trunk_kernels.*so", "dispatch/_kernels.*so"
+
+PRINT_PEER_TOKEN = """
+import pathlib, sys
+from shoal.config import settings, tls
+print(tls.peer_security(settings.load_settings(pathlib.Path(sys.argv[1]))).token.hex())
+"""
 
 
 class Release:
@@ -30,3 +38,8 @@ class Release:
     def guest(self, name: str) -> str:
         """The name by which its coordinators import one of `lab/guests`."""
         return name if self._source else f"{guests.__name__}.{name}"
+
+    def peer_token(self, config: Path) -> bytes:
+        """What its processes greet each other with. Releases differ in that, so that they never mix."""
+        command = [*self.prefix, sys.executable, "-c", PRINT_PEER_TOKEN, str(config)]
+        return bytes.fromhex(subprocess.check_output(command, text=True))

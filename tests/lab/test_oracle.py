@@ -1,0 +1,17 @@
+from shoal.lab import folded
+from shoal.lab.oracle import Oracle, Question
+from shoal.model.experts.expert_numpy import MAX_CALL_VALUES
+from shoal.model.reference import Reference
+from shoal.model.toy import make_toy
+from shoal.model.trunk.forward import fastest_kernels
+
+HIDDEN, INTERMEDIATE, TOP_K = 64, 2048, 8
+
+
+def test_it_knows_the_reply_to_a_prompt_that_no_single_call_holds(tmp_path):
+    shape = {"layers": 1, "experts": TOP_K, "top_k": TOP_K, "hidden": HIDDEN, "intermediate": INTERMEDIATE}
+    model = make_toy(tmp_path, **shape, encode_slice=folded.encode_folded)
+    prompt = [at % 50 for at in range(MAX_CALL_VALUES // (2 * INTERMEDIATE * TOP_K))]
+    reply = Oracle(model).reply(Question(model.version, prompt, [], 3, 7, 0.7, 1.0))
+    reference = Reference(model, fastest_kernels, folded.compute_sums, folded.read_slice)
+    assert len(reply) == 3 and reference.replay(prompt, reply, 7, 0.7, 1.0)[0] == reply
