@@ -16,6 +16,7 @@ from shoal.store.sound import scan_sound
 PREFIX = "account/"
 VOLUNTEERS = "device-"  # Begins their accounts' names.
 ENDED = "ended"  # The hash of no key. Unlike a revoked one, it lets its volunteer ask again.
+REPLACED = "replaced"  # Stands for a later key, which the store has lost. Its account's jobs go on.
 _VALID, _SUSPENDED = "key_hash", "suspended_key_hash"
 _ROLLBACK = "suspended_in"  # The identity that the store got with the rollback that suspended it.
 
@@ -30,7 +31,7 @@ def revoked(name: str) -> bytes:
     return msgspec.json.encode({"account": {"name": name}, _VALID: None})
 
 
-def ended(value: bytes, stamp: int, by_operator: bool) -> bytes:
+def ended(value: bytes, stamp: int, by_operator: bool, has_successor: bool = False) -> bytes:
     """An account's record, without a key from before that stamp.
 
     Once the operator has changed a volunteer's account, no key that the volunteer asks for counts.
@@ -39,11 +40,11 @@ def ended(value: bytes, stamp: int, by_operator: bool) -> bytes:
     is_older = msgspec.convert(fields.get("since", 0), int) < stamp
     is_volunteers = fields.get("credit") is not None
     if by_operator and (is_older or is_volunteers):
-        return msgspec.json.encode(fields | {_VALID: None, _SUSPENDED: None, "credit": None})
+        key = REPLACED if has_successor and (fields.get(_VALID) or fields.get(_SUSPENDED)) else None
+        return msgspec.json.encode(fields | {_VALID: key, _SUSPENDED: None, "credit": None})
     if is_older and is_volunteers:
-        return msgspec.json.encode(
-            fields | {name: fields.get(name) and ENDED for name in (_VALID, _SUSPENDED)}
-        )
+        names = [name for name in (_VALID, _SUSPENDED) if fields.get(name) not in (None, ENDED)]
+        return msgspec.json.encode(fields | dict.fromkeys(names, REPLACED))
     return value
 
 

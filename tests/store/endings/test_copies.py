@@ -283,3 +283,23 @@ def test_a_folder_of_0_3_1_moves_into_the_log_whole(tmp_path):
         != set()
     )
     assert sum(isinstance(each.act, Deleted | Marked) for each in before) == 3
+
+
+@pytest.mark.parametrize("acts", ["rotate", "ask", "ask rotate", "revoke", "rotate revoke", "revoke rotate"])
+async def test_only_a_revocation_ends_an_accounts_jobs_after_a_restore(tmp_path, acts):
+    store, key = await store_with_a_key(tmp_path)
+    restored, its = await restored_copy(store, tmp_path), accounts(store, tmp_path / "a")
+    for act in acts.split():
+        match act:
+            case "rotate":
+                await its.rotate("device-d", Limits())
+            case "revoke":
+                await its.revoke("device-d")
+            case "ask":
+                await its.give_volunteer("d", await its.nonce("d"), 1, {})
+    await Coordinator(tmp_path, "a", restored).copy()
+    await keys.reinstate(restored, await keys.suspended_accounts(restored))
+    assert not await works(restored, key)
+    assert [each["revoked"] for each in await accounts(restored).describe_all()] == [True]
+    with pytest.raises(ApiError) if "revoke" in acts else contextlib.nullcontext():
+        await accounts(restored).named("device-d")

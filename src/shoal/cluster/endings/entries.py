@@ -44,6 +44,7 @@ class KeyEnded(msgspec.Struct, frozen=True, tag=True):
 
     account: str
     by_operator: bool = True
+    has_successor: bool = False  # The account got another key, so its jobs go on.
 
 
 class TermsEnded(msgspec.Struct, frozen=True, tag=True):

@@ -23,7 +23,7 @@ from shoal.front.cache import Cache
 from shoal.front.errors import ApiError
 from shoal.front.ids.records import patiently
 from shoal.store.base import Record, Store, scan_all, update, upsert
-from shoal.store.keys import ENDED
+from shoal.store.keys import ENDED, REPLACED
 
 KEY_PREFIX = "shoal_"
 KEY_TRUSTED_S = 5.0  # So a revoked key works on other fronts for at most this long.
@@ -109,7 +109,7 @@ def _nonce(record: Record | None) -> str:
 def _describe(stored: _Stored, terms: ShareTerms | None) -> dict[str, object]:
     account = stored.under(terms)
     suspension = {"suspended": True} if stored.suspended_key_hash else {}
-    is_revoked = stored.key_hash in (None, ENDED) or not account
+    is_revoked = stored.key_hash in (None, ENDED, REPLACED) or not account
     return {**msgspec.structs.asdict(account or stored.account), "revoked": is_revoked, **suspension}
 
 
@@ -217,7 +217,7 @@ class Accounts:
             raise ApiError(403, "key_withheld", "The operator has revoked, suspended or taken over this key.")
         if nonce == _nonce(record):
             if record:
-                ended = await self.endings.append(KeyEnded(name, by_operator=False))
+                ended = await self.endings.append(KeyEnded(name, by_operator=False, has_successor=True))
                 await self.endings.save(ended, everywhere=False)
             since = await self.endings.last_stamp()
             stored = _Stored(Account(name, **limits), _hash(key), credit=credit, owner=owner, since=since)
@@ -287,7 +287,7 @@ class Accounts:
             if (record := await self._get(name)) is None:
                 raise ApiError(404, "no_such_account", f"There is no account '{name}'.")
             account = msgspec.structs.replace(_read(record).account, **msgspec.to_builtins(limits))
-            ended = await self.endings.append(KeyEnded(name))
+            ended = await self.endings.append(KeyEnded(name, has_successor=bool(key_hash)))
             value = msgspec.json.encode(_Stored(account, key_hash, since=ended.stamp))
             if await self._store.cas(f"account/{name}", record.edition, value):
                 self._by_key.clear()
