@@ -430,6 +430,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A trial's second folder deleted live files after the real restore](a-trials-second-folder-followed-the-real-restore.md)
 - [Clients failed over to a trial, or to another cluster of 0.3.0](chats-failed-over-to-a-trial.md)
 - [Old deletes kept a coordinator unready after a restore](old-deletes-kept-a-restored-coordinator-unready.md)
+- [After two restores, a ban had no effect](a-second-restore-lost-the-order-of-bans.md)
 - [After a restore, a rotated key failed its account's jobs](a-restore-made-a-rotation-a-revocation.md)
 
 ## Leaders, coordinators and bans

@@ -99,8 +99,6 @@ class Copier:
         store, found = self._store, await identity.read(self._store)
         if found is None or found.id != self._greeted():
             return False
-        # These come before the log, which so has the entries of all that they show.
-        listed, revoked = await bans.read(store), await keys.revoked_accounts(store)
         head = pages.page_of(await store.get(pages.HEAD))
         latest, stored, lasting = Latest(), set[int](), dict[str, list[Entry]]()
         own = await asyncio.to_thread(self._survey, latest)  # Both sets hold hashes, to save memory.
@@ -131,6 +129,8 @@ class Copier:
                     lasting[key] = its
                 if any(entry.is_spent(now_s) for entry in page.entries):
                     await pages.thin(store, key, lambda entry: not entry.is_spent(now_s))
+        # These come after the log, so they show each ban that another folder has brought to it meanwhile.
+        listed, revoked = await bans.read(store), await keys.revoked_accounts(store)
         counted = Latest(entry for entry in latest if entry.counts_in(found.is_trial))
         lost = itertools.chain(filter(is_lost, self._folder.read()), counted.unlogged(listed, revoked))
         while lot := await asyncio.to_thread(lambda: list(itertools.islice(lost, pages.APPENDED_AT_ONCE))):

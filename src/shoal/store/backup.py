@@ -146,7 +146,8 @@ async def restore(
     earlier = identity.decode(own) if own else None, seen, await identity.read(store)
     new = identity.successor(identity.new_id(), *earlier)
     if ousted and not ousted.is_trial:  # Or a trial's folders would follow, and bring its bans and deletes.
-        new = msgspec.structs.replace(new, past=new.past | ousted.past | {ousted.id})
+        begun = max(new.begun, ousted.begun + 1)  # Or what was ended there would outrank all later acts.
+        new = msgspec.structs.replace(new, begun=begun, past=new.past | ousted.past | {ousted.id})
     if seen and seen.founded and not own:  # The backup is older than that store, and its secret may be too.
         new = msgspec.structs.replace(new, secret="")
     if trial:

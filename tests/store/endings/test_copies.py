@@ -7,6 +7,7 @@ import shutil
 import tarfile
 import time
 from pathlib import Path
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -303,3 +304,34 @@ async def test_only_a_revocation_ends_an_accounts_jobs_after_a_restore(tmp_path,
     assert [each["revoked"] for each in await accounts(restored).describe_all()] == [True]
     with pytest.raises(ApiError) if "revoke" in acts else contextlib.nullcontext():
         await accounts(restored).named("device-d")
+
+
+async def test_a_restore_outranks_the_store_that_it_ousts_whatever_the_clocks_said(tmp_path):
+    store, _ = await store_with_a_key(tmp_path)
+    await back_up(store, backup := tmp_path / "backup", "credit/", "credit/head")
+    with patch("time.time", return_value=time.time() + DAY_S):
+        await restore(first := MemoryStore(), backup)
+    await endings_in(first).enforce(Listed("blanked", "rude", False))
+    await accounts(first).rotate("device-d", Limits())
+    await Coordinator(tmp_path, "a", first).copy()
+    await restore(second := MemoryStore(), backup, ousted=await identity.read(first))
+    await endings_in(second).enforce(Listed("blanked", "rude", True))
+    key = await accounts(second).rotate("device-d", Limits())
+    await Coordinator(tmp_path, "a", second).copy()
+    assert (await bans.read(second)).blanked == {"rude"} and await works(second, key)
+
+
+async def test_an_old_ban_that_another_folder_brings_during_a_comparison_is_not_taken_for_lifted(tmp_path):
+    async def get(key):
+        if key == pages.HEAD:
+            restored.get = real
+            await Coordinator(tmp_path, "a", restored).copy()
+        return await real(key)
+
+    store, _ = await store_with_a_key(tmp_path)
+    restored = await restored_copy(store, tmp_path)
+    (tmp_path / "a" / "bans").write_bytes(b'{"blanked": ["rude"]}')
+    empty, real = await Coordinator(tmp_path, "b", restored).serve(), restored.get
+    restored.get = get
+    assert await empty.copier.compare(time.time())
+    assert [each.act for each in await stored_entries(restored)] == [Listed("blanked", "rude", True)]
