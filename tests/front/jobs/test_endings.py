@@ -1,13 +1,18 @@
 """What its owner has cancelled or deleted stays so, through a restore and a late write."""
 
 import asyncio
+import time
 
 import openai
 import pytest
 
 from shoal.cluster.endings import effects
+from shoal.front.accounts.keys import Account
 from shoal.front.jobs.storage import HEADS, PARTS, Storage
-from tests.front.jobs.clients import ended, job, jsonl, line, once, submit, sweep_after
+from shoal.store import identity
+from shoal.store.base import upsert
+from tests.front.jobs.clients import ended, job, jsonl, line, once, results, sdk, submit, sweep_after
+from tests.front.jobs.test_passing_states import set_clocks
 from tests.store.fakes import MemoryStore
 
 NAMED = {"extra_headers": {"Idempotency-Key": "one"}}
@@ -94,3 +99,24 @@ async def test_a_stalled_post_does_not_bring_a_deleted_job_back(rig, here, there
     await there.responses.delete(id)
     await sweep_after(rig, 3 * 86_400)
     assert not await rig.store.real.scan(HEADS)
+
+
+async def restore_after_40_days(rig, monkeypatch):
+    """The log has by then dropped what was deleted just after the backup, so the store is as it is now."""
+    set_clocks(rig, monkeypatch, 40 * 86_400)
+    await upsert(rig.store, identity.KEY, lambda _: identity.encode(identity.successor("restored")))
+
+
+async def test_a_restore_brings_back_no_job_that_had_expired(rig, monkeypatch):
+    async with sdk(rig.urls[0], await rig.fronts[0]._accounts.create(Account("ada"))) as ada:
+        old = await ended(ada, (await ada.responses.create(**job(), **NAMED)).id)
+        batch = await once(ada.batches.retrieve, (await submit(ada, jsonl([line("a")]))).id, "completed")
+        with monkeypatch.context() as late:
+            await restore_after_40_days(rig, late)
+            for fetch, id in (ada.responses.retrieve, old.id), (ada.files.content, batch.output_file_id):
+                with pytest.raises(openai.NotFoundError):
+                    await fetch(id)
+            assert not (await ada.batches.list()).data and not (await ada.files.list()).data
+            assert (await ada.responses.create(**job(), **NAMED)).created_at > time.time() - 86_400
+        set_clocks(rig, monkeypatch, 0)  # If the clock was wrong, nothing is lost.
+        assert await results(ada, batch.output_file_id)
