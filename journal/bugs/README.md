@@ -129,6 +129,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A job under an id that was bound already lost its version](a-resent-job-lost-its-version.md)
 - [A line that started again was charged for both runs](a-restarted-line-was-charged-twice.md)
 - [A restore onto a fresh lone machine ran overdue jobs](a-restore-ran-overdue-jobs.md)
+- [A cancelled job held up all others of its account](a-cancelled-job-held-up-its-account.md)
 - [An old backup showed deleted jobs again](an-old-backup-showed-deleted-jobs.md)
 - [A job that ended late was gone at once](a-late-job-was-gone-at-once.md)
 - [A job failed for its deadline though another front had its answer](an-heirs-answer-missed-its-deadline.md)

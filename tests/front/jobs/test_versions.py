@@ -1,6 +1,7 @@
 """An accepted job outlasts a publish, and no id gets a second reply."""
 
 import asyncio
+import gc
 
 import pytest
 
@@ -105,3 +106,21 @@ async def test_a_job_that_holds_a_replaced_version_needs_no_turn_among_the_other
     rig.serve(rig.models[1], rig.models[0])
     rig.script(room=10)
     assert not (await ended(here, id)).error
+
+
+async def test_cancelled_jobs_of_a_replaced_version_hold_up_no_others(rig, monkeypatch):
+    rig.script(automatic=False)
+    jobs, old = rig.fronts[0]._jobs, rig.models[0].version
+    async with sdk(rig.urls[0], await rig.fronts[0]._accounts.create(Account("ada", chats=1))) as ada:
+        await until(lambda: jobs.runner.roster._is_fit)
+        await ada.responses.create(**job())
+        first = await rig.next_stream()
+        pinned = [(await ada.responses.create(**job(model=old))).id for _ in range(2)]
+        rig.serve(rig.models[1], rig.models[0])
+        await until(lambda: (line := jobs._requester._lines.get(("ada", True))) and line._waiters)
+        gc.collect()  # What has waited for long is in the oldest generation, which a front seldom collects.
+        for id in reversed(pinned):
+            await ada.responses.cancel(id)
+        rig.script(automatic=True)
+        first.send()
+        assert not (await ended(ada, (await ada.responses.create(**job())).id)).error

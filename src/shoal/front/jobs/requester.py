@@ -113,6 +113,11 @@ class Requester:
         serving = self._role.map and self._role.map.serving
         return bool(serving) and queue_entry.version not in ("", serving)
 
+    def _has_job_ahead(self, account: str) -> bool:
+        """A cancelled job's traceback may keep that line long after it has emptied."""
+        line = self._lines.get((account, True))
+        return bool(line and line.locked())
+
     def turns(self) -> Turns:
         return Turns(lambda: self.admission.has_room)
 
@@ -154,7 +159,7 @@ class Requester:
             async with self._lines.setdefault((queue_entry.account, goes_first), asyncio.Lock()):
                 while True:
                     account = await persistently(lambda: self.account(queue_entry.account))
-                    is_next = goes_first or (queue_entry.account, True) not in self._lines
+                    is_next = goes_first or not self._has_job_ahead(queue_entry.account)
                     if is_next and self._quotas.may_chat(account, key):
                         break
                     await asyncio.sleep(CHATS_POLL_S)
