@@ -141,6 +141,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [Restores, rotation and growth](operators.md)
 - [The operator says what a restore is](declared-restores.md)
 - [One log of all that was ended](log-of-endings.md)
+- [Deletes that don't wait for the log's head](deletes-past-the-head.md)
 - [Repairing a damaged store](repairing-a-store.md)
 - [What a replaced secret can still do](replaced-secrets.md)
 - [Paying unchecked work after a new secret](unpaid-calls.md)

@@ -25,7 +25,7 @@ So an act after a restore outranks all that the restore lost, even before the fo
 **In a folder** it is lines with a checksum each, filed by the day on which they expire. Most compaction is therefore deleting a file.
 At each start, after each new store, and daily, a steward compares both sides whole. That mends damage on either side, and needs no saved cursor that could be wrong.
 
-**Confirming.** The front appends, and asks its steward, which copies and asks the others. A user's act needs two folders, and an order all that answer within 2 s.
+**Confirming.** Deletes and cancels [go straight to the stewards](deletes-past-the-head.md). For all else, the front appends, and asks its steward, which copies and asks the others. A user's act needs two folders, and an order all that answer within 2 s.
 If no steward has it, the front writes it to its own folder. If that fails too, the answer is 503.
 A delete is saved before it takes effect, since its retry would get 404. An order takes effect first, since a ban must work on a full disk.
 
@@ -64,7 +64,7 @@ Deleting 100 small files through real coordinators, all on the same four cores o
 | Three members | 1 | 49, 89 | 75, 96 | 20, 11 | 13, 10 |
 | Three members | 16 | 192, 255 | 350, 448 | 78, 59 | 43, 30 |
 
-So three busy coordinators on four cores delete about half as fast. I did not profile that. A delete now has one more write to the store, with its count, and a read and a flush at each steward. No token waits for any of this.
+So three busy coordinators on four cores delete about half as fast. [That was mended](deletes-past-the-head.md).
 
 With 200,000 deletes in SQLite, in pages of 16:
 
@@ -78,7 +78,7 @@ Each coordinator now keeps and applies all entries, and not only its own.
 
 ## What remains
 
-- All fronts append to one record. That was tried only with three coordinators.
+- All stewards append to one record. That was tried only with three coordinators.
 - Stewards that meet a restored store at the same moment may each give it the same lost entries. The copies are harmless, and go when they expire.
 - A folder's damaged line is lost if the store has lost that entry too, and no other folder has it.
 - A backup that is restored over 30 days after a deleted job would have expired can bring that job back, if it was still running in the backup.

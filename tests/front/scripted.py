@@ -330,6 +330,7 @@ class Rig:
             uncovered=[],
             confirmed_at=-math.inf,
             bans=Bans(),
+            hand_over=None,
             have_copied=lambda stamp, everywhere: asyncio.sleep(0, False),
             cluster_key=None,
             library=SimpleNamespace(model=self.library.__getitem__),

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import threading
+import time
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -11,6 +12,7 @@ import pytest
 from aiohttp import ClientResponseError, test_utils, web
 
 from shoal.cluster import bans, rebinding
+from shoal.cluster.endings import pages
 from shoal.cluster.endings.entries import Deleted, Listed
 from shoal.cluster.endings.folder import Folder
 from shoal.cluster.endings.writer import Endings
@@ -110,9 +112,11 @@ async def hubs_of(folder, store, names):
 
     hubs = {}
     for name in names:
-        hubs[name] = Hub(None, None, None, (await Coordinator(folder, name, store).copy()).copier.copy)
+        hubs[name] = Hub(None, None, None, (await Coordinator(folder, name, store).copy()).copier)
     hubs[names[0]]._peers = {name: link_to(name, "state") for name in names[1:]}
-    return link_to(names[0], "view")
+    link = link_to(names[0], "view")
+    link.copiers = {name: hub._copier for name, hub in hubs.items()}
+    return link
 
 
 async def is_revoked(store):
@@ -142,8 +146,11 @@ async def test_an_order_from_just_before_a_kill_outlasts_a_restore(tmp_path, pat
     assert await holds(restored)
 
 
+@pytest.mark.parametrize("is_direct", [False, True])
 @pytest.mark.parametrize("disks", ["abc", "bca", "cab"])
-async def test_a_delete_is_confirmed_once_two_folders_have_it(tmp_path, monkeypatch, patient, disks):
+async def test_a_delete_is_confirmed_once_two_folders_have_it(
+    tmp_path, monkeypatch, patient, disks, is_direct
+):
     def append(folder, entries):
         works[folder.path.parent.name].wait()
         real(folder, entries)
@@ -155,7 +162,9 @@ async def test_a_delete_is_confirmed_once_two_folders_have_it(tmp_path, monkeypa
     link, real = await hubs_of(tmp_path, store, "abc"), Folder.append
     works = {name: threading.Event() for name in disks}
     monkeypatch.setattr(Folder, "append", append)
-    endings = Endings(store, tmp_path / "a", link.have_copied)
+    endings = Endings(
+        store, tmp_path / "a", link.have_copied, hand_over=link.hand_over if is_direct else None
+    )
     adding = asyncio.create_task(endings.add(Deleted("key", b"", "part"), 10**10))
     try:
         works[disks[0]].set()
@@ -170,12 +179,65 @@ async def test_a_delete_is_confirmed_once_two_folders_have_it(tmp_path, monkeypa
             each.set()
 
 
+def acts_in(folder):
+    return [each.act for each in Folder(folder).read()]
+
+
+async def delete_through(link, store, folder):
+    endings = Endings(store, folder / "a", link.have_copied, hand_over=link.hand_over)
+    await endings.add(act := Deleted("key", b"", "part"), 10**10)
+    return act
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+async def test_a_delete_waits_for_no_write_to_the_log_and_still_gets_there(tmp_path, patient, is_killed):
+    store, _ = await store_with_a_key(tmp_path)
+    link = await hubs_of(tmp_path, store, "ab")
+    act = await delete_through(link, store, tmp_path)
+    assert pages.HEAD not in store.records
+    await (link.copiers["b"].compare(time.time()) if is_killed else link.copiers["a"].append_waiting())
+    for name in "ab":
+        await link.copiers[name].copy(0)
+    await Coordinator(tmp_path, "c", store).copy()
+    assert [acts_in(tmp_path / name) for name in "abc"] == [[act]] * 3
+
+
+async def test_a_delete_that_the_log_cannot_take_is_appended_later(tmp_path, monkeypatch, patient):
+    store, _ = await store_with_a_key(tmp_path)
+    link = await hubs_of(tmp_path, store, "a")
+    with monkeypatch.context() as damaged:
+        damaged.setattr(pages, "append", Mock(side_effect=StoreAway))
+        act = await delete_through(link, store, tmp_path)
+        await link.copiers["a"].append_waiting()
+    await link.copiers["a"].append_waiting()
+    assert [each.act for each in pages.page_of(await store.get(pages.HEAD)).entries] == [act]
+
+
+async def test_a_trials_delete_is_a_trials_and_reaches_no_live_steward(tmp_path, patient):
+    store, _ = await store_with_a_key(tmp_path)
+    trial = await restored_copy(store, tmp_path, trial=True)
+    (tmp_path / "trial").mkdir()
+    link = await hubs_of(tmp_path / "trial", trial, "ab")
+    link.copiers["b"].__dict__ = (await Coordinator(tmp_path, "a", store).copy()).copier.__dict__
+    await delete_through(link, trial, tmp_path / "trial")
+    assert {each.is_rehearsed for each in Folder(tmp_path / "trial" / "a").read()} == {True}
+    assert not acts_in(tmp_path / "a")
+
+
+async def test_a_delete_gets_two_folders_though_a_steward_has_yet_to_greet_the_store(tmp_path, patient):
+    store, _ = await store_with_a_key(tmp_path)
+    link = await hubs_of(tmp_path, store, "ab")
+    link.copiers["b"]._greeted = lambda: "an earlier one"
+    act = await delete_through(link, store, tmp_path)
+    assert act in acts_in(tmp_path / "a") and act in acts_in(tmp_path / "b")
+
+
 async def test_a_delete_that_no_disk_takes_gets_an_answer_and_is_not_confirmed(tmp_path, monkeypatch):
     store, _ = await store_with_a_key(tmp_path)
     monkeypatch.setattr("shoal.system.disk.TIMEOUT_S", 0.05)
     link, mended = await hubs_of(tmp_path, store, "ab"), threading.Event()
     monkeypatch.setattr("os.fsync", lambda _: mended.wait())
-    endings = Endings(store, tmp_path / "a", link.have_copied)
+    endings = Endings(store, tmp_path / "a", link.have_copied, hand_over=link.hand_over)
     try:
         for _ in range(2):
             with pytest.raises(StoreAway, match="does not answer"):

@@ -146,13 +146,15 @@ class Metrics(Message):
     hindered: dict[str, str] = msgspec.field(default_factory=dict)  # The origin's, for the same.
 
 
-Question = Literal["status", "metrics", "copy", "copy everywhere"]
+Question = Literal["status", "metrics", "copy", "copy everywhere", "keep"]
 
 
 class Ask(Message):
     id: int
     what: Question
     stamp: int = 0  # Of the entry to copy from the log of endings. The answer is whether a folder has it.
+    entries: bytes = b""  # To keep, in MessagePack. A steward that passes them on names its store.
+    store: str = ""
 
 
 class Answer(Message):

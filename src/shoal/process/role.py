@@ -79,7 +79,7 @@ class Role:
         self._metric_readers: list[Callable[[], dict[str, float]]] = []
         self._own_metrics: dict[str, float] = {}
         self._steward = self.dial_steward(Follow("view"), self._hear)
-        self.have_copied = self._steward.have_copied
+        self.have_copied, self.hand_over = self._steward.have_copied, self._steward.hand_over
 
     @property
     def map(self) -> ClusterMap | None:

@@ -2,8 +2,11 @@
 
 import asyncio
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
+import msgspec
+
+from shoal.cluster.endings.entries import Entry
 from shoal.cluster.endings.writer import wait_for_stewards
 from shoal.cluster.state import (
     Answer,
@@ -51,11 +54,13 @@ class StewardLink:
         if self._dialer.link:
             self._dialer.link.send(message)
 
-    async def ask(self, what: Question, stamp: int = 0) -> bytes | None:
+    async def ask(
+        self, what: Question, stamp: int = 0, entries: bytes = b"", store: str = ""
+    ) -> bytes | None:
         """JSON, or None if no answer comes."""
         if self._dialer.link is None:
             return None
-        question = Ask(next(self._ids), what, stamp)
+        question = Ask(next(self._ids), what, stamp, entries, store)
         answer = self._asked[question.id] = asyncio.Future[bytes | None]()
         self.send(question)
         try:
@@ -70,6 +75,9 @@ class StewardLink:
         """As `Endings` asks it."""
         answer = await self.ask("copy everywhere" if everywhere else "copy", stamp)
         return await wait_for_stewards(stamp, everywhere) if answer is None else answer == b"true"
+
+    async def hand_over(self, entries: Sequence[Entry]) -> bool:
+        return await self.ask("keep", entries=msgspec.msgpack.encode(entries)) == b"true"
 
     def close(self) -> None:
         self._dialer.close()

@@ -5,8 +5,11 @@ import contextlib
 import itertools
 import logging
 import time
-from collections.abc import Callable, Iterable
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from shoal.cluster import bans
 from shoal.cluster.endings import pages
@@ -21,6 +24,8 @@ log = logging.getLogger(__name__)
 
 LOOK_S = 0.5
 LAST_LOOK_S = 2.0
+APPEND_S = 2.0  # Running stewards have those entries already, and all contend for the head.
+MOST_WAITING = 50_000  # The next comparison appends any more.
 RETRY_S = 10.0  # After a comparison that failed, since each reads the whole log.
 
 
@@ -33,9 +38,14 @@ class Copier:
         self._first = 0  # The folder has every position from here,
         self._last = Page()  # up to the end of this page.
         self._failure = ""
+        self._keeps: Turns[Sequence[Entry], None] = Turns(self._keep_all, slots=1)
+        self._compared = identity.StoreIdentity("")
+        self._waiting = deque[Entry](maxlen=MOST_WAITING)  # To be appended.
+        self._kept: set[Entry] = set()  # The folder has these ahead of the store.
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._append_forever())
             tasks.create_task(self._compare_forever())
             try:
                 while True:
@@ -45,6 +55,49 @@ class Copier:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(LAST_LOOK_S):
                         await self._try(is_urgent=True)
+                        await self.append_waiting()
+
+    def accept(self, entries: Sequence[Entry]) -> tuple[str, tuple[Entry, ...]]:
+        """For the acts of this coordinator's users. Returns its store, and them as the log will have them.
+
+        It takes none until it knows whether that store is a trial's.
+        """
+        if not (found := self._compared).id or found.id != self._greeted():
+            return "", ()
+        stamped = tuple(replace(entry, stamp=1, is_rehearsed=found.is_trial) for entry in entries)
+        self._waiting += stamped
+        return found.id, stamped
+
+    async def keep(self, store: str, entries: Sequence[Entry]) -> bool:
+        """Whether the folder now has them. It takes none from a steward that serves another store."""
+        if store == self._greeted():
+            with contextlib.suppress(OSError):
+                await self._keeps.ask(entries, share=0)
+                return True
+        return False
+
+    async def _keep_all(self, lots: list[Sequence[Entry]]) -> list[None]:
+        await self._append(entries := list(itertools.chain(*lots)))
+        if len(self._kept) > MOST_WAITING:  # It only saves writing an entry twice.
+            self._kept.clear()
+        self._kept.update(entries)
+        return [None] * len(lots)
+
+    async def _append_forever(self) -> None:
+        while True:
+            await asyncio.sleep(APPEND_S)
+            await self.append_waiting()
+
+    async def append_waiting(self) -> None:
+        """If the steward is killed first, a comparison by any folder that has them does it."""
+        while lot := [
+            self._waiting.popleft() for _ in range(min(len(self._waiting), pages.APPENDED_AT_ONCE))
+        ]:
+            try:
+                await pages.append(self._store, lot)
+            except StoreAway:
+                self._waiting += lot
+                return
 
     async def copy(self, stamp: int) -> bool:
         """Whether the folder now has the entry that was just appended with this stamp."""
@@ -69,7 +122,9 @@ class Copier:
 
     async def _copy(self, some: list[Page]) -> None:
         known = set(self._last.entries)
-        await self._append(entry for page in some for entry in page.entries if entry not in known)
+        new = [entry for page in some for entry in page.entries if entry not in known]
+        await self._append(entry for entry in new if entry not in self._kept)
+        self._kept.difference_update(new)
         self._last = some[-1] if some else self._last
 
     async def _append(self, entries: Iterable[Entry]) -> None:
@@ -99,6 +154,7 @@ class Copier:
         store, found = self._store, await identity.read(self._store)
         if found is None or found.id != self._greeted():
             return False
+        self._compared = found
         head = pages.page_of(await store.get(pages.HEAD))
         latest, stored, lasting = Latest(), set[int](), dict[str, list[Entry]]()
         own = await asyncio.to_thread(self._survey, latest)  # Both sets hold hashes, to save memory.

@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from shoal.cluster.endings.entries import Entry
 from shoal.cluster.endings.writer import COPY_TIMEOUT_S
 from shoal.cluster.state import (
     Answer,
@@ -25,6 +26,7 @@ from shoal.cluster.state import (
 from shoal.config.settings import STEWARD, WORKING_KINDS, Address
 from shoal.process.role import Role
 from shoal.process.steward_link import News, StewardLink
+from shoal.steward.copier import Copier
 from shoal.wire.peers import Link, serve
 
 METRICS_KEPT_S = 3.0
@@ -37,9 +39,9 @@ class Hub:
         role: Role,
         on_rumour: Callable[[State], None],
         own_status: Callable[[], dict[str, Any] | None],
-        copy: Callable[[int], Awaitable[bool]],
+        copier: Copier,
     ) -> None:
-        self._copy = copy
+        self._copier = copier
         self._role, self._on_rumour, self._own_status = role, on_rumour, own_status
         self._followers: dict[Link, str] = {}
         self._peers: dict[Address, StewardLink] = {}
@@ -153,20 +155,30 @@ class Hub:
         self._followers.pop(link, None)
         self._metrics.pop(link, None)
 
-    async def _copies(self, question: Ask, peers: list[StewardLink]) -> int:
+    async def _keep(self, question: Ask, peers: list[StewardLink]) -> bool:
+        entries = msgspec.msgpack.decode(question.entries, type=tuple[Entry, ...])
+        if question.store:  # A peer's, which that one appends.
+            return await self._copier.keep(question.store, entries)
+        store, entries = self._copier.accept(entries)
+        if not store:
+            return False
+        peers = [peer for peer in peers if peer.open]
+        passed_on = replace(question, entries=msgspec.msgpack.encode(entries), store=store)
+        copies = await self._copies(self._copier.keep(store, entries), passed_on, peers)
+        return copies >= min(COPIES, 1 + len(peers))
+
+    async def _copies(self, own: Awaitable[bool], question: Ask, peers: list[StewardLink]) -> int:
         """It waits for enough, or for all stewards that it reaches, but not long for one that is silent."""
 
         async def has_copied(peer: StewardLink) -> bool:
-            return await peer.ask("copy", question.stamp) == b"true"
+            return await peer.ask(question.what, question.stamp, question.entries, question.store) == b"true"
 
         copies = 0
-        asked = [
-            asyncio.ensure_future(each) for each in (self._copy(question.stamp), *map(has_copied, peers))
-        ]
+        asked = [asyncio.ensure_future(each) for each in (own, *map(has_copied, peers))]
         with contextlib.suppress(TimeoutError):
             for answer in asyncio.as_completed(asked, timeout=COPY_TIMEOUT_S):
                 copies += await answer
-                if copies == COPIES and question.what == "copy":
+                if copies == COPIES and question.what != "copy everywhere":
                     break
         for task in asked:
             task.cancel()
@@ -174,11 +186,15 @@ class Hub:
 
     async def _answer(self, link: Link, question: Ask) -> None:
         answer = None
+        peers = list(self._peers.values()) if self._followers.get(link) == "view" else []
         if question.what == "metrics":
             answer = msgspec.json.encode(self.metrics())
         elif question.what in ("copy", "copy everywhere"):
-            peers = list(self._peers.values()) if self._followers.get(link) == "view" else []
-            answer = msgspec.json.encode(await self._copies(question, peers) > 0)
+            answer = msgspec.json.encode(
+                await self._copies(self._copier.copy(question.stamp), question, peers) > 0
+            )
+        elif question.what == "keep":
+            answer = msgspec.json.encode(await self._keep(question, peers))
         elif (status := self._own_status()) is not None:
             answer = msgspec.json.encode(status)
         elif self._leader and self._followers.get(link) == "view":  # A peer's question goes no further.

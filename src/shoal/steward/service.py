@@ -62,7 +62,7 @@ class Steward:
             self._store, role.settings, self._state.map.epoch if self._state else 0
         )
         self._copier = Copier(self._store, role.settings.dir, lambda: self._identity_sync.greeted)
-        self._hub = Hub(role, self._hear_rumour, self._status, self._copier.copy)
+        self._hub = Hub(role, self._hear_rumour, self._status, self._copier)
         self._heartbeat = CoordinatorHeartbeat(role, self._store, self._hub)
         self._leader: Leader | None = None
         self._store_answers = False

@@ -13,7 +13,7 @@ from shoal.cluster.bans import Bans, ListName, is_id
 
 SPARE_S = 30 * 86_400  # An entry outlives its use by this, so that a clock that is ahead drops none.
 PAGE_ENTRIES = 16  # Each append rewrites the head, so that is kept small.
-FIRST_STAMP = 1 << 32  # Lower ones are for what was ended before there was a log.
+FIRST_STAMP = 1 << 32  # Lower ones are for what needs no order, or was ended before there was a log.
 MAX_STAMPS = 40_000  # In the list of bans. That is more than it has entries.
 
 
