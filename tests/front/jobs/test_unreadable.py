@@ -5,7 +5,9 @@ import sqlite3
 
 import pytest
 
-from shoal.front.accounts.keys import Account
+from shoal.cluster.endings import pages
+from shoal.front.accounts.keys import Account, Limits
+from shoal.front.errors import ApiError
 from shoal.front.jobs.storage import HEADS, PARTS, QUEUE_ENTRIES, Storage
 from shoal.store.formats import TABLE
 from tests.front.jobs.clients import ended, job, jsonl, line, once, sdk, submit, sweep_after
@@ -111,3 +113,16 @@ async def test_a_batch_waits_for_a_damaged_part_of_its_input(rig, here, monkeypa
         await here.batches.cancel(id)
     counts = (await once(here.batches.retrieve, id, "completed" if is_mended else "cancelled")).request_counts
     assert (counts.completed, counts.failed) == (is_mended, not is_mended)
+
+
+async def revoke_past_damaged_log(rig):
+    accounts = rig.fronts[0]._accounts
+    await accounts.create(Account("ada"))
+    await accounts.rotate("ada", Limits())
+    damage_first(rig, pages.HEAD)
+    await accounts.revoke("ada")
+
+
+async def test_an_order_says_so_if_the_log_of_endings_is_damaged(rig):
+    with pytest.raises(ApiError, match="damaged"):
+        await revoke_past_damaged_log(rig)
