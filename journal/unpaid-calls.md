@@ -19,7 +19,8 @@ For the same reason the old check keys may judge such a claim, if its version ha
 
 **The last 50 ms.** The log lists a call up to 40 ms and one sync after it left, so at first a kill lost those. Now each call is also put in a ring of 8,192 in `/dev/shm`, before it leaves. The folder's next dispatcher stores them as unpaid.
 The ring has exactly what was asked, and no probe, so a thief gains nothing. We had turned this down, since it ends with the power and a killed cluster leaves it behind. But it covers every kill of a process or a service.
-A file is 416 KiB. Any dispatcher's start removes those whose folder is gone, and reads only its own user's.
+A file is 416 KiB. A dispatcher reads only its own user's. At its start it removes those whose folder is gone, and whose own dispatcher has not run for two days.
+At first it did not wait. So it removed the live rings of a cluster in another mount namespace, and 60 pieces went unpaid in a check.
 
 | Option | Why not |
 | --- | --- |

@@ -8,6 +8,7 @@ import hypothesis
 import pytest
 
 from shoal.config.ports import releasing_ports
+from shoal.dispatch.recent_calls import every_ring
 from tests.clusters import Cluster
 from tests.steady_clock import steady_time
 
@@ -95,3 +96,12 @@ def up(tmp_path):
     yield start
     for cluster in reversed(clusters):
         cluster.stop()
+
+
+@pytest.fixture(scope="module", autouse=True)
+def _free_shared_memory(tmp_path_factory):
+    """A dispatcher that is killed leaves its last calls there for two days."""
+    yield
+    for path, *_, home in every_ring():
+        if home.is_relative_to(tmp_path_factory.getbasetemp()):
+            path.unlink(missing_ok=True)

@@ -78,7 +78,21 @@ def test_each_file_goes_to_one_dispatcher_of_its_folder_or_ends_with_that(tmp_pa
     other.rmdir()
     RecentCalls(own, 0, SECRET)  # Or a dispatcher that fails at each start would fill the memory.
     calls_in(own)
+    assert len(list(memory.iterdir())) == 3  # Another container's folder can't be seen either.
+    for path in memory.iterdir():
+        os.utime(path, (0, 0))
+    calls_in(own)
     assert len(list(memory.iterdir())) == 2
+
+
+async def test_that_of_a_running_dispatcher_never_looks_abandoned(tmp_path, memory):
+    recent = RecentCalls(tmp_path / "unseen", 0, SECRET)
+    os.utime(recent.path, (0, 0))
+    running = asyncio.create_task(recent.keep_fresh())
+    await asyncio.sleep(0)
+    calls_in(tmp_path)
+    running.cancel()
+    assert recent.path.exists()
 
 
 def test_a_file_of_another_user_or_of_another_kind_counts_for_nothing(tmp_path, memory, monkeypatch):

@@ -6,6 +6,7 @@ claimed. No disk is involved, so none can hold a call up. See journal/unpaid-cal
 A file is a ring of calls, then the name of their tickets' secret, and then its coordinator's folder.
 """
 
+import asyncio
 import contextlib
 import logging
 import mmap
@@ -14,17 +15,19 @@ import re
 import secrets
 import struct
 import sys
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 from shoal.dispatch.devices.tickets import NAME_BYTES, name_of
-from shoal.ledger.records import UNPAID
+from shoal.ledger.records import CLAIM_WINDOW_S, UNPAID
 from shoal.wire.messages import ID_CHARS
 
 log = logging.getLogger(__name__)
 
 MEMORY = Path("/dev/shm" if sys.platform == "linux" else "/tmp")
 PREFIX = "shoal-calls"
+REFRESH_S, ABANDONED_S = 3600, 2 * CLAIM_WINDOW_S
 _NAME = re.compile(rf"{PREFIX}-(\d+)-\w+")
 # A device, a run, a first piece and a count. The count is written last, so a kill leaves no half call.
 _CALL = struct.Struct(f"<{ID_CHARS}s16sQI")
@@ -53,26 +56,43 @@ class RecentCalls:
         _CALL.pack_into(self._ring, self._at, device.encode(), run, first, pieces)
         self._at = (self._at + _CALL_BYTES) % _RING_BYTES
 
+    async def keep_fresh(self) -> None:
+        """Writes through a mapping leave the file's time as it was."""
+        while True:
+            with contextlib.suppress(OSError):
+                os.utime(self.path)
+            await asyncio.sleep(REFRESH_S)
+
 
 def left_behind(folder: Path, index: int, dispatchers: int) -> Iterator[tuple[Path, list[Asked]]]:
-    """By this folder's earlier dispatchers, as unpaid calls. Empty files go, as do those of no folder."""
-    for path in MEMORY.glob(f"{PREFIX}-*"):
-        name = _NAME.fullmatch(path.name)
-        if not name or len(data := _read_own(path)) <= _RING_BYTES + NAME_BYTES:
-            continue
-        signer, home = data[_RING_BYTES:][:NAME_BYTES], data[_RING_BYTES + NAME_BYTES :]
-        is_own = home == bytes(folder.resolve()) and int(name[1]) % dispatchers == index
-        if is_own and (calls := [call for call in _CALL.iter_unpack(data[:_RING_BYTES]) if call[-1]]):
-            yield path, [(device.decode(), run + UNPAID + signer, *its) for device, run, *its in calls]
-        elif is_own or not os.path.lexists(home):
-            with contextlib.suppress(OSError):
+    """By this folder's earlier dispatchers, as unpaid calls. Its empty files go, and abandoned ones."""
+    for path, number, signer, home in every_ring():
+        with contextlib.suppress(OSError):
+            if home == folder.resolve() and number % dispatchers == index:
+                ring = _CALL.iter_unpack(path.read_bytes()[:_RING_BYTES])
+                if calls := [call for call in ring if call[-1]]:
+                    yield (
+                        path,
+                        [(device.decode(), run + UNPAID + signer, *its) for device, run, *its in calls],
+                    )
+                else:
+                    path.unlink()
+            # A folder that can't be seen from here may be another container's.
+            elif time.time() - path.stat().st_mtime > ABANDONED_S and not os.path.lexists(home):
                 path.unlink()
 
 
-def _read_own(path: Path) -> bytes:
-    """Any user of this machine can put a file there."""
+def every_ring() -> Iterator[tuple[Path, int, bytes, Path]]:
+    """Each with its dispatcher's number, signer and folder. Only this user's: anyone can put a file there."""
+    for path in MEMORY.glob(f"{PREFIX}-*"):
+        if (name := _NAME.fullmatch(path.name)) and len(end := _read_own_end(path)) > NAME_BYTES:
+            yield path, int(name[1]), end[:NAME_BYTES], Path(os.fsdecode(end[NAME_BYTES:]))
+
+
+def _read_own_end(path: Path) -> bytes:
     flags = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
     with contextlib.suppress(OSError), os.fdopen(os.open(path, flags), "rb") as file:
         if os.fstat(file.fileno()).st_uid == os.geteuid():
+            file.seek(_RING_BYTES)
             return file.read()
     return b""

@@ -255,6 +255,7 @@ async def main(
         await asyncio.gather(
             service.commit_forever(unstored, credit_log.on_saved),
             credit_log.run(),
+            recent_calls.keep_fresh(),
             dispatcher.starvation.watch_forever(),
             ticker.failure,
             end_once_corrected(role.library, corrected_at),
