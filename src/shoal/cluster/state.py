@@ -25,7 +25,7 @@ MISSING_DISK_METRIC = "missing_disk_bytes"  # The origin's. A full disk could no
 
 
 class CoordinatorRecord(msgspec.Struct, frozen=True):
-    """A coordinator's heartbeat. The leader sees it live by the record's revision changing."""
+    """A coordinator's heartbeat. The leader sees it live by the record's edition changing."""
 
     coordinator: Coordinator  # Its `url` is empty if it runs no front.
     address: Address
@@ -41,7 +41,7 @@ class CoordinatorRecord(msgspec.Struct, frozen=True):
     unfit: list[str] = []  # Its processes that are silent, or cannot run the serving version.
     serving: str | None = None  # The version that it binds new requests to.
     closing: tuple[str, ...] | None = None  # Versions that it knows to take no retries. None before 0.2.1.
-    revision: int = 0  # Of what requests come to. Not said before 0.2.1.
+    revision: int = 0  # Of replies. Not said before 0.2.1.
     reaches: tuple[str, ...] = ()  # The coordinators whose stewards it hears.
     slice_store: str | None = None  # Not said before 0.3.1.
     hindered: dict[str, str] = {}  # Like `lost`, for causes that may pass, such as a store that is away.
@@ -55,7 +55,7 @@ class State(Message):
     addresses: dict[str, Address]  # Also of newcomers, which join once they have the model.
     wanted: str | None  # The version that was published last.
     unfit: tuple[str, ...] = ()  # Processes in the map that cannot work. The serial ignores these.
-    begun: int = 0  # As the mark of its store has it. A steward adds this as it reads the state.
+    begun: int = 0  # As the identity of its store has it. A steward adds this as it reads the state.
     is_hearsay: bool = False  # A steward has it from a peer, whose folder may be a clone's.
     is_staged: bool = False  # The wanted version waits for the operator's word to serve.
 

@@ -137,9 +137,9 @@ async def restore(
 ) -> int:
     """`seen` is the last identity of the store that this one succeeds. `later` records replace the backup's.
 
-    `ousted` is the identity of a store that was set aside for this one.
-    `migrate` gets an older backup's format.
-    Each try begins an identity of its own, since an earlier one may have served before the store went back.
+    `ousted` is the identity of a store that was set aside for this one. `migrate` gets an older backup's
+    format. Each try begins an identity of its own, since an earlier one may have served before the store went
+    back.
     """
     await _claim_empty(store, path)
     own, replaced = read(path, identity.KEY), later()
@@ -207,8 +207,8 @@ def format_of(path: Path) -> int:
 
 
 def _format(db: sqlite3.Connection) -> int:
-    marks = db.execute("SELECT value FROM records WHERE key = ?", [identity.KEY]).fetchall()
-    return identity.decode(marks[0][0]).format if marks else formats.FIRST
+    found = db.execute("SELECT value FROM records WHERE key = ?", [identity.KEY]).fetchall()
+    return identity.decode(found[0][0]).format if found else formats.FIRST
 
 
 def _digest(db: sqlite3.Connection) -> str:
