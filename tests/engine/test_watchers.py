@@ -47,5 +47,5 @@ def test_whole_loads_go_to_a_few_at_a_time_and_to_each_in_turn():
     assert {watcher.wholes for watcher in everybody} == {3}
 
 
-def test_fields_of_a_later_release_are_ignored():
+def test_changes_name_fields_by_their_places():
     assert Changes({0: 7}).applied_to(Load(0, 3, [])) == Load(7, 3, [])

@@ -52,6 +52,14 @@ async def test_only_whole_keys_of_retired_slices_are_copied_and_they_keep_their_
     assert time.time() - path.stat().st_mtime == pytest.approx(DAY_S / 2, rel=0.05)
 
 
+def test_keys_that_0_3_1_hid_are_found_and_get_their_name_back(tmp_path):
+    (library := Library(tmp_path)).save_keys(RETIRED, b"keys")
+    (library.keys_dir / RETIRED).rename(library.keys_dir / f"{RETIRED}.2")
+    assert library.keys(RETIRED) == b"keys" and RETIRED in RetiredKeys(library, None)._ages()
+    LibraryWriter(library).sweep([RETIRED])
+    assert [path.name for path in library.keys_dir.iterdir()] == [RETIRED]
+
+
 async def test_a_replicator_goes_on_to_the_next_peer_if_one_has_none_to_offer(
     tmp_path, session, peer_url, monkeypatch
 ):
