@@ -9,9 +9,11 @@ from urllib.parse import urlsplit
 import aiohttp
 import pytest
 from aiohttp import web
+from msgspec.structs import replace
 
+from shoal.config.ports import reserve_ports
 from shoal.config.settings import load_settings
-from shoal.deploy.local import SHOAL, ProcessGroup
+from shoal.deploy.local import SHOAL, LocalCoordinator, ProcessGroup
 from shoal.wire.bearer import bearer
 from tests.clusters import TIMEOUT_S, Cluster, chat, chat_body, eventually, status_when
 
@@ -158,3 +160,28 @@ async def test_a_keyless_folder_keeps_all_under_its_key_and_under_a_new_one(up):
         old_key = later.key
         later.stop()
         await run(*SHOAL, "rotate", "secret", later.folder, check=True)
+
+
+async def test_the_owners_programs_find_the_key_at_the_clusters_public_host(up):
+    cluster = up("--workers", 1, private=True, listen="0.0.0.0", public_host="127.0.0.2", tls=False)
+    for url in cluster.url, cluster.url.replace("127.0.0.2", "127.0.0.1"):
+        said = await run(*SHOAL, "chat", "--url", url, "--seed", 1, "--max-tokens", 8, "the deep blue sea")
+        assert said.stdout == cluster.expected(chat_body(1)).text + "\n"
+
+
+async def test_a_worker_lends_to_the_trial_of_a_restore(cluster, tmp_path):
+    live, port = load_settings(cluster.folder / "c0" / "shoal.toml"), reserve_ports(16)
+    apart = {"dir": tmp_path / "data", "secret_file": tmp_path / "secret", "public_host": "localhost"}
+    settings = replace(live, **apart, port=port, first_port=port + 1, cores=2)
+    trial, file = LocalCoordinator(settings, live.secret_file.read_text()), tmp_path / "backup"
+    await run(*SHOAL, "store", "backup", file, "--config", cluster.folder / "c0" / "shoal.toml", check=True)
+    await run(*SHOAL, "store", "restore", "--trial", "--yes", file, "--config", trial.config, check=True)
+    trial.start()
+    try:
+        await status_when(trial.url)
+        await run(*SHOAL, "model", "publish", cluster.model_dir, "--url", trial.url, check=True)
+        with worker(trial.url, tmp_path / "new"):
+            status = await status_when(trial.url, lambda now: now["devices"] or now.get("turned_away"))
+        assert not status.get("turned_away")
+    finally:
+        trial.kill()

@@ -65,7 +65,8 @@ def command(
     if found_key := None if key else asyncio.run(local_key.ask_for(local_key.by_address(url))):
         url, key = local_key.by_address(url), found_key
     directory = call("GET", f"{url}/v1/directory", ca, "coordinators")
-    urls = [url, *_safe_fallbacks(url, directory["coordinators"])]
+    listed = [local_key.by_address(each) if found_key else each for each in directory["coordinators"]]
+    urls = [url, *_safe_fallbacks(url, listed)]
     messages = [{"role": "system", "content": _checked(system)}] if system else []
 
     async def answer(body: dict[str, Any]) -> Attempt:

@@ -186,7 +186,8 @@ async def _offering_key(settings: Settings, secret: secrets.Secrets, running: Aw
     """The supervisor offers it, since it holds the fronts' port while any role restarts."""
     async with contextlib.AsyncExitStack() as offers:
         if settings.private and settings.count("front"):
-            await offers.enter_async_context(local_key.offering(secret.cluster_key, settings.local_url))
+            for url in {settings.local_url, local_key.by_address(settings.url)}:
+                await offers.enter_async_context(local_key.offering(secret.cluster_key, url))
         await running
 
 

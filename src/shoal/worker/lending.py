@@ -91,7 +91,15 @@ class Lending:
         self._slice_cache: MemoryCache | DiskCache = MemoryCache(session, downlink)
         most_cores = terms.cpu_percent and usable_cores() * terms.cpu_percent / 100
         self._machine = Machine(
-            terms.urls, session, self._slice_cache, compute, uplink, downlink, self._on_answer, most_cores
+            terms.urls,
+            session,
+            self._slice_cache,
+            compute,
+            uplink,
+            downlink,
+            self._on_answer,
+            most_cores,
+            self._find_cluster_key,
         )
         if not set(memory.urls) & set(terms.urls):  # It may be another cluster.
             memory.fronts = []
@@ -281,7 +289,6 @@ class Lending:
     async def _on_answer(self, url: str) -> None:
         self._memory.fronts = self._machine.fronts or self._memory.fronts
         self._memory.cluster = self._machine.cluster
-        await self._find_cluster_key()
         await self._enrol(url)
 
     async def _find_cluster_key(self) -> None:

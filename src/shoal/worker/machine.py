@@ -148,13 +148,17 @@ class Machine:
         downlink: Downlink | None = None,
         enrol: Callable[[str], Awaitable[None]] | None = None,
         most_cores: float | None = None,
+        find_key: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
-        """`downlink` paces the slice cache. `enrol` is given each coordinator that answers."""
+        """`downlink` paces the slice cache.
+
+        `enrol` is given each live coordinator that answers. `find_key` runs after a trial's answer too.
+        """
         self._lookups = Turns(random.choice)
         self._inline_weights = INLINE_WEIGHTS
         if most_cores:  # A paced call may sleep, which the event loop must not.
             compute, self._inline_weights = Paced(compute, most_cores), 0
-        self._downlink, self._enrol = downlink or Downlink(), enrol
+        self._downlink, self._enrol, self._find_key = downlink or Downlink(), enrol, find_key
         self.slice_cache = slice_cache
         self.fronts: list[str] = []  # As the cluster names them.
         self.earlier_fronts: list[str] = []  # From the last run. They are asked if no given URL answers.
@@ -176,6 +180,8 @@ class Machine:
         except OSError:
             self.fronts = self.fronts or self.earlier_fronts
             raise
+        if self._find_key:
+            await self._find_key()
         if directory.trial_dispatchers is not None:
             return directory.trial_dispatchers
         if not directory.cluster and any(map(is_on_loopback, directory.dispatchers + directory.coordinators)):
