@@ -164,6 +164,20 @@ class TestUnderStoreUri:
         assert done.exit_code and "needs MongoDB 8" in done.output
         assert not server["old"][TABLE].count_documents({})
 
+    def test_members_elsewhere_get_nothing_in_plain_text_unless_the_uri_says_so(
+        self, tmp_path, file, server, monkeypatch
+    ):
+        """Here only the name `localhost` is this machine, and the set lists its member by address."""
+        monkeypatch.setattr("shoal.store.mongo_uri.is_loopback", "localhost".__eq__)
+        options = own_database(tmp_path, server, "plain")[1]
+        config = options[-1]
+        config.write_text(config.read_text().replace("mongodb://127.0.0.1", "mongodb://localhost"))
+        done = shoal_store("restore", "--replace", file, *options)
+        assert done.exit_code and "`tls=true`" in done.output
+        assert "plain" not in server.list_database_names()
+        config.write_text(config.read_text().replace("replicaSet=r", "replicaSet=r&tls=false"))
+        assert not shoal_store("restore", "--replace", file, *options).exit_code
+
     def test_a_name_that_differs_from_another_only_in_case_is_refused(self, tmp_path, file, server):
         server["Taken"]["other"].insert_one({})
         done = shoal_store("restore", "--replace", file, *own_database(tmp_path, server, "taken")[1])

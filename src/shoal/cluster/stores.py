@@ -51,11 +51,11 @@ def _open_embedded(settings: Settings) -> Store:
 
 def open_mongo(settings: Settings, table: str = formats.TABLE) -> "MongoStore":
     # PyMongo is slow to import, and a lone coordinator never needs it.
-    from shoal.store.mongo import MongoStore
+    from shoal.store.mongo import open_uri
     from shoal.store.replicas.member import connect
 
     if settings.store_uri:
-        return MongoStore(settings.store_uri, table)
+        return open_uri(settings.store_uri, table)
     return connect(member_settings(settings), table)
 
 

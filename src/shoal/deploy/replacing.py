@@ -130,10 +130,10 @@ def _move_files(folder: Path, paths: list[Path]) -> str | None:
 
 
 async def _rename_records(uri: str) -> str | None:
-    from shoal.store.mongo import MongoStore  # PyMongo is slow to import.
+    from shoal.store.mongo import open_uri  # PyMongo is slow to import.
 
     async with contextlib.AsyncExitStack() as stack:
-        stack.push_async_callback((store := MongoStore(uri)).close)
+        stack.push_async_callback((store := open_uri(uri)).close)
         if not await store.scan("", limit=1):
             return None
         if await is_in_use(store, QUIET_S):

@@ -24,9 +24,10 @@ from pymongo.errors import (
     WriteConcernError,
 )
 from pymongo.read_concern import ReadConcern
+from pymongo.server_description import ServerDescription
 
 from shoal.errors import BadInput
-from shoal.store import checksums, identity, mongo_fence
+from shoal.store import checksums, identity, mongo_fence, mongo_uri
 from shoal.store.base import Record, StoreAway, check_size, first_edition, prefix_end
 from shoal.store.checksums import ADVICE, Damaged
 from shoal.store.dials import Dials
@@ -360,6 +361,19 @@ class MongoStore:
     def _primary(self) -> object | None:
         servers = self._client.topology_description.server_descriptions()
         return next((address for address, server in servers.items() if server.is_writable), None)
+
+
+def open_uri(uri: str, table: str = TABLE) -> MongoStore:
+    """The operator's own replica set, whose members the driver learns from the URI's hosts."""
+    return MongoStore(uri, table, server_selector=_all_local if mongo_uri.is_silent_on_tls(uri) else None)
+
+
+def _all_local(servers: list[ServerDescription]) -> list[ServerDescription]:
+    """Secondaries count too, or the mistake would show only at a failover."""
+    for host, _ in (address for server in servers for address in (server.address, *server.all_hosts)):
+        if not mongo_uri.is_local(host):
+            raise ConfigurationError(f"its replica set lists {host}, so {mongo_uri.PLAIN_TEXT}")
+    return servers
 
 
 async def _close(client: pymongo.AsyncMongoClient[Document]) -> None:
