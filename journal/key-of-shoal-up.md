@@ -31,6 +31,6 @@ None was timed, since none touches a token's path. A device pays one HMAC for ea
 ## What it costs
 
 - A client that gave a made-up key needs the real one. Workers of 0.3.1 can't prove a key, so they join `shoal up` only with `private=false`.
-- Any site's page may now read the status, the credit and the slices of a `shoal up`, as on every cluster with keys. The keyless rule refused unknown host names, which would also refuse the owner's tunnel.
+- Whoever reaches the port can still read the status, the credit and the slices. At first any site's page could too, [which was a step back](bugs/the-key-let-other-sites-in.md).
 - One key both chats and lends, so it is only for people who may see the chats. Others get an account.
 - Most cluster tests call without a key, so their harness turns keys off. `tests/cluster/test_up_key.py` and `tests/browser/test_linked_key.py` run the default.

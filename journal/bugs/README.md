@@ -472,6 +472,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [An old MongoDB, differing slice stores, NaN and an unread ledger went unreported](mistakes-that-went-unreported.md)
 - [Another cluster got a volunteer's key](key-went-to-another-cluster.md)
 - [A keyless cluster was open to other sites' pages, and listed its files to anyone](keyless-cluster-open-to-other-sites.md)
+- [The key of `shoal up` let other sites' pages in](the-key-let-other-sites-in.md)
+- [The owner's own workers did not get the key](own-workers-lacked-the-key.md)
+- [A `store_uri` on loopback led to plain text elsewhere](a-loopback-uri-led-elsewhere.md)
 - [Open requests outlived their keys](open-requests-outlived-their-keys.md)
 - [A coordinator crashed on conda-forge's Python](conda-python-lacks-calls.md)
 

@@ -1,15 +1,17 @@
-"""A keyless cluster turns other sites' pages away at every port."""
+"""A keyless cluster and a private one turn other sites' pages away at every port."""
 
 import aiohttp
 import pytest
 
+from shoal.wire.bearer import bearer
 from tests.clusters import status_when
 
 pytestmark = pytest.mark.cluster
 
 
-async def test_another_sites_page_neither_joins_nor_fetches_slices(up):
-    cluster = up("--workers", 0)
+@pytest.mark.parametrize("private", [False, True])
+async def test_another_sites_page_neither_joins_nor_fetches_slices(up, private):
+    cluster = up("--workers", 0, private=private)
     status = await status_when(cluster.url, lambda status: status["slices"])
     slice_url = status["coordinators"][0]["publish_url"].replace("publish", status["slices"][0]["hash"])
     async with aiohttp.ClientSession() as session:
@@ -28,3 +30,20 @@ async def test_another_sites_page_neither_joins_nor_fetches_slices(up):
         assert await statuses("http://rebound.example", Host="rebound.example") == (403, 403)
         async with session.get(slice_url) as fetched:  # As any page may ask, to fill its browser's cache.
             assert (fetched.status, fetched.headers.get("Vary")) == (200, "Origin")
+
+
+async def test_another_site_reads_of_a_private_cluster_only_with_a_key(up):
+    cluster = up("--workers", 0, private=True)
+    status = await status_when(cluster.url, lambda status: status["slices"])
+    paths = "/v1/status", "/v1/credits", "/v1/models", f"/slices/{status['slices'][0]['hash']}"
+
+    async def ask(method, path, headers):
+        async with aiohttp.request(method, cluster.url + path, headers=headers) as response:
+            return response.status, "Access-Control-Allow-Origin" in response.headers
+
+    for site in {"Origin": "https://other.example"}, {"Origin": "http://a.example", "Host": "a.example"}:
+        for path in paths:
+            for key in None, "made-up", "shoal_made_up":
+                assert await ask("GET", path, site | bearer(key)) == (403, False)
+            assert await ask("OPTIONS", path, site) == (204, True)
+            assert await ask("GET", path, site | bearer(cluster.key)) == (200, True)

@@ -141,7 +141,10 @@ def refuse_proxied(request: web.Request) -> None:
 
 
 def _site_refusal(request: web.Request) -> str | None:
-    return request.app[SITES].refusal(request.headers.get("Host", ""), request.headers.get("Origin"))
+    sites = request.app[SITES]
+    if sites.is_exempt(bearer_key(request), request.method == "OPTIONS"):
+        return None
+    return sites.refusal(request.headers.get("Host", ""), request.headers.get("Origin"))
 
 
 @web.middleware

@@ -3,6 +3,7 @@
 Where keys are needed, any may: a key travels in a header and never in a cookie, so a stranger's page
 gains nothing by calling. Without keys, reaching the port is enough, and every page in a visitor's
 browser reaches it. Withholding CORS headers would not do then, since a plain POST needs no preflight.
+A private cluster is guarded in the same way, since its status and slices need no key.
 """
 
 import ipaddress
@@ -40,9 +41,14 @@ def _address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
 
 
 class Sites:
-    def __init__(self, settings: Settings, cluster_map: Callable[[], ClusterMap | None]) -> None:
-        self._settings, self._cluster_map = settings, cluster_map
-        self.allows_all = settings.api_keys or "*" in settings.allowed_origins
+    def __init__(
+        self,
+        settings: Settings,
+        cluster_map: Callable[[], ClusterMap | None],
+        knows_key: Callable[[str], bool] = lambda key: False,
+    ) -> None:
+        self._settings, self._cluster_map, self._knows_key = settings, cluster_map, knows_key
+        self.allows_all = (settings.api_keys and not settings.private) or "*" in settings.allowed_origins
 
     @property
     def _own(self) -> set[_Site]:
@@ -50,18 +56,22 @@ class Sites:
         urls = [self._settings.url, *self._settings.allowed_origins, *(each.url for each in fronts)]
         return {site for site in map(_site, urls) if site[0]}
 
+    def is_exempt(self, key: str, is_preflight: bool) -> bool:
+        """Whoever has a key may call from any site. A browser first asks without it whether it may."""
+        return self.allows_all or (self._settings.private and (is_preflight or self._knows_key(key)))
+
     def refusal(self, host: str, origin: str | None) -> str | None:
         """`host` and `origin` are the request's headers."""
         if self.allows_all:
             return None
         if not self._is_our_name(_site(f"//{host}")[1]):
-            return _refusal("does not answer under that host name")
+            return self._refusal("does not answer under that host name")
         return self.page_refusal(origin, host)
 
     def page_refusal(self, origin: str | None, host: str = "") -> str | None:
         """A `host` must be one of our names."""
         if not self.allows_all and origin is not None and not self._is_our_page(_site(origin), host):
-            return _refusal("does not serve other sites' pages")
+            return self._refusal("does not serve other sites' pages")
         return None
 
     def proxy_refusal(self, headers: Iterable[tuple[str, str]]) -> str | None:
@@ -81,6 +91,6 @@ class Sites:
         scheme, name, _ = page
         return bool(name) and (page in self._own or is_loopback(name) or page == _site(f"{scheme}://{host}"))
 
-
-def _refusal(cause: str) -> str:
-    return f"This cluster needs no keys, so it {cause}. Its setting `allowed_origins` can name more."
+    def _refusal(self, cause: str) -> str:
+        reason = "is private, so without a key" if self._settings.private else "needs no keys, so"
+        return f"This cluster {reason} it {cause}. Its setting `allowed_origins` can name more."
