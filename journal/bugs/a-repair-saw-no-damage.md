@@ -8,7 +8,8 @@ Always putting the new file in place would be simpler, but then a sound store wo
 
 A wrong guess: that `PRAGMA integrity_check` covers the free pages. With the fence's view in the schema it passed a wrong count of them. So the copy loses its view first.
 
-## Two more from the same tests
+## More from the same tests
 
 - In a store from before 0.4, a damaged account came back from the backup, and the manual said that reinstating it revives no revoked key. But those releases log no revocation. Such a backup now gives only the limits.
 - When a shard of the totals was lost together with its runs, a cluster's credit fell from 3,444 to 0. No copy was left, but the report spoke only of credit from over a day ago. It now says that any may be missing.
+- A store from before 0.2.1 has no checksums. When a key's two copies differed, the repair believed the index, so a flip there made the true id unused. Both keys now count as lost.

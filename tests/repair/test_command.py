@@ -1,8 +1,10 @@
 """`shoal store repair` as a whole: killed, refused, and in a cluster."""
 
 import asyncio
+import contextlib
 import itertools
 import shutil
+import sqlite3
 import tarfile
 from pathlib import Path
 
@@ -17,7 +19,7 @@ from shoal.errors import BadInput
 from shoal.front.ids.records import request_key
 from shoal.process.supervisor import own_folder
 from shoal.repair.kinds import UNKNOWN, kind_of
-from shoal.store import backup, identity
+from shoal.store import backup, identity, sqlite_file
 from shoal.store.base import closing
 from shoal.store.sqlite import SqliteStore
 from tests.clusters import chat_body, readiness_when
@@ -201,3 +203,18 @@ def test_a_whole_store_of_an_earlier_release_has_no_damage_before_or_after_its_u
     assert "has no damage" in shoal_store("repair", "--config", config).output
     assert shoal_store("upgrade", "--fail-jobs", "--config", config).exit_code == 0
     assert "has no damage" in shoal_store("repair", "--config", config).output
+
+
+@pytest.mark.parametrize("find", [bytes.index, bytes.rindex])
+def test_without_checksums_an_id_whose_two_keys_differ_does_not_become_unused(lone, find):
+    """As in a store from before 0.2.1."""
+    for path in sqlite_file.files(lone.file):
+        path.unlink(missing_ok=True)
+    with contextlib.closing(sqlite3.connect(lone.file)) as db, db:
+        db.execute("CREATE TABLE records (key TEXT PRIMARY KEY, value BLOB, revision INTEGER)")
+        db.executemany("INSERT INTO records VALUES (?, ?, 1)", VALUES.items())
+    data = bytearray(lone.file.read_bytes())
+    data[find(bytes(data), b"request/2") + 8] ^= 4
+    lone.file.write_bytes(data)
+    assert "request/2: a request under that id gets 410" in lone.repair()
+    assert backup.read(lone.file, "request/2") == b"lost"

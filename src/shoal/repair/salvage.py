@@ -70,7 +70,7 @@ def salvage(pages: Pages, confirmed: int, keep: Callable[[str, Record], None]) -
             unproven.append(row)
 
     by_rowid = {rowid: key for key, rowid in index.numbers.items() if key not in kept}
-    remains = {}
+    remains, rivals = {}, set()
     for rowid, own_key, record in unproven:
         if own_key in kept and rowid not in by_rowid:
             continue
@@ -83,9 +83,11 @@ def salvage(pages: Pages, confirmed: int, keep: Callable[[str, Record], None]) -
             keep(key, record)
         else:
             remains[key] = record
+            if not wanted and key != own_key:  # With no checksums, either copy may be the damaged one.
+                rivals.add(own_key)
 
     # One tree alone may have a damaged key, or one that was deleted, unless the other has a hole there.
-    missing = {key for key in wanted.keys() - kept if index.may_have(key) or key in remains}
+    missing = rivals | {key for key in wanted.keys() - kept if index.may_have(key) or key in remains}
     live_rowids = {index.numbers[key] for key in kept if key in index.numbers}
     missing |= {
         key
