@@ -72,6 +72,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [Drafts under load](drafts-under-load.md)
 - [Drafts that share calls, and where a first token's time goes](drafts-share-calls.md)
 - [Drafts from DeepSeek-V3's own module](multi-token.md)
+- [An emulated drafter that is fitted to recorded guesses](fitted-drafter.md)
 
 ### Models and the trunk
 

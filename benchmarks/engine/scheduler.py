@@ -14,6 +14,7 @@ import itertools
 import json
 import random
 import tempfile
+from concurrent.futures import Future
 from functools import partial
 from pathlib import Path
 
@@ -33,6 +34,8 @@ from shoal.engine.engine import Engine
 from shoal.engine.rules import TICK_S, Rules
 from shoal.lab.bench.models import make_versions
 from shoal.lab.family import draw_scenario
+from shoal.lab.fitted_guesses import guess_reply
+from shoal.lab.guests.emulated_drafts import FittedGuesser
 from shoal.lab.load.timing import SHORT_PROMPT_TOKENS, WINDOW_S
 from shoal.lab.scenario import DeviceEvent, Scenario, load_scenario
 from shoal.model.format import Model
@@ -88,7 +91,11 @@ class Player:
         return turn
 
     def open(self, request):
-        return self
+        if not (fit := self.scenario.drafts.fit):
+            return self
+        guesses = Future()
+        guesses.set_result(guess_reply(fit, [RIGHT] * request.max_tokens, random.getrandbits(62)))
+        return FittedGuesser(len(request.prompt), guesses)
 
     def close(self):
         pass

@@ -76,6 +76,15 @@ class Provenance(msgspec.Struct):
     logits_digest: str
 
 
+class PromptDetails(msgspec.Struct, frozen=True):
+    cached_tokens: int | None = None
+
+
+class Usage(msgspec.Struct):
+    prompt_tokens: int
+    prompt_tokens_details: PromptDetails = PromptDetails()
+
+
 @dataclass(slots=True)
 class Attempt:
     """One HTTP request, and all that came back. Times are on `time.monotonic`."""
@@ -92,6 +101,7 @@ class Attempt:
     error: RequestFailed | None = None
     note: str | None = None  # Why no text comes just now, in the front's words.
     events: int = 0
+    usage: Usage | None = None  # If the body's `stream_options` ask for it.
 
     @property
     def text(self) -> str:
@@ -121,6 +131,7 @@ class _Event(msgspec.Struct):
     choices: list[_Choice] = []
     system_fingerprint: str | None = None
     shoal: Provenance | None = None
+    usage: Usage | None = None
     error: _Error | None = None
 
 
@@ -372,6 +383,7 @@ def _take_event(
         raise kind(event.error.message, event.error.status, retry_after_s)
     attempt.version = event.system_fingerprint
     attempt.events += 1
+    attempt.usage = event.usage
     for choice in event.choices:
         if choice.index:
             raise RequestFailed("this client follows one choice, so it takes neither `n` nor a batch", 400)

@@ -61,6 +61,7 @@ def test_smoke(start, tmp_path):
     assert report.keys() >= set(BENCH_FIELDS)
     assert report["tokens_checked"] >= report["tokens_per_s"] * 15 > 0
     assert report["cpu_s"].keys() >= {"front", "engine", "dispatcher", "fleet", "clients"}
+    assert 0 <= report["reread_share"] <= 1
     assert (tmp_path / "smoke.png").read_bytes().startswith(b"\x89PNG")
 
 

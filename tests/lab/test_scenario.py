@@ -3,6 +3,7 @@ import statistics
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from shoal.errors import BadInput
 from shoal.lab.scenario import LogNormal, load_scenario
@@ -16,11 +17,21 @@ def test_every_shipped_scenario_loads(path):
     assert load_scenario(path).device_count > 0
 
 
+@pytest.mark.parametrize("path", sorted(SCENARIOS.glob("fitted/*.toml")), ids=lambda path: path.name)
+def test_a_fitted_twin_differs_only_in_its_drafter(path):
+    (original,) = {*SCENARIOS.rglob(path.name.replace("-weak", ""))} - {*path.parent.iterdir()}
+    twin, original = load_scenario(path), load_scenario(original)
+    assert twin.drafts.fit and replace(twin, drafts=original.drafts) == original
+
+
 @pytest.mark.parametrize(
     ("old", "new", "named"),
     [
         ("seed = 5", "seed = 5\ncolour = 1", "colour"),
         ("seed = 5", "", "seed"),
+        ("seed = 5", "seed = 5\ndrafts = {}", "either `acceptance` or `fit`"),
+        ("seed = 5", 'seed = 5\ndrafts = { acceptance = 0.7, fit = "weak" }', "either `acceptance` or `fit`"),
+        ("seed = 5", 'seed = 5\ndrafts = { fit = "perfect" }', "drafts.fit"),
         ("seed = 5", "seed = ", "cannot read"),
         ("duration_s = 15", "duration_s = 0", "duration_s"),
         ("duration_s = 15", "duration_s = inf", "duration_s"),

@@ -34,6 +34,19 @@ def test_the_p99_leaves_out_one_gap_in_a_hundred():
     assert gap_fields(Gaps([*quick[1:], reply([1, 9]), reply([1, 9])]), 30)["gap_p99_s"] == 8
 
 
+def test_the_p999_leaves_out_one_gap_in_a_thousand():
+    quick = [reply([1, 2]) for _ in range(999)]
+    assert gap_fields(Gaps([*quick, reply([1, 9])]), 30)["gap_p999_s"] == 1
+    fields = gap_fields(Gaps([*quick[1:], reply([1, 9]), reply([1, 9])]), 30)
+    assert (fields["gap_p99_s"], fields["gap_p999_s"]) == (1, 8)
+
+
+def test_the_worst_window_is_held_against_the_calmest_if_each_has_gaps():
+    gaps = Gaps([reply([1, 4]), reply([31, 33]), reply([61, 66])])
+    ratios = [gap_fields(gaps, duration_s)["gap_worst_over_calmest"] for duration_s in (30, 60, 90, 120)]
+    assert ratios == [None, 1.5, 2.5, None]
+
+
 def test_no_replies_give_no_figures():
     assert gap_fields(Gaps([]), 30)["gap_p99_s"] is None
     assert request_fields([], 30)["first_try_share"] is None

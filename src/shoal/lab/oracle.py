@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 
 from shoal.cluster.library import Library
+from shoal.lab.fitted_guesses import guess_reply
 from shoal.lab.folded import compute_sums, read_slice
 from shoal.model.arithmetic import Floats
 from shoal.model.expert_layers import ExpertLayers
@@ -29,6 +30,7 @@ class Question(msgspec.Struct):
     seed: int
     temperature: float
     top_p: float
+    fit: str | None = None  # With one, the answer is that drafter's guesses at the reply.
 
 
 class Oracle:
@@ -74,7 +76,10 @@ def serve(library: Library) -> None:
     oracle_of = functools.cache(lambda version: Oracle(library.model(version)))
     for line in sys.stdin:
         question = msgspec.json.decode(line, type=Question)
-        print(json.dumps(oracle_of(question.version).reply(question)), flush=True)
+        reply = oracle_of(question.version).reply(question)
+        # The luck follows from the request's seed, so a reply keeps it on another engine.
+        answer = guess_reply(question.fit, reply, question.seed) if question.fit else reply
+        print(json.dumps(answer), flush=True)
 
 
 if __name__ == "__main__":

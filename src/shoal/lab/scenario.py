@@ -144,6 +144,7 @@ class ChatKind(StrictTable, frozen=True, kw_only=True):
     turns: LogNormal
     think_s: LogNormal
     system_tokens: Index = 0
+    passing_tokens: Index = 0
     temperature: Annotated[float, msgspec.Meta(ge=0, le=2)]
     deadline_s: Positive
     retry_rate: Share = 0.0
@@ -165,7 +166,12 @@ class Batch(StrictTable, frozen=True, kw_only=True):
 
 
 class Drafts(StrictTable, frozen=True, kw_only=True):
-    acceptance: Share
+    acceptance: Share | None = None
+    fit: Literal["strong", "weak"] | None = None
+
+    def __post_init__(self) -> None:
+        if (self.acceptance is None) == (self.fit is None):
+            raise ValueError("give either `acceptance` or `fit`")
 
 
 class BaseEvent(StrictTable, frozen=True, kw_only=True, tag_field="do"):

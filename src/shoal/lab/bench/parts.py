@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import aiohttp
+import msgspec
 
 from shoal.config.secrets import Secrets
 from shoal.config.settings import Settings
@@ -88,9 +89,9 @@ def common_settings(scenario: Scenario, release: Release, folder: Path) -> dict[
     if scenario.lease_s:
         settings["lease_s"] = scenario.lease_s
     if scenario.drafts:
-        acceptance = folder / "acceptance.txt"
-        acceptance.write_text(str(scenario.drafts.acceptance))
-        settings["drafter"], modules["engine"] = str(acceptance), release.guest("emulated_drafts")
+        drafts = folder / "drafts.json"
+        drafts.write_bytes(msgspec.json.encode(scenario.drafts))
+        settings["drafter"], modules["engine"] = str(drafts), release.guest("emulated_drafts")
     return settings | {"modules": modules}
 
 

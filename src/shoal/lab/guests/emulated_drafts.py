@@ -1,7 +1,8 @@
-"""An engine whose drafter is right with a given chance, since a toy's random weights can't be guessed.
+"""An engine whose drafter is right by chance, since a toy's random weights can't be guessed.
 
 It learns each reply beforehand from the oracle, and spoils guesses at random.
-The `drafter` setting names a file that holds the chance. Every figure from it is emulated.
+The `drafter` setting names a file that holds a scenario's `[drafts]` as JSON.
+Every figure from it is emulated.
 """
 
 import asyncio
@@ -14,9 +15,10 @@ import sys
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 from shoal.engine import service
-from shoal.engine.drafter import Guess, Offer
+from shoal.engine.drafter import Guess, Guesser, Offer
 from shoal.process.role import Role, run_role
 from shoal.wire.chat_messages import Start
 
@@ -28,7 +30,8 @@ ASKED = "version", "prompt", "reply", "max_tokens", "seed", "temperature", "top_
 class EmulatedDrafter:
     def __init__(self, role: Role) -> None:
         assert role.settings.drafter
-        self._acceptance, self._turns = float(role.settings.drafter.read_text()), ThreadPoolExecutor(1)
+        drafts = json.loads(role.settings.drafter.read_text())
+        self._acceptance, self._fit, self._turns = drafts["acceptance"], drafts["fit"], ThreadPoolExecutor(1)
         self._oracle = subprocess.Popen(
             [sys.executable, "-m", "shoal.lab.oracle", role.settings.library_dir],
             stdin=subprocess.PIPE,
@@ -40,15 +43,17 @@ class EmulatedDrafter:
         cores = os.sched_getaffinity(os.getppid())  # The engine may be pinned to one.
         os.sched_setaffinity(self._oracle.pid, cores)
 
-    def open(self, request: Start) -> "EmulatedGuesser":
+    def open(self, request: Start) -> Guesser:
         reply = asyncio.wrap_future(self._turns.submit(self._ask, request))
+        if self._fit:
+            return FittedGuesser(len(request.prompt), reply)
         return EmulatedGuesser(len(request.prompt), reply, self._acceptance)
 
-    def _ask(self, request: Start) -> list[int]:
+    def _ask(self, request: Start) -> Any:
         assert self._oracle.stdout
-        print(json.dumps({key: getattr(request, key) for key in ASKED}), file=self._oracle.stdin, flush=True)
-        reply: list[int] = json.loads(self._oracle.stdout.readline())
-        return reply
+        question = {key: getattr(request, key) for key in ASKED} | {"fit": self._fit}
+        print(json.dumps(question), file=self._oracle.stdin, flush=True)
+        return json.loads(self._oracle.stdout.readline())
 
 
 class EmulatedGuesser:
@@ -63,6 +68,22 @@ class EmulatedGuesser:
 
     def close(self) -> None:
         self._reply.cancel()
+
+
+class FittedGuesser:
+    """Each token's guess at each depth is drawn beforehand, so asking again never brings better luck."""
+
+    def __init__(self, prompt_tokens: int, guesses: asyncio.Future[list[list[tuple[int, float]]]]) -> None:
+        self._prompt_tokens, self._guesses = prompt_tokens, guesses
+
+    def guess(self, tokens: Sequence[int], most: int, bar: float, offer: Offer) -> None:
+        if self._guesses.done():
+            start = len(tokens) - self._prompt_tokens
+            ahead = self._guesses.result()[start : start + most]
+            offer([Guess(*each[depth]) for depth, each in enumerate(ahead) if depth < len(each)])
+
+    def close(self) -> None:
+        self._guesses.cancel()
 
 
 if __name__ == "__main__":

@@ -27,6 +27,14 @@ class Try(msgspec.Struct, array_like=True):
     status: int | None = None
 
 
+class Reading(msgspec.Struct, array_like=True):
+    """How much of one prompt came from the cache, and how much could have."""
+
+    prompt_tokens: int
+    cached_tokens: int
+    keepable_tokens: int
+
+
 class Timing(msgspec.Struct, array_like=True):
     """When one request's tokens arrived. It outlives the audit, so it holds no text."""
 
@@ -37,6 +45,7 @@ class Timing(msgspec.Struct, array_like=True):
     token_times: bytes = b""  # 32-bit floats: when each token first arrived.
     ended_s: float = 0.0
     finished: bool = False
+    reading: Reading | None = None  # Only a finished reply says, and not every one.
 
     @property
     def token_times_s(self) -> "array[float]":
@@ -60,6 +69,7 @@ class Turn(msgspec.Struct):
     seed: int | None
     streams: list[Stream] = []
     answer: str = ""  # As later turns send it back.
+    passing: str = ""  # It follows the prompt in this turn's request, and later turns leave it out.
 
 
 class Conversation(msgspec.Struct):
@@ -75,11 +85,25 @@ class Conversation(msgspec.Struct):
             messages.append({"role": "assistant", "content": earlier.answer})
         turn = self.turns[number]
         return {
-            "messages": [*messages, {"role": "user", "content": turn.prompt}],
+            "messages": [*messages, {"role": "user", "content": turn.prompt + turn.passing}],
             "temperature": self.temperature,
             "max_tokens": turn.max_tokens,
             "seed": turn.seed,
         }
+
+    def keepable_tokens(self, number: int) -> int:
+        """How much of that turn's prompt was computed before, by the turn before or as the system prompt.
+
+        A toy token is a word, and the toy's template puts one more before each message.
+        """
+        tokens = len(self.system.split()) + 1 if self.system else 0
+        if number == 0:
+            return tokens
+        *earlier, last = self.turns[:number]
+        tokens += sum(len(turn.prompt.split()) + len(turn.answer.split()) + 2 for turn in earlier)
+        tokens += 1 + len(last.prompt.split())
+        # The template's token before the answer was computed, but the answer's last was only sampled.
+        return tokens if last.passing else tokens + len(last.answer.split())
 
 
 class BatchTally(msgspec.Struct):

@@ -14,7 +14,7 @@ import uvloop
 
 from shoal.client import FINAL_STATUSES, Attempt, Client, FellSilent
 from shoal.lab.clock import Clock
-from shoal.lab.load.records import Conversation, Outcome, Stream, Timing, Try, Turn
+from shoal.lab.load.records import Conversation, Outcome, Reading, Stream, Timing, Try, Turn
 from shoal.lab.scenario import ChatKind, Scenario
 from shoal.model.toy import toy_words
 
@@ -67,12 +67,15 @@ class LoadPlayer:
         for number in itertools.count():
             if self._has_stopped(kind):
                 return
-            await self._converse(kind, system, scenario.stream("chat", kind.name, slot, number))
+            rng = scenario.stream("chat", kind.name, slot, number)
+            await self._converse(kind, system, rng, is_first=slot == number == 0)
 
-    async def _converse(self, kind: ChatKind, system: str, rng: random.Random) -> None:
+    async def _converse(self, kind: ChatKind, system: str, rng: random.Random, is_first: bool) -> None:
+        """The first of a kind has to read its system prompt, whatever the cache."""
         conversation = Conversation(system, kind.temperature)
         self.conversations.append(conversation)
-        room = self.plan.context_tokens - kind.system_tokens - TEMPLATE_TOKENS
+        room = self.plan.context_tokens - kind.system_tokens - kind.passing_tokens - TEMPLATE_TOKENS
+        version = None
         for number in range(kind.turns.draw_count(rng)):
             prompt_tokens, max_tokens = kind.prompt_tokens.draw_count(rng), kind.reply_tokens.draw_count(rng)
             room -= prompt_tokens + max_tokens + TEMPLATE_TOKENS
@@ -84,10 +87,18 @@ class LoadPlayer:
             turn = Turn(rng.randbytes(16).hex(), self._say(rng, prompt_tokens), max_tokens, None)
             # Half of the requests leave it to the cluster to draw a seed and bind it to the id.
             turn.seed = rng.choice([None, rng.getrandbits(62)])
+            if kind.passing_tokens:  # From a stream of its own, so that a twin's chats stay the same.
+                passing_rng = self.plan.scenario.stream("passing", turn.request_id)
+                turn.passing = " " + self._say(passing_rng, kind.passing_tokens)
             conversation.turns.append(turn)
-            timing = Timing(prompt_tokens, kind.deadline_s)
+            timing = Timing(prompt_tokens + kind.passing_tokens, kind.deadline_s)
             self.timings.append(timing)
-            await TurnRequest(self, kind, conversation.body(number), turn, timing).play()
+            body = conversation.body(number) | {"stream_options": {"include_usage": True}}
+            if attempt := await TurnRequest(self, kind, body, turn, timing).play():
+                # No cache outlives its version, so after a change only the system prompt counts.
+                keepable = conversation.keepable_tokens(number if attempt.version == version else 0)
+                timing.reading = _record_reading(attempt, 0 if is_first and not number else keepable)
+                version = attempt.version
             await asyncio.sleep(kind.think_s.draw(rng))
             if not timing.finished:
                 return
@@ -120,8 +131,9 @@ class TurnRequest:
             late = rng.random() < DUPLICATE_AFTER_SHARE
             self._duplicate_at = math.inf if late else rng.randrange(turn.max_tokens)
 
-    async def play(self) -> None:
-        timing = self._timing
+    async def play(self) -> Attempt | None:
+        """Returns the attempt that finished it."""
+        timing, attempt = self._timing, None
         try:
             self._send_duplicate_if_due(0)
             if attempt := await self._insist(self._front, timing.tries, self._note_tokens):
@@ -131,6 +143,7 @@ class TurnRequest:
         finally:
             timing.ended_s, timing.token_times = self._load.clock.now_s(), self._times_s.tobytes()
         self._send_duplicate_if_due(math.inf, self._rng.uniform(0, DUPLICATE_DELAY_S))
+        return attempt
 
     def _note_tokens(self, streamed: int) -> None:
         """A retry starts from the first token again, and only those beyond the last try's are new."""
@@ -203,6 +216,12 @@ def _outcome(attempt: Attempt) -> Outcome:
     if isinstance(attempt.error, FellSilent):
         return "silent"
     return "unreached" if attempt.accepted_s is None else "cut"
+
+
+def _record_reading(attempt: Attempt, keepable_tokens: int) -> Reading | None:
+    if attempt.usage is None or (cached := attempt.usage.prompt_tokens_details.cached_tokens) is None:
+        return None
+    return Reading(attempt.usage.prompt_tokens, cached, keepable_tokens)
 
 
 def _record_stream(attempt: Attempt, version: str) -> Stream:

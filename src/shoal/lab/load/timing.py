@@ -80,8 +80,29 @@ def gap_fields(gaps: Gaps, duration_s: float) -> dict[str, Any]:
     return {
         "gap_p99_s": worst(windows),
         "gap_p99_windows_s": windows,
+        "gap_worst_over_calmest": _worst_over_calmest(windows),
+        "gap_p999_s": quantile(gaps.length_s[timed], 0.999),
         "gap_p50_s": quantile(gaps.length_s[timed], 0.5),
         "stalled_share": len(stalled) / max(1, len(np.unique(gaps.reply[timed]))),
+    }
+
+
+def _worst_over_calmest(windows: list[float | None]) -> float | None:
+    """A window in which no reply ran is not calm, so it leaves the figure unknown."""
+    known = [gap_s for gap_s in windows if gap_s]
+    return max(known) / min(known) if len(known) == len(windows) > 1 else None
+
+
+def reread_fields(timings: Sequence[Timing], duration_s: float) -> dict[str, Any]:
+    """Of the requests whose first token came in the timed part."""
+    timed = [each for each in timings if each.token_times and 0 <= each.token_times_s[0] < duration_s]
+    known = [timing.reading for timing in timed if timing.reading]
+    reread = sum(max(0, each.keepable_tokens - each.cached_tokens) for each in known)
+    read = sum(each.prompt_tokens - each.cached_tokens for each in known)
+    return {
+        "reread_tokens": reread if known else None,
+        "reread_share": reread / read if read else None,
+        "reread_unknown_requests": len(timed) - len(known),
     }
 
 
