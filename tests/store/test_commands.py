@@ -65,7 +65,8 @@ def test_restore_into_a_new_replica_set_then_lose_a_member_and_force_the_start(t
         declined = shoal_store("force-start", *config, input="n\n")
         assert declined.exit_code == 1 and "Credited once" in declined.output
         assert shoal_store("force-start", *config, "--yes").exit_code == 0
-        assert "Wrote 1 records" in shoal_store("backup", tmp_path / "again", *config).output
+        # The other says that the first admin key has ended, as after any backup without an identity.
+        assert "Wrote 2 records" in shoal_store("backup", tmp_path / "again", *config).output
     finally:
         for process in first, second:
             process.terminate()
