@@ -29,6 +29,9 @@ a stand-in origin would have to follow two releases. But an origin makes no keys
 Two roles still need the lab's code inside a coordinator: the emulated drafter, and the rule that gives proofs a deep model's batches. Each is now one file that imports only what both releases have.
 The drafter's oracle became a program of its own, so that it is today's in both.
 
+Two faults showed only in real runs against 0.3.1. Its processes greet each other with another token, so the stand-ins for engines now ask that release for it.
+And at real width a long prompt overfilled the oracle's one call, after which the run went on without drafts.
+
 The other way to compare is to copy today's lab into the old release. It fails on every renamed module, and would give the old release the old worker, which is part of the emulator.
 
 ## The emulator's cost
@@ -54,6 +57,18 @@ A proof takes 8.5 products in the field for each leaf. These changes keep its by
 The others were not timed apart. What is left is flat. Its largest part is the product's own `pack`, so quicker kernels there will make the emulator quicker too, for both releases.
 Workers could take the second and third changes. The first divides, which the specification avoids.
 
+Whole runs took turns: `benchmarks.dispatch.real_bytes --rows 700`, with two processes of devices. Each cell has two runs.
+
+| The prover | Emulator, µs a row | Late at p99, ms | A reply's median, ms | Dispatcher, µs a row |
+| --- | --- | --- | --- | --- |
+| A worker's, in one step | 1,733; 1,792 | 58; 81 | 21.2; 22.1 | 815; 840 |
+| The lab's, in steps | 1,241; 1,223 | 2.6; 2.1 | 13.6; 14.3 | 838; 819 |
+
+So the emulator had added 8 ms to a reply, and that was no fault of the product's. **It still costs half as much again as a dispatcher.** Whether it keeps up at 12,900 rows a second
+on 32 cores was not measured here. Long prompts come in bursts as large as the fleet's uplinks allow, so `real-bytes-chat.toml` is the likeliest to outrun it.
+
+Huge pages for `malloc`, and four accumulators in the folded product, gained nothing that showed above the noise.
+
 Two ideas would have saved far more, and were not built:
 
 - **Repeating the basis's lines,** so that the tables repeat. The counts of remainders would then be multiples of the repeat, and the checker's work depends on their bits. That changes the load.
@@ -64,6 +79,7 @@ Two ideas would have saved far more, and were not built:
 A proof of 64 pieces held its process for about 10 ms here, and every other device's sums waited. The prototype kept GPUs in processes of their own, which unbalances them, and GPUs prove too.
 A thread at idle priority could hold the interpreter's lock while it waits for a core. So a proof is now made in steps, which take their turns with other calls by their deadlines.
 The first step writes the values and counts. That fixes the proof's size, so the uplink is charged its real bytes, where the prototype estimated them.
+That step is also the longest: 1.6 ms for 64 pieces. A call for many rows' sums is still one step, of 0.1 ms a row.
 
 ## Small packets
 

@@ -7,7 +7,8 @@
 #define RANK 32
 #define TILE_LINES 16
 
-/* A slice whose `gate_up` and `down` hold only signs. A basis is [lines / TILE_LINES, RANK / 2, TILE_LINES, 2]. */
+/* A slice whose `gate_up` and `down` hold only signs. A basis is [lines / TILE_LINES, RANK / 2, TILE_LINES,
+ * 2]. */
 typedef struct {
     ShoalHolder holder;
     const int8_t *gate_up_basis, *down_basis;
@@ -26,7 +27,8 @@ typedef struct {
     void (*compute)(const ShoalCall *call, void *scratch, FoldedResult *result);
     /* A worker's own. */
     ShoalBytes (*compact)(const ShoalCall *call, ShoalBytes exact, ShoalBytes binding, ShoalMemory *memory);
-    /* Begins the same proof in `memory`, and returns the size that it will have, or 0 for a shape that it can't. */
+    /* Begins the same proof in `memory`, and returns the size that it will have, or 0 for a shape that it
+     * can't. */
     size_t (*begin_proof)(const ShoalCall *call, ShoalBytes binding, ShoalMemory *memory);
     /* Takes a step. Its result is empty until the proof is whole. */
     ShoalBytes (*advance)(const ShoalCall *call, const ShoalMemory *memory);

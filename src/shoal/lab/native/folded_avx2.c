@@ -16,7 +16,8 @@ TARGET SHOAL_INLINE void multiply_tile(const int8_t *basis, const int16_t *folde
         shoal_copy(&pair, folded + k, sizeof pair);
         for (size_t half = 0; half < 2; half++, basis += TILE_LINES) {
             const __m256i weights = _mm256_cvtepi8_epi16(_mm_loadu_si128((const __m128i *)basis));
-            totals[half] = _mm256_add_epi32(totals[half], _mm256_madd_epi16(weights, _mm256_set1_epi32(pair)));
+            totals[half] =
+                _mm256_add_epi32(totals[half], _mm256_madd_epi16(weights, _mm256_set1_epi32(pair)));
         }
     }
     shoal_copy(dots, totals, sizeof totals);

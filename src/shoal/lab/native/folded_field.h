@@ -5,13 +5,16 @@
 #include "../../model/native/expert_field.h"
 
 /* value * 2^bits, below 2^62 */
-TARGET SHOAL_INLINE Lanes rotated(Lanes value, unsigned bits) { return (value << bits & P) + (value >> (61 - bits)); }
+TARGET SHOAL_INLINE Lanes rotated(Lanes value, unsigned bits) {
+    return (value << bits & P) + (value >> (61 - bits));
+}
 
 TARGET SHOAL_INLINE Field loose_minus(Field x, Field y) {
     return (Field){x.real + 2 * P - y.real, x.imaginary + 2 * P - y.imaginary};
 }
 
-#ifdef ADD_LOW /* ADD_LOW and ADD_HIGH(total, a, b) add one half of the product of two numbers' low 52 bits */
+#ifdef ADD_LOW /* ADD_LOW and ADD_HIGH(total, a, b) add one half of the product of two numbers' low 52 bits \
+                */
 
 #define ADD_PRODUCT ADD_LOW /* of two numbers below 2^32, if it is below 2^52 */
 
@@ -34,7 +37,8 @@ TARGET SHOAL_INLINE Factor factor_of(Field x) {
 }
 
 /* base + a x + b y */
-TARGET SHOAL_INLINE Lanes add_multiples(Lanes base, const Multiples *a, Lanes x, const Multiples *b, Lanes y) {
+TARGET SHOAL_INLINE Lanes add_multiples(Lanes base, const Multiples *a, Lanes x, const Multiples *b,
+                                        Lanes y) {
     const Lanes xs[] = {x & UINT32_MAX, x >> 32}, ys[] = {y & UINT32_MAX, y >> 32};
     Lanes high = in_all_lanes(0);
     for (size_t i = 0; i < 2; i++) {
@@ -67,7 +71,8 @@ TARGET SHOAL_INLINE Limbs add_product(Limbs sum, Lanes x, Lanes y) {
 }
 
 TARGET SHOAL_INLINE Total accumulate(Total total, Field x, Field y) {
-    return (Total){add_product(total.real, x.real, y.real), add_product(total.imaginary, x.imaginary, y.imaginary),
+    return (Total){add_product(total.real, x.real, y.real),
+                   add_product(total.imaginary, x.imaginary, y.imaginary),
                    add_product(total.both, x.real + x.imaginary, y.real + y.imaginary)};
 }
 
@@ -77,7 +82,8 @@ TARGET SHOAL_INLINE Lanes join_limbs(Limbs sum) {
 
 TARGET SHOAL_INLINE Field value_of(Total total) {
     const Lanes real = join_limbs(total.real), imaginary = join_limbs(total.imaginary);
-    return (Field){shrink(real + 2 * P - imaginary), shrink(join_limbs(total.both) + 4 * P - real - imaginary)};
+    return (Field){shrink(real + 2 * P - imaginary),
+                   shrink(join_limbs(total.both) + 4 * P - real - imaginary)};
 }
 
 #else
@@ -88,8 +94,12 @@ typedef Field Factor, Total;
 
 TARGET SHOAL_INLINE Field tight(Field loose) { return (Field){shrink(loose.real), shrink(loose.imaginary)}; }
 TARGET SHOAL_INLINE Factor factor_of(Field x) { return x; }
-TARGET SHOAL_INLINE Field plus_times(Field base, const Factor *f, Field x) { return plus(base, times(*f, tight(x))); }
-TARGET SHOAL_INLINE Total accumulate(Total total, Field x, Field y) { return plus(total, times(tight(x), tight(y))); }
+TARGET SHOAL_INLINE Field plus_times(Field base, const Factor *f, Field x) {
+    return plus(base, times(*f, tight(x)));
+}
+TARGET SHOAL_INLINE Total accumulate(Total total, Field x, Field y) {
+    return plus(total, times(tight(x), tight(y)));
+}
 TARGET SHOAL_INLINE Field value_of(Total total) { return total; }
 
 #endif

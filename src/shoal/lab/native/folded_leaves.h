@@ -26,20 +26,25 @@ TARGET SHOAL_INLINE Field add_terms(Field base, const Term *terms, size_t count,
     for (const Term *term = terms; term < terms + count; term++) {
         const Lanes places = LOAD_PLACES(term->places + at);
         for (size_t i = 0; i < 4; i++) {
-            sums[i / 2][i % 2] = ADD_PRODUCT(sums[i / 2][i % 2], in_all_lanes(term->limbs[i / 2][i % 2]), places);
+            sums[i / 2][i % 2] =
+                ADD_PRODUCT(sums[i / 2][i % 2], in_all_lanes(term->limbs[i / 2][i % 2]), places);
         }
     }
-    return (Field){shrink(sums[0][0] + rotated(sums[0][1], 31)), shrink(sums[1][0] + rotated(sums[1][1], 31))};
+    return (Field){shrink(sums[0][0] + rotated(sums[0][1], 31)),
+                   shrink(sums[1][0] + rotated(sums[1][1], 31))};
 }
 
 TARGET SHOAL_INLINE Field negated(Field x) { return (Field){negative(x.real), negative(x.imaginary)}; }
 
 /* (a - x)(b - y) = ab + xy - ay - bx */
-TARGET static void multiply_pieces(const Leaves *left, const Leaves *right, size_t width, Field *restrict out) {
-    const Term terms[] = {term_of(negated(left->least), right->places), term_of(negated(right->least), left->places)};
+TARGET static void multiply_pieces(const Leaves *left, const Leaves *right, size_t width,
+                                   Field *restrict out) {
+    const Term terms[] = {term_of(negated(left->least), right->places),
+                          term_of(negated(right->least), left->places)};
     const Field least = times(left->least, right->least);
     for (size_t at = 0; at < width; at += LANES) {
-        const Lanes real = ADD_PRODUCT(least.real, LOAD_PLACES(left->places + at), LOAD_PLACES(right->places + at));
+        const Lanes real =
+            ADD_PRODUCT(least.real, LOAD_PLACES(left->places + at), LOAD_PLACES(right->places + at));
         *out++ = add_terms((Field){real, least.imaginary}, terms, 2, at);
     }
 }
@@ -81,7 +86,8 @@ TARGET static void weigh_group(const Leaves *group, size_t stride, const uint16_
             const Lanes product = MULTIPLY_HALVES(factor, LOAD_PLACES(group[i * stride].places + at));
 #pragma GCC unroll 6
             for (size_t j = 0; j < 6; j++) {
-                sums[i][j / 3][j % 3] = ADD_PRODUCT(sums[i][j / 3][j % 3], product, weights->limbs[j / 3][j % 3]);
+                sums[i][j / 3][j % 3] =
+                    ADD_PRODUCT(sums[i][j / 3][j % 3], product, weights->limbs[j / 3][j % 3]);
             }
         }
     }
@@ -107,7 +113,8 @@ TARGET static void add_group_products(const Leaves *left, const Leaves *right, s
         weigh_group(right, stride, piece->places, weights, width, of_places);
         for (size_t j = 0; j < GROUP; j++) { /* the weights add up to 1 */
             const Field least = right[j * stride].least;
-            const Field rest = minus(times(piece->least, minus(least, right_means[j])), times(least, left_means[i]));
+            const Field rest =
+                minus(times(piece->least, minus(least, right_means[j])), times(least, left_means[i]));
             products[i][j] = plus(products[i][j], times(weight, plus(of_places[j], rest)));
         }
     }

@@ -64,7 +64,8 @@ static PyObject *hold(PyObject *Py_UNUSED(module), PyObject *args) {
     const Py_ssize_t needed[] = {experts * hidden, experts * intermediate, experts * intermediate * 8,
                                  experts * 4,      SHOAL_SIGMOID_SIZE * 4, 2 * intermediate * RANK,
                                  hidden * RANK};
-    if (memcmp(sizes, needed, sizeof sizes)) return PyErr_Format(bad_input, "the arrays do not match their shape");
+    if (memcmp(sizes, needed, sizeof sizes))
+        return PyErr_Format(bad_input, "the arrays do not match their shape");
     FoldedHolder *held = PyMem_Malloc(sizeof *held);
     if (!held) return PyErr_NoMemory();
     held->holder = (ShoalHolder){first,     experts,   hidden,    intermediate, rounded,
@@ -80,7 +81,8 @@ static void close_call(ShoalCall *call) {
     PyMem_Free(call->pieces);
 }
 
-/* Must be followed by close_call, whether it succeeds or not. The slices and the work must outlive the call. */
+/* Must be followed by close_call, whether it succeeds or not. The slices and the work must outlive the call.
+ */
 static bool open_call(ShoalCall *call, PyObject *slices, ShoalBytes work) {
     const size_t count = (size_t)PyTuple_GET_SIZE(slices);
     const ShoalHolder **holders = PyMem_New(const ShoalHolder *, count);
@@ -113,7 +115,8 @@ static PyObject *run_call(const ShoalCall *call, bool with_proofs) {
     uint8_t *sums = scratch + folded_scratch_bytes(call), *proofs = sums + sums_bytes;
     FoldedResult ends = {sums, with_proofs ? proofs : NULL};
     path->compute(call, scratch, &ends);
-    PyObject *result = Py_BuildValue("y#y#", sums, ends.sums - sums, proofs, with_proofs ? ends.proofs - proofs : 0);
+    PyObject *result =
+        Py_BuildValue("y#y#", sums, ends.sums - sums, proofs, with_proofs ? ends.proofs - proofs : 0);
     PyMem_Free(scratch);
     return result;
 }
@@ -175,7 +178,8 @@ static PyObject *begin_proof(PyObject *Py_UNUSED(module), PyObject *args) {
     const size_t size = is_open ? path->begin_proof(&open->call, bytes_of(binding), &open->memory) : 0;
     PyObject *capsule = size ? enclose(open, PROOF, drop_proof, args) : NULL;
     if (!capsule) free_proof(open);
-    return PyErr_Occurred() ? NULL : Py_BuildValue("Nn", capsule ? capsule : Py_NewRef(Py_None), (Py_ssize_t)size);
+    return PyErr_Occurred() ? NULL
+                            : Py_BuildValue("Nn", capsule ? capsule : Py_NewRef(Py_None), (Py_ssize_t)size);
 }
 
 static PyObject *advance(PyObject *Py_UNUSED(module), PyObject *capsule) {
@@ -204,14 +208,10 @@ static PyObject *use_path(PyObject *Py_UNUSED(module), PyObject *name) {
 }
 
 static PyMethodDef METHODS[] = {
-    {"hold", hold, METH_VARARGS, NULL},
-    {"compute", compute, METH_VARARGS, NULL},
-    {"compact", compact, METH_VARARGS, NULL},
-    {"begin_proof", begin_proof, METH_VARARGS, NULL},
-    {"advance", advance, METH_O, NULL},
-    {"paths", paths, METH_NOARGS, NULL},
-    {"use_path", use_path, METH_O, NULL},
-    {0},
+    {"hold", hold, METH_VARARGS, NULL},       {"compute", compute, METH_VARARGS, NULL},
+    {"compact", compact, METH_VARARGS, NULL}, {"begin_proof", begin_proof, METH_VARARGS, NULL},
+    {"advance", advance, METH_O, NULL},       {"paths", paths, METH_NOARGS, NULL},
+    {"use_path", use_path, METH_O, NULL},     {0},
 };
 
 static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "_kernels", .m_size = -1, .m_methods = METHODS};

@@ -21,7 +21,8 @@ TARGET SHOAL_INLINE void unfold(const int8_t *basis, const int16_t *folded, size
     for (size_t line = 0; line < lines; line += TILE_LINES, product += TILE_LINES) {
         int32_t dots[TILE_LINES];
         multiply_tile(basis + line * RANK, folded, dots);
-        for (size_t i = 0; i < TILE_LINES; i++) product[i] = dots[i] + (carries ? product[i] * (1 << LIMB_BITS) : 0);
+        for (size_t i = 0; i < TILE_LINES; i++)
+            product[i] = dots[i] + (carries ? product[i] * (1 << LIMB_BITS) : 0);
     }
 }
 
@@ -44,8 +45,10 @@ TARGET static void unfold_wide(const int8_t *basis, int64_t *wide, size_t lines,
 TARGET static void multiply_gate_up(const ShoalPiece *piece, int64_t *accumulators) {
     const ShoalHolder *holder = piece->holder;
     int16_t folded[RANK];
-    fold_signed((const int8_t *)holder->gate_up + piece->offset * holder->hidden, piece->values, holder->hidden, folded);
-    unfold(((const FoldedHolder *)holder)->gate_up_basis, folded, 2 * holder->intermediate, false, accumulators);
+    fold_signed((const int8_t *)holder->gate_up + piece->offset * holder->hidden, piece->values,
+                holder->hidden, folded);
+    unfold(((const FoldedHolder *)holder)->gate_up_basis, folded, 2 * holder->intermediate, false,
+           accumulators);
 }
 
 TARGET static void append(uint8_t **next, int64_t *vector, size_t length, uint8_t *room) {
@@ -71,7 +74,8 @@ TARGET static void compute(const ShoalCall *call, void *scratch, FoldedResult *r
                 const unsigned rounding = shoal_rounding_shift(piece);
                 const int shift = shoal_activate(piece, vector, rounding, call->floor, (float *)room, values);
                 int16_t folded[RANK];
-                fold_signed((const int8_t *)piece->holder->down + piece->offset * intermediate, values, intermediate, folded);
+                fold_signed((const int8_t *)piece->holder->down + piece->offset * intermediate, values,
+                            intermediate, folded);
                 for (size_t k = 0; k < RANK; k++) total[k] += folded[k] * (INT64_C(1) << shift);
             }
             if (result->proofs) append(&result->proofs, vector, 2 * intermediate, room);

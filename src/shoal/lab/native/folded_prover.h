@@ -1,4 +1,5 @@
-/* The workers' compact proof, bit for bit, in short steps: between them, an emulator serves its other devices.
+/* The workers' compact proof, bit for bit, in short steps: between them, an emulator serves its other
+ * devices.
  *
  * It also multiplies far less, partly by dividing. That would fail for a challenge of 0 or 1, which a worker
  * must allow for and an emulator need not. journal/real-bytes-benchmark.md has the accounts. */
@@ -14,7 +15,7 @@
 #define SMALL_LEVELS (LOW_BITS + 1) /* their tables are at most one block */
 #define LEAST_WIDTH 512             /* two blocks of the widest lanes */
 #define STEP_FIELDS 4096            /* a step ends once its rounds have read so many of each table */
-#define PLACES_GAP 32               /* between pieces, or they would all fall into the same sets of the cache */
+#define PLACES_GAP 32 /* between pieces, or they would all fall into the same sets of the cache */
 
 typedef enum { GROWING_TREE, PROVING_LEVELS, DONE } Stage;
 
@@ -39,7 +40,8 @@ static uintptr_t lay_out_progress(Progress *g, uintptr_t next) {
     const Statement *s = &p->statement;
     const size_t fields = ((size_t)1 << s->depth) / LANES;
     const size_t packed_values = s->pieces * s->width + 2 * s->longest + SHIFTS * SHOAL_WIDTH_STEP;
-    p->proof = shoal_carve(&next, 1 + packed_values * PACKED_VALUE_BYTES + messages_bytes(s) + s->width * ELEMENT_BYTES);
+    p->proof = shoal_carve(
+        &next, 1 + packed_values * PACKED_VALUE_BYTES + messages_bytes(s) + s->width * ELEMENT_BYTES);
     p->counts = shoal_carve(&next, 2 * s->longest * sizeof *p->counts);
     p->vector = shoal_carve(&next, shoal_room_bytes(s->longest));
     p->room = shoal_carve(&next, shoal_room_bytes(s->longest));
@@ -88,7 +90,8 @@ TARGET static size_t begin_proof(const ShoalCall *call, ShoalBytes binding, Shoa
     p->proof[0] = COMPACT_MAGIC;
     p->next = p->proof + 1;
     shoal_fill(p->counts, 0, 2 * s->longest * sizeof *p->counts);
-    for (size_t piece = 0; piece < s->pieces; piece++) write_piece(p, &call->pieces[piece], places_of(g, piece));
+    for (size_t piece = 0; piece < s->pieces; piece++)
+        write_piece(p, &call->pieces[piece], places_of(g, piece));
     g->values_bytes = (size_t)(p->next - p->proof) - 1;
     write_counts(p);
     return (size_t)(p->next - p->proof) + messages_bytes(s) + s->width * ELEMENT_BYTES;
@@ -97,7 +100,8 @@ TARGET static size_t begin_proof(const ShoalCall *call, ShoalBytes binding, Shoa
 TARGET static void grow_tree(Progress *g, const ShoalCall *call) {
     Prover *p = &g->prover;
     const Statement *s = &p->statement;
-    const ShoalBytes values = {p->proof + 1, g->values_bytes}, counts = shoal_span(values.data + values.size, p->next);
+    const ShoalBytes values = {p->proof + 1, g->values_bytes},
+                     counts = shoal_span(values.data + values.size, p->next);
     const Field alpha = begin_transcript(&p->transcript, s, call, values, counts, p->shifts);
     uint16_t *zeros = places_of(g, s->pieces), *ones = places_of(g, s->pieces + 1);
     for (size_t i = 0; i < s->width; i++) zeros[i] = 0, ones[i] = 1;
@@ -131,7 +135,8 @@ TARGET static void prove_small_levels(Progress *g) {
     begin_level(g, SMALL_LEVELS);
 }
 
-/* Sends a round's polynomial, and replaces its coordinate. The claim gives the coefficient between these two. */
+/* Sends a round's polynomial, and replaces its coordinate. The claim gives the coefficient between these two.
+ */
 TARGET static void say_round(Progress *g, Field constant, Field square, Field *coordinate) {
     const Field linear = minus(times(minus(g->claim, constant), inverse(*coordinate)), square);
     *coordinate = say(&g->prover, linear, square);
@@ -159,7 +164,8 @@ TARGET static void unweigh_block(Field *block, const Field *low_point) {
 
 TARGET static void bind(Field *table, size_t half, Field at) {
     const Factor factor = factor_of(at);
-    for (size_t i = 0; i < half; i++) table[i] = plus_times(table[i], &factor, loose_minus(table[half + i], table[i]));
+    for (size_t i = 0; i < half; i++)
+        table[i] = plus_times(table[i], &factor, loose_minus(table[half + i], table[i]));
 }
 
 /* Binds the first of `high` coordinates. The left table already has the weights of the low ones. */
@@ -171,7 +177,8 @@ TARGET static void prove_high_round(Progress *g, Field *left, Field *right, Fiel
         Total products = {0}, rises = {0};
         for (size_t i = start; i < start + BLOCK; i++) {
             products = accumulate(products, left[i], right[i]);
-            rises = accumulate(rises, loose_minus(left[half + i], left[i]), loose_minus(right[half + i], right[i]));
+            rises = accumulate(rises, loose_minus(left[half + i], left[i]),
+                               loose_minus(right[half + i], right[i]));
         }
         constant = plus(constant, times(*weights, value_of(products)));
         square = plus(square, times(*weights, value_of(rises)));
@@ -182,20 +189,22 @@ TARGET static void prove_high_round(Progress *g, Field *left, Field *right, Fiel
 }
 
 /* A round on the products of each left entry with each right one, which it folds both ways. */
-TARGET static void prove_on_products(Progress *g, Field products[GROUP][GROUP], size_t half, const Field *weights,
-                                     Field *coordinate) {
+TARGET static void prove_on_products(Progress *g, Field products[GROUP][GROUP], size_t half,
+                                     const Field *weights, Field *coordinate) {
     Field constant = element(0, 0), square = constant;
     for (size_t i = 0; i < half; i++) {
         const Field *low = products[i], *high = products[half + i];
         constant = plus(constant, times(weights[i], low[i]));
-        square = plus(square, times(weights[i], minus(minus(high[half + i], high[i]), minus(low[half + i], low[i]))));
+        square = plus(square,
+                      times(weights[i], minus(minus(high[half + i], high[i]), minus(low[half + i], low[i]))));
     }
     say_round(g, constant, square, coordinate);
     fold(products[0], half * GROUP, *coordinate);
     for (size_t i = 0; i < half; i++) fold(products[i], half, *coordinate);
 }
 
-/* The first two rounds of the last level, from the places. They leave both tables at the start of the tree. */
+/* The first two rounds of the last level, from the places. They leave both tables at the start of the tree.
+ */
 TARGET static void prove_leaves(Progress *g, Field *point) {
     Prover *p = &g->prover;
     const Statement *s = &p->statement;
@@ -216,7 +225,8 @@ TARGET static void prove_leaves(Progress *g, Field *point) {
     }
     fill_weights(element(1, 0), point, 2, weights);
     for (size_t i = 0; i < 2 * stride; i++) {
-        mix_group(g->leaves + i / stride * half + i % stride, stride, weights, s->width, p->tree + i * fields);
+        mix_group(g->leaves + i / stride * half + i % stride, stride, weights, s->width,
+                  p->tree + i * fields);
     }
 }
 
@@ -225,9 +235,11 @@ TARGET static void finish_level(Prover *p, Field *left, Field *right, Field *low
     unweigh_block(left, low_point);
     prove_rounds(p, left, right, low_point, BLOCK_BITS, weights_of_lanes(low_point + BLOCK_BITS));
     Field lefts[LANES], rights[LANES];
-    for (size_t lane = 0; lane < LANES; lane++) lefts[lane] = single(*left, lane), rights[lane] = single(*right, lane);
+    for (size_t lane = 0; lane < LANES; lane++)
+        lefts[lane] = single(*left, lane), rights[lane] = single(*right, lane);
     const uint64_t only_first[LANES] = {1};
-    prove_rounds(p, lefts, rights, low_point + BLOCK_BITS, LANE_BITS, (Field){load_lanes(only_first), in_all_lanes(0)});
+    prove_rounds(p, lefts, rights, low_point + BLOCK_BITS, LANE_BITS,
+                 (Field){load_lanes(only_first), in_all_lanes(0)});
     *next = say(p, *lefts, *rights);
 }
 
