@@ -187,6 +187,7 @@ async def test_credit_that_an_outage_left_unsettled_is_claimed_in_the_next_spell
         script.forget_peers()
         await page.tap("#start")
     else:
+        await let_no_receipt_get_overdue(page)
         peer.connection.close()
         await shows(page, "#state", "Connecting")
         await script.next_peer()  # It has dialled again, in vain.
@@ -303,6 +304,11 @@ async def unchecked_call(phone, script, rng):
     return page
 
 
+async def let_no_receipt_get_overdue(page):
+    (network,) = [thread for thread in page.workers if thread.url.endswith("network-thread.js")]
+    await network.evaluate("() => { const now = Date.now(); Date.now = () => now; }")
+
+
 async def saves_a_receipt(page):
     store = "(await import('/web/join/receipt-store.js'))"
     saved = f"async (id) => (await {store}.loadUnsettled(id))?.receipts.length"
@@ -317,8 +323,7 @@ async def test_work_for_a_hung_dispatcher_is_saved_before_the_next_heartbeat_is_
     script.grant(peer, *files)
     await peer.holds(*files)
     await eventually(lambda: peer.heartbeats)
-    (network,) = [thread for thread in page.workers if thread.url.endswith("network-thread.js")]
-    await network.evaluate("() => { const now = Date.now(); Date.now = () => now; }")  # None gets overdue.
+    await let_no_receipt_get_overdue(page)
     peer.renewal_delay_s = 1000
     peer.call(1, [0], encode_work(random_work(rng, load(files), 1, 3)), pieces=3)
     await peer.result()
