@@ -1,6 +1,7 @@
 """A record that is read from SQLite is the one that was written, or an error."""
 
 import contextlib
+import functools
 import shutil
 import sqlite3
 
@@ -101,16 +102,21 @@ def store_without_checksums(path, count):
         earlier.executemany("INSERT INTO records VALUES (?, x'00', 1)", [[f"id/{n}"] for n in range(count)])
 
 
-def test_starts_that_are_all_cut_short_still_get_every_checksum_filled_in(tmp_path, monkeypatch):
-    def cut_short():
-        raise KeyboardInterrupt
+def test_upgrades_that_are_all_cut_short_still_get_every_checksum_filled_in(tmp_path, monkeypatch):
+    class CutShort(sqlite3.Connection):
+        def execute(self, sql, *values):
+            done = super().execute(sql, *values)
+            if sql.startswith("INSERT INTO checksums") and done.rowcount:
+                raise KeyboardInterrupt
+            return done
 
     monkeypatch.setattr(checksums, "FILLED_AT_ONCE", 2)
     store_without_checksums(path := tmp_path / "store.sqlite", 5)
     sqlite_file.connect(path, fences=True).close()
     for filled in 2, 4, 5, 5:
-        with contextlib.suppress(KeyboardInterrupt):
-            sqlite_file.tidy(path, cut_short)
+        with contextlib.suppress(KeyboardInterrupt), monkeypatch.context() as patch:
+            patch.setattr(sqlite3, "connect", functools.partial(sqlite3.connect, factory=CutShort))
+            sqlite_file.tidy(path)
         with contextlib.closing(sqlite3.connect(path)) as db:
             sqlite_file.read_any_format(db)
             checksums.verify_all(db)

@@ -1,7 +1,7 @@
 """SQLite notices no damage within a page, so a second table has each record's key and checksum.
 
 That copy of the keys also shows a record that has vanished. Earlier releases write no checksums, and the
-triggers keep their writes from looking like damage. A coordinator's start fills in those that are missing.
+triggers keep their writes from looking like damage. An upgrade fills in those that are missing.
 """
 
 import sqlite3
