@@ -451,7 +451,7 @@ One test of `tests/store/test_trials.py` builds a machine by hand, and now gives
 
 ## 0.4.0: old tickets, and two tests put back
 
-Nobody else has read these changes.
+These are their author's verdicts. A reader's are under "charges and credit" below, but for the open test and `test_secret_copies`.
 
 | Test | Change, and why | As strict? |
 | --- | --- | --- |
@@ -462,3 +462,105 @@ Nobody else has read these changes.
 | `test_secret_copies`: a wrong name | It adds a name, as a rotated file has none to change | Yes |
 | The open test of a rotation | Its name says what is left: calls that no log had yet. Its body is the same, and it still fails | Yes |
 | `test_credit_log` | Three sums leave out the calls that are listed as unpaid | Yes |
+
+## 0.4.0: charges and credit
+
+An independent review (model-run) read these. It broke the product only where a row says that a test then failed.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| `test_one_bill`: the quick retry | The wait for the other front's news is gone, and it checks stored use too | Yes. It fails when pages stop merging attempts |
+| `test_one_bill`, the others | No manual checkpoint or gossip hook, since charges need neither | Stricter |
+| `test_two_engines` | Rewritten, with no news between fronts. Limits are judged once the store has answered | Yes for use: six cases fail when pages stop merging. A limit may now hold tokens twice for a while, as the manual says |
+| `open/test_ids` | Its three tests moved into the suite | Yes. The kill test reads a successor's file, and a real cluster's test kills a front |
+| `test_answers`, `test_signed_ids`, `test_privacy` | They expect no `cached_tokens` until the store has the answer | Yes. They demand the omission, and compare all else |
+| `test_every_store_call` | It reads stored use, not a hook | Stricter |
+| `test_keys`, `test_siblings` | `Bill` became `Deposit`. Three tests went with `is_shared`, `is_repeat` and `taken_back` | Yes, by reading |
+| Engine: two tests of who is told to pay | Removed with that mechanism | No: nothing then checked what a retry is told of its prompt. `test_a_retry_is_not_told_that_its_own_earlier_work_was_cached` now does |
+| `test_audit_notices` | One test judges deadlines on crowded cores, and excuses only measured pauses | Yes. It passed on a crowded machine, and fails when the front ends requests 0.09 s late |
+| `test_bottlenecks` | A case with compact proofs is added, at width 128 | Stricter. Both cases passed. Not broken on purpose |
+| `test_rotation`, `worker/test_tunnels` | Turned round: a rotation keeps the cluster's name, so that devices keep receipts | Yes, by reading. An old ticket still fails the check under the new secret |
+| `test_claims_end` | Two claims end after a day, not at once | Yes: nothing is paid, and nobody is barred, before or after |
+| `test_credit_log` | Its sums leave out unpaid entries | Yes, by reading |
+
+## 0.4.0: endings and jobs
+
+An independent review (model-run) read these. It broke the product only where a row says that a test then failed.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| `test_orders`: an order just before a kill | Real hubs and copiers in place of mocks; three folders, and a revocation | Stricter |
+| `test_orders`: no steward saves it | Lost its variant for a scan that is gone; now also checks the folder | Yes |
+| `test_orders`: a lifted ban | The folder now misses the lift, in both orders | Stricter |
+| `test_bans`: bans that could not be saved | Moved to `test_orders`, with 100 real bans | Stricter |
+| `test_restores`, `test_identity`, `test_endings` | Real acts and copies in place of raw writes; same assertions | Yes |
+| `test_operations` | No wait for the `bans` file, which is gone | Stricter |
+| Eight other files | Signatures only | Yes |
+| `test_words_and_calls`: the bracket; `test_own_tokens` | They demanded the bug, and now demand 422 and no exception | Stricter |
+| `test_unchanged`, the `is_split_anew` checks, "ignores marks" | Deleted with their mechanisms | No counterpart |
+| `jobs/test_upgrades` | A begun job is named exactly if it would fail | Yes, but for a changed promise: a restored backup's begun job of an earlier revision now fails, where 0.3.1 finished some |
+| `test_lone_clock`: short reboot, restore, batch | They end a job only with a synchronised clock | No: without one, a job now ends late. That follows from never ending it early |
+| `test_lone_clock`: no number of sweeps | Ends in minutes 80 to 82, formerly 55 to 63 | Stricter about early, laxer about late, for the same reason. Not restored |
+| `test_background`: an expired id | Sweeps in place of a sleep | Yes, for the new rule that only a sweep removes a job |
+| `jobs/test_faults` | A helper moved; a new fault amid flowing tokens | Stricter |
+| Cases `restore_revives_revoked_key`, `delete_is_lost_with_one_disk` | Gained `--replace` only | Yes |
+| `test_orders`: two folders; no disk takes it | Changed by the tester: they now also take the direct way to the stewards | To be checked by another |
+
+## 0.4.0: the fence and the repair
+
+An independent review (model-run) read these. It broke the product only where a row says that a test then failed.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| `engines/test_upgrades` (mixed fronts and engines), `engine/test_releases`, and one each in `test_staging`, `test_planner`, `test_answers`, `test_signed_ids` | Removed: two releases no longer link up | Yes for the store, which `test_fence` tries with the old calls. For links it only shows that the `peers` and `store` passwords differ. No test pins the origins' `files` password |
+| Of those, "bound under the lowest revision" and "an old id is gone" | Removed with their file | Yes: `ids/test_revisions` demands the revision and the 410 |
+| `test_going_back`, `open/test_coordinators`, two in `test_binding`, 0.3.0's streams in `test_same_reply` and `open/test_jobs` | Removed: no old release reads a new store | Yes: the fence fails all their reads and writes, and old data has tests of its own |
+| `test_upgraded`, 0.2.0's trigger test, `test_signed_ids`' wait, two open tests | Replaced by `test_fence` | Yes, but for the format across a forced start. `test_forced_starts` now has that, and fails if it is broken |
+| `test_retired_keys_that_0_3_1_hid...` | Removed with the fence, though its reader stayed | No. `test_retired_keys` has it back |
+| `test_backup`, `test_identity`, `test_undoing`, `test_members`, `test_own_store` | Given an identity, or an empty store, since a store without one is refused | Yes, by reading |
+| `test_damage`, `test_every_step`, `test_replacing`, `test_replaced_disks`, `test_unreadable`, `test_host_orders` | The table's new name, or a signature | Yes, by reading |
+| `test_import_runs`, `test_uploading`, `test_retired_slices` | An old importer is faked by its stamp; room needs the flag; open tests moved in | Yes, by reading. They now demand the refusal too |
+| The case `one_bit_costs_all_later_writes` | A repair in place of the restore | Yes: its verdict is unchanged, and it demands a backup afterwards |
+
+## 0.4.0: keys, defaults and old releases
+
+An independent review (model-run) read these. It broke the product only where a row says that a test then failed.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| `tests/clusters.py` | `Cluster` sets 0.3.1's keyless default unless `private=True` | For what those tests check, yes. But the new default was thinly run, which hid three bugs. Each now has a private test |
+| `ingress/test_other_sites` | Not edited, but through that harness it stopped testing the default `shoal up` | It was laxer. It now runs private too, and failed so before the fix |
+| `test_old_releases` (`local_only`) | It demanded the comment. Two in `test_settings` replace it | Yes |
+| `test_old_releases` (hidden check keys) | Rewritten for old data, and then lost with its file | It was gone. Restored in `origin/test_retired_keys` |
+| `test_old_releases` (second upgrade) | Replaced by two folder tests in `test_admin_keys` | Yes |
+| `worker/test_service` | Expects `--identity`, and drops an unused argument | Yes |
+| `test_local_key` | Moved to `tests/wire`, with one more test | Yes |
+| `test_admin_keys`, two in `open/test_store` | No key of 0.2.1 works until a rotation | Stricter on refusals. "The latest key of 0.2.1 works" is dropped, as decided |
+| `test_going_back`, `open/test_coordinators`, two in `test_binding` | Masks and pins are no longer written. New tests read masked and void bindings | Yes, for what remains |
+| `test_stored_splits`, `test_same_reply`, `test_logprobs`, `test_words_and_calls` | Read hand-written old data | Yes. Masked and unseen records that 0.3.1's own code wrote also gave the same replies as in 0.3.1 |
+| `engines/test_upgrades`, `engine/test_releases`, one each in `test_staging`, `test_planner`, `test_answers`, `test_signed_ids`, `open/test_jobs` | Removed with the code for two releases side by side | Their subjects are gone. Binding under the lowest revision is still asserted in `test_revisions` |
+| `test_revisions`, `test_lengths`, `test_every_field` | Lost their checks for other releases' engines and fronts | Yes, for what remains |
+| `engine/test_watchers` | No longer sends an unknown field | Its subject is gone. Its name said otherwise, and is mended |
+| Both `test_tunnels`, `open/test_workers` | The cases that were turned round are turned back, and nameless clusters added | Stricter |
+| Mended `tunnel_lets_stranger_compute_chats`, `tunnel_opens_keyless_up_to_strangers` | The owner sends her key | Yes |
+| Mended `upgrade_keeps_stolen_admin_key`, `second_upgrade_refuses_latest_secret` | They ask that no key of 0.2.1 works, and that the next rotation's does | Yes, under the rule that was decided. The first is stricter: its original never asserted that the stolen key is refused |
+
+## 0.4.0: later changes
+
+An independent review (model-run) read these. It broke the product only where a row says that a test then failed.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| `test_guards` | It lists `/v1/job-pause` as the admin's | Yes. All three methods must now give 401 without the admin key |
+| `test_every_route` | It lists `/v1/job-pause` as reading no body | Yes. Its handler reads none |
+| `test_members`: a bad block | It reads the renamed collection, and not the fence's view | Yes. The damage and the assertions are the same |
+| `test_replaced_disks`: a disk from before a restore | Its store is empty at the bootstrap, since one with records and no identity is now taken for an old one | Yes. Only the set-up changed, and the record is put back before the backup |
+| `test_supervisor`: a first start on a large old store | Removed with its mechanism. The upgrade fills in checksums, and a start refuses an old store first | Rightly removed. But the change broke `test_damage`'s test of interrupted filling, which called the removed argument |
+| `test_join_page`: a claim after a reload | It waits until the tab has saved its receipt, since a slow save failed it | **No, and restored in `48e440a6`.** The save of overdue receipts met that wait after 10 s, so it passed although an outage saved nothing. The tab's clock now stands still, and that planted fault fails it |
+| `test_commands`: a restore and a forced start | It expects 2 records, since the restore adds the note that ends the first admin key | Yes. The count is still exact |
+| `open/test_admin_keys` | Replaced by `upgrade/test_first_admin_key`, as its bug is fixed | Stricter: four releases' real stores, upgraded and restored, in both directions |
+| `open/test_unsettled_work`: unlogged calls | Renamed to the case that is left, a loss of power. `test_recent_calls` has the kill | Yes. Its body and its strict xfail are the same |
+| `conftest.py` | It removes the rings of calls that a module's tests left | Yes. It acts after the module, and only on rings of its own folder |
+| `upgrade/old_calls.py` | `OldMongo.scan` first writes to `barriers` | Yes. 0.3.0's scan does so too. But it can now fail at that write, before it reaches the view |
+| `promises/invariants.py`, `test_policy`, `test_standing` | They read a device's owed calls from the caller | Yes. The invariant also checks that no departed seat owes a call |
+| `test_toy`, `test_rounding`, `gpu/test_in_engine` | They expect the words "level" and "NVIDIA GPU" | Yes. Only those words changed |

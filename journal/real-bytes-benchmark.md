@@ -94,3 +94,25 @@ Forbidding that on loopback would forbid it for the dispatcher too, which a real
 | 170 kB at 10 Mbit/s | 136 | 135.4 | 118 |
 
 It errs on the slow side. It is off by default, because it needs root, and the emulator pays for every packet's timer and delivery.
+
+## On 32 cores
+
+`real-bytes.toml` on a quiet 32-core AMD EPYC VM with Python 3.11, in turns, with the emulator of `04bee2b8` on both sides. 0.4 had no speed work yet, so this is the yardstick for that work.
+Every token and credit was audited, and right. The host withheld under 3 CPU seconds of each run.
+
+| Seed | Coordinators | A layer, ms | p99 gap, s | Median gap, s | First token, s | Reply tokens/s | Dispatcher, µs a row | Engine | Front | Emulator |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 41301 | 0.3.1 | 54.8 | 0.206 | 0.188 | 1.27 | 1,363 | 591 | 396 | 155 | 1,067 |
+| | `04bee2b8` | 55.1 | 0.235 | 0.189 | 1.26 | 1,342 | 593 | 395 | 140 | 1,064 |
+| 41302 | 0.3.1 | 56.9 | 0.239 | 0.200 | 1.18 | 1,306 | 616 | 408 | 162 | 1,083 |
+| | `04bee2b8` | 58.3 | 0.250 | 0.207 | 1.30 | 1,262 | 632 | 412 | 145 | 1,108 |
+| 41303 | 0.3.1 | 56.6 | 0.244 | 0.200 | 1.32 | 1,307 | 614 | 409 | 165 | 1,090 |
+| | `04bee2b8` | 53.6 | 0.218 | 0.187 | 1.10 | 1,383 | 580 | 388 | 134 | 1,046 |
+
+- **The two are alike,** so the fixes of 0.4 cost nothing that these runs can show.
+- **The dispatcher is the limit.** The busiest used 0.96 to 0.97 of its core, and a row spent 30 to 33 ms in it. No emulator process passed 0.6 of a core, and they ran 2.1 to 2.2 ms late at p99.
+- **A wrong guess:** we expected the prototype's 45 to 48 ms to fall with a cheaper emulator. It is 54 to 58 here. The prototype ran on another machine, so the cause is not known.
+- A row brought 51 kB from devices in 1.4 packets, and sent them 21 to 23 kB in 1.1 to 1.2. Loopback's packets are far larger than a real uplink's.
+- **Not explained:** a prototype's accounts gave 64 kB a row to devices, with more prompts. And the first run of 0.3.1 put 15.5 ms of a layer on the way to devices, where the others put 1 or 2 and more on the devices themselves.
+
+The paced form and the twin with real chats have not run at this size.
