@@ -255,6 +255,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Busy holders were flooded, and a slow one set its own standard](busy-holders-were-flooded.md)
 - [A dispatcher that reported late had its jobs sent to the standby too](late-reports-doubled-jobs.md)
 - [A dispatcher kept every retired version's check keys in memory](retired-keys-stayed-in-memory.md)
+- [Folders in shared memory stopped a dispatcher](folders-in-shared-memory-stopped-a-dispatcher.md)
 
 ## Publishing, rollouts and the market
 

@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 import subprocess
+from pathlib import Path
 
 import aiohttp
 import pytest
@@ -103,6 +104,14 @@ def test_a_file_of_another_user_or_of_another_kind_counts_for_nothing(tmp_path, 
     assert len(calls_in(tmp_path)) == 1
     monkeypatch.setattr(os, "geteuid", lambda: recent.path.stat().st_uid + 1)
     assert not calls_in(tmp_path)
+
+
+def test_folders_that_others_put_there_use_up_no_descriptors(tmp_path, memory):
+    for number in range(100):
+        (memory / f"shoal-calls-0-{number}").mkdir()
+    assert not calls_in(tmp_path)
+    held = [os.path.realpath(each) for each in Path("/proc/self/fd").iterdir()]
+    assert not [path for path in held if path.startswith(str(memory.resolve()))]
 
 
 def test_a_lack_of_shared_memory_stops_no_call(tmp_path, memory, caplog):

@@ -91,7 +91,8 @@ def every_ring() -> Iterator[tuple[Path, int, bytes, Path]]:
 
 def _read_own_end(path: Path) -> bytes:
     flags = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
-    with contextlib.suppress(OSError), os.fdopen(os.open(path, flags), "rb") as file:
+    # With an opener, the descriptor is closed even if it turns out to be a folder's.
+    with contextlib.suppress(OSError), open(path, "rb", opener=lambda name, _: os.open(name, flags)) as file:
         if os.fstat(file.fileno()).st_uid == os.geteuid():
             file.seek(_RING_BYTES)
             return file.read()
