@@ -11,6 +11,7 @@ The page puts the price right if it has the first attempt. It does not reach the
 **Fix.** An engine tells each start of a request what its first start there found cached. That is one number in the request's sequence, and goes with it. The store still decides who pays.
 
 **What is left.** A retry at another engine, before any checkpoint, shows what that engine found. The account pays for the first start. To show that, each retry's end would have to wait for the first front's reading, which may never come.
+Two other ways fell on paper. Leaving `cached_tokens` out of every such retry hides a figure that is mostly right. Charging what the stored answer shows would let a retry at a cold engine raise the price.
 
 **Tests.** `test_a_retry_is_not_told_that_its_own_earlier_work_was_cached` in `tests/engine/test_admission.py` failed without the fix. The rest is in `tests/open/test_charges.py`.
 

@@ -15,9 +15,14 @@
 
 **Rejected.** Keeping a job in its id's first page for good would let a client hang up on a request, wait until that page has closed, and have the reply for nothing as a job. A test guards against that.
 
-**What is left.** A lone coordinator has no other clock, and one of two follows its own. If that goes back by over two days, accounts that were in use then are charged nothing until it is right. Their limits still hold.
-The account's total knows which minutes are closed, so a front could move a reading on to an open one. But it must tell a new reading from an old one that was paid for, and that was not built.
+**A lone clock.** A lone coordinator has no other clock, and one of two follows its own. When that went back by over two days, accounts that were in use then were charged nothing: 0 for 56.
+The account's total knows which minutes are closed. So before a reading's first write, its front looks there, and moves it on by whole days to an open page, where the request's other attempts come too.
+Only a reading that no page can have is moved: none from a file, and none that was written before. Its page must also be under a day and a half old by the front's clock, which a right clock never finds closed.
+The sweep's own clock would not do as a floor. It follows a clock back, and if it did not, one clock that was ahead would hold it there.
 
-**Tests.** `tests/front/jobs/test_charges_and_clocks.py`, of which four failed without the fix. The rest is in `tests/open/test_charges.py`.
+**What is left.** While such a clock is behind, batches are not charged, since a batch's reading is its whole sum, most of which a closed page may have had. Nor are the readings that a killed front had not yet written. Limits still hold.
+An unfinished request that goes on after the clock is put right, or that began days before it went back, pays again as a late retry does.
 
-**Cost.** A median of a few numbers for each request.
+**Tests.** `tests/front/jobs/test_charges_and_clocks.py`, of which six failed without the fix. The rest is in `tests/open/test_charges.py`.
+
+**Cost.** A median of a few numbers for each request, and one more `peek` in an account's round if that has a new reading.

@@ -1,7 +1,6 @@
 """Open bugs: what an account is charged, and shown."""
 
 import asyncio
-import time
 from functools import partial
 
 import pytest
@@ -13,25 +12,22 @@ from tests.front import scripted
 from tests.front.accounts.test_keys import bearer
 from tests.front.conftest import *  # noqa: F403
 from tests.front.ids.test_one_bill import used_tokens
-from tests.front.ids.test_two_engines import BODY, run, two_attempts
+from tests.front.ids.test_two_engines import run, two_attempts
 from tests.front.jobs.clients import jsonl, line, once, sdk, submit
 from tests.front.jobs.conftest import *  # noqa: F403
-from tests.front.jobs.test_charges_and_clocks import close_old_pages
-from tests.front.jobs.test_lone_clock import lone_clock
-from tests.front.jobs.test_passing_states import NINE_DAYS_S
+from tests.front.jobs.test_charges_and_clocks import set_a_lone_clock_back
 from tests.front.scripted import until
 
 is_open = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
 
 @is_open(reason="journal/bugs/clocks-changed-charges.md")
-async def test_a_lone_coordinator_whose_clock_goes_back_by_days_charges_all_the_same(rig, monkeypatch):
-    ada, now = await bearer(rig, "create", "ada"), time.time
-    await close_old_pages(rig)
-    await lone_clock(rig, monkeypatch)
-    monkeypatch.setattr(time, "time", lambda: now() - NINE_DAYS_S)
-    await rig.ask(BODY, "id", front=1, **ada)
-    assert await used_tokens(rig) == 1000 + 50 + 6
+async def test_a_batch_is_charged_after_a_lone_coordinators_clock_went_back_by_days(rig, monkeypatch):
+    key = await rig.fronts[0]._accounts.create(Account("ada"))
+    await set_a_lone_clock_back(rig, monkeypatch)
+    async with sdk(rig.urls[0], key) as ada:
+        await once(ada.batches.retrieve, (await submit(ada, jsonl([line("one")]))).id, "completed")
+    assert await used_tokens(rig) > 1000
 
 
 @is_open(reason="journal/bugs/a-retry-found-its-own-work-cached.md")

@@ -122,6 +122,11 @@ def minute_of(created_s: float, now_s: float) -> int:
     return int(created_s + days * RETRIED_FOR_S) // 60
 
 
+def open_minute(minute: int, open_from: int) -> int:
+    """The same time of the first day on which that is open, so that all attempts still meet."""
+    return max(minute, open_from + (minute - open_from) % (RETRIED_FOR_S // 60))
+
+
 class Tariff(NamedTuple):
     """Of one choice's prompt."""
 

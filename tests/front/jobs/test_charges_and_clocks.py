@@ -3,9 +3,13 @@
 import asyncio
 import time
 
+import pytest
+
 from shoal.front import server
 from shoal.front.accounts import use_records
 from shoal.front.accounts.keys import Account
+from shoal.front.accounts.usage import Usage
+from shoal.front.charges import Meter, Tariff
 from shoal.front.jobs import clock as clocks
 from tests.front.accounts.test_keys import bearer
 from tests.front.ids.test_one_bill import used_tokens
@@ -13,6 +17,7 @@ from tests.front.jobs.clients import ended, job, sdk
 from tests.front.jobs.test_lone_clock import lone_clock
 from tests.front.jobs.test_passing_states import NINE_DAYS_S, set_clocks
 from tests.front.scripted import until
+from tests.store.fakes import MemoryStore
 
 BODY = {"prompt": [5] * 100, "max_tokens": 6}
 
@@ -30,6 +35,13 @@ async def close_old_pages(rig):
     usage.count_batch("ada", time.time() - 1.5 * use_records.PAGE_KEPT_S, "old", 1000)
     await usage.write()
     await use_records.sweep(rig.store, time.time(), 60)
+
+
+async def set_a_lone_clock_back(rig, monkeypatch):
+    now = time.time
+    await close_old_pages(rig)
+    await lone_clock(rig, monkeypatch)
+    monkeypatch.setattr(time, "time", lambda: now() - NINE_DAYS_S)
 
 
 async def test_a_job_that_goes_on_after_a_stop_of_days_pays_once(rig, monkeypatch):
@@ -73,6 +85,58 @@ async def test_a_coordinator_whose_clock_is_days_behind_charges_all_the_same(rig
     with_one_wrong_clock(rig, monkeypatch, -NINE_DAYS_S)
     assert (await rig.ask(BODY, "id", **ada))[0] == 200
     assert await rig.fronts[0]._usage.read_all() == {"ada": {"requests": 1, "tokens": 1000 + 50 + 6}}
+
+
+async def test_a_lone_coordinator_whose_clock_goes_back_by_days_charges_all_the_same(rig, monkeypatch):
+    ada = await bearer(rig, "create", "ada")
+    await set_a_lone_clock_back(rig, monkeypatch)
+    await rig.ask(BODY, "id", front=1, **ada)
+    assert await used_tokens(rig) == 1000 + 50 + 6
+    assert (await use_records.read_all(rig.store))["ada"]["requests"] == 1
+
+
+async def test_a_retry_after_a_lone_clock_went_back_pays_once(rig, monkeypatch):
+    ada = await bearer(rig, "create", "ada")
+    await set_a_lone_clock_back(rig, monkeypatch)
+    rig.script(automatic=False)
+    async with await rig.post(BODY | {"stream": True}, "id", **ada):
+        (await rig.next_stream()).send(2)
+        await until(lambda: rig.fronts[0]._traffic.tokens == 2)
+    await rig.until_metric("open_requests", 0)
+    assert await used_tokens(rig) == 1000 + 50 + 2
+    await use_records.sweep(rig.store, time.time(), 60)
+    rig.script(automatic=True)
+    assert (await rig.ask(BODY, "id", front=1, **ada))[0] == 200
+    assert await used_tokens(rig) == 1000 + 50 + 6
+
+
+@pytest.mark.parametrize("again", ["runs on", "old file", "batch", "late attempt"])
+async def test_what_a_closed_page_had_is_not_paid_again_in_an_open_one(tmp_path, again):
+    def attempt(front):
+        front.follow(meter := Meter.new("ada"), int(now_s) // 60, "id")
+        meter.on_opened(0, Tariff(0))
+        meter.on_tokens(0, 5)
+        return meter
+
+    store, now_s = MemoryStore(), time.time()
+    first, second = (Usage(store, "c0/front-0", tmp_path) for _ in range(2))
+    meter = attempt(first)
+    first.count_batch("ada", now_s, "batch", 100)
+    await first.save()
+    await first.write()
+    await use_records.sweep(store, now_s + NINE_DAYS_S, 60)  # And then the clock is as before.
+    match again:
+        case "runs on":
+            meter.on_ended(is_whole=True)
+        case "old file":
+            second.inherit(0, 1, lambda account: None)
+        case "batch":
+            second.count_batch("ada", now_s, "batch", 100)
+        case "late attempt":  # Its clock is right, and it could not reach the store.
+            attempt(second)
+            second.now = lambda: now_s + NINE_DAYS_S
+    await first.write()
+    assert (await second.read_all())["ada"]["tokens"] == 105
 
 
 async def test_a_retry_at_a_coordinator_whose_clock_is_days_ahead_pays_once(rig, monkeypatch):

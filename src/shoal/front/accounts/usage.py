@@ -13,7 +13,7 @@ from pathlib import Path
 from shoal.errors import BadInput
 from shoal.front.accounts import legacy, readings, use_records
 from shoal.front.accounts.keys import ANONYMOUS, Account
-from shoal.front.charges import Charge, Limit, Meter, Page, Reading, minute_of
+from shoal.front.charges import Charge, Limit, Meter, Page, Reading, minute_of, open_minute
 from shoal.store.base import Store, StoreAway
 from shoal.system.disk import Disk
 from shoal.system.durable import write_private
@@ -27,6 +27,7 @@ RUNNING_EVERY = 3  # A running reply that the store has heard of is in only one 
 SAVE_PAUSE_S = 0.1  # Between writes to the disk, so a kill loses at most about this much.
 WRITES_AT_ONCE = 16
 LAST_SAVE_S = 2.0
+RECENT_S = 0.75 * use_records.PAGE_KEPT_S  # Only a clock that went back finds so young a page closed.
 NAME_BYTES = 8  # Of a request, among its account's of one minute.
 
 
@@ -39,6 +40,7 @@ class Usage:
         self._meters: dict[Meter, None] = {}  # Until the store has all of them.
         self._counters: dict[str, Meter] = {}  # Of requests, by account, until a write takes them.
         self._unsaved: set[Meter] = set()
+        self._movable: set[Meter] = set()  # No page can have these yet.
         self._is_outdated = (
             False  # Its file has readings that the store has too, or a write to it has failed.
         )
@@ -68,6 +70,8 @@ class Usage:
 
     def follow(self, meter: Meter, minute: int, request: str) -> None:
         self._follow(meter, minute, hashlib.blake2s(request.encode(), digest_size=NAME_BYTES).digest())
+        if meter in self._meters:
+            self._movable.add(meter)
 
     def _follow(self, meter: Meter, minute: int, request: bytes) -> None:
         if meter.reading.account != ANONYMOUS.name:
@@ -81,7 +85,9 @@ class Usage:
 
     def count_batch(self, account: str, created_s: float, name: str, tokens: int) -> None:
         """Its lines have cost so much in all, by its record in the store."""
-        self._ended(account, minute_of(created_s, created_s), name).on_batch(tokens)
+        meter = self._ended(account, minute_of(created_s, created_s), name)
+        meter.on_batch(tokens)
+        self._movable.discard(meter)  # A page that is gone may have had most of that sum.
 
     def _ended(self, account: str, minute: int, request: str) -> Meter:
         meter = Meter.new(account)
@@ -116,25 +122,36 @@ class Usage:
                 await self._save()
 
     async def _write(self, is_due: Callable[[Meter], bool]) -> None:
-        async def write_each(accounts: Iterator[tuple[str, dict[int, list[Meter]]]]) -> None:
+        async def write_each(accounts: Iterator[tuple[str, list[Meter]]]) -> None:
             with contextlib.suppress(StoreAway):
-                for account, minutes in accounts:
+                for account, meters in accounts:
                     with use_records.passing_damage():
-                        await self._write_account(account, minutes)
+                        await self._leave_closed_pages(account, meters)
+                        await self._write_account(account, meters)
 
         async with self._writing:
-            due = defaultdict[str, dict[int, list[Meter]]](lambda: defaultdict(list))
+            due = defaultdict[str, list[Meter]](list)
             for meter in self._meters:
                 if meter.has_news and is_due(meter):
-                    due[meter.reading.account][meter.reading.minute].append(meter)
+                    due[meter.reading.account].append(meter)
             accounts = iter(due.items())
             await asyncio.gather(*(write_each(accounts) for _ in range(min(len(due), WRITES_AT_ONCE))))
 
-    async def _write_account(self, account: str, minutes: dict[int, list[Meter]]) -> None:
+    async def _leave_closed_pages(self, account: str, meters: list[Meter]) -> None:
+        recent_from = (self.now() - RECENT_S) / 60
+        if new := [each for each in meters if each in self._movable and each.reading.minute > recent_from]:
+            open_from = await use_records.open_from(self._store, account)
+            for meter in new:
+                if (reading := meter.reading).minute < open_from:
+                    meter.bind(open_minute(reading.minute, open_from), reading.request, self._unsaved)
+        self._movable.difference_update(meters)
+
+    async def _write_account(self, account: str, taken: list[Meter]) -> None:
         pages: dict[int, Page] = {}
         answers: dict[Meter, Charge] = {}
-        taken = [meter for meters in minutes.values() for meter in meters]
+        minutes = defaultdict[int, list[Meter]](list)
         for meter in taken:
+            minutes[meter.reading.minute].append(meter)
             meter.has_news = False
         if self._counters.get(account) in taken:
             del self._counters[account]

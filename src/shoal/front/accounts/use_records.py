@@ -72,6 +72,14 @@ async def count(store: Store, account: str, pages: dict[int, Page]) -> None:
     await _change(store, TOTALS + account, Total, partial(_counting, Total.count, pages))
 
 
+async def open_from(store: Store, account: str) -> int:
+    """A stale read is safe: a minute that it calls closed is closed."""
+    with passing_damage():
+        if record := await store.peek(TOTALS + account):
+            return msgspec.msgpack.decode(record.value, type=Total).open_from
+    return 0
+
+
 async def read_all(store: Store) -> dict[str, dict[str, int]]:
     used = await legacy.read_all(store)
     async for key, record in scan_all(store, TOTALS):
