@@ -506,6 +506,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A job with a schema waited out a whole upgrade](a-job-waited-out-an-upgrade.md)
 - [An upgraded front kept jobs that it could not run](an-upgraded-front-kept-jobs-it-could-not-run.md)
 - [One upgrade took the fence down under another](two-upgrades-at-once.md)
+- [A second run of the upgrade ended a good admin key](a-second-run-ended-the-admin-key.md)
 - [After a restore, going back to 0.3.0 ran a cancelled job](going-back-revived-what-a-restore-had-ended.md)
 - [After going back to 0.3.0, an open chat refused its own coordinators](going-back-ended-failover-on-loopback.md)
 

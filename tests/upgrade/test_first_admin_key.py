@@ -9,7 +9,9 @@ import pytest
 from shoal.cluster import admin_keys, legacy
 from shoal.config.secrets import read_secrets
 from shoal.config.settings import load_settings
+from shoal.store.formats import FIRST
 from shoal.system.durable import write_private
+from shoal.upgrade.procedure import Upgrade
 from tests.deploy.test_secret_copies import as_of_0_2_1
 from tests.store.test_backup import lone_coordinator, shoal_store
 from tests.upgrade.test_fence import FIXTURES, Site
@@ -43,6 +45,15 @@ def test_it_ends_unless_the_store_would_know_of_a_rotation(tmp_path, release, wa
     assert done.exit_code == 0, done.output
     assert site.refuses(site.secrets) == ("shoal rotate admin-key" in done.output) == RELEASES[release]
     assert not site.refuses(site.secrets.with_new_admin_key())
+
+
+def test_a_run_that_another_has_overtaken_ends_no_key(tmp_path):
+    """It found the old format, but the other has since dropped the fields that vouched for the key."""
+    site, said = OldSite(tmp_path, "bd8e9b3f"), []
+    assert site.upgrade("--fail-jobs").exit_code == 0
+    site.run(lambda store: Upgrade(site.settings, said.append)._end_unproven_key(store, FIRST))
+    assert not site.refuses(site.secrets)
+    assert not said
 
 
 def test_its_secret_still_restores_a_later_backup(tmp_path):

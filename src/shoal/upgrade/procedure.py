@@ -89,8 +89,9 @@ class Upgrade:
         self.say(f"The store could be upgraded, as {file} has it.")
 
     async def _end_unproven_key(self, store: Store, found: int) -> None:
-        if found == formats.FIRST:
-            old = await store.get(identity.KEY)
+        old = await store.get(identity.KEY)
+        # Another run may have ended since. It has taken this step, and its identity vouches for no key.
+        if found == formats.FIRST and (not old or identity.decode(old.value).format == found):
             await legacy.end_first_key(store, self.settings.secret_file, old.value if old else None, self.say)
 
     async def _format(self) -> int:
