@@ -131,6 +131,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A restore onto a fresh lone machine ran overdue jobs](a-restore-ran-overdue-jobs.md)
 - [A cancelled job held up all others of its account](a-cancelled-job-held-up-its-account.md)
 - [An old backup showed deleted jobs again](an-old-backup-showed-deleted-jobs.md)
+- [A delete had only one copy while the other coordinator was down](a-lone-stewards-delete-had-one-copy.md)
 - [A job that ended late was gone at once](a-late-job-was-gone-at-once.md)
 - [A job failed for its deadline though another front had its answer](an-heirs-answer-missed-its-deadline.md)
 - [A running job's stream was silent where its account was overdrawn](an-overdraft-silenced-a-stream.md)

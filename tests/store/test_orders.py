@@ -13,7 +13,7 @@ from aiohttp import ClientResponseError, test_utils, web
 
 from shoal.cluster import bans, rebinding
 from shoal.cluster.endings import pages
-from shoal.cluster.endings.entries import Deleted, Listed
+from shoal.cluster.endings.entries import Deleted, Entry, Listed
 from shoal.cluster.endings.folder import Folder
 from shoal.cluster.endings.writer import Endings
 from shoal.cluster.state import Ask
@@ -200,6 +200,33 @@ async def test_a_delete_waits_for_no_write_to_the_log_and_still_gets_there(tmp_p
         await link.copiers[name].copy(0)
     await Coordinator(tmp_path, "c", store).copy()
     assert [acts_in(tmp_path / name) for name in "abc"] == [[act]] * 3
+
+
+async def test_a_delete_that_only_one_folder_takes_is_in_the_log_when_confirmed(tmp_path, patient):
+    """So a coordinator that was down gets it, though the only one that ran is lost at once."""
+    store, _ = await store_with_a_key(tmp_path)
+    act = await delete_through(await hubs_of(tmp_path, store, "a"), store, tmp_path)
+    await Coordinator(tmp_path, "b", store).copy()
+    assert acts_in(tmp_path / "b") == [act]
+
+
+async def test_a_steward_waits_for_an_append_that_has_taken_its_entries_along(tmp_path, monkeypatch, patient):
+    async def append(*arguments):
+        has_begun.set()
+        await may_end.wait()
+        return await real(*arguments)
+
+    store, _ = await store_with_a_key(tmp_path)
+    copier = (await hubs_of(tmp_path, store, "a")).copiers["a"]
+    real, has_begun, may_end = pages.append, asyncio.Event(), asyncio.Event()
+    monkeypatch.setattr(pages, "append", append)
+    copier.accept([Entry(Deleted("key", b"", "part"), 10**10)])
+    first = asyncio.create_task(copier.append_waiting())
+    await has_begun.wait()
+    asyncio.get_running_loop().call_soon(may_end.set)
+    await copier.append_waiting()
+    assert pages.HEAD in store.records
+    await first
 
 
 async def test_a_delete_that_the_log_cannot_take_is_appended_later(tmp_path, monkeypatch, patient):

@@ -41,6 +41,7 @@ class Copier:
         self._keeps: Turns[Sequence[Entry], None] = Turns(self._keep_all, slots=1)
         self._compared = identity.StoreIdentity("")
         self._waiting = deque[Entry](maxlen=MOST_WAITING)  # To be appended.
+        self._appending = asyncio.Lock()
         self._kept: set[Entry] = set()  # The folder has these ahead of the store.
 
     async def run(self) -> None:
@@ -90,14 +91,15 @@ class Copier:
 
     async def append_waiting(self) -> None:
         """If the steward is killed first, a comparison by any folder that has them does it."""
-        while lot := [
-            self._waiting.popleft() for _ in range(min(len(self._waiting), pages.APPENDED_AT_ONCE))
-        ]:
-            try:
-                await pages.append(self._store, lot)
-            except StoreAway:
-                self._waiting += lot
-                return
+        async with self._appending:  # So no caller returns while another has its entries.
+            while lot := [
+                self._waiting.popleft() for _ in range(min(len(self._waiting), pages.APPENDED_AT_ONCE))
+            ]:
+                try:
+                    await pages.append(self._store, lot)
+                except StoreAway:
+                    self._waiting += lot
+                    return
 
     async def copy(self, stamp: int) -> bool:
         """Whether the folder now has the entry that was just appended with this stamp."""

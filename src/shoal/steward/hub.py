@@ -165,6 +165,8 @@ class Hub:
         peers = [peer for peer in peers if peer.open]
         passed_on = replace(question, entries=msgspec.msgpack.encode(entries), store=store)
         copies = await self._copies(self._copier.keep(store, entries), passed_on, peers)
+        if copies and not peers:  # The log is then their only other copy, from which other folders catch up.
+            await self._copier.append_waiting()
         return copies >= min(COPIES, 1 + len(peers))
 
     async def _copies(self, own: Awaitable[bool], question: Ask, peers: list[StewardLink]) -> int:
