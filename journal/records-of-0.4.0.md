@@ -16,7 +16,7 @@ The models were toys. The network was emulated in namespaces, on eight crowded c
 | `a18ae757` | 90441 | 28 | 2,980 | The multi-token module, an old disk, kills of two and of all, hung and full disks, and no holders |
 | `5bcd6f6f` | 90451 | 13 | 1,795 | Kills, restarts, cuts, a freeze and a lost store |
 
-In all, they had 86 faults and steps, 14 publishes, 11,851 attempts, 834 jobs, 59 batches and 269 lies. No run was repeated or left out.
+In all, they had 86 faults and steps, 14 publishes, 11,851 attempts, 834 jobs, 59 batches and 269 lies. No run was repeated.
 No run gave a wrong answer, lost a job or confirmed credit, or accepted a lie. Four of the five broke one new rule, about [`cached_tokens`](#a-job-keeps-no-cached_tokens).
 
 ## Verdicts
@@ -100,9 +100,17 @@ All 12 scripts exited 0 at `1ee5c957`.
 
 Copies of the two scripts with a hung disk first failed on an import, before any program started. The unchanged originals gave the verdicts.
 
+## After the last fixes
+
+Two more fixes came later, to the log of deletes and to the upgrade's admin key. So a sixth run, seed 90461, recorded `2a921959`. The totals above leave it out.
+It had 8 faults: kills, a cut, and hung, full and empty disks. Of 1,360 attempts, 91 jobs and 7 batches, all 1,053 finished replies equalled the reference's.
+Every rule held but the new one: one more job kept no `cached_tokens`, from the same cause. The account was charged 3,856 of 3,915 tokens, after killed fronts and an emptied disk.
+
+The five scripts about deletes, revoked keys and admin keys exited 0 there too.
+
 ## Not checked
 
-- Source that changed after `5bcd6f6f`.
+- Source that changed after `2a921959`.
 - Under load: restores, repairs, a new secret, the pause of jobs, shifted clocks and herds.
 - A lone coordinator on SQLite, `store_uri` and `shoal up`, except in the scripts above.
 - Upgrades from before 0.3.1, an interrupted upgrade, and going back.
