@@ -564,3 +564,8 @@ An independent review (model-run) read these. It broke the product only where a 
 | `upgrade/old_calls.py` | `OldMongo.scan` first writes to `barriers` | Yes. 0.3.0's scan does so too. But it can now fail at that write, before it reaches the view |
 | `promises/invariants.py`, `test_policy`, `test_standing` | They read a device's owed calls from the caller | Yes. The invariant also checks that no departed seat owes a call |
 | `test_toy`, `test_rounding`, `gpu/test_in_engine` | They expect the words "level" and "NVIDIA GPU" | Yes. Only those words changed |
+| `test_damage`: interrupted filling of checksums | A connection raises after each page, since the hook is gone | Yes. It is cut at the same points, and wants the same counts |
+| `test_a_delete_is_confirmed_once_two_folders_have_it` | It runs on both ways into the log | Yes. All six cases failed with `COPIES = 1` |
+| `test_a_delete_that_no_disk_takes_gets_an_answer_and_is_not_confirmed` | It tries the stewards first, and then falls back to the old way | Yes. It failed when a steward always said yes |
+
+Nobody else has read the frozen clock of `test_join_page`, or the line by which `test_trials` gives its hand-made machine no key.

@@ -108,7 +108,7 @@ async def test_a_trial_that_has_no_map_yet_makes_no_worker_forget_its_live_clust
     answers = [Directory(["ws://c"], ["http://c"]), Directory([], []), Directory([], [], ["ws://c/trial"])]
     monkeypatch.setattr(machine, "get_json", AsyncMock(side_effect=[*answers, answers[-1]]))
     host = machine.Machine.__new__(machine.Machine)
-    host._lookups = machine.Turns(min)
+    host._lookups, host._find_key = machine.Turns(min), None
     host._urls, host.fronts, host.earlier_fronts, host._session, host._enrol = (
         ["http://c"],
         [],
