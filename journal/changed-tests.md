@@ -569,3 +569,6 @@ An independent review (model-run) read these. It broke the product only where a 
 | `test_a_delete_that_no_disk_takes_gets_an_answer_and_is_not_confirmed` | It tries the stewards first, and then falls back to the old way | Yes. It failed when a steward always said yes |
 
 Nobody else has read the frozen clock of `test_join_page`, or the line by which `test_trials` gives its hand-made machine no key.
+
+`test_members`' bad block failed once, on a quiet machine, since its read returned records. The member's log shows that it had crashed, set its data aside and begun a new copy, so the read probably outlasted the crash.
+A read that returns must now come after both, and give every value unharmed. Nobody else has read this change.

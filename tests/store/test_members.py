@@ -192,7 +192,9 @@ async def test_a_member_that_crashes_once_on_a_bad_block_copies_everything_befor
             members.start("a")
             await members.whole()
             await until(is_readable)
-            assert not await own_copy()
+            if copy := await own_copy():  # The read may end only after the crash, and meet the new copy.
+                assert await has_crashed() and (tmp_path / "a" / "set-aside").exists()
+                assert values.items() <= copy.items()
             await until(has_crashed)
             await members.whole()
             assert (tmp_path / "a" / "set-aside").exists()
