@@ -104,6 +104,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [When a lone coordinator believes its clock](lone-clock.md)
 - [Pausing jobs for an upgrade](pausing-jobs.md)
 - [A chat page for members](chat-page.md)
+- [Anthropic's Messages API](messages-api.md)
 
 ### Tools and schemas
 

@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 from typing import Literal
 
+import anthropic
 import openai
 import pytest
 from pydantic import BaseModel, Field
@@ -183,3 +184,36 @@ def test_the_javascript_client_streams_responses_and_calls(cluster, client):
     assert got["text"] == client.chat.completions.create(**HELLO, max_tokens=5).choices[0].message.content
     (call,) = client.chat.completions.create(**HELLO | CALLING).choices[0].message.tool_calls
     assert got["call"]["function"]["arguments"] == call.function.arguments
+
+
+def test_anthropics_clients_finish_a_tool_loop_that_equals_the_reference(cluster):
+    tool = {"name": "Catch", "input_schema": Catch.model_json_schema(), "strict": True}
+    choice = {"type": "any", "disable_parallel_tool_use": True}
+    first = HELLO | {"tools": [tool], "tool_choice": choice, "max_tokens": 900}
+
+    def arguments(body):
+        return {name: value for name, value in body.items() if name != "seed"} | {"extra_body": {"seed": 1}}
+
+    def said(message):
+        return [block.get("input") or block["text"] for block in message["content"]], message["stop_reason"]
+
+    with anthropic.Anthropic(base_url=cluster.url, api_key="unused", max_retries=0) as client:
+        with client.messages.stream(**arguments(first)) as stream:
+            called = stream.get_final_message().to_dict()
+        result = {"type": "tool_result", "tool_use_id": called["content"][-1]["id"], "content": "7"}
+        turns = [{"role": "assistant", "content": called["content"]}, {"role": "user", "content": [result]}]
+        second = first | {
+            "messages": first["messages"] + turns,
+            "tool_choice": {"type": "none"},
+            "max_tokens": 5,
+        }
+        answered = client.messages.create(**arguments(second)).to_dict()
+    Catch(**called["content"][-1]["input"])
+    expected = reference(cluster, [first, second], "--messages")
+    assert [said(called), said(answered)] == list(map(said, expected))
+    assert answered["shoal"]["logits_digest"] == expected[1]["shoal"]["logits_digest"]
+
+    command = "node", Path(__file__).parent.parent / "js" / "messages.js", cluster.url, json.dumps(first)
+    got = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
+    assert list(map(said, got.values())) == list(map(said, expected))
+    assert got["answered"]["usage"]["cache_read_input_tokens"] > 0

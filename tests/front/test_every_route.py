@@ -72,6 +72,8 @@ async def test_a_key_that_ends_while_its_body_is_held_open_has_no_power(rig):
         "/v1/chat/completions": chat(),
         "/v1/completions": {"model": "toy", "prompt": "hello"},
         "/v1/responses": job(),
+        "/v1/messages": chat(),
+        "/v1/messages/count_tokens": chat(),
         "/v1/files": FORM % jsonl([line("a")]),
         "/v1/batches": {"input_file_id": file.id, "endpoint": "/v1/chat/completions"},
         "/v1/accounts": {"name": "thief"},

@@ -8,9 +8,9 @@ import msgspec
 import numpy as np
 import pytest
 
+from shoal.api.adapters import format_of
 from shoal.api.completion import Heading
 from shoal.api.request import parse_request
-from shoal.api.response import format_of
 from shoal.model.format import Model
 from shoal.model.reference import Reference
 from shoal.model.text.fields import RequestError

@@ -55,8 +55,6 @@ class Heading:
 
 
 class Completion:
-    """Either `whole`, or a stream: `opening`; for each choice `begin`, `pieces` and `end`; and `closing`."""
-
     def __init__(self, heading: Heading) -> None:
         self._heading = heading
         self._is_chat = heading.request.kind == "chat"
@@ -85,7 +83,6 @@ class Completion:
         return [self._chunk(index, delta, self._listed(index, [scored] if scored else []) or None)]
 
     def plain_piece(self, index: int, text: str) -> Json:
-        """What `piece` gives for a reply without markup or scores."""
         return self._chunk(index, {"content": text})
 
     def end(self, index: int, answer: ChoiceAnswer) -> list[Json]:
@@ -98,6 +95,9 @@ class Completion:
         if not self._heading.request.include_usage:
             return ["[DONE]"]
         return [self._object("chat.completion.chunk", [], usage=self._usage(answers)), "[DONE]"]
+
+    def sign_of_life(self) -> None:
+        """Its clients make do with comments."""
 
     def failure(self, error: Json) -> Json:
         return error

@@ -16,7 +16,7 @@ _KEYS_BEFORE_4 = {"role", "content", "tool_calls", "tool_call_id", "reasoning_co
 
 def parse_as_before(body: bytes, kind: Kind, revision: int = 0) -> Request:
     """As this revision read it. Those before 4 passed over some keys that are now heeded or refused."""
-    if revision >= 4:
+    if revision >= 4 or kind == "message":  # No such release had that API.
         return with_long_decimals(parse_as_sent(decode_body(body), kind), body, revision)
     given = sent = decode_body(body)
     if kind == "response":

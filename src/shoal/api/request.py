@@ -1,12 +1,14 @@
-"""Reads and checks OpenAI's request bodies."""
+"""Reads and checks request bodies. Those of the other APIs are read as the chats that mean the same."""
 
+import contextlib
+from collections.abc import Iterator
 from typing import Annotated, Any
 
 import msgspec
 from msgspec import Meta
 from msgspec.structs import replace
 
-from shoal.api.response_request import as_chat_body, as_sent, echoed, has_chat_names
+from shoal.api import message_request, response_request
 from shoal.model.text.body import REPLY_REVISION, Extras, Kind, Request, Tools, Verbosity, with_options
 from shoal.model.text.chat_types import (
     ResponseFormat,
@@ -112,16 +114,28 @@ def with_long_decimals(request: Request, body: bytes, revision: int) -> Request:
 
 
 def parse_as_sent(given: Json, kind: Kind) -> Request:
-    if kind != "response":
-        return parse_fields(given, kind)
+    if kind == "response":
+        with _named_as_sent(response_request.OWN_NAMES, given):
+            request = parse_fields(response_request.as_chat_body(given), kind)
+        has_chat_names, echoed = response_request.has_chat_names(given), response_request.echoed(given)
+        return replace(request, has_chat_names=has_chat_names, echoed=echoed)
+    if kind == "message":
+        with _named_as_sent(message_request.OWN_NAMES, given):
+            request = parse_fields(message_request.as_chat_body(given), kind)
+        extras = replace(request.extras, prefers_thinking=message_request.prefers_thinking(given))
+        return replace(request, extras=extras)
+    return parse_fields(given, kind)
+
+
+@contextlib.contextmanager
+def _named_as_sent(own_names: dict[str, str], given: Json) -> Iterator[None]:
+    """A refusal names the parameter as its client did."""
     try:
-        return replace(
-            parse_fields(as_chat_body(given), kind),
-            has_chat_names=has_chat_names(given),
-            echoed=echoed(given),
-        )
+        yield
     except RequestError as error:
-        raise as_sent(error, given) from None
+        if (name := error.param) not in own_names or name in given:
+            raise
+        raise RequestError(str(error).replace(f"'{name}'", f"'{own_names[name]}'"), own_names[name]) from None
 
 
 def continued_thought(fields: Json, kind: Kind) -> int | None:

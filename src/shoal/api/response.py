@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from shoal.api.completion import Completion, Heading, TokenUsage
+from shoal.api.completion import Heading, TokenUsage
 from shoal.model.text.body import Tools
 from shoal.model.text.chat_types import Function
 from shoal.model.text.exact_bounds import has_notes, without_notes
@@ -61,7 +61,6 @@ class Response:
         return [self._event(kind, response=response) for kind in ("created", "in_progress")]
 
     def sign_of_life(self) -> Json:
-        """An event that changes nothing."""
         if self._items:
             return self._text_event("delta", delta="")
         return self._event("in_progress", response=self._object("in_progress"))
@@ -74,6 +73,9 @@ class Response:
         events = [event for part in self._splitter.feed(text) for event in self._add(part)]
         self._reasoning_tokens += bool(self._items) and self._items[-1].kind == "reasoning"
         return events
+
+    def plain_piece(self, index: int, text: str) -> None:
+        """Each event has its own number."""
 
     def end(self, index: int, answer: ChoiceAnswer) -> list[Json]:
         events = [
@@ -184,13 +186,6 @@ class Response:
             "metadata": {},
             **heading.request.echoed,
         }
-
-
-Format = Completion | Response
-
-
-def format_of(heading: Heading) -> Format:
-    return Response(heading) if heading.request.kind == "response" else Completion(heading)
 
 
 def _tool_choice(tools: Tools | None) -> str:

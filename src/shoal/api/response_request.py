@@ -10,7 +10,7 @@ from shoal.model.text.fields import Json, RequestError, check_nested, convert
 _STATELESS = "this server keeps no responses: send the whole conversation as 'input', with 'store' false"
 _REFUSED = ("messages", "n", "logprobs", "top_logprobs")
 CHAT_NAMES = ("max_completion_tokens", "reasoning_effort")  # Heeded since revision 2.
-_OWN_NAMES = {
+OWN_NAMES = {
     "messages": "input",
     "max_completion_tokens": "max_output_tokens",
     "reasoning_effort": "reasoning.effort",
@@ -100,18 +100,10 @@ def has_chat_names(given: Json) -> bool:
     return any(given.get(name) is not None for name in CHAT_NAMES)
 
 
-def as_sent(error: RequestError, given: Json) -> RequestError:
-    """Names the parameter as its client did."""
-    name = error.param
-    if name not in _OWN_NAMES or name in given:
-        return error
-    return RequestError(str(error).replace(f"'{name}'", f"'{_OWN_NAMES[name]}'"), _OWN_NAMES[name])
-
-
 def _rename(body: Json, name: str, value: object) -> None:
     """A chat's name for it may be used too."""
     if value is not None and body.setdefault(name, value) != value:
-        raise RequestError(f"'{name}' and '{_OWN_NAMES[name]}' differ: give only one", name)
+        raise RequestError(f"'{name}' and '{OWN_NAMES[name]}' differ: give only one", name)
 
 
 def _take(body: Json, name: str, kind: Any, default: Any) -> Any:

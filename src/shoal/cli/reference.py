@@ -15,9 +15,9 @@ import msgspec
 from threadpoolctl import threadpool_limits
 from tqdm import tqdm
 
+from shoal.api.adapters import format_of
 from shoal.api.completion import Heading
 from shoal.api.request import parse_request
-from shoal.api.response import format_of
 from shoal.cli.json_input import read_objects
 from shoal.cli.paths import GivenPath
 from shoal.cli.recorded import Record, Response
@@ -46,6 +46,7 @@ MAX_RECORD_BYTES = 1 << 28
 @click.argument("model_dir", type=GivenPath(file_okay=False))
 @click.option("--plain", is_flag=True, help="The bodies are those of /v1/completions, with a prompt.")
 @click.option("--responses", is_flag=True, help="The bodies are those of /v1/responses, with an input.")
+@click.option("--messages", is_flag=True, help="The bodies are those of Anthropic's /v1/messages.")
 @click.option("--check", is_flag=True, help="Check recorded replies together, with one layer in memory.")
 # The C kernels are far quicker (journal/slice-store.md), but a cluster runs them too, so their
 # mistakes would go unseen. Use them where NumPy would take hours, and check a sample without them.
@@ -58,6 +59,7 @@ def command(
     model_dir: Path,
     plain: bool,
     responses: bool,
+    messages: bool,
     check: bool,
     c_kernels: bool,
     slice_store: str | None,
@@ -71,8 +73,8 @@ def command(
     With --check, each is {"request": BODY, "response": COMPLETION}. It prints a verdict
     for each, and ends with status 1 if any differs from the reference.
     """
-    kind: Kind = "completion" if plain else "response" if responses else "chat"
-    if check and responses:
+    kind: Kind = "completion" if plain else "response" if responses else "message" if messages else "chat"
+    if check and (responses or messages):
         raise click.UsageError("--check takes the replies of chats and of plain prompts")
     if not check and (c_kernels or slice_store):
         raise click.UsageError("--c-kernels and --slice-store go with --check")

@@ -1,4 +1,4 @@
-"""What all routes share: JSON, errors as OpenAI's objects, CORS, authority and bounded bodies."""
+"""What all routes share: JSON, errors as each API's objects, CORS, authority and bounded bodies."""
 
 import contextlib
 import logging
@@ -11,12 +11,13 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
+from shoal.api.adapters import adapter_at
 from shoal.errors import BadInput
 from shoal.front import errors
 from shoal.front.errors import ApiError
 from shoal.ingress.sites import Sites
 from shoal.model.format import Damaged
-from shoal.model.text.fields import MAX_BODY_BYTES, RequestError
+from shoal.model.text.fields import MAX_BODY_BYTES, Json, RequestError
 from shoal.process.logs import without_quotes
 from shoal.runtime.silence import silence_timeout
 from shoal.runtime.tracebacks import drop_locals
@@ -46,6 +47,10 @@ def json_response(body: object, status: int = 200, headers: dict[str, str] | Non
     return web.Response(body=data, status=status, headers=headers, content_type="application/json")
 
 
+def error_body(request: web.Request, error: ApiError) -> Json:
+    return adapter_at(request.path).error_object(error.body())
+
+
 def as_last_response(error: ApiError) -> bytes:
     """For a connection that aiohttp never sees."""
     body = msgspec.json.encode(error.body())
@@ -60,14 +65,15 @@ def as_last_response(error: ApiError) -> bytes:
     return f"HTTP/1.1 {error.status} {HTTPStatus(error.status).phrase}\r\n{lines}\r\n".encode() + body
 
 
-def bearer_key(request: web.Request) -> str:
+def api_key(request: web.Request) -> str:
+    """As OpenAI's clients send it, or else as Anthropic's do."""
     scheme, _, key = request.headers.get("Authorization", "").partition(" ")
-    return key.strip() if scheme.lower() == "bearer" else ""
+    return (key if scheme.lower() == "bearer" else request.headers.get("X-Api-Key", "")).strip()
 
 
 async def authorize(request: web.Request, check: Callable[[str], Awaitable[T]]) -> T:
     """`check` raises unless the request's key is good. It is kept for `confirm`."""
-    key = bearer_key(request)
+    key = api_key(request)
     found = await check(key)
     request[_AUTHORITY] = lambda: check(key)
     return found
@@ -142,13 +148,13 @@ def refuse_proxied(request: web.Request) -> None:
 
 def _site_refusal(request: web.Request) -> str | None:
     sites = request.app[SITES]
-    if sites.is_exempt(bearer_key(request), request.method == "OPTIONS"):
+    if sites.is_exempt(api_key(request), request.method == "OPTIONS"):
         return None
     return sites.refusal(request.headers.get("Host", ""), request.headers.get("Origin"))
 
 
 @web.middleware
-async def openai_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+async def api_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         if refusal := _site_refusal(request):
             raise ApiError(403, "origin_not_allowed", refusal)
@@ -160,7 +166,7 @@ async def openai_errors(request: web.Request, handler: Handler) -> web.StreamRes
     except Exception as failure:
         error = as_api_error(failure)
         drop_locals(failure)
-        return json_response(error.body(), error.status, error.headers())
+        return json_response(error_body(request, error), error.status, error.headers())
 
 
 async def add_common_headers(request: web.Request, response: web.StreamResponse) -> None:

@@ -16,7 +16,7 @@ from shoal.store.base import StoreAway
 @pytest.fixture
 def answer(monkeypatch):
     monkeypatch.setattr(http, "_site_refusal", lambda request: None)
-    return lambda handler: http.openai_errors(make_mocked_request("GET", "/"), handler)
+    return lambda handler: http.api_errors(make_mocked_request("GET", "/"), handler)
 
 
 async def test_a_request_that_shared_a_failed_read_with_a_refused_one_goes_on(answer):

@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Callable, Container
 from functools import partial
 
-from shoal.api.response import format_of
+from shoal.api.adapters import format_of
 from shoal.front.charges import Meter
 from shoal.front.errors import ApiError, Unreadable
 from shoal.front.jobs import objects

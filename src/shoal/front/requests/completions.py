@@ -9,6 +9,7 @@ from functools import partial
 
 from aiohttp import web
 
+from shoal.api.adapters import ADAPTERS, Adapter
 from shoal.api.legacy import parse_as_before
 from shoal.api.request import parse_request
 from shoal.client import EARLY_HEADER
@@ -17,12 +18,13 @@ from shoal.front.accounts.keys import Account, Accounts
 from shoal.front.accounts.quotas import Quotas
 from shoal.front.accounts.shares import tenant_of
 from shoal.front.engines.chat import ChatSurroundings
-from shoal.front.http import as_api_error, authorize, confirm, read_body
+from shoal.front.http import as_api_error, authorize, confirm, json_response, read_body
 from shoal.front.ids.orphans import Claims, Orphan, likeness
 from shoal.front.ids.signed import new_nonce
 from shoal.front.queue.deadlines import Deadlines
 from shoal.front.queue.rests import Rests
 from shoal.front.queue.wait_queue import WaitQueue
+from shoal.front.requests.admission import Admission
 from shoal.front.requests.attempt import Attempt, Listener, quota_key
 from shoal.front.requests.background import without_background
 from shoal.front.requests.exchange import Exchange, Stage
@@ -39,6 +41,7 @@ from shoal.runtime.tracebacks import drop_locals
 MAX_OPEN_REQUESTS = 20_000
 
 JobView = Callable[[], Awaitable[web.StreamResponse]]  # Shows a job that has been accepted.
+_Respond = Callable[[Exchange, Attempt], Awaitable[web.StreamResponse]]
 
 
 def _read(body: bytes, kind: Kind, may_be_retry: bool) -> tuple[Request, RequestError | None]:
@@ -58,6 +61,7 @@ class Completions:
         role: Role,
         around: ChatSurroundings,
         accounts: Accounts,
+        admission: Admission,
         replies: Replies,
         quotas: Quotas,
         queue: WaitQueue,
@@ -67,7 +71,7 @@ class Completions:
         self.closing = 0  # Replies that have ended, and are still being read.
         self.draining = False
         self.accept_job: Callable[[Exchange, Account, bytes], Awaitable[JobView]]
-        self._role, self._accounts, self._replies = role, accounts, replies
+        self._role, self._accounts, self._admission, self._replies = role, accounts, admission, replies
         self._gossip, self._traffic, self._claims = around.gossip, around.traffic, claims
         self._quotas, self._queue, self._deadlines = quotas, queue, Deadlines()
         self._heavy_bodies = Rests()
@@ -75,9 +79,10 @@ class Completions:
 
     def routes(self) -> list[web.RouteDef]:
         return [
-            web.post("/v1/chat/completions", partial(self._handle, kind="chat")),
-            web.post("/v1/completions", partial(self._handle, kind="completion")),
-            web.post("/v1/responses", partial(self._handle, kind="response")),
+            web.post(path, partial(self._handle, api=api, respond=respond))
+            for api in ADAPTERS.values()
+            for path, respond in ((api.path, self._reply), (api.counting_path, self._count))
+            if path
         ]
 
     def tick(self, now_s: float) -> None:
@@ -90,21 +95,21 @@ class Completions:
         for exchange in self.open:
             exchange.end(errors.unavailable("it is stopping"))
 
-    async def _handle(self, request: web.Request, kind: Kind) -> web.StreamResponse:
+    async def _handle(self, request: web.Request, api: Adapter, respond: _Respond) -> web.StreamResponse:
         trace = Trace("arrival", Visit.of(request).asked_s)
         try:
             exchange = Exchange(request, self._queue, self._deadlines, trace)
         except errors.ApiError as error:
-            trace.write(kind, error.code)
+            trace.write(api.kind, error.code)
             raise
         try:
-            response = await self._answer_in_time(exchange, kind)
+            response = await self._answer_in_time(exchange, api, respond)
         except Exception as failure:
             response = exchange.fail(as_api_error(failure))
             drop_locals(failure)
         finally:
             self._traffic.outcomes[exchange.outcome or "hung_up"] += 1
-            trace.write(kind, exchange.outcome or "hung_up")
+            trace.write(api.kind, exchange.outcome or "hung_up")
         if callable(response):
             return await response()
         if exchange.outlet:
@@ -115,7 +120,9 @@ class Completions:
                 self.closing -= 1
         return response
 
-    async def _answer_in_time(self, exchange: Exchange, kind: Kind) -> web.StreamResponse | JobView:
+    async def _answer_in_time(
+        self, exchange: Exchange, api: Adapter, respond: _Respond
+    ) -> web.StreamResponse | JobView:
         if self.draining:
             raise errors.unavailable("it is stopping")
         if len(self.open) >= MAX_OPEN_REQUESTS:
@@ -123,11 +130,13 @@ class Completions:
         self.open.add(exchange)
         try:
             async with exchange.in_time():
-                return await self._answer(exchange, kind)
+                return await self._answer(exchange, api, respond)
         finally:
             self.open.remove(exchange)
 
-    async def _answer(self, exchange: Exchange, kind: Kind) -> web.StreamResponse | JobView:
+    async def _answer(
+        self, exchange: Exchange, api: Adapter, respond: _Respond
+    ) -> web.StreamResponse | JobView:
         account = await authorize(exchange.request, self._accounts.authenticate)
         exchange.trace.account = account.name
         tenant, exchange.stage = tenant_of(account.name) or account.name, Stage.QUEUE
@@ -135,7 +144,7 @@ class Completions:
         exchange.stage = Stage.BODY
         nonce, body = new_nonce(), None
         key = quota_key(account, exchange.given_id or nonce)
-        if kind == "response":  # Only its body says whether it is a job, which may wait for a free chat.
+        if api.has_jobs:  # Only its body says whether it is a job, which may wait for a free chat.
             async with self._quotas.reading(account):
                 body = await read_body(exchange.request)
             if job_body := without_background(body):
@@ -154,7 +163,7 @@ class Completions:
             with self._quotas.holding(account, key, weight := weigh_body(body)):
                 async with self._parsing(weight):
                     await confirm(exchange.request)
-                    parsed, refusal = _read(body, kind, may_be_retry=exchange.given_id is not None)
+                    parsed, refusal = _read(body, api.kind, may_be_retry=exchange.given_id is not None)
                 if EARLY_HEADER in exchange.request.headers and not parsed.stream:
                     raise RequestError(f"{EARLY_HEADER} needs 'stream'", "stream")
                 times_s = exchange.deadline_s, exchange.ends_s
@@ -168,7 +177,7 @@ class Completions:
                     nonce=nonce,
                     refusal=refusal,
                 )
-                return await self._reply(exchange, attempt)
+                return await respond(exchange, attempt)
         finally:
             self._quotas.leave(account, key)
 
@@ -180,6 +189,11 @@ class Completions:
 
     def _parsing(self, weight: Weight) -> contextlib.AbstractAsyncContextManager[None]:
         return self._heavy_bodies.turn() if weight.extra_bytes else contextlib.nullcontext()
+
+    async def _count(self, exchange: Exchange, attempt: Attempt) -> web.StreamResponse:
+        exchange.attempt = attempt
+        tokens, exchange.outcome = await self._admission.count_tokens(attempt), "counted"
+        return json_response({"input_tokens": tokens})
 
     async def _reply(self, exchange: Exchange, attempt: Attempt) -> web.StreamResponse:
         exchange.attempt = attempt

@@ -29,6 +29,7 @@ LAST_READ_S = 30.0  # The same for one that the front waits for.
 LAST_BYTES_PER_S = 32 << 10  # No account pays for a reply that has ended, so its rest must go at this pace.
 FLUSH_POLL_S = 0.05
 TURN_BYTES = 64 << 10  # Made in one turn of the loop.
+TEXT_PLACE = "\0"
 
 _HEADERS = {"Cache-Control": "no-cache", "X-Accel-Buffering": "no"}
 _encode = msgspec.json.Encoder().encode
@@ -198,23 +199,29 @@ class OpenResponse:
             self._transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 
 
+def _event(event: Json) -> bytes:
+    name = f"event: {event['type']}\n" if "type" in event else ""
+    return b"%bdata: %b\n\n" % (name.encode(), _encode(event))
+
+
 class EventStream(OpenResponse):
     content_type = "text/event-stream"
     ticks_since_event = 0
 
-    def text_sender(self, chunk: Callable[[str], Json]) -> Callable[[str, object], None]:
-        """Does what `send([chunk(text)])` would, but builds the chunk around the text only once."""
-        head, _, tail = _encode(chunk("\0")).rpartition(_encode("\0"))
-        return lambda text, _: self.write(b"data: %b%b%b\n\n" % (head, _encode(text), tail))
+    def text_sender(self, pattern: Json) -> Callable[[str, object], None]:
+        """Sends this event with each text in place of `TEXT_PLACE`, and encodes the rest only once."""
+        head, _, tail = _event(pattern).rpartition(_encode(TEXT_PLACE))
+
+        def send(text: str, _: object) -> None:
+            self.ticks_since_event = 0
+            self.write(b"%b%b%b" % (head, _encode(text), tail))
+
+        return send
 
     def send(self, events: Iterable[Json | str]) -> None:
         for event in events:
             self.ticks_since_event = 0
-            if isinstance(event, str):
-                self.write(f"data: {event}\n\n".encode())
-            else:
-                name = f"event: {event['type']}\n" if "type" in event else ""
-                self.write(b"%bdata: %b\n\n" % (name.encode(), _encode(event)))
+            self.write(f"data: {event}\n\n".encode() if isinstance(event, str) else _event(event))
 
     def send_headers(self, headers: dict[str, str]) -> None:
         """As comments, in a stream that opened before they were known."""

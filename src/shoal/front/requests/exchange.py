@@ -12,11 +12,11 @@ from typing import TypeVar
 
 from aiohttp import web
 
-from shoal.api.response import Format, Response
+from shoal.api.adapters import Format
 from shoal.client import DEFAULT_DEADLINE_S, EARLY_HEADER, MAX_DEADLINE_S
 from shoal.front import errors
 from shoal.front.errors import ApiError
-from shoal.front.http import bearer_key, json_response
+from shoal.front.http import api_key, error_body, json_response
 from shoal.front.queue.deadlines import Deadlines
 from shoal.front.queue.wait_queue import Place, WaitQueue
 from shoal.front.requests.attempt import Attempt
@@ -30,7 +30,7 @@ EARLY_SHARE, MIN_EARLY_S, MAX_EARLY_S = 0.1, 0.25, 1.0
 # A request's way here is unseen, and two lost SYNs cost it 3 s. A long deadline can spare that.
 LONG_EARLY_SHARE, MAX_LONG_EARLY_S = 0.01, 5.0
 QUEUE_SILENT_S = 1.0  # A client that asks for it has its stream opened after so long queued.
-EVENT_TICKS = 30  # Some readers of responses give up after minutes of comments alone.
+EVENT_TICKS = 30  # Between signs of life.
 # OpenAI's clients show no comment or trailer. It is not the default, since a retry's body then differs from
 # the first one's (journal/seeing-the-fleet.md).
 TIMINGS_IN_BODY = "X-Timings"
@@ -145,10 +145,10 @@ class Exchange:
             self.end(self._overdue(DEFAULT_DEADLINE_S))
         elif self.outlet:
             self.outlet.tick(self._note)
-            if isinstance(self.outlet, EventStream) and isinstance(self.format, Response):
+            if isinstance(self.outlet, EventStream) and self.format:
                 self.outlet.ticks_since_event += 1
                 if self.outlet.ticks_since_event >= EVENT_TICKS and not self.outlet.is_full:
-                    self.outlet.send([self.format.sign_of_life()])
+                    self.outlet.send(filter(None, [self.format.sign_of_life()]))
 
     @contextlib.asynccontextmanager
     async def in_time(self) -> AsyncIterator[None]:
@@ -168,7 +168,7 @@ class Exchange:
             nonlocal error
             if not error:
                 error = cause
-                self._queue.endings.let(stop, bearer_key(self.request))  # Its account may not be known yet.
+                self._queue.endings.let(stop, api_key(self.request))  # Its account may not be known yet.
                 if self.outlet:
                     self.fail(error)
 
@@ -196,11 +196,12 @@ class Exchange:
         """Once the headers are out, the error has to go into the body."""
         self.outcome = self.outcome or error.code
         headers = error.headers() | {"X-Request-Id": self.trace.request_id} | self.timing()
+        body = error_body(self.request, error)
         if self.outlet is None:
-            return json_response(error.body(), error.status, headers)
+            return json_response(body, error.status, headers)
         if isinstance(self.outlet, EventStream):
             self.outlet.send_headers(headers if self.is_early else self.timing())
-        self.outlet.fail(self.format.failure(error.body()) if self.format else error.body())
+        self.outlet.fail(self.format.failure(body) if self.format else body)
         return self.outlet.response
 
     async def wait_in_queue(self, tenant: str, size_bytes: int) -> None:

@@ -5,12 +5,12 @@ from functools import partial
 
 from aiohttp import web
 
-from shoal.api.completion import Completion, Heading
-from shoal.api.response import Format, format_of
+from shoal.api.adapters import Format, format_of
+from shoal.api.completion import Heading
 from shoal.front.engines.chat import OnPiece
 from shoal.front.http import json_response
 from shoal.front.requests.attempt import Attempt, Listener
-from shoal.front.requests.events import EventStream, PaddedJson
+from shoal.front.requests.events import TEXT_PLACE, EventStream, PaddedJson
 from shoal.front.requests.exchange import Exchange
 from shoal.model.text.markup import NO_MARKUP
 from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
@@ -109,8 +109,9 @@ class StreamSender(Listener):
         events, form = self._events, self._format
         events.send(form.begin(index, so_far.markup))
         send: OnPiece = partial(_send_piece, events, form, index)
-        if isinstance(form, Completion) and so_far.markup == NO_MARKUP and so_far.scores is None:
-            send = events.text_sender(partial(form.plain_piece, index))
+        is_plain = so_far.markup == NO_MARKUP and so_far.scores is None
+        if is_plain and (pattern := form.plain_piece(index, TEXT_PLACE)):
+            send = events.text_sender(pattern)
         backlog = self._backlogs[index] = _Backlog(events, send, so_far)
         await backlog.send_all()
         return backlog.on_piece

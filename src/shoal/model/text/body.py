@@ -19,7 +19,7 @@ from shoal.model.text.template import variables_taken
 # Rises with any change to what a request comes to. `request.lowest_revision` says which requests it touches.
 REPLY_REVISION = 9
 
-Kind = Literal["chat", "completion", "response"]
+Kind = Literal["chat", "completion", "response", "message"]
 Verbosity = Literal["low", "medium", "high"]
 
 _VERSION = re.compile(r"[0-9a-f]{12,64}")
@@ -45,6 +45,7 @@ class Extras(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     thinking_tokens: int | None = None
     verbosity: Verbosity | None = None  # Never "medium", which asks for nothing.
     schema_description: str | None = None
+    prefers_thinking: bool | None = None  # It counts only with a model that has a switch.
 
     @property
     def may_call(self) -> bool:
@@ -108,7 +109,12 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def prompt_param(self) -> str:
-        return {"chat": "messages", "completion": "prompt", "response": "input"}[self.kind]
+        return {"completion": "prompt", "response": "input"}.get(self.kind, "messages")
+
+    @property
+    def effort_param(self) -> str:
+        own = {"response": "reasoning.effort", "message": "output_config.effort"}
+        return own.get(self.kind, "reasoning_effort")
 
     def with_defaults(self, defaults: Defaults) -> Self:
         missing: Json = {name: value for name, value in defaults.sampling.items() if name not in self.given}

@@ -33,7 +33,7 @@ class Reply:
         self._held, self._released = "", 0
         self._content = ""  # As much of what is held as is known to be content.
         self._places: list[int] = []  # Of each of its characters in the whole text. Marks may stand between.
-        self._has_met_stop = False
+        self.met_stop: str | None = None  # The stop string that ended it.
 
     def push(self, token: int) -> str:
         """The new text. Part of a character, or what may begin a stop string, is held back."""
@@ -64,13 +64,13 @@ class Reply:
         released = "".join(self._release(step, self._splitter.feed(step)) for step in steps)
         if self.finish_reason:
             released += self._release("", self._splitter.finish(self.finish_reason == "length"))
-            released += "" if self._has_met_stop else self._held
-        if self._has_met_stop:
+            released += "" if self.met_stop else self._held
+        if self.met_stop:
             self.finish_reason = "stop"
         return released
 
     def _release(self, text: str, parts: list[TextPart]) -> str:
-        if self._has_met_stop:
+        if self.met_stop:
             return ""
         self._held += text
         new = "".join(part.text for part in parts if part.kind == "content")
@@ -78,8 +78,8 @@ class Reply:
         if new:
             last = self._splitter.content_spans[-1].stop
             self._places += range(last - len(new), last)
-        if found := [content.index(stop) for stop in self._stop if stop in content]:
-            self._has_met_stop, end = True, min(found)
+        if found := [(content.index(stop), stop) for stop in self._stop if stop in content]:
+            end, self.met_stop = min(found)
         elif self._splitter.has_reached_calls:
             end = len(content)
         else:

@@ -157,9 +157,11 @@ def lowest_revision(request: Request, text: Text) -> int:
 
     `front.jobs.unfinishable` must foresee every rule of a later revision than 5, without the model.
     """
+    extras = request.extras
+    if extras.prefers_thinking is not None:
+        return 9
     if revision := revision_of_tools(request):
         return revision
-    extras = request.extras
     if text.may_escape_shield(request.messages, extras.variables or {}):
         return REVISION_OF_SHIELD
     if request.has_clusters_length or extras.verbosity or _thinking_tokens(request, text) is not None:

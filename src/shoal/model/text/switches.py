@@ -16,14 +16,16 @@ def template_variables(request: Request, text: Text) -> Json:
     for name, value in given.items():
         if value is not None and name not in taken and name not in _SWITCHES:
             raise RequestError(f"this model's chat template has no '{name[:64]}'", _KWARGS)
-    effort_param = "reasoning.effort" if request.kind == "response" else "reasoning_effort"
+    effort_param, preference = request.effort_param, request.extras.prefers_thinking
     if request.effort not in (None, *_EFFORTS):
         raise RequestError(f"'{effort_param}' must be one of {', '.join(_EFFORTS)}", effort_param)
     wishes = {name: given[name] for name in _SWITCHES if given.get(name) is not None}
     if request.effort and "reasoning_effort" in taken:
         given = {"reasoning_effort": request.effort} | given
     switches = [name for name in _SWITCHES if name in taken]
-    if request.effort and not wishes and (switches or "reasoning_effort" not in taken):
+    if preference is not None:
+        given = given | dict.fromkeys(switches, preference)
+    elif request.effort and not wishes and (switches or "reasoning_effort" not in taken):
         wishes = {effort_param: request.effort != "none"}
     for name, wanted in wishes.items():
         param = name if name == effort_param else _KWARGS
