@@ -249,6 +249,11 @@ class Meter:
         return is_advanced and (self.has_ended or not self.was_stored)
 
     @property
+    def last_reading(self) -> Reading | None:
+        """Once it has all its tokens: a copy for others to keep, if it has a page."""
+        return msgspec.structs.replace(self.reading, limit=0, charged=0) if self.reading.request else None
+
+    @property
     def price(self) -> int:
         return sum(cost.price for cost in self.reading.costs.values())
 

@@ -56,8 +56,7 @@ async def scan_sound(store: Store, prefix: str) -> AsyncIterator[tuple[str, Reco
         after = page[-1][0]
 
 
-async def scan_large_sound(store: Store, prefix: str) -> AsyncIterator[tuple[str, Record]]:
-    after = ""
+async def scan_large_sound(store: Store, prefix: str, after: str = "") -> AsyncIterator[tuple[str, Record]]:
     while True:
         try:
             async for item in scan_large(store, prefix, after):  # It fails only with a page of one record.

@@ -83,11 +83,16 @@ class Usage:
             self._counters[account] = self._ended(account, minute_of(now_s := self.now(), now_s), "")
         self._counters[account].on_request()
 
-    def count_batch(self, account: str, created_s: float, name: str, tokens: int) -> None:
+    def count_batch(self, account: str, created_s: float, name: str, tokens: int) -> Meter:
         """Its lines have cost so much in all, by its record in the store."""
         meter = self._ended(account, minute_of(created_s, created_s), name)
         meter.on_batch(tokens)
         self._movable.discard(meter)  # A page that is gone may have had most of that sum.
+        return meter
+
+    async def make_sure_of(self, meter: Meter) -> None:
+        """Returns once the store has all of it, or raises `StoreAway`."""
+        await use_records.make_sure_of(self._store, filter(None, [meter.last_reading]))
 
     def _ended(self, account: str, minute: int, request: str) -> Meter:
         meter = Meter.new(account)

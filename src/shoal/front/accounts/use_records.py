@@ -1,12 +1,14 @@
 """The store's pages and totals of use. `shoal.front.charges` says what they hold."""
 
 import contextlib
-from collections.abc import Callable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from typing import TypeVar
 
 import msgspec
 
+from shoal.errors import BadInput
 from shoal.front.accounts import legacy
 from shoal.front.charges import RETRIED_FOR_S, Charge, Page, Reading, Total
 from shoal.store.base import Store, StoreAway, scan_all
@@ -70,6 +72,17 @@ async def merge(
 
 async def count(store: Store, account: str, pages: dict[int, Page]) -> None:
     await _change(store, TOTALS + account, Total, partial(_counting, Total.count, pages))
+
+
+async def make_sure_of(store: Store, readings: Iterable[Reading]) -> None:
+    """That the store has these, which their own fronts may have lost. If it has, nothing is written."""
+    pages = defaultdict[tuple[str, int], list[Reading]](list)
+    for each in readings:
+        pages[each.account, each.minute].append(each)
+    for (account, minute), own in pages.items():
+        with passing_damage(), contextlib.suppress(BadInput):  # The page may be full.
+            page, _ = await merge(store, account, minute, own)
+            await count(store, account, {minute: page})
 
 
 async def open_from(store: Store, account: str) -> int:

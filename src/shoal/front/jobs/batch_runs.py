@@ -104,7 +104,7 @@ class _Run:
         self._meters: dict[
             int, Meter
         ] = {}  # Of the last attempts at the lines whose results it has not stored.
-        self._counted = 0  # Of the batch's tokens.
+        self._counted: Meter | None = None  # Of the batch's tokens.
         self._gave_way: set[int] = set()  # They run after all others, and hold no memory until then.
         self._finishing = contextlib.ExitStack()  # While it has answers that the store lacks.
 
@@ -119,6 +119,8 @@ class _Run:
             if stop is _EXPIRED:
                 await self._change(BatchJob.overdue)
             await self._give_up_rest(stop)
+        if self._counted:  # No front looks at a batch that has ended.
+            await persistently(partial(self._runs.requester.usage.make_sure_of, self._counted))
         await self._change(lambda batch: batch.ended(self._runs.runner.clock.now()))
         return self._batch
 
@@ -296,9 +298,9 @@ class _Run:
 
     def _count(self) -> None:
         """Whichever front has stored those lines, since that one may have been killed."""
-        if (batch := self._batch).tokens > self._counted:
-            self._runs.requester.count_batch(batch.account, batch.created_s, batch.id, batch.tokens)
-            self._counted = batch.tokens
+        if (batch := self._batch).tokens > (self._counted.price if self._counted else 0):
+            usage = self._runs.requester.usage
+            self._counted = usage.count_batch(batch.account, batch.created_s, batch.id, batch.tokens)
 
 
 def _free(slots: asyncio.Semaphore, _: object) -> None:

@@ -93,7 +93,7 @@ class Requester:
         admission: Admission,
         replies: Replies,
     ) -> None:
-        self.account, self.admission, self.count_batch = accounts.named, admission, usage.count_batch
+        self.account, self.admission, self.usage = accounts.named, admission, usage
         self._role, self._quotas, self._replies = role, quotas, replies
         self._spare: dict[Attempt, asyncio.Timeout] = {}
         self._recounts: set[Callable[[], None]] = set()
