@@ -16,7 +16,7 @@ The first two have one cause. Use was a sum of increments, so somebody had to kn
 Every attempt at a request gets the same tokens in the same order. So a request's cost is a maximum, and a maximum can be merged late, twice and in any order.
 
 1. Each attempt has a **meter**. Its **reading** says, for each choice, how its prompt started and how many tokens it has had. Changed readings are appended to the front's file every 0.1 s.
-2. Every 10 s a front merges its readings into **pages** in the store. A page holds an account's requests whose ids were bound in one minute. All attempts know that minute, from the binding. For tokens the furthest counts, and for a prompt the earliest start.
+2. Every 10 s a front merges its readings into **pages** in the store. A page holds an account's requests whose ids were bound in one minute. All attempts know that minute, from the binding. For tokens the furthest counts, and for a prompt [what the stored answer shows](bugs/a-retry-found-its-own-work-cached.md), or without one the earliest start.
 3. It then copies each page's sums into the account's **total**, which remembers the last state of each page that it has counted.
 
 Neither write adds anything when it is repeated. So a write whose outcome is unknown is simply made again, and so is all that an old or adopted file holds. The numbered batches are gone, with their rules for old files.
@@ -82,6 +82,5 @@ An account with one short request a round so takes two writes where it took one,
 - A lost disk loses what the store had not heard: up to 10 s of finished replies, and up to 30 s of running ones. A retry then pays for those tokens, once.
 - A limit may hold the same tokens twice for up to about 10 s, or 30 s if two attempts stream at once, or for as long as the store is away.
 - A request that gets 503 because its id could not be bound counts against its limit only.
-- A retry that comes to another engine before any checkpoint shows [that engine's `cached_tokens`](bugs/a-retry-found-its-own-work-cached.md), though the account pays for the first reading of the prompt.
-- Which start was the earliest is judged by the fronts' clocks.
+- For a request that is never answered, the fronts' clocks judge which start was the earliest.
 - A page holds about 300,000 requests, which is 5,000 a second from one account (derived). Beyond that they are not charged, and the front logs an error.

@@ -1,18 +1,37 @@
 # A retry found its own work cached
 
-**Found by** a record of about 800 requests on three coordinators under faults, compared with each account's use (model-run).
+**Found by** a record of about 800 requests on three coordinators under faults, compared with each account's use (model-run), and later by reading.
 
 **How it showed.** No account paid twice. But the replies of one showed 1,456 cached tokens, of which 10 had been free. So nobody could check a bill against the replies.
 And another account had a whole prompt of 150 tokens for nothing. We did not trace that one, but a request that gets 503 while its id is bound does just that: an engine has read its prompt, and no page has it.
 
 **Cause.** The [new charges](../charges.md) took from engines all memory of earlier attempts. So an engine told a retry that its prompt was cached, though the same request had put it there.
-The page puts the price right if it has the first attempt. It does not reach the reply in time, and can't have an attempt that was never bound.
+The page made up for that by charging the earliest start, while the reply showed the start of the attempt that finished. So one figure had two judges.
 
-**Fix.** An engine tells each start of a request what its first start there found cached. That is one number in the request's sequence, and goes with it. The store still decides who pays.
+**The first fix** kept the first start's figure in the request's sequence at the engine. It left two faults:
 
-**What is left.** A retry at another engine, before any checkpoint, shows what that engine found. The account pays for the first start. To show that, each retry's end would have to wait for the first front's reading, which may never come.
-Two other ways fell on paper. Leaving `cached_tokens` out of every such retry hides a figure that is mostly right. Charging what the stored answer shows would let a retry at a cold engine raise the price.
+- A retry at another engine, before any checkpoint, showed what that engine found, and paid for the first start.
+- Each run of a batch's line has a new id, and only the run that is stored pays. After a lost front, the next run found the lost one's prompt cached, and had it free.
 
-**Tests.** `test_a_retry_is_not_told_that_its_own_earlier_work_was_cached` in `tests/engine/test_admission.py` failed without the fix. The rest is in `tests/open/test_charges.py`.
+**The fix** gives the figure one judge, and makes every start's figure true.
 
-**Cost.** None.
+1. **The stored answer decides the price.** It already decided what all replies show. Its `cached_tokens` go into the page as `Cost.shown`: from the attempt that ends with it, from each replay, and from the reading that the answer carries. That needs no clock and no further write for an ordinary request. The earliest start still prices a request that is never answered.
+2. **Engines know a prompt by its `prompt_id`.** That is the same for all attempts, for all runs of a line, and for the choices that pay for a prompt together. `FirstStarts` tells each start no more than the first found. It outlives the sequence, whose pages another chat may hold, and it goes to the mirror with the first copy.
+
+The first needs the second. Otherwise a client could hang up after the prefill, and its retry at the mirror would take the whole price back.
+
+**Options that fell on paper.**
+
+| Option | Why not |
+| --- | --- |
+| The reply shows the earliest start | Each reply's end would wait for a reading that may never come. A first attempt does not even know that it has a rival |
+| Leave `cached_tokens` out of every quick retry | It hides a figure that is mostly right, and does nothing for lines |
+| The answer may only lower the price | The account then pays less than its replies show |
+| A line keeps its request id for all runs | Its `created` would be the batch's, and a publish would still need a new id |
+| The store notes each line's start before it runs | A write for each line, and a front can be killed before it knows the figure |
+
+We first refused to charge what the answer shows, because a retry at a cold engine then raises the price. It does, but that engine did read the prompt, the reply says so, and the prompt is still paid for once. A retry that finds a checkpoint keeps the first figure.
+
+**Tests.** `tests/engine/test_first_starts.py`, `tests/front/ids/test_shown_usage.py`, and the step `answer` in `tests/front/accounts/test_histories.py`.
+
+**Cost.** An engine keeps the last 50,000 first starts, in about 10 MB (derived). A page has two more bytes or so for each request, and a replay costs its front a look at that page in the next round.

@@ -7,6 +7,7 @@ in any order, and change nothing the second time. journal/charges.md has the oth
 """
 
 import secrets
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -17,11 +18,17 @@ ADVANCE_EVERY = 16  # A running reply counts against its account's limit in step
 
 
 class Prompt(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
-    """The earliest start counts, since a later one finds that one's work cached."""
+    """One start of a choice. The earliest counts, until the request has an answer."""
 
     started_ms: int
     cached_tokens: int
     price: int
+    is_discounted: bool = False  # Its cached tokens are free.
+
+    def price_with(self, cached_tokens: int | None) -> int:
+        if cached_tokens is None or not self.is_discounted:
+            return self.price
+        return self.price + self.cached_tokens - cached_tokens
 
 
 class Cost(msgspec.Struct, array_like=True, gc=False):
@@ -32,14 +39,17 @@ class Cost(msgspec.Struct, array_like=True, gc=False):
     prepaid: int = (
         0  # The first of those, if they repeat a scored prompt, or a release before 0.4 charged them.
     )
+    shown: int | None = None  # The cached tokens in the stored answer, which all replies show.
 
     @property
     def price(self) -> int:
-        return (self.prompt.price if self.prompt else 0) + max(self.tokens - self.prepaid, 0)
+        return (self.prompt.price_with(self.shown) if self.prompt else 0) + max(self.tokens - self.prepaid, 0)
 
     def __or__(self, other: "Cost") -> "Cost":
         prompt = min(self.prompt, other.prompt) if self.prompt and other.prompt else self.prompt
-        return Cost(prompt or other.prompt, max(self.tokens, other.tokens), max(self.prepaid, other.prepaid))
+        shown = other.shown if self.shown is None else max(self.shown, other.shown or 0)
+        tokens, prepaid = max(self.tokens, other.tokens), max(self.prepaid, other.prepaid)
+        return Cost(prompt or other.prompt, tokens, prepaid, shown)
 
 
 class Reading(msgspec.Struct, array_like=True, gc=False):
@@ -83,7 +93,8 @@ class Page(msgspec.Struct):
         charge, added, is_new = _decode_charge(raw) if raw else Charge(), 0, False
         for index, cost in reading.costs.items():
             before = charge.costs.get(index, _NOTHING)
-            if (cost.prompt or cost.tokens) and (after := before | cost) != before:
+            is_begun = cost.prompt or cost.tokens or cost.shown is not None
+            if is_begun and (after := before | cost) != before:
                 charge.costs[index], is_new = after, True
                 added += after.price - before.price
         if is_new:
@@ -165,7 +176,6 @@ class Meter:
     is_contested: bool = False  # It is a retry, or may get one.
     _changed: "set[Meter] | None" = None
     _tariffs: dict[int, Tariff] = field(default_factory=dict)  # Of the choices that have yet to start.
-    _discounted: set[int] = field(default_factory=set)  # Those that it has priced, with cached tokens free.
     _known: dict[int, Cost] = field(default_factory=dict)  # Paid for, by the store's word or a checkpoint's.
     _share: int = 0  # Its own part of that.
     _advances: dict[int, int] = field(default_factory=dict)  # For the rest, by choice.
@@ -196,15 +206,13 @@ class Meter:
             self._note_news()
 
     def on_started(self, index: int, cached_tokens: int, now_s: float) -> None:
-        """Again after a move, where the next engine's cache also has what was read for this attempt."""
+        """Again after a move, where the next engine may have less of the prompt."""
         cost, tariff = self.reading.costs[index], self._tariffs.pop(index, None)
         if tariff and not cost.prompt:
-            cost.prompt = Prompt(int(now_s * 1000), cached_tokens, self._price(index, tariff, cached_tokens))
-        elif index in self._discounted and cost.prompt and not cost.tokens:
-            more = max(cost.prompt.cached_tokens - cached_tokens, 0)
-            cost.prompt = Prompt(
-                cost.prompt.started_ms, cost.prompt.cached_tokens - more, cost.prompt.price + more
-            )
+            cost.prompt = Prompt(int(now_s * 1000), cached_tokens, *self._price(tariff, cached_tokens))
+        elif not tariff and (prompt := cost.prompt) and prompt.is_discounted and not cost.tokens:
+            least = min(prompt.cached_tokens, cached_tokens)
+            cost.prompt = Prompt(prompt.started_ms, least, prompt.price_with(least), True)
         self._advance(index)
         self._note_news()
         if tariff and tariff.is_first and self._limit:
@@ -218,6 +226,12 @@ class Meter:
             self._note_news()
             if not tokens % ADVANCE_EVERY:
                 self._advance(index)
+
+    def on_shown(self, cached_tokens: Iterable[int | None]) -> None:
+        """Those of the stored answer's choices. They decide the price, whichever attempt found them."""
+        for index, shown in enumerate(cached_tokens):
+            self.reading.costs.setdefault(index, Cost()).shown = shown
+        self._note_news()
 
     def on_ended(self, is_whole: bool) -> None:
         self.has_ended = True
@@ -234,7 +248,7 @@ class Meter:
 
     def waive(self) -> None:
         """All so far was for a reply that nobody will see. Only before it is bound."""
-        self.reading.costs, self._tariffs, self._discounted, self._known = {}, {}, set(), {}
+        self.reading.costs, self._tariffs, self._known = {}, {}, {}
         self._put_right()
 
     @property
@@ -253,24 +267,31 @@ class Meter:
         """Once it has all its tokens: a copy for others to keep, if it has a page."""
         return msgspec.structs.replace(self.reading, limit=0, charged=0) if self.reading.request else None
 
+    def reading_if_shown(self, cached_tokens: Sequence[int | None]) -> Reading | None:
+        """Its last one, for its answer to carry. Another attempt's answer may yet be the stored one."""
+        if reading := self.last_reading:
+            costs = reading.costs.items()
+            reading.costs = {index: cost | Cost(shown=cached_tokens[index]) for index, cost in costs}
+        return reading
+
     @property
     def price(self) -> int:
         return sum(cost.price for cost in self.reading.costs.values())
 
     def cached_tokens(self, index: int) -> int:
-        """As the attempt that pays for the prompt found them, as far as is known."""
+        """As the earliest start found them, as far as is known."""
         prompt = (self._known.get(index, _NOTHING) | self.reading.costs[index]).prompt
         return prompt.cached_tokens if prompt else 0
 
-    def _price(self, index: int, tariff: Tariff, cached_tokens: int) -> int:
+    def _price(self, tariff: Tariff, cached_tokens: int) -> tuple[int, bool]:
+        """With whether the cached tokens are free."""
         if not (tariff.is_first or (tariff.is_echoed and tariff.is_scored)):
-            return 0
+            return 0, False
         if tariff.is_echoed and not (
             tariff.is_scored and self._limit and self._limit.waives_scored_echo(cached_tokens)
         ):
-            return tariff.prompt_tokens
-        self._discounted.add(index)
-        return tariff.prompt_tokens - cached_tokens
+            return tariff.prompt_tokens, False
+        return tariff.prompt_tokens - cached_tokens, True
 
     def _note_news(self) -> None:
         self.has_news = True

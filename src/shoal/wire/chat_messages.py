@@ -49,6 +49,8 @@ class Start(Message):
     may_go_on: bool = False  # The reply's own limit is higher than `max_tokens`, which is all that fits.
     is_batch: bool = False  # Nobody reads along. It gets only the capacity and the memory that others leave.
     owner: str = ""  # Within a tenant, the accounts of one owner take their turns as one.
+    # Shared by the chats whose work on this prompt is no cache hit for each other. Otherwise it is the key.
+    prompt_id: bytes = b""
 
     @property
     def in_queue_as(self) -> str:

@@ -58,6 +58,7 @@ WRITE = st.tuples(st.just("write"), st.sets(FRONT, min_size=1), FATES, st.boolea
 HARMLESS = [
     *(BEGIN, BEGIN, RUN, RUN, RUN, WRITE, WRITE),
     st.tuples(st.just("end"), WHICH),
+    st.tuples(st.just("answer"), WHICH, st.none() | FRONT),
     st.tuples(st.just("store_lines"), st.sets(FRONT, min_size=1), st.integers(1, 9)),
     st.tuples(st.just("kill"), FRONT, FATES),
     st.tuples(st.just("land"), WHICH),
@@ -111,6 +112,7 @@ class World:
         self.old_files = {index: [] for index in range(FRONTS)}
         self.open, self.checkpoints, self.clock = [], {}, itertools.count(1)
         self.prompts, self.furthest = {}, {}  # By request and choice: each start's price, and its tokens.
+        self.answers = {}  # By request: the cached tokens of the choices in its stored answer.
         self.requests = self.batch_tokens = 0
 
     async def network(self, call, key, effect):
@@ -164,6 +166,23 @@ class World:
             self.open.remove(attempt := self.pick(self.open, which))
             attempt.meter.on_ended(is_whole=bool(which))
 
+    async def answer(self, which, replaying_front):
+        """The first that the store takes is shown, by that attempt or only by a replay."""
+        if not self.open:
+            return
+        attempt = self.pick(self.open, which)
+        asked, meter = attempt.asked, attempt.meter
+        for choice in range(asked.n):
+            await self.run(which, choice, 30 * attempt.front, 0)
+        shown = self.answers.setdefault(asked, [meter.cached_tokens(choice) for choice in range(asked.n)])
+        if replaying_front is not None:
+            meter = Meter.new(asked.account, 1000, self.limit)
+            self.fronts[replaying_front].follow(meter, asked.minute, str(REQUESTS.index(asked)))
+        meter.on_shown(shown)
+        meter.on_ended(is_whole=True)
+        if meter is attempt.meter:
+            self.open.remove(attempt)
+
     async def store_lines(self, fronts, tokens):
         self.batch_tokens += tokens
         for index in fronts:
@@ -214,14 +233,22 @@ class World:
         return tuple(sum(each[what] for each in accounts) for what in ("requests", "tokens"))
 
     def owed(self, which_start):
-        return sum(map(which_start, self.prompts.values())) + sum(self.furthest.values()) + self.batch_tokens
+        prompts = sum(which_start(*each) for each in self.prompts.items())
+        return prompts + sum(self.furthest.values()) + self.batch_tokens
+
+    def dearest(self, chat, prices):
+        return max(prices)
+
+    def shown_or_earliest(self, chat, prices):
+        asked, choice = chat
+        return asked.price(choice, self.answers[asked][choice]) if asked in self.answers else prices[0]
 
     async def play(self, history):
         """No step may charge more than one attempt could have cost."""
         for step, *arguments in history:
             await getattr(self, step)(*arguments)
             requests, tokens = await self.used()
-            assert requests <= self.requests and tokens <= self.owed(max)
+            assert requests <= self.requests and tokens <= self.owed(self.dearest)
         while self.open:
             await self.end(0)
         await self.write(range(FRONTS), [], is_away=False)
@@ -243,7 +270,7 @@ def played(history):
 @given(histories(HARMLESS))
 def test_use_and_limits_end_at_just_what_one_attempt_at_each_request_costs(history):
     world, requests, tokens = played(history)
-    assert (requests, tokens) == (world.requests, world.owed(lambda prices: prices[0]))
+    assert (requests, tokens) == (world.requests, world.owed(world.shown_or_earliest))
     assert world.limit.charged == tokens - world.batch_tokens
     assert not any(front._meters for front in world.fronts)
 
@@ -252,4 +279,4 @@ def test_use_and_limits_end_at_just_what_one_attempt_at_each_request_costs(histo
 @given(histories(HARMLESS + HARMFUL))
 def test_lost_and_old_disks_and_swept_pages_charge_nothing_twice(history):
     world, requests, tokens = played(history)
-    assert requests <= world.requests and 0 <= tokens <= world.owed(max)
+    assert requests <= world.requests and 0 <= tokens <= world.owed(world.dearest)

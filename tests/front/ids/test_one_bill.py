@@ -314,7 +314,7 @@ async def test_lines_are_counted_though_the_front_that_stored_them_is_lost_with_
 
 
 async def test_a_prompt_is_paid_for_though_its_client_left_before_its_id_was_bound(rig, monkeypatch):
-    """Otherwise the retry would find it cached, and nobody would pay."""
+    """Otherwise another request would find it cached, and nobody would pay."""
     ada, body = await bearer(rig, "create", "ada"), {"prompt": [5] * 100, "max_tokens": 6}
     records, may_bind = rig.fronts[0]._records, asyncio.Event()
     monkeypatch.setattr(records, "_gather", may_bind.wait)
@@ -323,12 +323,15 @@ async def test_a_prompt_is_paid_for_though_its_client_left_before_its_id_was_bou
     await until(lambda: any(each.step is Step.BINDING for each in rig.fronts[0]._replies.open))
     asking.cancel()
     await rig.until_metric("open_requests", 0)
-    await rig.next_stream()
+    first = await rig.next_stream()
     rig.script(busy_for_s=1)
     asking, stream = asyncio.create_task(rig.ask(body, "id", front=1, **ada)), await rig.next_stream()
-    stream.link.send(Started(stream.start.stream, 100))
-    stream.send()
-    assert (await asking)[0] == 200
+    assert stream.start.prompt_id == first.start.prompt_id
+    await until(lambda: any(each.heading for each in rig.fronts[1]._replies.open))
     may_bind.set()
     await asyncio.gather(*rig.fronts[0]._replies._id_record)
+    assert await used_tokens(rig) == 50
+    stream.link.send(Started(stream.start.stream, 50))
+    stream.send()
+    assert (await asking)[0] == 200
     assert await used_tokens(rig) == 50 + 6

@@ -7,8 +7,9 @@ from collections import OrderedDict
 from collections.abc import Container, Mapping
 from weakref import WeakSet
 
+from shoal.engine.kv.first_starts import FirstStarts
 from shoal.engine.kv.pages import Pages
-from shoal.engine.kv.sequence import Sequence
+from shoal.engine.kv.sequence import FirstStart, Sequence
 from shoal.engine.link import Link
 from shoal.engine.rules import Rules
 from shoal.engine.version import Version
@@ -23,6 +24,7 @@ class FirstCopy(Message):
     version: str
     prompt: list[int]
     picks: list[Pick]
+    first_start: FirstStart | None
 
 
 class NextCopy(Message):
@@ -156,8 +158,9 @@ class Mirrors:
         picks = token_buffer.picks[: token_buffer.checked - token_buffer.prompt_tokens]
         prompt = token_buffer.tokens[: token_buffer.prompt_tokens]
         self._attempts += 1
+        account, version = sequence.account, sequence.version.id
         link.send(
-            FirstCopy(sequence.key, self._attempts, sequence.account, sequence.version.id, prompt, picks)
+            FirstCopy(sequence.key, self._attempts, account, version, prompt, picks, sequence.first_start)
         )
         copying.link, copying.attempt = link, self._attempts
         copying.replied, copying.kv_tokens = len(picks), None
@@ -167,8 +170,8 @@ class Mirrors:
 class Copies:
     """The mirror's side. A copy is an idle sequence, so it gives way to running chats."""
 
-    def __init__(self, pages: Pages, versions: Mapping[str, Version]) -> None:
-        self._pages, self._versions = pages, versions
+    def __init__(self, pages: Pages, versions: Mapping[str, Version], first_starts: FirstStarts) -> None:
+        self._pages, self._versions, self._first_starts = pages, versions, first_starts
         self._open: WeakSet[Sequence] = WeakSet()  # Those whose last page is their own to write.
 
     def close(self, sequence: Sequence) -> None:
@@ -179,6 +182,8 @@ class Copies:
         version = self._versions.get(copy.version)
         if version is None:
             return Holds(copy.key, copy.attempt, None)
+        if copy.first_start:
+            self._first_starts.keep(copy.first_start)
         sequence = self._pages.by_key.get(copy.key) or Sequence(copy.key, copy.account, version, copy.prompt)
         sequence.token_buffer.restore(copy.picks, 0)
         self._pages.reuse(sequence, now)

@@ -2,6 +2,7 @@
 
 import hashlib
 from array import array
+from typing import NamedTuple
 
 from shoal.engine.token_buffer import TokenBuffer
 from shoal.engine.version import Version
@@ -24,6 +25,11 @@ class SharedPage:
         self.runners = 0  # How many of its holders are running.
 
 
+class FirstStart(NamedTuple):
+    prompt_id: bytes
+    cached_tokens: int
+
+
 class Sequence:
     """It is running while its chat computes. In a queue, as a mirror's copy and afterwards, it is idle."""
 
@@ -37,7 +43,7 @@ class Sequence:
         self.pages: list[SharedPage] = []
         self.cache = version.trunk.new_cache()  # The same pages, for the trunk.
         self.settled = 0  # How many tokens have their KV for good. The newest checked token never has.
-        self._first_cached: int | None = None
+        self.first_start: FirstStart | None = None
         self.running = False
         self.is_batch = False  # Then its memory is the first to be taken.
         self.is_awaited = False  # Others wait for a prefix that it reads.
@@ -54,12 +60,6 @@ class Sequence:
     def known(self) -> int:
         """How many of its tokens are certain."""
         return max(self.token_buffer.checked, len(self.given))
-
-    def note_start(self, cached_tokens: int) -> int:
-        """Returns the cached tokens of its first start here. A later one also finds its own work."""
-        if self._first_cached is None:
-            self._first_cached = cached_tokens
-        return self._first_cached
 
     def prefix(self, page: int) -> bytes:
         """Stands for the version and all tokens before that page, which must be known.

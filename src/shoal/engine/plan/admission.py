@@ -10,6 +10,7 @@ import math
 from typing import NamedTuple
 
 from shoal.engine.chat import Chat, Kind, Status, Turn
+from shoal.engine.kv.first_starts import FirstStarts
 from shoal.engine.kv.pages import Pages
 from shoal.engine.plan.budget import Budget
 from shoal.engine.plan.headroom import Headroom
@@ -27,7 +28,7 @@ class Queues(NamedTuple):
 
 class Admission:
     def __init__(self, rules: Rules, pages: Pages, passes: Passes, budget: Budget) -> None:
-        self.headroom = Headroom(rules)
+        self.headroom, self.first_starts = Headroom(rules), FirstStarts()
         self.due_at = math.inf  # When `admit` may be able to do more.
         self.lacks_memory = False  # At the last review.
         self.waiting: dict[Chat, float] = {}  # With when each was last told.
@@ -69,6 +70,10 @@ class Admission:
         return max(
             (self._time_s(queue, queue.tokens_ahead(math.inf)) for queue in self._chats_queues()), default=0
         )
+
+    def note_start(self, chat: Chat, cached_tokens: int) -> None:
+        prompt_id = chat.request.prompt_id or chat.request.key
+        chat.cached_tokens = self.first_starts.note(chat.sequence, prompt_id, cached_tokens)
 
     def refusal_s(self, chat: Chat, now: float) -> float | None:
         """If the chat must be refused, when to try again."""
@@ -296,7 +301,7 @@ class Admission:
             self._batch[chat] = None
         else:
             self._running.add(chat)
-        chat.cached_tokens = sequence.note_start(min(sequence.settled, len(sequence.given)))
+        self.note_start(chat, min(sequence.settled, len(sequence.given)))
         if chat.is_under_way:
             self.recomputed_tokens += chat.uncomputed_tokens - 1
         chat.say_started()

@@ -32,9 +32,9 @@ class Chats:
         self.interactive: set[Chat] = set()  # Those that are not batch work.
         self.pages = Pages(kv_bytes)
         self.mirrors = Mirrors(rules)
-        self._copies = Copies(self.pages, self.versions)
         self.scheduler = scheduler = Scheduler(rules, routes, self.pages, drafter, self.interactive, self)
         self.admission, self._cadence = scheduler.admission, scheduler.cadence
+        self._copies = Copies(self.pages, self.versions, self.admission.first_starts)
         self.output = OutputStreamer(self._cadence, self._end)
         self.pace = Pace(rules)
         self._rules, self._wake = rules, wake
@@ -67,7 +67,8 @@ class Chats:
             self.interactive.add(chat)
         self._listen(chat, listener, request)
         if chat.sampled_all:
-            link.send(Started(request.stream, chat.sequence.note_start(len(chat.sequence.given))))
+            self.admission.note_start(chat, len(chat.sequence.given))
+            link.send(Started(request.stream, chat.cached_tokens))
             chat.tell()
             self._end(chat, now)
         else:

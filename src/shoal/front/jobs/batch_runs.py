@@ -213,7 +213,7 @@ class _Run:
 
         async def attempt() -> Reply:
             kind = KINDS[batch.endpoint]
-            return await self._runs.requester.run_line(batch.account, kind, entry.body, progress)
+            return await self._runs.requester.run_line(batch.account, id, kind, entry.body, progress)
 
         def give_way() -> None:
             if self._runs.waiting[batch.account] or self._gave_way:

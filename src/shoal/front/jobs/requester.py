@@ -16,6 +16,7 @@ from shoal.front import errors
 from shoal.front.accounts.keys import Account, Accounts
 from shoal.front.accounts.quotas import Quotas
 from shoal.front.accounts.usage import Usage
+from shoal.front.charges import Meter
 from shoal.front.engines.chat import OnPiece
 from shoal.front.errors import ApiError
 from shoal.front.jobs.attempts import FINAL_CODES, Progress, Turns
@@ -131,12 +132,18 @@ class Requester:
 
     async def stored_reply(self, job: ResponseJob) -> Reply | None:
         try:
-            plan = await self.admission.stored(_attempt_of(job, Account(job.account), Progress().trace))
+            attempt = _attempt_of(job, Account(job.account), Progress().trace)
+            plan = await self.admission.stored(attempt)
         except (ApiError, RequestError) as error:
             if error.code not in FINAL_CODES:
                 raise
             return None
-        return Reply(plan.heading, plan.stored) if plan else None
+        if plan is None:
+            return None
+        attempt.accepted_s, meter = job.created_s, Meter.new(job.account)
+        self._replies.charge_as_stored(attempt, plan, meter)
+        meter.on_ended(is_whole=True)
+        return Reply(plan.heading, plan.stored)
 
     @contextlib.asynccontextmanager
     async def as_chat(
@@ -182,9 +189,10 @@ class Requester:
         attempt.accepted_s, attempt.is_under_way = job.created_s, has_started
         return await self._run(attempt, progress)
 
-    async def run_line(self, name: str, kind: Kind, body: bytes, progress: Progress) -> Reply:
+    async def run_line(self, name: str, id: str, kind: Kind, body: bytes, progress: Progress) -> Reply:
         """Nothing of it is shown until its batch has stored it, so it needs no id that is bound for good."""
         attempt = attempt_at(await self.account(name), None, _parse(body, kind), body, progress.trace, True)
+        attempt.line_id = id
         try:
             async with asyncio.timeout(None) as timeout:
                 self._spare[attempt] = timeout
