@@ -31,7 +31,7 @@ That steward appends them to the store every 2 s, for folders that were down. If
 
 - A steward takes them only from one that serves the same store, and notes whether that is a trial's.
 - If fewer stewards take them than should, the front appends, as it does for an order. That covers a steward that is down, or has just met a new store.
-- A steward that reaches no other [appends before it answers](bugs/a-lone-stewards-delete-had-one-copy.md).
+- So does the front of a steward that reaches no other, since [one copy is not enough](bugs/a-delete-was-confirmed-with-one-copy.md).
 
 **Result.** One run each, at different times on a shared machine.
 

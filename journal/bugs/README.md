@@ -132,6 +132,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A cancelled job held up all others of its account](a-cancelled-job-held-up-its-account.md)
 - [An old backup showed deleted jobs again](an-old-backup-showed-deleted-jobs.md)
 - [A delete had only one copy while the other coordinator was down](a-lone-stewards-delete-had-one-copy.md)
+- [A delete was confirmed with one copy](a-delete-was-confirmed-with-one-copy.md)
+- [A damaged head of the log of endings blocked keys and bans](a-damaged-head-blocked-orders.md)
 - [A job that ended late was gone at once](a-late-job-was-gone-at-once.md)
 - [A job failed for its deadline though another front had its answer](an-heirs-answer-missed-its-deadline.md)
 - [A running job's stream was silent where its account was overdrawn](an-overdraft-silenced-a-stream.md)

@@ -14,6 +14,8 @@ With 3 s between the delete and the kill, the file stayed deleted.
 **What is left.** If that append fails, the delete is confirmed with one folder, and the steward tries again every 2 s.
 And if a steward is lost before it appends, its peers append only at their next comparison, up to a day later. A third coordinator that was down lacks the entry until then.
 
+Both were [mended later](a-delete-was-confirmed-with-one-copy.md), in a way that replaced this fix.
+
 **Tests.** Two in `tests/store/test_orders.py` failed without the fix.
 
 **Cost.** A lone coordinator's deletes wait for an append again. Where two stewards run, nothing changes.

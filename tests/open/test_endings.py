@@ -1,13 +1,10 @@
 """Open bugs of the log of endings."""
 
-import time
-import tracemalloc
 from functools import partial
 
 import pytest
 
-from shoal.cluster.endings import pages
-from shoal.cluster.endings.entries import Deleted, Entry
+from shoal.cluster.endings.entries import Deleted
 from shoal.front.accounts.keys import Account
 from shoal.store import identity, keys
 from tests.store.endings.test_copies import SOON_S, no_flushes, works  # noqa: F401
@@ -17,8 +14,6 @@ from tests.store.test_identity import Coordinator, every_call_is_checked  # noqa
 from tests.store.test_restores import accounts
 
 is_open = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
-
-A_MONTHS_DELETES = 10 * 30 * 86_400
 
 
 @is_open(reason="a forced store waits for no folder but that of the coordinator that serves it")
@@ -40,21 +35,3 @@ async def test_what_was_ended_stays_so_while_the_folders_that_know_are_away(tmp_
     await Coordinator(tmp_path, "c", store).copy()
     await keys.reinstate(store, await keys.suspended_accounts(store))
     assert not await (works(store, key) if what == "key" else store.get("file/1"))
-
-
-@is_open(reason="journal/deletes-past-the-head.md")
-async def test_comparing_a_busy_months_log_would_take_under_a_gigabyte(tmp_path):
-    store, peaks_bytes, step = MemoryStore(), [], 5000
-    steward = await Coordinator(tmp_path, "a", store, bootstrap=True).serve()
-    for start in 0, step:
-        entries = [Entry(Deleted(str(start + n), b"", "no parts"), until_s=SOON_S) for n in range(step)]
-        for at in range(0, step, pages.APPENDED_AT_ONCE):
-            await pages.append(store, entries[at : at + pages.APPENDED_AT_ONCE])
-        await steward.copier.compare(time.time())  # Now the folder has them too.
-        tracemalloc.start()
-        try:
-            await steward.copier.compare(time.time())
-            peaks_bytes.append(tracemalloc.get_traced_memory()[1])
-        finally:
-            tracemalloc.stop()
-    assert (peaks_bytes[1] - peaks_bytes[0]) / step * A_MONTHS_DELETES < 1e9

@@ -4,14 +4,12 @@ from functools import partial
 
 import pytest
 
-from shoal.front.errors import ApiError
 from shoal.front.jobs.records import ResponseJob
 from shoal.store.base import upsert
 from tests.front.conftest import *  # noqa: F403
 from tests.front.jobs.clients import job
 from tests.front.jobs.conftest import *  # noqa: F403
 from tests.front.jobs.test_endings import restore_after_40_days
-from tests.front.jobs.test_unreadable import revoke_past_damaged_log
 from tests.market.bazaar import Bazaar, layers
 
 is_open = partial(pytest.mark.xfail, strict=True, raises=AssertionError)
@@ -45,8 +43,3 @@ async def test_a_job_that_was_open_in_an_old_backup_stays_deleted(rig, here, mon
         await upsert(rig.store.real, key, lambda _, record=record: record.value)
     await restore_after_40_days(rig, monkeypatch)
     assert not await rig.fronts[0]._jobs.storage.heads(ResponseJob, "response/")
-
-
-@is_open(reason="only a repair can say which stamps a damaged head had given out", raises=ApiError)
-async def test_a_key_can_be_revoked_while_the_log_of_endings_is_damaged(rig):
-    await revoke_past_damaged_log(rig)

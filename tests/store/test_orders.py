@@ -5,15 +5,17 @@ import contextlib
 import itertools
 import threading
 import time
+from functools import partial
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from aiohttp import ClientResponseError, test_utils, web
+from msgspec.structs import replace
 
 from shoal.cluster import bans, rebinding
 from shoal.cluster.endings import pages
-from shoal.cluster.endings.entries import Deleted, Entry, Listed
+from shoal.cluster.endings.entries import Deleted, Listed
 from shoal.cluster.endings.folder import Folder
 from shoal.cluster.endings.writer import Endings
 from shoal.cluster.state import Ask
@@ -25,6 +27,7 @@ from shoal.ledger import attestations
 from shoal.process.steward_link import StewardLink
 from shoal.steward.copier import Copier
 from shoal.steward.hub import Hub
+from shoal.steward.planner import FIRST_STATE
 from shoal.steward.service import saved_bans
 from shoal.store import guard, keys
 from shoal.store.base import StoreAway
@@ -115,7 +118,7 @@ async def hubs_of(folder, store, names):
         hubs[name] = Hub(None, None, None, (await Coordinator(folder, name, store).copy()).copier)
     hubs[names[0]]._peers = {name: link_to(name, "state") for name in names[1:]}
     link = link_to(names[0], "view")
-    link.copiers = {name: hub._copier for name, hub in hubs.items()}
+    link.hubs, link.copiers = hubs, {name: hub._copier for name, hub in hubs.items()}
     return link
 
 
@@ -195,7 +198,7 @@ async def test_a_delete_waits_for_no_write_to_the_log_and_still_gets_there(tmp_p
     link = await hubs_of(tmp_path, store, "ab")
     act = await delete_through(link, store, tmp_path)
     assert pages.HEAD not in store.records
-    await (link.copiers["b"].compare(time.time()) if is_killed else link.copiers["a"].append_waiting())
+    await (link.copiers["b"].compare(time.time()) if is_killed else link.copiers["a"].append_waiting(0))
     for name in "ab":
         await link.copiers[name].copy(0)
     await Coordinator(tmp_path, "c", store).copy()
@@ -210,33 +213,57 @@ async def test_a_delete_that_only_one_folder_takes_is_in_the_log_when_confirmed(
     assert acts_in(tmp_path / "b") == [act]
 
 
-async def test_a_steward_waits_for_an_append_that_has_taken_its_entries_along(tmp_path, monkeypatch, patient):
-    async def append(*arguments):
-        has_begun.set()
-        await may_end.wait()
-        return await real(*arguments)
-
+async def test_a_delete_that_only_one_folder_could_take_is_not_confirmed(tmp_path, monkeypatch, patient):
     store, _ = await store_with_a_key(tmp_path)
-    copier = (await hubs_of(tmp_path, store, "a")).copiers["a"]
-    real, has_begun, may_end = pages.append, asyncio.Event(), asyncio.Event()
-    monkeypatch.setattr(pages, "append", append)
-    copier.accept([Entry(Deleted("key", b"", "part"), 10**10)])
-    first = asyncio.create_task(copier.append_waiting())
-    await has_begun.wait()
-    asyncio.get_running_loop().call_soon(may_end.set)
-    await copier.append_waiting()
-    assert pages.HEAD in store.records
-    await first
+    link = await hubs_of(tmp_path, store, "a")
+    monkeypatch.setattr(pages, "append", Mock(side_effect=StoreAway))
+    with pytest.raises(StoreAway):
+        await delete_through(link, store, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("running", "in_state", "is_confirmed"), [("a", "abc", False), ("ab", "abc", True), ("a", "a", True)]
+)
+async def test_among_members_a_delete_needs_two_folders_unless_a_forced_start_has_left_one(
+    tmp_path, monkeypatch, patient, running, in_state, is_confirmed
+):
+    store, _ = await store_with_a_key(tmp_path)
+    link = await hubs_of(tmp_path, store, running)
+    monkeypatch.setattr(Hub, "_dial", lambda *_: Mock(open=False, ask=AsyncMock()))
+    for name, hub in link.hubs.items():
+        hub._role = Mock(settings=Mock(store_members={each: each for each in "abc"}))
+        hub._role.settings.name = name
+        hub.dial_peers(replace(FIRST_STATE, members=list(in_state)))
+    link.have_copied = partial(link.have_copied, among_members=True)
+    with contextlib.nullcontext() if is_confirmed else pytest.raises(StoreAway):
+        await delete_through(link, store, tmp_path)
+    with contextlib.nullcontext() if is_confirmed else pytest.raises(StoreAway):
+        await Endings(store, tmp_path / "a", link.have_copied).add(Deleted("logged", b"", "part"), 10**10)
 
 
 async def test_a_delete_that_the_log_cannot_take_is_appended_later(tmp_path, monkeypatch, patient):
     store, _ = await store_with_a_key(tmp_path)
-    link = await hubs_of(tmp_path, store, "a")
+    link = await hubs_of(tmp_path, store, "ab")
     with monkeypatch.context() as damaged:
         damaged.setattr(pages, "append", Mock(side_effect=StoreAway))
         act = await delete_through(link, store, tmp_path)
-        await link.copiers["a"].append_waiting()
-    await link.copiers["a"].append_waiting()
+        await link.copiers["a"].append_waiting(0)
+    await link.copiers["a"].append_waiting(0)
+    assert [each.act for each in pages.page_of(await store.get(pages.HEAD)).entries] == [act]
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+async def test_a_peer_appends_what_a_lost_steward_did_not(tmp_path, patient, is_lost):
+    store, _ = await store_with_a_key(tmp_path)
+    link = await hubs_of(tmp_path, store, "ab")
+    act, peer = await delete_through(link, store, tmp_path), link.copiers["b"]
+    await peer.append_waiting(0)
+    assert pages.HEAD not in store.records
+    if not is_lost:
+        await link.copiers["a"].append_waiting(0)
+    await peer.copy(0)
+    for _ in range(2):
+        await peer.append_waiting(time.monotonic() + 60)
     assert [each.act for each in pages.page_of(await store.get(pages.HEAD)).entries] == [act]
 
 

@@ -11,19 +11,23 @@ from pathlib import Path
 import pymongo
 import pytest
 
+from shoal.cluster.endings.entries import Deleted
+from shoal.cluster.stores import secret_tag
 from shoal.config.ports import reserve_ports
+from shoal.config.settings import load_settings
 from shoal.deploy import replacing
 from shoal.errors import BadInput
 from shoal.process.supervisor import own_folder
 from shoal.store import identity
 from shoal.store.backup import back_up
-from shoal.store.base import upsert
+from shoal.store.base import closing, upsert
 from shoal.store.formats import TABLE
 from shoal.store.mongo import MongoStore
 from shoal.store.replicas.mongod import find_mongod
 from shoal.store.sqlite import SqliteStore
 from shoal.system.durable import write_private
 from tests.store.fakes import MemoryStore
+from tests.store.logs import endings_in
 from tests.store.test_backup import lone_coordinator, put, shoal_store
 
 
@@ -155,6 +159,25 @@ class TestUnderStoreUri:
             await upsert(store, sign, lambda _: b"beat")
         assert "is in use" in restoring.result().output
         assert await put(store, "request/1") == b"old"
+
+    async def test_a_delete_that_only_the_old_store_knows_of_outlasts_its_restore(
+        self, tmp_path, server, monkeypatch
+    ):
+        """Its coordinator ran alone, and that one's folder is lost."""
+        monkeypatch.setattr(replacing, "QUIET_S", 0)
+        uri, options = own_database(tmp_path, server, "alone")
+        names = [f"file/{index}" for index in range(20)]  # A page, and the head.
+        async with closing(MongoStore(uri)) as store:
+            await identity.raise_format(store, secret_tag(load_settings(options[-1])))
+            for name in *names, "file/kept":
+                await store.put_if_absent(name, b"private")
+            await back_up(store, tmp_path / "backup", "credit/", "credit/head")
+            for name in names:
+                await endings_in(store).add(Deleted(name, b"", "no parts"), 10**10)
+            kept_in(
+                await asyncio.to_thread(shoal_store, "restore", "--replace", tmp_path / "backup", *options)
+            )
+            assert [key for key, _ in await store.scan("file/")] == ["file/kept"]
 
     def test_an_old_mongodb_is_refused(self, tmp_path, file, server, monkeypatch):
         monkeypatch.setattr(

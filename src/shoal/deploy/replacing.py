@@ -11,13 +11,16 @@ from pathlib import Path
 
 import msgspec
 
-from shoal.cluster.stores import EMBEDDED_NAME, MEMBER_FOLDER, is_embedded, open_store
+from shoal.cluster.endings import pages
+from shoal.cluster.endings.folder import Folder
+from shoal.cluster.endings.tally import tally
+from shoal.cluster.stores import EMBEDDED_NAME, MEMBER_FOLDER, is_embedded, open_store, secret_tag
 from shoal.config.settings import Settings
 from shoal.errors import BadInput
 from shoal.store import backup, drafts, election, identity, sqlite_file, watermark
-from shoal.store.base import Store
+from shoal.store.base import Store, StoreAway
 from shoal.store.replicas import host_notes
-from shoal.store.sound import scan_sound
+from shoal.store.sound import damaged_key, scan_sound
 from shoal.store.sqlite import SqliteStore
 from shoal.system.durable import sync
 
@@ -96,7 +99,7 @@ def _takes_restore(path: Path, digest: str) -> bool:
 async def set_aside(settings: Settings) -> str | None:
     """Says where the store now is, if there was one. The caller holds the folder's lock."""
     if settings.store_uri:
-        return await _rename_records(settings.store_uri)
+        return await _rename_records(settings, settings.store_uri)
     paths = sqlite_file.files(settings.dir / EMBEDDED_NAME)
     if settings.store_members:
         paths.append(settings.dir / MEMBER_FOLDER)
@@ -129,7 +132,7 @@ def _move_files(folder: Path, paths: list[Path]) -> str | None:
     return str(kept)
 
 
-async def _rename_records(uri: str) -> str | None:
+async def _rename_records(settings: Settings, uri: str) -> str | None:
     from shoal.store.mongo import open_uri  # PyMongo is slow to import.
 
     async with contextlib.AsyncExitStack() as stack:
@@ -138,8 +141,30 @@ async def _rename_records(uri: str) -> str | None:
             return None
         if await is_in_use(store, QUIET_S):
             raise BadInput("the store at `store_uri` is in use: stop every coordinator and any other restore")
+        if (found := await present_identity(settings)) and found.secret == secret_tag(settings):
+            await take_log(store, Folder(settings.dir))
         await store.rename(name := new_name())
     return f"the collection {name}"
+
+
+async def take_log(store: Store, folder: Folder) -> None:
+    """The store that goes may have the last copy of what was ended while only one coordinator ran."""
+    head = None
+    try:
+        head = await store.get(pages.HEAD)
+    except StoreAway as failure:
+        if not damaged_key(failure):
+            raise
+    try:
+        async with tally() as own:
+            await own.add_all(folder.read())
+            async for lacking in own.add(pages.page_of(head).entries):
+                folder.append(lacking)
+            async for some in pages.since(store, 0):
+                async for lacking in own.add(entry for page in some.values() for entry in page.entries):
+                    folder.append(lacking)
+    except OSError as error:
+        raise BadInput(f"cannot save the old store's log of endings in {folder.path}: {error}") from None
 
 
 async def is_in_use(store: Store, quiet_s: float) -> bool:

@@ -13,7 +13,7 @@ import sys
 import threading
 import time
 from collections.abc import Awaitable, Callable
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 
 import msgspec
@@ -79,7 +79,8 @@ class Role:
         self._metric_readers: list[Callable[[], dict[str, float]]] = []
         self._own_metrics: dict[str, float] = {}
         self._steward = self.dial_steward(Follow("view"), self._hear)
-        self.have_copied, self.hand_over = self._steward.have_copied, self._steward.hand_over
+        self.have_copied = partial(self._steward.have_copied, among_members=len(settings.store_members) > 1)
+        self.hand_over = self._steward.hand_over
 
     @property
     def map(self) -> ClusterMap | None:

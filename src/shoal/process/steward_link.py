@@ -21,6 +21,7 @@ from shoal.cluster.state import (
     Uncovered,
     View,
 )
+from shoal.store.base import StoreAway
 from shoal.wire.peers import Dialer, Link, Security
 
 TIMEOUT_S = 5.0
@@ -71,9 +72,11 @@ class StewardLink:
         finally:
             del self._asked[question.id]
 
-    async def have_copied(self, stamp: int, everywhere: bool) -> bool:
-        """As `Endings` asks it."""
+    async def have_copied(self, stamp: int, everywhere: bool, among_members: bool = False) -> bool:
+        """As `Endings` asks it. No restore reads the members' log, so there it counts as no copy."""
         answer = await self.ask("copy everywhere" if everywhere else "copy", stamp)
+        if among_members and answer != b"true":
+            raise StoreAway("too few coordinators' folders could save that")
         return await wait_for_stewards(stamp, everywhere) if answer is None else answer == b"true"
 
     async def hand_over(self, entries: Sequence[Entry]) -> bool:

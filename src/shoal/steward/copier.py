@@ -6,15 +6,16 @@ import itertools
 import logging
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from shoal.cluster import bans
 from shoal.cluster.endings import pages
-from shoal.cluster.endings.entries import Entry, Latest, Page
+from shoal.cluster.endings.entries import FIRST_STAMP, Entry, Latest, Page
 from shoal.cluster.endings.folder import DAY_S, Folder
+from shoal.cluster.endings.tally import Tally, tally
 from shoal.store import cadence, identity, keys
 from shoal.store.base import Store, StoreAway
 from shoal.store.turns import Turns
@@ -25,6 +26,7 @@ log = logging.getLogger(__name__)
 LOOK_S = 0.5
 LAST_LOOK_S = 2.0
 APPEND_S = 2.0  # Running stewards have those entries already, and all contend for the head.
+OVERDUE_S = 10.0  # Then the steward that should have appended an entry may be lost.
 MOST_WAITING = 50_000  # The next comparison appends any more.
 RETRY_S = 10.0  # After a comparison that failed, since each reads the whole log.
 
@@ -39,10 +41,9 @@ class Copier:
         self._last = Page()  # up to the end of this page.
         self._failure = ""
         self._keeps: Turns[Sequence[Entry], None] = Turns(self._keep_all, slots=1)
-        self._compared = identity.StoreIdentity("")
+        self._compared, self._compare_at_s = identity.StoreIdentity(""), 0.0
         self._waiting = deque[Entry](maxlen=MOST_WAITING)  # To be appended.
-        self._appending = asyncio.Lock()
-        self._kept: set[Entry] = set()  # The folder has these ahead of the store.
+        self._kept: dict[Entry, float] = {}  # The folder has had these since then, ahead of the store.
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -56,7 +57,7 @@ class Copier:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(LAST_LOOK_S):
                         await self._try(is_urgent=True)
-                        await self.append_waiting()
+                        await self.append_waiting(time.monotonic())
 
     def accept(self, entries: Sequence[Entry]) -> tuple[str, tuple[Entry, ...]]:
         """For the acts of this coordinator's users. Returns its store, and them as the log will have them.
@@ -79,27 +80,30 @@ class Copier:
 
     async def _keep_all(self, lots: list[Sequence[Entry]]) -> list[None]:
         await self._append(entries := list(itertools.chain(*lots)))
-        if len(self._kept) > MOST_WAITING:  # It only saves writing an entry twice.
+        if len(self._kept) > MOST_WAITING:  # They are then left to the next comparison.
             self._kept.clear()
-        self._kept.update(entries)
+        self._kept |= dict.fromkeys(entries, time.monotonic())
         return [None] * len(lots)
 
     async def _append_forever(self) -> None:
         while True:
             await asyncio.sleep(APPEND_S)
-            await self.append_waiting()
+            await self.append_waiting(time.monotonic())
 
-    async def append_waiting(self) -> None:
-        """If the steward is killed first, a comparison by any folder that has them does it."""
-        async with self._appending:  # So no caller returns while another has its entries.
-            while lot := [
-                self._waiting.popleft() for _ in range(min(len(self._waiting), pages.APPENDED_AT_ONCE))
-            ]:
-                try:
-                    await pages.append(self._store, lot)
-                except StoreAway:
-                    self._waiting += lot
-                    return
+    async def append_waiting(self, now_s: float) -> None:
+        """Also a peer's that are overdue, so that a folder which was down gets them."""
+        if not self._waiting:
+            self._waiting += (entry for entry, kept_s in self._kept.items() if kept_s < now_s - OVERDUE_S)
+            for entry in self._waiting:
+                del self._kept[entry]
+        while lot := [
+            self._waiting.popleft() for _ in range(min(len(self._waiting), pages.APPENDED_AT_ONCE))
+        ]:
+            try:
+                await pages.append(self._store, lot)
+            except StoreAway:
+                self._waiting += lot
+                return
 
     async def copy(self, stamp: int) -> bool:
         """Whether the folder now has the entry that was just appended with this stamp."""
@@ -112,7 +116,7 @@ class Copier:
 
     async def _look(self, are_urgent: list[bool]) -> list[None]:
         greeted = self._greeted()
-        head = pages.page_of(await (self._store.get if any(are_urgent) else self._store.peek)(pages.HEAD))
+        head = pages.page_of(await pages.read_head(self._store, may_be_stale=not any(are_urgent)))
         if greeted != self._followed:  # The comparison sees to all that is older.
             self._followed, self._first, self._last = greeted, head.start, Page(head.start)
         if head.start > self._last.start:
@@ -126,8 +130,12 @@ class Copier:
         known = set(self._last.entries)
         new = [entry for page in some for entry in page.entries if entry not in known]
         await self._append(entry for entry in new if entry not in self._kept)
-        self._kept.difference_update(new)
-        self._last = some[-1] if some else self._last
+        for entry in new:
+            self._kept.pop(entry, None)
+        for page in some:
+            if page.start > self._last.end and page.start % FIRST_STAMP:  # Damage has left a gap.
+                self._first, self._compare_at_s = page.start, 0.0
+            self._last = page
 
     async def _append(self, entries: Iterable[Entry]) -> None:
         if new := list(entries):
@@ -141,63 +149,27 @@ class Copier:
                 raise
 
     async def _compare_forever(self) -> None:
-        compared, due_s = "", 0.0
+        compared = ""
         while True:
             await asyncio.sleep(LOOK_S)
-            if (greeted := self._greeted()) == self._followed and greeted:
+            is_due = (greeted := self._greeted()) != compared or time.monotonic() > self._compare_at_s
+            if greeted and greeted == self._followed and is_due:
+                compared, self._compare_at_s = "", time.monotonic() + DAY_S
                 try:
-                    if (greeted != compared or time.monotonic() > due_s) and await self.compare(time.time()):
-                        compared, due_s = greeted, time.monotonic() + DAY_S
-                except (StoreAway, OSError):
+                    if await self.compare(time.time()):
+                        compared = greeted
+                except (StoreAway, OSError) as error:
+                    log.warning("cannot compare the log of endings with its copy: %s", error)
                     await asyncio.sleep(RETRY_S)
 
     async def compare(self, now_s: float) -> bool:
         """Gives each side what it lacks, and drops what neither needs. False if the store is not greeted."""
-        store, found = self._store, await identity.read(self._store)
+        found = await identity.read(self._store)
         if found is None or found.id != self._greeted():
             return False
         self._compared = found
-        head = pages.page_of(await store.get(pages.HEAD))
-        latest, stored, lasting = Latest(), set[int](), dict[str, list[Entry]]()
-        own = await asyncio.to_thread(self._survey, latest)  # Both sets hold hashes, to save memory.
-        is_whole = True
-
-        async def take(entries: Iterable[Entry]) -> None:
-            nonlocal is_whole
-            lacking = []
-            for entry in entries:
-                latest.add(entry)
-                stored.add(hash(entry))
-                if hash(entry) not in own and not entry.is_spent(now_s) and latest.needs(entry):
-                    lacking.append(entry)
-            try:
-                await self._append(lacking)
-            except OSError:  # The store must still get what only this folder has.
-                is_whole = False
-
-        def is_lost(entry: Entry) -> bool:
-            is_needed = entry.counts_in(found.is_trial) and latest.needs(entry) and not entry.is_spent(now_s)
-            return is_needed and entry.stamp < head.next_stamp(found.begun) and hash(entry) not in stored
-
-        await take(head.entries)
-        async for some in pages.since(store, 0):
-            await take(entry for page in some.values() for entry in page.entries)
-            for key, page in some.items():
-                if its := [entry for entry in page.entries if not entry.until_s]:
-                    lasting[key] = its
-                if any(entry.is_spent(now_s) for entry in page.entries):
-                    await pages.thin(store, key, lambda entry: not entry.is_spent(now_s))
-        # These come after the log, so they show each ban that another folder has brought to it meanwhile.
-        listed, revoked = await bans.read(store), await keys.revoked_accounts(store)
-        counted = Latest(entry for entry in latest if entry.counts_in(found.is_trial))
-        lost = itertools.chain(filter(is_lost, self._folder.read()), counted.unlogged(listed, revoked))
-        while lot := await asyncio.to_thread(lambda: list(itertools.islice(lost, pages.APPENDED_AT_ONCE))):
-            stored.update(map(hash, await pages.append(store, list(dict.fromkeys(lot)))))
-        for key, its in lasting.items():
-            if not all(map(latest.needs, its)):
-                await pages.thin(store, key, latest.needs)
-        if not is_whole:
-            raise OSError(self._failure)
+        async with tally() as own, tally() as stored:
+            await self._exchange(found, own, stored, now_s)
         if found.id == self._followed:
             self._first = 0
         steps = self._folder.adopt_old_files()
@@ -206,9 +178,50 @@ class Copier:
         await self._disk.write(self._folder.compact, now_s)
         return True
 
-    def _survey(self, latest: Latest) -> set[int]:
-        own = set()
-        for entry in self._folder.read():
-            own.add(hash(entry))
-            latest.add(entry)
-        return own
+    async def _exchange(self, found: identity.StoreIdentity, own: Tally, stored: Tally, now_s: float) -> None:
+        store = self._store
+        head = pages.page_of(await pages.read_head(store))
+        latest, lasting, is_whole = Latest(), dict[str, list[Entry]](), True
+
+        def noted(entries: Iterable[Entry]) -> Iterator[Entry]:
+            for entry in entries:
+                latest.add(entry)
+                yield entry
+
+        def is_needed(entry: Entry) -> bool:
+            return not entry.is_spent(now_s) and latest.needs(entry)
+
+        async def take(entries: Iterable[Entry]) -> None:
+            nonlocal is_whole
+            async for some in stored.add(noted(entries)):
+                async for lacking in own.add(some):
+                    try:
+                        await self._append(filter(is_needed, lacking))
+                    except OSError:  # The store must still get what only this folder has.
+                        is_whole = False
+
+        def belongs(entry: Entry) -> bool:
+            is_earlier = entry.stamp < head.next_stamp(found.begun)
+            return is_earlier and entry.counts_in(found.is_trial) and is_needed(entry)
+
+        await own.add_all(noted(self._folder.read()))
+        await take(head.entries)
+        async for some in pages.since(store, 0):
+            await take(entry for page in some.values() for entry in page.entries)
+            for key, page in some.items():
+                if its := [entry for entry in page.entries if not entry.until_s]:
+                    lasting[key] = its
+                if not page.entries or any(entry.is_spent(now_s) for entry in page.entries):
+                    await pages.thin(store, key, lambda entry: not entry.is_spent(now_s))
+        # These come after the log, so they show each ban that another folder has brought to it meanwhile.
+        listed, revoked = await bans.read(store), await keys.revoked_accounts(store)
+        counted = Latest(entry for entry in latest if entry.counts_in(found.is_trial))
+        held = itertools.chain(filter(belongs, self._folder.read()), counted.unlogged(listed, revoked))
+        async for lost in stored.add(held):
+            for start in range(0, len(lost), pages.APPENDED_AT_ONCE):
+                await pages.append(store, lost[start : start + pages.APPENDED_AT_ONCE])
+        for key, its in lasting.items():
+            if not all(map(latest.needs, its)):
+                await pages.thin(store, key, latest.needs)
+        if not is_whole:
+            raise OSError(self._failure)

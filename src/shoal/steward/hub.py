@@ -47,6 +47,7 @@ class Hub:
         self._peers: dict[Address, StewardLink] = {}
         self._addresses: dict[str, Address] = {}  # Of those peers.
         self._leader: StewardLink | None = None
+        self._fewest_copies = 1  # Of an entry that the store's log has too.
         self._uncovered: dict[Address, Uncovered] = {}  # A peer's may come before it is known to lead.
         self._metrics: dict[Link, tuple[float, Metrics]] = {}
         self._news: dict[tuple[str, type], News] = {}  # The latest of each kind, for each audience.
@@ -107,6 +108,9 @@ class Hub:
         self._addresses = addresses = settings.store_members | (state.addresses if state else {})
         leader = state.map.leader if state else ""
         addresses.pop(settings.name, None)
+        # While members serve, a second machine is up. Only a forced start leaves one alone in the state.
+        is_alone = state is not None and {*state.members, *state.addresses} <= {settings.name}
+        self._fewest_copies = COPIES if len(settings.store_members) > 1 and not is_alone else 1
         for address in self._peers.keys() - addresses.values():
             self._peers.pop(address).close()
             self._uncovered.pop(address, None)
@@ -159,15 +163,13 @@ class Hub:
         entries = msgspec.msgpack.decode(question.entries, type=tuple[Entry, ...])
         if question.store:  # A peer's, which that one appends.
             return await self._copier.keep(question.store, entries)
+        if not (peers := [peer for peer in peers if peer.open]):
+            return False
         store, entries = self._copier.accept(entries)
         if not store:
             return False
-        peers = [peer for peer in peers if peer.open]
         passed_on = replace(question, entries=msgspec.msgpack.encode(entries), store=store)
-        copies = await self._copies(self._copier.keep(store, entries), passed_on, peers)
-        if copies and not peers:  # The log is then their only other copy, from which other folders catch up.
-            await self._copier.append_waiting()
-        return copies >= min(COPIES, 1 + len(peers))
+        return await self._copies(self._copier.keep(store, entries), passed_on, peers) >= COPIES
 
     async def _copies(self, own: Awaitable[bool], question: Ask, peers: list[StewardLink]) -> int:
         """It waits for enough, or for all stewards that it reaches, but not long for one that is silent."""
@@ -188,17 +190,17 @@ class Hub:
 
     async def _answer(self, link: Link, question: Ask) -> None:
         answer = None
-        peers = list(self._peers.values()) if self._followers.get(link) == "view" else []
+        is_own = self._followers.get(link) == "view"  # A peer's question goes no further.
+        peers = list(self._peers.values()) if is_own else []
         if question.what == "metrics":
             answer = msgspec.json.encode(self.metrics())
         elif question.what in ("copy", "copy everywhere"):
-            answer = msgspec.json.encode(
-                await self._copies(self._copier.copy(question.stamp), question, peers) > 0
-            )
+            copies = await self._copies(self._copier.copy(question.stamp), question, peers)
+            answer = msgspec.json.encode(copies >= (self._fewest_copies if is_own else 1))
         elif question.what == "keep":
             answer = msgspec.json.encode(await self._keep(question, peers))
         elif (status := self._own_status()) is not None:
             answer = msgspec.json.encode(status)
-        elif self._leader and self._followers.get(link) == "view":  # A peer's question goes no further.
+        elif self._leader and is_own:
             answer = await self._leader.ask("status")
         link.send(Answer(question.id, answer))

@@ -24,9 +24,10 @@ CREATE TRIGGER IF NOT EXISTS deleted AFTER DELETE ON {TABLE}
 
 
 class Damaged(sqlite3.DatabaseError):
-    def __init__(self, key: str) -> None:
+    def __init__(self, key: str, remains: Record | None = None) -> None:
         super().__init__(f"the record {key!r} is not what was written")
         self.key = key
+        self.edition = remains.edition if remains else None  # By this a swap can write it anew.
 
 
 def write(db: sqlite3.Connection, key: str, record: Record) -> None:
@@ -38,7 +39,7 @@ def verify(db: sqlite3.Connection, rows: list[tuple[str, Record]], where: str, *
     found = dict(rows)
     for key, checksum in db.execute(f"SELECT key, checksum FROM checksums WHERE {where}", bounds).fetchall():
         if key not in found or of(key, *found[key]) != checksum:
-            raise Damaged(key)
+            raise Damaged(key, found.get(key))
 
 
 def verify_all(db: sqlite3.Connection) -> None:

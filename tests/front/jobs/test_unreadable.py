@@ -115,14 +115,21 @@ async def test_a_batch_waits_for_a_damaged_part_of_its_input(rig, here, monkeypa
     assert (counts.completed, counts.failed) == (is_mended, not is_mended)
 
 
-async def revoke_past_damaged_log(rig):
+async def test_a_key_can_be_revoked_while_the_log_of_endings_is_damaged(rig):
     accounts = rig.fronts[0]._accounts
     await accounts.create(Account("ada"))
-    await accounts.rotate("ada", Limits())
+    key = await accounts.rotate("ada", Limits())
     damage_first(rig, pages.HEAD)
     await accounts.revoke("ada")
+    with pytest.raises(ApiError, match="revoked"):
+        await accounts.authenticate(key)
 
 
-async def test_an_order_says_so_if_the_log_of_endings_is_damaged(rig):
+async def test_an_order_says_so_if_the_head_of_the_log_of_endings_has_vanished(rig):
+    await rig.fronts[0]._accounts.create(Account("ada"))
+    await rig.fronts[0]._accounts.rotate("ada", Limits())
+    with contextlib.closing(sqlite3.connect(rig.folder / "store.db")) as db, db:
+        db.execute(f"UPDATE {TABLE} SET key = 'mislaid' WHERE key = ?", [pages.HEAD])
+        db.execute("INSERT INTO checksums VALUES (?, 0)", [pages.HEAD])
     with pytest.raises(ApiError, match="damaged"):
-        await revoke_past_damaged_log(rig)
+        await rig.fronts[0]._accounts.revoke("ada")

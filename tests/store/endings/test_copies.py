@@ -6,6 +6,7 @@ import random
 import shutil
 import tarfile
 import time
+import tracemalloc
 from pathlib import Path
 from unittest.mock import patch
 
@@ -31,6 +32,7 @@ from tests.store.test_orders import TERMS, store_with_a_key, works_after_a_resto
 from tests.store.test_restores import accounts, restored_copy
 
 SOON_S = int(time.time()) + DAY_S
+A_MONTHS_DELETES = 10 * 30 * 86_400
 
 
 @pytest.fixture(autouse=True)
@@ -335,3 +337,20 @@ async def test_an_old_ban_that_another_folder_brings_during_a_comparison_is_not_
     restored.get = get
     assert await empty.copier.compare(time.time())
     assert [each.act for each in await stored_entries(restored)] == [Listed("blanked", "rude", True)]
+
+
+async def test_comparing_a_busy_months_log_would_take_under_a_gigabyte(tmp_path):
+    store, peaks_bytes, step = MemoryStore(), [], 5000
+    steward = await Coordinator(tmp_path, "a", store, bootstrap=True).serve()
+    for start in 0, step:
+        entries = [Entry(Deleted(str(start + n), b"", "no parts"), until_s=SOON_S) for n in range(step)]
+        for at in range(0, step, pages.APPENDED_AT_ONCE):
+            await pages.append(store, entries[at : at + pages.APPENDED_AT_ONCE])
+        await steward.copier.compare(time.time())  # Now the folder has them too.
+        tracemalloc.start()
+        try:
+            await steward.copier.compare(time.time())
+            peaks_bytes.append(tracemalloc.get_traced_memory()[1])
+        finally:
+            tracemalloc.stop()
+    assert (peaks_bytes[1] - peaks_bytes[0]) / step * A_MONTHS_DELETES < 1e9

@@ -18,9 +18,10 @@ T = TypeVar("T")
 COPY_TIMEOUT_S = 2.0  # For a steward that is paused, or whose disk hangs.
 MAX_REMEMBERED = 10_000
 
-# Has stewards copy the entry with this stamp: two of them, or all that run. Says whether any has.
+# Has stewards copy the entry with this stamp: two of them, or all that run. Says whether enough have,
+# or raises `StoreAway` if the caller's own folder would not make up for them.
 AskStewards = Callable[[int, bool], Awaitable[bool]]
-# Has stewards save users' acts, which they append later. Says whether two have, or the only one that runs.
+# Has stewards save users' acts, which they append later. Says whether two have.
 HandOver = Callable[[Sequence[Entry]], Awaitable[bool]]
 
 
@@ -63,7 +64,7 @@ class Endings:
     async def save(self, *entries: Entry, everywhere: bool = True) -> None:
         """For those of one append. They share a page, so a steward that has the last has them all."""
         try:
-            if not await self._ask_stewards(entries[-1].stamp, everywhere):
+            if not await self._patiently(partial(self._ask_stewards, entries[-1].stamp, everywhere)):
                 await self._disk.write(self._folder.note, entries)
         except OSError as error:
             raise StoreAway(
@@ -80,7 +81,7 @@ class Endings:
                 del self._remembered[next(iter(self._remembered))]
 
     async def _add_all(self, entries: list[Entry]) -> list[None]:
-        """These need no order, so they pass through the store only if stewards can't take them at once."""
+        """These need no order, so they pass through the store only if two stewards can't take them."""
         if not (self._hand_over and await self._hand_over(entries)):
             logged = await self._patiently(partial(pages.append, self._store, entries))
             await self.save(*logged, everywhere=False)
