@@ -66,7 +66,7 @@ A third (model-run) held each against 0.3.1, mostly by reading its tests. An ite
 | An id of 0.1.0 whose model was named in hex digits gets 409 | Its record [equals that of an id](bugs/old-ids-read-otherwise.md#the-first-two-releases) for which 409 is the right answer |
 | 0.2.0 bound an id that it refused, or ended volunteers' keys and set new terms unseen | That release did it, and left no word of it. It no longer runs beside this one. The changelog has a step for each |
 | A keyless 0.2.0, paused and cut off during an upgrade under `store_uri`, comes back between two commands | Only a view fails its reads, a view needs a free name, and a free name takes any insert. [The one swap with no gap](one-release-at-a-time.md#two-commands) has it answer wrongly for good. The upgrade refuses while it is connected |
-| A machine loses power, and the secret is replaced before its last 50 ms of calls are claimed | Nothing stored tells those tickets from a thief's, unless every call waits for a sync. They go unpaid, and nobody is barred. [A hash chain for each device](unpaid-calls.md) could narrow this, but not where the disk had hung |
+| A coordinator's disk is lost or takes no writes, its memory is lost too, and the secret is replaced before its unsettled calls are claimed | Nothing that is left tells those tickets from a thief's, and chats must not wait for such a disk. They go unpaid, and nobody is barred. With a sound disk, [hash chains](unpaid-calls.md#hash-chains) prove them all |
 | In an upgraded folder, releases before 0.4 say only "Is a directory" | They print the folder's name and the system's text, and neither is ours. A file in `owner.lock` has the sentence as its name |
 | A tab counts its data cap for each coordinator's address | Browsers keep origins' storage apart |
 | Volunteers can recover prompts, and a join page's server can read its key | Experts compute on rows in the clear. The server supplies the script that exports the key |

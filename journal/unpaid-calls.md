@@ -30,10 +30,7 @@ At first it did not wait. So it removed the live rings of a cluster in another m
 | Sign again with a key that each write renews | A thief with a copy of the crashed coordinator's folder could mint without limit |
 | Put every device's count in every batch | It is simpler, but adds an entry for each device to every commit, and closes no gap |
 
-**What is left.** A machine that loses power loses the ring, as does a container whose `/dev/shm` ends with it. If the secret is then replaced before the devices claim, those calls go unpaid. So do the unclaimed calls of a lost disk, and of 0.3.1, which recorded none. `--honour-tickets` stays for these.
-
-What survives such a loss is the same whether the call was made or not, unless each call waits for a sync. So the ticket would have to prove itself against a thief who has all that the cluster has stored. No shared key can do that, and no signature fits in the 16 bytes that workers keep.
-One way is left in theory: a hash chain for each device, with a link for each piece and its end stored ahead. A ticket would show its last link. We did not build it. It costs a hash for each piece, shares those 16 bytes with the present check, and still fails if the disk hangs before a chain's end is stored.
+A machine that loses power loses the ring. [Hash chains](#hash-chains) cover that.
 
 **Cost.** We played `fifth` with `benchmarks.dispatch.one_layer` at 6,320 rows a second, and added the log's write every 40 ms of virtual time, without its sync. Both versions ran side by side, three times, on a crowded machine.
 
@@ -51,3 +48,32 @@ The ring costs 0.7 µs a call by itself, on a crowded machine, and a row of `fif
 If the latest secret is lost, its tickets look forged, so a device that claims one is barred for a minute. The new name used to prevent that.
 
 **Tests.** `tests/dispatch/test_old_tickets.py`. One rotates a real cluster after a stop and after a kill. `test_recent_calls.py` does so with the log removed.
+
+## Hash chains
+
+After a loss of power, what survives is the same whether the last calls were made or not. So their tickets must prove themselves, against a thief who has all that the cluster ever stored. We had called that impossible. It is so only for shared keys.
+
+**The choice.** Each device has chains of 512 links, one link for each piece (`devices/chains.py`). Their anchors are synced before their first use (`chain_log.py`). The links are only in memory, and a ticket shows that of its last piece.
+A link gives the earlier ones, which were asked for too, and no later one. So a thief gets exactly what chats asked of its device.
+
+- The link and 8 zero bytes are enciphered, and XORed into the 16-byte authenticator. So workers change nothing, and a ticket without a link is as before. A forger must hit those 64 bits, and is barred for a wrong guess.
+  At first the link went in plain, and an old test found that half of the authenticator could then be changed at will.
+- A probe no longer uses up piece numbers, or a later link would vouch for them. A device may so learn from its next call that one was a probe. Its fate tells it that anyway.
+- A device has 1,024 pieces in hand, and twice as many whenever it uses half within 2 s. Its first chains are saved as its first probe leaves, and the next run's some seconds before that begins.
+  A burst that outruns them blocks the dispatcher for one sync. That may take 0.25 s at once and 2% of the time. Beyond that, calls go on without.
+- After a crash the anchors go to the ledger, as unpaid pieces of made-up names. So they need no new record.
+
+| Option | Why not |
+| --- | --- |
+| A link for each call | A thief could claim its last calls at a larger size |
+| One chain for all devices | Any device's link would vouch for the others' calls |
+| A signature, with a key that is only in memory | It is 64 bytes, which workers of 0.3.1 don't keep, and a signature for each call |
+| A key in memory, stored sealed for the site folder | A thief of that folder, or of the process's memory, could mint without limit |
+| `hashlib` for the links | A row has 16 pieces, so about 5 µs (derived). AES steps 128 chains in one call |
+
+**Cost.** A call of 13 pieces took 7.0 to 7.9 µs for its numbers, link and ticket, against 2.5 to 3.3 without a link, on a crowded machine. That is 4% of a toy row, and 1% of a real one. A device has about 8 kB of links in memory, and a dispatcher syncs up to four more times a second.
+A link has 64 bits, so a thief might find one after some 2^64 hashes, divided by its number of devices, and would earn one piece.
+
+**What is left.** The unclaimed calls of a disk that is lost, or that hung for longer than its chains lasted, and those of 0.3.1, which recorded none. `--honour-tickets` stays for these. The ring stays too, since it covers a kill beside a disk that hangs.
+
+**Tests.** `tests/dispatch/test_chains.py`.

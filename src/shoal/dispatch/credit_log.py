@@ -51,7 +51,7 @@ def read_page(data: bytes) -> Iterator[tuple[str, bytes, int, int]]:
             yield *named[earner], first, pieces
 
 
-class _Page:
+class Page:
     def __init__(self, path: Path) -> None:
         self.path, self._has_content = path, False
         self.rewind()
@@ -87,7 +87,7 @@ class CreditLog:
     def __init__(self, folder: Path, index: int, dispatcher: Dispatcher) -> None:
         """`Unstored` reads the pages that an earlier process left."""
         self._page, self._other = (
-            _Page(folder / f"{PAGE_PREFIX}-{index}-{secrets.token_hex(8)}") for _ in range(2)
+            Page(folder / f"{PAGE_PREFIX}-{index}-{secrets.token_hex(8)}") for _ in range(2)
         )
         self.paths = self._page.path, self._other.path
         self._dispatcher, self._due = dispatcher, asyncio.Event()

@@ -203,6 +203,10 @@ class Dispatcher:
         """It gets the device, run, first piece and count of each call for a chat, before that leaves."""
         self._planner.caller.on_asked = on_asked
 
+    def chain_calls(self, link_of: Callable[[str, bytes, int, int], int]) -> None:
+        """It gets the same, and gives the link for that call's ticket. A probe counts no pieces."""
+        self._planner.caller.link_of = link_of
+
     def hold_verdicts(self, on_checked: Callable[[], None] | None) -> None:
         """Engines then hear that a bundle is right only through `release_verdicts`. None ends that."""
         self._bundles.on_write()

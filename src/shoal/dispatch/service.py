@@ -18,6 +18,7 @@ from shoal.cluster import trials
 from shoal.cluster.library import Library
 from shoal.dispatch import _kernels, clock, limits
 from shoal.dispatch.ban_enforcer import BanEnforcer
+from shoal.dispatch.chain_log import ChainLog
 from shoal.dispatch.credit_log import CreditLog
 from shoal.dispatch.devices.blocks import Block, Blocks
 from shoal.dispatch.devices.domains import Domains
@@ -236,6 +237,8 @@ async def main(
     credit_log = CreditLog(settings.dir, role.index, dispatcher)
     recent_calls = RecentCalls(settings.dir, role.index, role.secret("tickets" + trial))
     dispatcher.note_calls(recent_calls.note)
+    chain_log = ChainLog(settings.dir, role.index, writer, role.secret("tickets" + trial))
+    dispatcher.chain_calls(chain_log.link)
     role.follow_map(service.on_map)
     ticker, accepts = service.ticker, ToDispatcher | FromMarket | ListDevices | ToProver
     role.report_metrics(ticker.metrics)
@@ -255,11 +258,12 @@ async def main(
         await asyncio.gather(
             service.commit_forever(unstored, credit_log.on_saved),
             credit_log.run(),
+            chain_log.run(),
             recent_calls.keep_fresh(),
             dispatcher.starvation.watch_forever(),
             ticker.failure,
             end_once_corrected(role.library, corrected_at),
         )
     except asyncio.CancelledError:
-        await service.settle(unstored, (*credit_log.paths, recent_calls.path))
+        await service.settle(unstored, (*credit_log.paths, *chain_log.paths, recent_calls.path))
         raise

@@ -2,7 +2,7 @@
 
 Devices could claim that work, but not once the secret is replaced, for which all coordinators stop.
 A file's name has its dispatcher's number and its checksum, so no stop overwrites one that is still unread.
-The pages of an earlier process's log of credit are read in the same way, and so are its last calls.
+An earlier process's log of credit is read in the same way, and so are its chains and last calls.
 """
 
 import contextlib
@@ -15,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 
+from shoal.dispatch.chain_log import CHAINS_PREFIX
 from shoal.dispatch.credit_log import PAGE_PREFIX, read_page
 from shoal.dispatch.recent_calls import left_behind
 from shoal.ledger.records import CreditBatch, encode
@@ -26,7 +27,7 @@ log = logging.getLogger(__name__)
 
 # Up to 0.3.0 it had no checksum.
 _NAME = re.compile(
-    rf"(unstored-credit|{PAGE_PREFIX})-(?P<index>\d+)(-(?P<checksum>\w+))?(?P<draft>\.partial)?"
+    rf"(unstored-credit|{PAGE_PREFIX}|{CHAINS_PREFIX})-(?P<index>\d+)(-(?P<checksum>\w+))?(?P<draft>\.partial)?"
 )
 
 
@@ -91,7 +92,7 @@ class Unstored:
     def _adopt(self, path: Path, checksum: str | None) -> None:
         try:
             data = path.read_bytes()
-            if path.name.startswith(PAGE_PREFIX):
+            if path.name.startswith((PAGE_PREFIX, CHAINS_PREFIX)):
                 for call in read_page(data):
                     self._writer.credit(*call)
             elif checksum in (None, _checksum(data)):

@@ -13,6 +13,7 @@ from shoal.store.base import Record, Store, StoreAway
 
 # A run's record grows with its holes. Were every other call one, it would still stay under 8 MB.
 MAX_RUN_CALLS = 1_500_000
+NOTICE = 0.97  # So far through a run, the next one is named.
 MAX_BATCH_BYTES = 512 << 10
 MAX_WAITING_LABELS = 100_000
 MAX_IDLE_LABELS = 10_000  # In one batch, which must fit a record of the store.
@@ -45,7 +46,13 @@ class CreditWriter:
         self._dates: dict[bytes, int] = {}  # Of the runs that were undated.
         self._clock: LedgerClock | None = None
         self._clock_read_at = 0.0
+        self._coming: tuple[bytes, float] | None = None  # The next run, and when it was named.
         self._begin_run()
+
+    @property
+    def runs(self) -> tuple[bytes, ...]:
+        """The present one, and the next if it will soon begin."""
+        return (self._run, self._coming[0]) if self._coming else (self._run,)
 
     def issue(self, device: str, pieces: int) -> tuple[bytes, int]:
         """Number a call's pieces. Returns the run, and the first piece's number."""
@@ -125,8 +132,13 @@ class CreditWriter:
         On StoreAway nothing is lost: the next commit writes it again.
         """
         async with self._committing:
-            if self._calls > MAX_RUN_CALLS or self._monotonic() - self._run_began_at > records.RUN_S:
+            now = self._monotonic()
+            if self._coming and now - self._coming[1] > records.RUN_S / 2:
+                self._coming = None
+            if (share := max(self._calls / MAX_RUN_CALLS, (now - self._run_began_at) / records.RUN_S)) > 1:
                 self._begin_run()
+            elif share > NOTICE and not self._coming:
+                self._coming = self._name_run()
             if self._changed:
                 self._changed = False
                 try:
@@ -178,13 +190,17 @@ class CreditWriter:
         self._clock_read_at = self._monotonic()
         stamp_s = records.stamp_of(self._run)
         if stamp_s == records.UNDATED or stamp_s < self._clock.now_s - records.RUN_S:
+            self._coming = None
             self._begin_run()
         return self._clock
 
+    def _name_run(self) -> tuple[bytes, float]:
+        now = self._monotonic()
+        since_s = int(now - self._clock_read_at)
+        return records.new_run(self._clock.now_s + since_s if self._clock else records.UNDATED), now
+
     def _begin_run(self) -> None:
-        self._run_began_at = self._monotonic()
-        since_s = int(self._run_began_at - self._clock_read_at)
-        self._run = records.new_run(self._clock.now_s + since_s if self._clock else records.UNDATED)
+        (self._run, self._run_began_at), self._coming = self._coming or self._name_run(), None
         self._issued: dict[str, int] = {}
         self._refused: dict[str, int] = {}
         self._calls = 0

@@ -1,5 +1,6 @@
 """Tickets under a replaced secret. A thief can make those too, so only the ledger shows which are true.
 
+It has their calls, or else the anchors of the chains whose links they show.
 One that it lacks is not refused, since its dispatcher's log may be on a coordinator that has yet to start.
 Time is counted in commits.
 """
@@ -8,11 +9,11 @@ import logging
 from collections.abc import Awaitable, Callable, Iterable
 
 from shoal.dispatch import limits
+from shoal.dispatch.devices import chains
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.tickets import Ticket
 from shoal.errors import BadInput
 from shoal.ledger import intervals, records
-from shoal.ledger.intervals import Edges
 from shoal.ledger.records import Pieces
 from shoal.store.base import StoreAway
 
@@ -26,7 +27,7 @@ LONGEST_PAUSE_COMMITS = 32  # Between reads. It doubles while they find nothing 
 class OldTickets:
     def __init__(self, read_asked: Callable[[Iterable[bytes]], Awaitable[dict[bytes, Pieces]]]) -> None:
         self._read_asked = read_asked
-        self._asked: dict[tuple[str, bytes], Edges] = {}  # By device and run.
+        self._asked: dict[tuple[str, bytes], Pieces] = {}  # By device and run: its own, and its anchors'.
         self._wanted: dict[ConnectedDevice, set[bytes]] = {}  # The runs to read, in turn.
         self._commits = self._read_at = 0
         self._pause = 1
@@ -38,9 +39,13 @@ class OldTickets:
     def is_true(self, device: ConnectedDevice, ticket: Ticket) -> bool:
         """If not, it may be after a later commit."""
         run = ticket.run + records.UNPAID + ticket.signer  # Or it could claim calls of a later secret.
-        known = self._asked.get((device.id, run), [])
-        if not intervals.size_beyond([ticket.first, ticket.first + ticket.pieces], known):
+        known, end = self._asked.get((device.id, run), {}), ticket.first + ticket.pieces
+        if not intervals.size_beyond([ticket.first, end], known.get(device.id, [])):
             return True
+        if known.keys() - {device.id}:
+            anchor = chains.anchor_name(device.id, chains.anchor_of(ticket.link, end - 1))
+            if not intervals.size_beyond([end - 1, end], known.get(anchor, [])):
+                return True
         if len(runs := self._wanted.setdefault(device, set())) < limits.OLD_RUNS_A_DEVICE:
             runs.add(run)
         return False
@@ -61,7 +66,11 @@ class OldTickets:
             if len(runs | self._wanted[device]) <= limits.OLD_RUNS_A_READ:
                 runs |= self._wanted[device]
                 wanted += [(device.id, run) for run in self._wanted.pop(device)]
-        asked = await self._read_asked(runs)
-        for name, run in wanted:
-            if (edges := asked[run].get(name)) and edges != self._asked.get((name, run)):
-                self._asked[name, run], self._pause = edges, 1
+        found: dict[tuple[str, bytes], Pieces] = {key: {} for key in wanted}
+        for run, pieces in (await self._read_asked(runs)).items():
+            for name, edges in pieces.items():
+                if (key := (chains.device_of(name), run)) in found:
+                    found[key][name] = edges
+        for key, pieces in found.items():
+            if pieces and pieces != self._asked.get(key):
+                self._asked[key], self._pause = pieces, 1

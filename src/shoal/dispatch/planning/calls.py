@@ -56,6 +56,7 @@ class Caller:
         self.owed: defaultdict[int, dict[int, Call]] = defaultdict(dict)
         self.alarm_at = inf  # No call is overdue before then.
         self.on_asked: Callable[[str, bytes, int, int], None] = lambda *_: None
+        self.link_of: Callable[[str, bytes, int, int], int] = lambda *_: 0
         self._tables, self._number_pieces = tables, number_pieces
 
     def send(
@@ -73,10 +74,12 @@ class Caller:
         work, pieces, call_id, overdue_at = _kernels.write_call(
             tables.bound, holder.pool.bound, slot, holder.seat, wants, items, purpose is REPLY, sent_at
         )
-        run, first = self._number_pieces(device.id, pieces)
+        # A probe uses up no numbers, since a link vouches for all those before it.
+        run, first = self._number_pieces(device.id, asked := 0 if is_probe else pieces)
+        link = self.link_of(device.id, run, first, asked)
         if not is_probe:
             self.on_asked(device.id, run, first, pieces)
-        ticket, flags, nonce = holder.tickets.issue(run, first, pieces, work, is_probe), 0, b""
+        ticket, flags, nonce = holder.tickets.issue(run, first, pieces, work, is_probe, link), 0, b""
         call = self.owed[holder.seat][call_id] = Call(slot, call_id, holder, wants, items, work, purpose)
         _kernels.note_sent(tables.bound, slot, call, run, first, now)
         if wants == PROOFS and pieces >= holder.pool.compact_from and not device.pace.is_next_door:
