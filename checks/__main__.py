@@ -20,6 +20,7 @@ from checks.fleet import ROOT, Fleet, debts_folder, plan_droughts
 from checks.greed import Greed
 from checks.jobs import JobClients
 from checks.local import CHECKS, FAULTS, PRIVATE, Run, model_folders
+from checks.payer import Payer
 from checks.records import Journal, Unsought, now_ms
 from checks.surge_clients import SurgeClients
 from checks.web import open_session
@@ -66,6 +67,10 @@ def main() -> None:
     show_envvar=True,
     help="Of two accounts. `local` adds a third, which it revokes.",
 )
+@click.option(
+    "--payer-key", envvar="CHECK_PAYER_KEY", show_envvar=True, help="Of the unused account `payer`."
+)
+@click.option("--admin-key", envvar="SHOAL_ADMIN_KEY", show_envvar=True, help="To read that account's use.")
 def clients(
     urls: tuple[str, ...],
     ca: Path | None,
@@ -76,6 +81,8 @@ def clients(
     crowd: int,
     jobs: bool,
     api_keys: tuple[str, ...],
+    payer_key: str | None,
+    admin_key: str | None,
 ) -> None:
     """Chat with the fronts at these URLs."""
 
@@ -88,6 +95,10 @@ def clients(
                     group.create_task(JobClients(*common).run(seconds))
                 else:
                     journal.add(Unsought(JOB_CHECKS))
+                if payer_key and admin_key:
+                    journal.add(await Payer(session, list(urls), payer_key, seed).run(seconds, admin_key))
+                else:
+                    journal.add(Unsought(["charges"]))
 
     with Journal(out / f"clients-{seed}.log.gz") as journal:
         asyncio.run(record(journal))

@@ -43,6 +43,7 @@ CHECKS = {
     "keys: revoked": "so is one with a revoked key, whichever disk comes back",
     "accounts": "another account's ids and prefixes are not one's own",
     "accounts: volunteers": "nor are another volunteer's, though they share their turns",
+    "charges": "an account pays what its replies show, once for each id",
     "greed: all kinds": "each kind of costly request or connection got through to the cluster",
     "greed: answered": "a costly request gets its reply or a documented error, unless its front is away",
     "greed: ends": "its error is neither early nor late, 400 is for one past a limit, and its reply is named",

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
 from pathlib import Path
 
-from checks import network
+from checks import network, payer
 from checks.coordinator import SHOAL, Coordinator
 from checks.faults import Saboteur
 from checks.findings import CALM_CHECKS, HARM_CHECKS, LIMP_CHECKS, SIBLING_CHECKS, SURGE_CHECKS
@@ -100,10 +100,11 @@ class Run:
                 raise RuntimeError(f"the cluster did not start: see the logs in {self._site}")
         _run([*SHOAL, "model", "publish", str(self._models[0])])
         _run([*SHOAL, "keys", "volunteers", "--credit=1", *UNLIMITED, "--tokens-per-minute=0"])
-        names = "check", "stranger", "former", "greedy"
+        names = "check", "stranger", "former", "greedy", payer.ACCOUNT
         with ThreadPoolExecutor() as pool:
             keys = list(pool.map(_create_key, names))
         os.environ["CHECK_API_KEYS"], os.environ["CHECK_GREEDY_KEY"] = " ".join(keys[:3]), keys[3]
+        os.environ["CHECK_PAYER_KEY"] = keys[4]
 
     def _sabotage(self, journal: Journal, turns: Sequence[str], herd: int, until: float) -> None:
         began = time.monotonic()

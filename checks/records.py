@@ -152,6 +152,15 @@ class Spell(msgspec.Struct, tag=True):
         self.reached[kind] = self.reached.get(kind, 0) + 1
 
 
+class Bill(msgspec.Struct, tag=True):
+    """An account's tokens. The bounds differ by ids that never finished, or showed no `cached_tokens`."""
+
+    replies: int = 0
+    least: int = 0
+    most: int = 0
+    charged: int = 0
+
+
 class Revocation(msgspec.Struct, tag=True):
     """By this time, the cluster had acknowledged the end of the key that `revoked` attempts carry."""
 
@@ -293,7 +302,7 @@ DeviceEvent = (
     Started | Ended | Dialled | Closed | Welcomed | Refused | Leased | Beat | Renewed | Called | Answered
 ) | (Claimed | Told)
 Entry = (Attempt | Outage | Fault | Mending | Death | Drafts | Reading | Drought | Unsought) | (
-    Costly | Spell | Revocation | Blackout | Departure | Limp | FrontLoss | Job
+    Costly | Spell | Revocation | Blackout | Departure | Limp | FrontLoss | Job | Bill
 )
 
 
@@ -342,6 +351,7 @@ class Record(msgspec.Struct):
     front_losses: list[FrontLoss] = []
     jobs: list[Job] = []
     departures: list[Departure] = []
+    bills: list[Bill] = []
 
 
 def load(folder: Path) -> Record:
@@ -363,6 +373,7 @@ def load(folder: Path) -> Record:
         record.limps += [each for each in entries if isinstance(each, Limp)]
         record.front_losses += [each for each in entries if isinstance(each, FrontLoss)]
         record.jobs += [each for each in entries if isinstance(each, Job)]
+        record.bills += [each for each in entries if isinstance(each, Bill)]
         record.unsought += [name for each in entries if isinstance(each, Unsought) for name in each.checks]
         if path.name.startswith("fleet"):
             record.droughts.append([each for each in entries if isinstance(each, Drought)])

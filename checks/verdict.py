@@ -64,6 +64,8 @@ def judge(record: Record, truth: Truth, skew_ms: int = 0) -> Findings:
     for each in record.mendings:
         in_time = each.ended is not None and each.ended - each.began <= MENDING_MS.get(each.check, math.inf)
         findings.expect(each.check, in_time, each)
+    for bill in (each for each in record.bills if each.replies):
+        findings.expect("charges", bill.least <= bill.charged <= bill.most, bill)
     for death in record.deaths:
         findings.expect("roles survive", "exited with status -9;" in death.line, death.line[-EXAMPLE_CHARS:])
     return findings

@@ -51,6 +51,13 @@ def change_job(where, **changes):
     return doctor
 
 
+def misbill(charged):
+    def doctor(record, pick):
+        record.bills = [replace(bill := pick(record.bills), charged=charged(bill))]
+
+    return doctor
+
+
 def was_left(job):
     return job.plan == "left"
 
@@ -503,6 +510,8 @@ DOCTORS = [
     ("jobs: in time", change_job(lambda each: each.plan == "hurried" and not each.is_batch, seen_open=2**62)),
     ("jobs: every line", change_job(lambda each: each.lines, results=["0", "0", "2", "bad"])),
     ("jobs: private", change_job(bool, stranger_status=200)),
+    ("charges", misbill(lambda bill: bill.least - 1)),
+    ("charges", misbill(lambda bill: bill.most + 1)),
     ("recovers", drop_recovery),
     ("keys", change_attempt(keyless, status=200)),
     ("waits", serve_in_drought()),

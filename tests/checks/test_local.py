@@ -57,7 +57,7 @@ def test_promises_hold_under_faults_and_each_check_notices_a_doctored_record(tmp
 @pytest.mark.alone
 def test_jobs_and_sibling_fronts_outlive_faults_and_their_checks_notice_a_doctored_record(tmp_path):
     """No promise may break, but the run is too short to be sure of a case for every other check."""
-    out, sought = tmp_path / "run", {*JOB_CHECKS, *SIBLING_CHECKS}
+    out, sought = tmp_path / "run", {*JOB_CHECKS, *SIBLING_CHECKS, "charges"}
     options = ["--jobs", "--faults=fronts", "--seed=68"]  # It deals a kill, and then a pause.
     options += ["--seconds=40", "--calm-s=5", "--lease-s=5", "--fleet=whole"]
     subprocess.run([*COMMAND, "local", *options, f"--out={out}", "--no-judge"], cwd=ROOT, check=True)
