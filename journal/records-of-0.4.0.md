@@ -76,7 +76,7 @@ The earlier records left charges out. Now one account raced each id at three coo
 | 90451 | 94 | 330 | 4,054 | 4,054 |
 
 The first row leaves out 289 cached tokens, which the checker's own bound did not. Later runs had prompts of one token, which are never cached.
-Both runs that charged too little killed fronts, and 90441 also put an old disk back. The manual allows a loss there, but nobody traced these tokens to those faults.
+Both runs that charged too little killed fronts, and 90441 also put an old disk back. That was [traced and fixed later](bugs/a-finished-reply-lost-its-charge.md).
 
 ## What changed in the checker
 

@@ -137,6 +137,25 @@ async def test_an_earlier_releases_checkpoint_says_what_that_has_charged(store, 
     assert (found.cost | Cost(Prompt(1, 0, 100), 10)).price == 10 - paid
 
 
+async def test_a_reply_that_an_earlier_release_began_does_not_say_that_nothing_was_cached(rig: Rig):
+    """That release gave the discount, and its checkpoint does not say how large."""
+    body = BODY | {"seed": 1, "stream": False}
+    rig.script(automatic=False)
+    async with await rig.post(body | {"stream": True}, "id"):
+        first = await rig.next_stream()
+        first.send(3)
+        await until_recorded(rig, first, body)
+    await until(lambda: first.stopped)
+    key, seal = first.start.key, rig.seal(body, "id")
+    begun = (await Checkpoints(rig.store, "other").find([key], seal))[key]
+    old = seal.close(msgspec.msgpack.encode([begun.tokens, begun.digest, begun.engine, begun.mirror, 3]), key)
+    record = {"written_s": time.time(), "replies": {key: old}}
+    await rig.store.put_if_absent(checkpoints.PREFIX + "old", msgspec.msgpack.encode(record))
+    rig.script(automatic=True)
+    for front in 1, 0:
+        assert (await rig.ask(body, "id", front=front))[1]["usage"]["prompt_tokens_details"] == {}
+
+
 async def test_a_front_that_restarts_keeps_what_it_had_recorded(store):
     before, after = Checkpoints(store, "c0"), Checkpoints(store, "c0")
     with before.following(b"old", SEAL, lambda: progress(3)):

@@ -21,6 +21,7 @@ from shoal.front.engines.homes import PromptHashes
 from shoal.front.engines.links import STRANDED_S, Engines, RemoteEngine
 from shoal.front.engines.losses import Losses
 from shoal.front.engines.placement import Placement
+from shoal.front.ids import legacy
 from shoal.front.ids.checkpoints import ReplyProgress
 from shoal.front.traffic import Traffic
 from shoal.model.text.fields import RequestError, TooLong
@@ -114,7 +115,9 @@ class RemoteChat:
         await self._run_until(Status.ENDED)
         if self._failure:
             raise self._failure
-        return self.transcript.answer(self._last_digest, self._meter.cached_tokens(self._index))
+        is_known = self._meter.reading.costs[self._index].prompt != legacy.PAID_PROMPT
+        cached_tokens = self._meter.cached_tokens(self._index) if is_known else None
+        return self.transcript.answer(self._last_digest, cached_tokens)
 
     def fail(self, failure: Exception) -> None:
         if self.status is not Status.ENDED:
