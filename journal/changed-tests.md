@@ -501,6 +501,8 @@ An independent review (model-run) read these. It broke the product only where a 
 | `jobs/test_upgrades` | A begun job is named exactly if it would fail | Yes, but for a changed promise: a restored backup's begun job of an earlier revision now fails, where 0.3.1 finished some |
 | `test_lone_clock`: short reboot, restore, batch | They end a job only with a synchronised clock | No: without one, a job now ends late. That follows from never ending it early |
 | `test_lone_clock`: no number of sweeps | Ends in minutes 80 to 82, formerly 55 to 63 | Stricter about early, laxer about late, for the same reason. Not restored |
+| The same four, once more | Their forms of 0.3.1 were run after [running time](running-time.md) came, and all four fail | Not restored. Three want a job ended by an unsynchronised clock after a reboot, where two other tests forbid just that. The fourth is discussed there |
+| `test_charges_and_clocks`, `test_usage`, `test_histories` | Pages age by sweeps of running time, not by a clock. The histories get their minutes from the fronts, set clocks, and begin with closed pages | Meant to be; every expected charge is unchanged. Only their author has read them |
 | `test_background`: an expired id | Sweeps in place of a sleep | Yes, for the new rule that only a sweep removes a job |
 | `jobs/test_faults` | A helper moved; a new fault amid flowing tokens | Stricter |
 | Cases `restore_revives_revoked_key`, `delete_is_lost_with_one_disk` | Gained `--replace` only | Yes |

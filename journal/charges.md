@@ -16,16 +16,16 @@ The first two have one cause. Use was a sum of increments, so somebody had to kn
 Every attempt at a request gets the same tokens in the same order. So a request's cost is a maximum, and a maximum can be merged late, twice and in any order.
 
 1. Each attempt has a **meter**. Its **reading** says, for each choice, how its prompt started and how many tokens it has had. Changed readings are appended to the front's file every 0.1 s.
-2. Every 10 s a front merges its readings into **pages** in the store. A page holds an account's requests whose ids were bound in one minute. All attempts know that minute, from the binding. For tokens the furthest counts, and for a prompt [what the stored answer shows](bugs/a-retry-found-its-own-work-cached.md), or without one the earliest start.
+2. Every 10 s a front merges its readings into **pages** in the store. A page holds an account's requests whose ids were bound in one minute of the cluster's [running time](running-time.md). All attempts know that minute, from the binding. For tokens the furthest counts, and for a prompt [what the stored answer shows](bugs/a-retry-found-its-own-work-cached.md), or without one the earliest start.
 3. It then copies each page's sums into the account's **total**, which remembers the last state of each page that it has counted.
 
 Neither write adds anything when it is repeated. So a write whose outcome is unknown is simply made again, and so is all that an old or adopted file holds. The numbered batches are gone, with their rules for old files.
-A batch's lines have no ids of their own. The batch's record sums their price in the write that stores their results, and any front that runs the batch merges that sum as one request.
+A batch's lines have no ids of their own. The batch's record sums their price in the write that stores their results, and any front that runs the batch merges that sum as one request for each day.
 
 **Limits** are kept at each coordinator, and can't wait for the store. A meter charges them in advance, at the start and every 16 tokens, for all that no checkpoint shows to be paid. A page records each reading's share, and the meter puts its limit right from that. Retries and broken-off attempts of limited accounts are written within a second.
 
 **Pages go after two days.** The sweep first closes that minute in the total, so a reading that comes later still is free, and never paid twice. An id that is retried after a day, when its answer has gone, moves to a new page and pays again.
-The sweep's own clock is in the store, and rises by at most 1.25 times the time that has passed. Otherwise one wrong clock would close the present minutes.
+Those days are of running time too, so no wrong clock closes the present minutes.
 
 **`cached_tokens`** is left out of a reply that ends before the store has its answer. There is no full fix: two engines' caches truly differ, and fronts without the store or each other can't agree.
 

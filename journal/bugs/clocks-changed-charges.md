@@ -20,9 +20,11 @@ The account's total knows which minutes are closed. So before a reading's first 
 Only a reading that no page can have is moved: none from a file, and none that was written before. Its page must also be under a day and a half old by the front's clock, which a right clock never finds closed.
 The sweep's own clock would not do as a floor. It follows a clock back, and if it did not, one clock that was ahead would hold it there.
 
-**What is left.** While such a clock is behind, batches are not charged, since a batch's reading is its whole sum, most of which a closed page may have had. Nor are the readings that a killed front had not yet written. Limits still hold.
-An unfinished request that goes on after the clock is put right, or that began days before it went back, pays again as a late retry does.
+**What that left.** While such a clock was behind, batches were not charged, since a batch's reading is its whole sum, most of which a closed page may have had. Nor were the readings that a killed front had not yet written. Limits still held.
+An unfinished request that went on after the clock was put right, or that began days before it went back, paid again as a late retry does.
 
-**Tests.** `tests/front/jobs/test_charges_and_clocks.py`, of which six failed without the fix. The rest is in `tests/open/test_charges.py`.
+**Tests.** `tests/front/jobs/test_charges_and_clocks.py`, of which six failed without the fix.
 
 **Cost.** A median of a few numbers for each request, and one more `peek` in an account's round if that has a new reading.
+
+**Later.** [Running time](../running-time.md) replaced both fixes, and closed what they left.

@@ -4,6 +4,8 @@ All attempts at a request get the same tokens in the same order. So what it cost
 but the furthest that any of them came. Each has a `Meter`, whose `Reading` is merged into the `Page` that all
 of them share, and that page is counted in the account's `Total`. Both steps may be repeated, by any front and
 in any order, and change nothing the second time. journal/charges.md has the other designs.
+
+A minute here is one of the cluster's running time, which the store counts. No clock that can be set is asked.
 """
 
 import secrets
@@ -13,7 +15,7 @@ from typing import NamedTuple, Protocol
 
 import msgspec
 
-RETRIED_FOR_S = 86_400  # As long as answers are kept. A later attempt computes its reply again, and pays.
+RETRIED_FOR_MINUTES = 1440  # As long as answers are kept. A later attempt computes its reply again, and pays.
 ADVANCE_EVERY = 16  # A running reply counts against its account's limit in steps of so many tokens.
 
 
@@ -127,15 +129,9 @@ class Total(msgspec.Struct):
         self.counted = {each: state for each, state in self.counted.items() if each >= self.open_from}
 
 
-def minute_of(created_s: float, now_s: float) -> int:
-    """Where the attempts at a request meet, whose id was bound at `created_s`."""
-    days = max(now_s - created_s, 0) // RETRIED_FOR_S
-    return int(created_s + days * RETRIED_FOR_S) // 60
-
-
-def open_minute(minute: int, open_from: int) -> int:
-    """The same time of the first day on which that is open, so that all attempts still meet."""
-    return max(minute, open_from + (minute - open_from) % (RETRIED_FOR_S // 60))
+def minute_of(bound: int, now: int) -> int:
+    """Where the attempts at a request meet, whose id was bound in that minute."""
+    return bound + max(now - bound, 0) // RETRIED_FOR_MINUTES * RETRIED_FOR_MINUTES
 
 
 class Tariff(NamedTuple):

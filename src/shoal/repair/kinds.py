@@ -187,7 +187,7 @@ KINDS = (
     *(
         Kind(prefix, _dropped())
         for prefix in (
-            *(checkpoints.PREFIX, orphans.CLAIMS, contexts.KEY, use_records.SWEPT_KEY),
+            *(checkpoints.PREFIX, orphans.CLAIMS, contexts.KEY, use_records.RUNNING_KEY),
             *(jobs.CLAIMS, jobs.SWEPT, attestations.UNEARNED),
             *(state.MEMBERS_PREFIX, detour.PREFIX, holds.PREFIX),
         )

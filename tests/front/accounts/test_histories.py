@@ -1,4 +1,4 @@
-"""Each token is paid for once, over drawn histories of attempts, kills, old disks and a failing store.
+"""Each token is paid for once, over drawn histories of kills, old disks, set clocks and a failing store.
 
 The meters, files and records are the real ones. What an account owes is worked out from the history alone.
 """
@@ -8,6 +8,7 @@ import contextlib
 import itertools
 import shutil
 import tempfile
+from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -16,21 +17,21 @@ from unittest import mock
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from shoal.front.accounts import use_records
+from shoal.front.accounts import usage, use_records
 from shoal.front.accounts.usage import Usage
-from shoal.front.charges import Cost, Meter, Tariff
+from shoal.front.charges import RETRIED_FOR_MINUTES, Cost, Meter, Tariff, minute_of
 from shoal.store.base import StoreAway
 from tests.store.fakes import MemoryStore
 
-PROMPT, FRONTS = 100, 3
+PROMPT, FRONTS, DAY_S = 100, 3, 86_400
 
 
 class Asked(NamedTuple):
     account: str
-    minute: int
     n: int = 1
     is_echoed: bool = False
     is_scored: bool = False
+    day: int = 0  # A retry after a day pays again.
 
     @property
     def dictated(self):
@@ -44,10 +45,10 @@ class Asked(NamedTuple):
 
 
 REQUESTS = [
-    Asked("ada", 1),
-    Asked("ada", 1, n=3),
-    Asked("ada", 2, n=2, is_echoed=True),
-    Asked("bob", 1, n=2, is_echoed=True, is_scored=True),
+    Asked("ada"),
+    Asked("ada", n=3),
+    Asked("ada", n=2, is_echoed=True),
+    Asked("bob", n=2, is_echoed=True, is_scored=True),
 ]
 FRONT, WHICH = st.integers(0, FRONTS - 1), st.integers(0, 2)  # The second counts back from the latest.
 # What becomes of each next call to the store. After these, it is away or answers.
@@ -62,10 +63,12 @@ HARMLESS = [
     st.tuples(st.just("store_lines"), st.sets(FRONT, min_size=1), st.integers(1, 9)),
     st.tuples(st.just("kill"), FRONT, FATES),
     st.tuples(st.just("land"), WHICH),
+    st.tuples(st.just("set_clock"), st.sampled_from([-400, -9, -3, -1, 0, 1, 3, 9, 400])),
+    st.tuples(st.just("sweep"), st.sampled_from([60, 1500]), FATES),  # All of these last under a day.
 ]
 HARMFUL = [
     st.tuples(st.just("lose"), FRONT, st.sampled_from(["last moment", "disk", "old disk", "torn"]), WHICH),
-    st.tuples(st.just("sweep"), st.integers(1, 3), FATES),
+    st.tuples(st.just("sweep"), st.just(use_records.PAGE_KEPT_S), FATES),
 ]
 
 
@@ -113,7 +116,8 @@ class World:
         self.open, self.checkpoints, self.clock = [], {}, itertools.count(1)
         self.prompts, self.furthest = {}, {}  # By request and choice: each start's price, and its tokens.
         self.answers = {}  # By request: the cached tokens of the choices in its stored answer.
-        self.requests = self.batch_tokens = 0
+        self.requests = self.ahead_s = 0
+        self.bound, self.batch = {}, Counter()  # Each request's minute, and the batch's tokens by day.
 
     async def network(self, call, key, effect):
         await asyncio.sleep(0)  # So the calls of fronts that write together take turns.
@@ -135,14 +139,16 @@ class World:
         return things[-1 - which % len(things)]
 
     async def begin(self, front, request, finds_checkpoints):
-        asked = REQUESTS[request]
+        minute = await self.fronts[front].read_minute()
+        page = minute_of(bound := self.bound.setdefault(request, minute), minute)
+        asked = REQUESTS[request]._replace(day=(page - bound) // RETRIED_FOR_MINUTES)
         attempt = Attempt(front, asked, Meter.new(asked.account, 1000, self.limit))
         for choice in range(asked.n):
             tariff = Tariff(PROMPT, asked.dictated, not choice, asked.is_echoed, asked.is_scored)
             begun = self.checkpoints.get((asked, choice)) if finds_checkpoints else None
             attempt.meter.on_opened(choice, tariff, begun or Cost())
         self.fronts[front].count_request(asked.account)
-        self.fronts[front].follow(attempt.meter, asked.minute, str(request))
+        self.fronts[front].follow(attempt.meter, page, str(request))
         self.open.append(attempt)
         self.requests += 1
 
@@ -176,17 +182,20 @@ class World:
             await self.run(which, choice, 30 * attempt.front, 0)
         shown = self.answers.setdefault(asked, [meter.cached_tokens(choice) for choice in range(asked.n)])
         if replaying_front is not None:
-            meter = Meter.new(asked.account, 1000, self.limit)
-            self.fronts[replaying_front].follow(meter, asked.minute, str(REQUESTS.index(asked)))
+            page, meter = meter.reading.minute, Meter.new(asked.account, 1000, self.limit)
+            self.fronts[replaying_front].follow(meter, page, str(REQUESTS.index(asked._replace(day=0))))
         meter.on_shown(shown)
         meter.on_ended(is_whole=True)
         if meter is attempt.meter:
             self.open.remove(attempt)
 
     async def store_lines(self, fronts, tokens):
-        self.batch_tokens += tokens
-        for index in fronts:
-            self.fronts[index].count_batch("bob", 180, "batch", self.batch_tokens)
+        self.batch[await self.fronts[min(fronts)].read_day()] += tokens
+        for index, day in itertools.product(fronts, self.batch):
+            self.fronts[index].count_batch("bob", day, "batch", self.batch[day])
+
+    async def set_clock(self, days):
+        self.ahead_s = days * DAY_S
 
     async def write(self, fronts, fates, is_away):
         self.fates, self.is_away = list(fates), is_away
@@ -213,12 +222,10 @@ class World:
             self.file(front).write_bytes(old + old[: -1 - which] if what == "torn" else old)
         self.restart(front)
 
-    async def sweep(self, minute, fates):
+    async def sweep(self, elapsed_s, fates):
         self.fates = list(fates)
         with contextlib.suppress(StoreAway):
-            await use_records.sweep(
-                self.store.client(self.network), use_records.PAGE_KEPT_S + 60 * minute, 1e9
-            )
+            await use_records.sweep(self.store.client(self.network), elapsed_s)
         self.fates = []
 
     def file(self, front):
@@ -234,7 +241,7 @@ class World:
 
     def owed(self, which_start):
         prompts = sum(which_start(*each) for each in self.prompts.items())
-        return prompts + sum(self.furthest.values()) + self.batch_tokens
+        return prompts + sum(self.furthest.values()) + self.batch.total()
 
     def dearest(self, chat, prices):
         return max(prices)
@@ -243,8 +250,17 @@ class World:
         asked, choice = chat
         return asked.price(choice, self.answers[asked][choice]) if asked in self.answers else prices[0]
 
+    async def close_old_pages(self):
+        """Both accounts were in use days ago. The running time's next day begins in an hour."""
+        await use_records.sweep(self.store, 5 * DAY_S - 3600)
+        for account in "ada", "bob":
+            self.fronts[0].count_batch(account, await self.fronts[0].read_minute(), "old", 0)
+        await self.fronts[0].write()
+        await use_records.sweep(self.store, 3 * DAY_S)
+
     async def play(self, history):
         """No step may charge more than one attempt could have cost."""
+        await self.close_old_pages()
         for step, *arguments in history:
             await getattr(self, step)(*arguments)
             requests, tokens = await self.used()
@@ -261,9 +277,14 @@ def played(history):
         await world.play(history)
         return await world.used()
 
-    with tempfile.TemporaryDirectory() as folder, mock.patch("os.fsync"):
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        mock.patch("os.fsync"),
+        mock.patch.object(usage, "MINUTE_KEPT_S", 0),
+    ):
         world = World(Path(folder))
-        return world, *asyncio.run(play(world))
+        with mock.patch("time.time", lambda: 1.8e9 + world.ahead_s):
+            return world, *asyncio.run(play(world))
 
 
 @settings(max_examples=250, deadline=None, derandomize=True)
@@ -271,7 +292,8 @@ def played(history):
 def test_use_and_limits_end_at_just_what_one_attempt_at_each_request_costs(history):
     world, requests, tokens = played(history)
     assert (requests, tokens) == (world.requests, world.owed(world.shown_or_earliest))
-    assert world.limit.charged == tokens - world.batch_tokens
+    assert not any(asked.day for asked, _ in world.furthest)
+    assert world.limit.charged == tokens - world.batch.total()
     assert not any(front._meters for front in world.fronts)
 
 

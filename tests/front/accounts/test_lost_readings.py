@@ -20,6 +20,7 @@ BODY = {"prompt": [5] * 100, "max_tokens": 6}
 @pytest.fixture
 def settings(monkeypatch):
     monkeypatch.setattr(usage, "WRITE_EVERY_S", 3600.0)  # No front lives until its next round.
+    monkeypatch.setattr(answers, "RECHARGE_AFTER_S", 3600.0)
     return {"api_keys": True}
 
 
@@ -45,14 +46,16 @@ async def restart(rig, monkeypatch):
     return again
 
 
+@pytest.mark.parametrize("set_back_s", [0, 9 * 86_400])
 async def test_a_front_that_comes_back_with_an_empty_disk_charges_the_replies_that_it_finished(
-    rig, monkeypatch
+    rig, monkeypatch, set_back_s
 ):
     ada = await bearer(rig, "create", "ada")
     due = sum([price((await rig.ask(body, **ada))[1]["usage"]) for body in (BODY, chat(n=3))])
     async with sdk(rig.urls[0], ada["Authorization"].removeprefix("Bearer ")) as client:
         shown = (await ended(client, (await client.responses.create(**job())).id)).usage
     due += shown.total_tokens - shown.input_tokens_details.cached_tokens
+    monkeypatch.setattr(time, "time", lambda now=time.time: now() - set_back_s)
     again = await restart(rig, monkeypatch)
     try:
         async with asyncio.timeout(10):

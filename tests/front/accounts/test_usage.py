@@ -3,6 +3,7 @@
 import asyncio
 import json
 import secrets
+import time
 
 import pytest
 
@@ -164,23 +165,41 @@ async def test_a_damaged_page_holds_up_no_other(tmp_path):
     assert (await front.read_all())["ada"]["tokens"] == 11
 
 
-async def test_old_pages_go_but_their_use_stays_and_no_jump_of_a_clock_takes_them_early(tmp_path):
-    front, now_s = started(store := MemoryStore(), tmp_path), 10 * use_records.PAGE_KEPT_S
-    add(front, tokens=10, minute=now_s // 60, name="late")
+async def test_old_pages_go_but_their_use_stays_and_no_clock_takes_them_early(tmp_path, monkeypatch):
+    front = started(store := MemoryStore(), tmp_path)
+    add(front, tokens=10, name="late")
     await front.write()
-    await use_records.sweep(store, now_s, 60)
-    await use_records.sweep(store, 100 * now_s, 60)
+    monkeypatch.setattr(time, "time", lambda: 1e12)
+    await use_records.sweep(store, use_records.PAGE_KEPT_S)
     assert await store.scan(use_records.PAGES)
-    await use_records.sweep(store, now_s + use_records.PAGE_KEPT_S + 60, use_records.PAGE_KEPT_S)
+    await use_records.sweep(store, 60)
     assert not await store.scan(use_records.PAGES)
-    add(front, tokens=10, minute=now_s // 60, name="late")
+    add(front, tokens=10, name="late")
     assert (await front.read_all())["ada"]["tokens"] == 10
 
 
+@pytest.mark.parametrize("fate", ["damaged", "dropped"])
+async def test_use_is_counted_without_the_record_of_the_running_time(tmp_path, fate):
+    async def network(call, key, effect):
+        if key == use_records.RUNNING_KEY and fate == "damaged":
+            raise StoreAway from Damaged(key)
+        return effect()
+
+    add(front := started(store := MemoryStore(), tmp_path), tokens=1, minute=9000)
+    await front.write()
+    await use_records.sweep(store, 2 * use_records.PAGE_KEPT_S)
+    await store.delete(use_records.RUNNING_KEY)
+    for sweeps in 1, 2:
+        front = started(store.client(network), tmp_path)
+        add(front, tokens=10, minute=await front.read_minute())
+        assert (await front.read_all())["ada"]["tokens"] == 1 + 10 * sweeps
+        await use_records.sweep(store, 60)
+
+
 def test_an_id_that_is_retried_after_its_answer_has_gone_pays_in_a_page_that_is_open():
-    day_s = charges.RETRIED_FOR_S
-    minutes = [charges.minute_of(600.5, 600.5 + age_s) for age_s in (-5, 0, day_s - 1, 9 * day_s + 5)]
-    assert minutes == [10, 10, 10, 10 + 9 * day_s // 60]
+    day = charges.RETRIED_FOR_MINUTES
+    minutes = [charges.minute_of(10, 10 + age) for age in (-5, 0, day - 1, 9 * day + 5)]
+    assert minutes == [10, 10, 10, 10 + 9 * day]
 
 
 async def test_all_of_an_accounts_requests_of_a_minute_take_two_writes(tmp_path):
@@ -213,8 +232,8 @@ async def test_a_damaged_total_holds_up_neither_other_accounts_nor_the_sweep(tmp
 
     front = started(store := MemoryStore(network=network), tmp_path)
     add(front, tokens=1)
-    front.count_batch("bob", 60, "batch", 10)
+    front.count_batch("bob", 1, "batch", 10)
     await front.write()
-    await use_records.sweep(store, 2 * use_records.PAGE_KEPT_S, 60)
+    await use_records.sweep(store, 2 * use_records.PAGE_KEPT_S)
     assert [key for key, _ in await store.scan(use_records.PAGES)] == ["charges/000000001/ada"]
     assert await use_records.read_all(store) == {"bob": {"requests": 0, "tokens": 10}}

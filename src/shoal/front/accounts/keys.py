@@ -3,11 +3,12 @@
 A key ends in a seal, made with the cluster's secret, so that a made-up one costs the store nothing.
 """
 
+import asyncio
 import hashlib
 import hmac
 import re
 import secrets
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Annotated
 
 import msgspec
@@ -122,11 +123,12 @@ class Accounts:
         bans: Callable[[], Bans],
         endings: Endings,
         cluster_key: str | None = None,
+        with_look_up: Callable[[], Awaitable[object]] = lambda: asyncio.sleep(0),
     ) -> None:
         self._store, self._bans, self.endings = store, bans, endings
         self._terms: Cache[ShareTerms | None] = Cache(1.0, is_strict=True)
         self._needs_keys, self._cluster_key = needs_keys, cluster_key
-        self._secret = secret
+        self._secret, self._with_look_up = secret, with_look_up
         self._by_key: Cache[Account | None] = Cache(
             KEY_TRUSTED_S, MAX_CACHED_KEYS, ahead_s=KEY_TRUSTED_S / 2, is_strict=True
         )
@@ -256,8 +258,12 @@ class Accounts:
         record = await self._store.get(shares.KEY)
         return msgspec.json.decode(record.value, type=ShareTerms) if record and record.value else None
 
+    async def _for_use(self, name: str) -> Record | None:
+        reads = self._store.get(f"account/{name}"), self._with_look_up()
+        return (await asyncio.gather(*reads))[0]
+
     async def _look_up(self, name: str, key: str) -> Account | None:
-        if (record := await self._store.get(f"account/{name}")) is None:
+        if (record := await self._for_use(name)) is None:
             return None
         stored = _read(record)
         if hmac.compare_digest(stored.suspended_key_hash or "", _hash(key)):
@@ -267,7 +273,7 @@ class Accounts:
         return await self._in_force(stored)
 
     async def _look_up_name(self, name: str) -> Account | None:
-        record = await self._store.get(f"account/{name}")
+        record = await self._for_use(name)
         if record and ((stored := _read(record)).key_hash or stored.suspended_key_hash) not in (None, ENDED):
             return await self._in_force(stored)
         return None

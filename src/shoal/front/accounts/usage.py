@@ -5,7 +5,6 @@ import contextlib
 import hashlib
 import itertools
 import logging
-import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -13,7 +12,8 @@ from pathlib import Path
 from shoal.errors import BadInput
 from shoal.front.accounts import legacy, readings, use_records
 from shoal.front.accounts.keys import ANONYMOUS, Account
-from shoal.front.charges import Charge, Limit, Meter, Page, Reading, minute_of, open_minute
+from shoal.front.cache import Cache
+from shoal.front.charges import Charge, Limit, Meter, Page, Reading, minute_of
 from shoal.store.base import Store, StoreAway
 from shoal.system.disk import Disk
 from shoal.system.durable import write_private
@@ -27,20 +27,20 @@ RUNNING_EVERY = 3  # A running reply that the store has heard of is in only one 
 SAVE_PAUSE_S = 0.1  # Between writes to the disk, so a kill loses at most about this much.
 WRITES_AT_ONCE = 16
 LAST_SAVE_S = 2.0
-RECENT_S = 0.75 * use_records.PAGE_KEPT_S  # Only a clock that went back finds so young a page closed.
+MINUTE_KEPT_S = 10.0
 NAME_BYTES = 8  # Of a request, among its account's of one minute.
 
 
 class Usage:
     def __init__(self, store: Store, front: str, folder: Path) -> None:
-        self.now: Callable[[], float] = time.time  # Its front puts the time by most coordinators here.
+        self.minute = 0  # Of the cluster's running time, as last read.
+        self._minutes = Cache[int](MINUTE_KEPT_S, ahead_s=MINUTE_KEPT_S / 2, is_strict=True)
         self._store = store
         self._coordinator, _, name = front.rpartition("/")
         self._path, self._disk = folder / (name + readings.SUFFIX), Disk()
         self._meters: dict[Meter, None] = {}  # Until the store has all of them.
         self._counters: dict[str, Meter] = {}  # Of requests, by account, until a write takes them.
         self._unsaved: set[Meter] = set()
-        self._movable: set[Meter] = set()  # No page can have these yet.
         self._is_outdated = (
             False  # Its file has readings that the store has too, or a write to it has failed.
         )
@@ -68,10 +68,23 @@ class Usage:
             self._follow(meter, each.minute, each.request)
         self._is_outdated = bool(self._adopted)
 
+    async def read_minute(self) -> int:
+        """With each look-up of an account, so a front that trusts a key knows the running time too."""
+
+        async def read() -> int:
+            if running_s := await use_records.running_s(self._store):
+                return int(running_s // 60)
+            return self.minute or await use_records.last_minute(self._store)
+
+        self.minute = await self._minutes.get(read)
+        return self.minute
+
+    async def read_day(self) -> int:
+        """The minute in which the running time's present day began."""
+        return minute_of(0, await self.read_minute())
+
     def follow(self, meter: Meter, minute: int, request: str) -> None:
         self._follow(meter, minute, hashlib.blake2s(request.encode(), digest_size=NAME_BYTES).digest())
-        if meter in self._meters:
-            self._movable.add(meter)
 
     def _follow(self, meter: Meter, minute: int, request: bytes) -> None:
         if meter.reading.account != ANONYMOUS.name:
@@ -80,14 +93,13 @@ class Usage:
 
     def count_request(self, account: str) -> None:
         if account not in self._counters:
-            self._counters[account] = self._ended(account, minute_of(now_s := self.now(), now_s), "")
+            self._counters[account] = self._ended(account, self.minute, "")
         self._counters[account].on_request()
 
-    def count_batch(self, account: str, created_s: float, name: str, tokens: int) -> Meter:
-        """Its lines have cost so much in all, by its record in the store."""
-        meter = self._ended(account, minute_of(created_s, created_s), name)
+    def count_batch(self, account: str, day: int, name: str, tokens: int) -> Meter:
+        """Its lines of that day have cost so much in all, by its record in the store."""
+        meter = self._ended(account, day, name)
         meter.on_batch(tokens)
-        self._movable.discard(meter)  # A page that is gone may have had most of that sum.
         return meter
 
     async def make_sure_of(self, meter: Meter) -> None:
@@ -131,7 +143,6 @@ class Usage:
             with contextlib.suppress(StoreAway):
                 for account, meters in accounts:
                     with use_records.passing_damage():
-                        await self._leave_closed_pages(account, meters)
                         await self._write_account(account, meters)
 
         async with self._writing:
@@ -141,15 +152,6 @@ class Usage:
                     due[meter.reading.account].append(meter)
             accounts = iter(due.items())
             await asyncio.gather(*(write_each(accounts) for _ in range(min(len(due), WRITES_AT_ONCE))))
-
-    async def _leave_closed_pages(self, account: str, meters: list[Meter]) -> None:
-        recent_from = (self.now() - RECENT_S) / 60
-        if new := [each for each in meters if each in self._movable and each.reading.minute > recent_from]:
-            open_from = await use_records.open_from(self._store, account)
-            for meter in new:
-                if (reading := meter.reading).minute < open_from:
-                    meter.bind(open_minute(reading.minute, open_from), reading.request, self._unsaved)
-        self._movable.difference_update(meters)
 
     async def _write_account(self, account: str, taken: list[Meter]) -> None:
         pages: dict[int, Page] = {}

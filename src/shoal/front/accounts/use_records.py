@@ -10,14 +10,14 @@ import msgspec
 
 from shoal.errors import BadInput
 from shoal.front.accounts import legacy
-from shoal.front.charges import RETRIED_FOR_S, Charge, Page, Reading, Total
+from shoal.front.charges import RETRIED_FOR_MINUTES, Charge, Page, Reading, Total
 from shoal.store.base import Store, StoreAway, scan_all
-from shoal.store.sound import damaged_key, sound_page
+from shoal.store.sound import damaged_key, scan_sound, sound_page
 
 PAGES, TOTALS = "charges/", "use/"
-SWEPT_KEY = "clock/charges"  # The time up to which pages go.
-PAGE_KEPT_S = 2 * RETRIED_FOR_S  # So every reading has at least a day to reach its page.
-CATCHING_UP = 1.25  # That time rises at most so much faster than a front's uptime, whatever its clock says.
+RUNNING_KEY = "clock/charges"  # The cluster's running time in seconds. Each sweep adds to it.
+FIRST_MINUTE = 1  # The ids of releases before 0.4 count as bound in the one before.
+PAGE_KEPT_S = 2 * 60 * RETRIED_FOR_MINUTES  # So every reading has at least a day to reach its page.
 SWEPT_AT_ONCE = 8
 UNUSED = {"requests": 0, "tokens": 0}
 
@@ -85,12 +85,21 @@ async def make_sure_of(store: Store, readings: Iterable[Reading]) -> None:
             await count(store, account, {minute: page})
 
 
-async def open_from(store: Store, account: str) -> int:
-    """A stale read is safe: a minute that it calls closed is closed."""
+async def running_s(store: Store) -> float | None:
+    """None before the first sweep, and while its record is damaged or lost."""
     with passing_damage():
-        if record := await store.peek(TOTALS + account):
-            return msgspec.msgpack.decode(record.value, type=Total).open_from
-    return 0
+        if record := await store.get(RUNNING_KEY):
+            return msgspec.msgpack.decode(record.value, type=float)
+    return None
+
+
+async def last_minute(store: Store) -> int:
+    """That the totals show the running time to have reached. No later page is closed."""
+    minute = FIRST_MINUTE
+    async for _, record in scan_sound(store, TOTALS):
+        total = msgspec.msgpack.decode(record.value, type=Total)
+        minute = max(minute, total.open_from, *total.counted)
+    return minute
 
 
 async def read_all(store: Store) -> dict[str, dict[str, int]]:
@@ -102,13 +111,11 @@ async def read_all(store: Store) -> dict[str, dict[str, int]]:
     return {account: dict(zip(UNUSED, amounts, strict=True)) for account, amounts in used.items()}
 
 
-async def sweep(store: Store, now_s: float, elapsed_s: float) -> None:
-    """Deletes the old pages. `elapsed_s` has passed since the last sweep."""
-
-    def advance(swept_s: float) -> float:
-        return min(now_s - PAGE_KEPT_S, swept_s + CATCHING_UP * elapsed_s if swept_s else now_s)
-
-    until, after = await _change(store, SWEPT_KEY, float, advance) // 60, ""
+async def sweep(store: Store, elapsed_s: float) -> None:
+    """Deletes the old pages. `elapsed_s` of uptime has passed since the last sweep."""
+    last_s = await running_s(store) or 60.0 * await last_minute(store)
+    now_s = await _change(store, RUNNING_KEY, float, lambda stored_s: max(stored_s, last_s + elapsed_s))
+    until, after = (now_s - PAGE_KEPT_S) // 60, ""
     while found := await sound_page(store, PAGES, after, SWEPT_AT_ONCE):
         for after, record in found:
             minute, _, account = after.removeprefix(PAGES).partition("/")

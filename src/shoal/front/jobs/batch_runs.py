@@ -104,7 +104,7 @@ class _Run:
         self._meters: dict[
             int, Meter
         ] = {}  # Of the last attempts at the lines whose results it has not stored.
-        self._counted: Meter | None = None  # Of the batch's tokens.
+        self._counted: dict[int, Meter] = {}  # Of the batch's tokens, by day.
         self._gave_way: set[int] = set()  # They run after all others, and hold no memory until then.
         self._finishing = contextlib.ExitStack()  # While it has answers that the store lacks.
 
@@ -119,8 +119,8 @@ class _Run:
             if stop is _EXPIRED:
                 await self._change(BatchJob.overdue)
             await self._give_up_rest(stop)
-        if self._counted:  # No front looks at a batch that has ended.
-            await persistently(partial(self._runs.requester.usage.make_sure_of, self._counted))
+        for meter in self._counted.values():  # No front looks at a batch that has ended.
+            await persistently(partial(self._runs.requester.usage.make_sure_of, meter))
         await self._change(lambda batch: batch.ended(self._runs.runner.clock.now()))
         return self._batch
 
@@ -277,8 +277,14 @@ class _Run:
                 data = b"".join(unsaved[index] for index in indexes)
                 content = await persistently(partial(self._storage.put_parts, self._batch.name, data))
                 tokens = sum(self._meters[index].price for index in indexes if index in self._meters)
+                day = await persistently(self._runs.requester.usage.read_day)
                 add = partial(
-                    BatchJob.with_results, which=which, indexes=indexes, content=content, tokens=tokens
+                    BatchJob.with_results,
+                    which=which,
+                    indexes=indexes,
+                    content=content,
+                    tokens=tokens,
+                    day=day,
                 )
                 await self._change(add)
                 if content.parts[0] in self._batch.results.get(which, Content()).parts:
@@ -298,9 +304,10 @@ class _Run:
 
     def _count(self) -> None:
         """Whichever front has stored those lines, since that one may have been killed."""
-        if (batch := self._batch).tokens > (self._counted.price if self._counted else 0):
-            usage = self._runs.requester.usage
-            self._counted = usage.count_batch(batch.account, batch.created_s, batch.id, batch.tokens)
+        batch, usage = self._batch, self._runs.requester.usage
+        for day, tokens in batch.tokens.items():
+            if tokens > (self._counted[day].price if day in self._counted else 0):
+                self._counted[day] = usage.count_batch(batch.account, day, batch.id, tokens)
 
 
 def _free(slots: asyncio.Semaphore, _: object) -> None:

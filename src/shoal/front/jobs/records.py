@@ -209,7 +209,8 @@ class BatchJob(Job, frozen=True, kw_only=True):
     deadline_at_s: float
     status: Literal["in_progress", "cancelling", "completed", "cancelled", "expired"] = "in_progress"
     done: bytes = b""  # A bit for each line whose result is in `results`.
-    tokens: int = 0  # What those lines cost, but for those that a release before 0.4 has charged.
+    # What those lines cost, by the day of the running time. Not those that a release before 0.4 has charged.
+    tokens: dict[int, int] = {}
     completed: int = 0
     failed: int = 0  # With `completed`, as many as `done` has bits. At the end, as many as there are lines.
     results: dict[str, Content] = {}  # "output" and "error", unless empty or deleted.
@@ -234,7 +235,9 @@ class BatchJob(Job, frozen=True, kw_only=True):
     def is_done(self, index: int) -> bool:
         return index >> 3 < len(self.done) and bool(self.done[index >> 3] >> (index & 7) & 1)
 
-    def with_results(self, which: str, indexes: list[int], content: Content, tokens: int = 0) -> "BatchJob":
+    def with_results(
+        self, which: str, indexes: list[int], content: Content, tokens: int = 0, day: int = 0
+    ) -> "BatchJob":
         """Unchanged if any of these lines has a result already. So none ever gets a second."""
         if any(map(self.is_done, indexes)):
             return self
@@ -244,7 +247,7 @@ class BatchJob(Job, frozen=True, kw_only=True):
         return replace(
             self,
             done=bytes(done),
-            tokens=self.tokens + tokens,
+            tokens=self.tokens | {day: self.tokens.get(day, 0) + tokens},
             completed=self.completed + (len(indexes) if which == "output" else 0),
             failed=self.failed + (len(indexes) if which == "error" else 0),
             results=self.results | {which: self.results.get(which, Content()) + content},

@@ -132,16 +132,15 @@ class Requester:
 
     async def stored_reply(self, job: ResponseJob) -> Reply | None:
         try:
-            attempt = _attempt_of(job, Account(job.account), Progress().trace)
-            plan = await self.admission.stored(attempt)
+            plan = await self.admission.stored(_attempt_of(job, Account(job.account), Progress().trace))
         except (ApiError, RequestError) as error:
             if error.code not in FINAL_CODES:
                 raise
             return None
         if plan is None:
             return None
-        attempt.accepted_s, meter = job.created_s, Meter.new(job.account)
-        self._replies.charge_as_stored(attempt, plan, meter)
+        meter = Meter.new(job.account)
+        self._replies.charge_as_stored(plan, meter)
         meter.on_ended(is_whole=True)
         return Reply(plan.heading, plan.stored)
 
@@ -186,7 +185,7 @@ class Requester:
                 raise
             account = Account(job.account)  # As a running chat does, it outlives its key.
         attempt = _attempt_of(job, account, progress.trace)
-        attempt.accepted_s, attempt.is_under_way = job.created_s, has_started
+        attempt.is_under_way = has_started
         return await self._run(attempt, progress)
 
     async def run_line(self, name: str, id: str, kind: Kind, body: bytes, progress: Progress) -> Reply:
