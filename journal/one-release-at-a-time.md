@@ -42,8 +42,7 @@ Under `store_uri` the passwords are not ours. There the gap is made as harmless 
 
 | Part | Without it |
 | --- | --- |
-| Old releases write to `barriers` before each scan. That becomes a view first, until `records` is one. This release has `barriers2` | After a kill in the gap, 0.3.0 with `--bootstrap` found the store empty and founded another. Its folder then had every coordinator refuse the real one. We had believed that only 0.2.0 mattered |
-| The same while a refusal takes the fence down | That has the same gap |
+| Old releases write to `barriers` before each scan. That first becomes a collection that takes no write, until `records` is a view. This release has `barriers2` | After a kill in the gap, 0.3.0 with `--bootstrap` found the store empty and founded another. Its folder then had every coordinator refuse the real one. We had believed that only 0.2.0 mattered |
 | Without API keys, the command refuses while `$currentOp` shows a connection of its own login from an old release's driver | A paused 0.2.0 needs no scan to bind an id. A real one now made the command refuse, and went on serving when it woke |
 | The rename waits for no majority, and no listing follows it | From sending the rename to sending the view took 4.2 ms, and now 1.7: medians of 15, with one member on a crowded machine. The longest were 10 and 38 ms |
 
@@ -55,10 +54,14 @@ No order of commands gives both no gap and reads that fail. Only a view fails re
 | Option | Result |
 | --- | --- |
 | Rename a view over `records`, make one over it, or turn it into one with `collMod` | MongoDB refuses each |
+| Do either command in a transaction | MongoDB refuses both |
+| Time series, whose name is a view | `$out` refuses to put one over a collection, and `readWrite` may not make its buckets beside one. Its reads would not fail anyway |
 | An index with `prepareUnique` on a missing field | It refuses every insert, in place. But the records must still leave that name, and it stops no update or delete while they are copied |
 | Copy the records, and rename a collection whose validator refuses all over `records`. A change stream carries over the last writes | The swap has no gap. We did not build the stream. That collection can never become a view, so old releases read an empty store for good. A real 0.2.0 then called a valid key revoked, listed no keys with exit status 0, and told `keys revoke` that the account does not exist |
 
 The last would trade a wrong answer in one moment for wrong answers at any later time, from the same forgotten coordinator. It would also drop the only original of every store, and lose the last writes if the stream's log passes after a kill.
+
+What made [two upgrades at once](bugs/two-upgrades-at-once.md) safe does not help here. It puts a condition in each command, and 0.2.0's insert has none and is not ours to change.
 
 ### The folder
 
@@ -71,7 +74,7 @@ A folder of that name in `library/ready` would get the sentence printed, but onl
 
 It looks for a live coordinator and for begun jobs, sets the fence, looks for jobs again, backs up, notes that backup in the store, migrates, and raises the format.
 
-- **The fence comes before the backup.** Otherwise a coordinator that wakes could write what the backup lacks, or begin a job after the look. So a refusal has to take the fence down again. The first look spares MongoDB that, nearly always.
+- **The fence comes before the backup.** Otherwise a coordinator that wakes could write what the backup lacks, or begin a job after the look. So in SQLite a refusal takes the fence down again. MongoDB's [can't come down safely](bugs/two-upgrades-at-once.md), so there the look and the backup are first tried without it.
 - **A backup counts only once the store names it.** A file from an earlier run may be from before the operator went back. One from after the first migration would be of neither format.
 - **The backup is in the old format,** so that the old release can restore it. Later ones have the view too.
 - **A restore migrates while it still has its claim on the store.** Afterwards, a kill would have left a full store that the restore refuses to touch again.

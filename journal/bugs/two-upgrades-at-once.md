@@ -7,15 +7,42 @@ The next run called that "an upgraded store", and asked the operator to rename o
 
 SQLite never had this, since the folder's lock covers it.
 
+## The first fix: the last run wins
+
+Each run wrote a random token, and looked at it again before it set the fence, took it down or noted its backup. We had turned down a lease, since a paused run needs those looks all the same.
+But a look and the step after it are two calls. A run that was paused between them took down the fence of one that had ended.
+Worse, the step was `drop records`. If the other run had refused and put the records back under that name, it dropped the whole store. So could one run's own drop, if it had timed out and landed after its retry.
+
+## The fix: every command is safe however late
+
 | Option | Verdict |
 | --- | --- |
-| A lease, so that the second run refuses | After a kill, the next run would wait for it to lapse. A paused run needs the checks below all the same |
-| Never take the fence down | Then no refusal leaves the store to the old release |
-| **The last run wins** | Chosen |
+| A drop that hits only the view | MongoDB 8.0 has none. A view has no UUID, a drop takes no `txnNumber`, and neither a rename nor `$out` replaces a view |
+| A lock that only proof of death frees, such as the folder's | A lost coordinator blocks the upgrade, and a dead run's last packet can still arrive |
+| Wait until `$currentOp` no longer shows the other's connection | It needs a private call of the driver, and misses another login or an earlier primary |
+| Look for jobs between the two commands, and rename back if there are any | Safe, but it lengthens [the gap](../one-release-at-a-time.md#two-commands) in which 0.2.0 can answer wrongly |
+| **MongoDB's fence never comes down** | Chosen. We had turned it down, since "no refusal leaves the store to the old release". They do if they come first |
 
-Each run writes a random token to the collection `upgrades`. It looks at that again before it sets the fence, takes it down or notes its backup. One that finds another's token stops, and deletes its backup.
+A run makes a collection with a name of its own, which takes no write. It then tries everything on the unfenced store: the looks, a whole backup, and the looks again.
+The fence begins when it renames that draft over `barriers`. A run that refuses drops all drafts, and then looks whether the fence has begun. So "the old release can use it" is true when said, and no run that has already made its draft can undo it.
 
-**Cost:** four more calls to MongoDB. A look and the step after it are still two calls, so a run that is paused just between them, for the whole of another run, could still do harm.
+| Command | If it lands late |
+| --- | --- |
+| Rename the draft over `barriers` | Its source is gone, or the fence has begun anyway |
+| Rename `records`, or set a stray collection aside | It names the UUID, and refuses a target that exists |
+| Make the view | It is the same view, or the name is taken |
+| Drop `barriers` | It is sent only once a majority has the view, which stays |
+| Drop a draft | That run refuses, and is repeated |
+| Keep the backup | After its last read, the run checks that no other had begun to migrate |
+| Note the backup, migrate, raise the format | Each write is conditional. A late note names a whole backup, and its run removes it |
+
+Two runs in one member's folder would race for its files, so they now take a lock there.
+
+**The test** holds one run in the driver, just before each of its writes in turn, while another ends, refuses, or dies between the two commands.
+Before the fix, with a run that would refuse beside one that ended, 5 of 11 pauses did harm: four opened the store, and one set it aside. Beside one that also refused, three pauses left `records` empty.
+
+**Cost:** a second backup and 2 s more of outage, in MongoDB only. A failure behind the fence no longer gives the store back. That takes a disk that fills between the two backups, a rerun with other options after a kill,
+or an old coordinator that wakes and begins a job between the last look and the rename. For that job, the command writes the backup with which to go back.
 
 ## Going back left the log of endings
 

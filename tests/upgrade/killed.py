@@ -4,20 +4,18 @@ import os
 import signal
 import sys
 
-from pymongo.asynchronous.collection import AsyncCollection
-
 from shoal.cli.main import main
 from shoal.cluster import folders
-from shoal.store import backup, checksums, identity, sqlite_file
+from shoal.store import checksums, identity, mongo_fence, sqlite_file
 from shoal.store.mongo import MongoStore
 from shoal.upgrade import procedure
 from tests.store.dying_serve import follow
 
 STEPS = {
     "folder fenced": [(folders, "fence")],
-    "records renamed": [(AsyncCollection, "rename"), (checksums, "fill_in")],
+    "records renamed": [(mongo_fence, "_rename"), (checksums, "fill_in")],
     "store fenced": [(MongoStore, "set_up_fence"), (sqlite_file, "set_up_fence")],
-    "backup written": [(backup, "back_up")],
+    "backup written": [(procedure.Upgrade, "_back_up")],
     "backup noted": [(procedure.Upgrade, "_begin")],
     "migrated": [(procedure, "migrate")],
     "format raised": [(identity, "raise_format")],

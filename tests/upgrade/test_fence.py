@@ -196,7 +196,7 @@ def test_a_migration_that_is_cut_short_runs_again_and_the_backup_stays_as_it_was
 def test_it_names_the_jobs_that_it_would_fail_and_leaves_the_store_to_the_old_release(
     site, monkeypatch, looks_until_it_begins
 ):
-    """In MongoDB, a coordinator that wakes can begin one just before the fence."""
+    """In MongoDB, a coordinator that wakes can begin one after the first look."""
 
     async def find(store, secrets):
         looks.append(store)

@@ -1,56 +1,182 @@
 """Two coordinators run `shoal store upgrade` at once, which no lock of a folder prevents."""
 
 import asyncio
+import contextvars
+import functools
+import itertools
 import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from msgspec.structs import replace
+from pymongo.errors import PyMongoError
+from pymongo.monitoring import CommandListener
 
+from shoal.cluster import folders
+from shoal.config.settings import load_settings
 from shoal.errors import BadInput
-from shoal.store import backup
-from shoal.upgrade import procedure
+from shoal.store import formats, mongo, mongo_fence
+from shoal.store.base import StoreAway
+from shoal.upgrade import migrations, procedure
 from shoal.upgrade.procedure import Declined, Upgrade
+from tests.store.test_backup import lone_coordinator, shoal_store
 from tests.store.test_replacing import server  # noqa: F401
-from tests.upgrade.test_fence import site  # noqa: F401
+from tests.upgrade.test_fence import USED, Site, as_old_releases_read
 
-pytestmark = [pytest.mark.cluster, pytest.mark.parametrize("site", ["mongo"], indirect=True)]
-
-
-def elsewhere(site, **options):  # noqa: F811
-    folder = shutil.copytree(site.data, site.data.with_name("c1"))
-    return Upgrade(replace(site.settings, dir=folder), print, **options)
+LATER = "an id that is used after the other run"
+DIES = contextvars.ContextVar("dies", default=False)
 
 
-def once_before(monkeypatch, owner, name, work):
-    async def interrupted(*arguments):
-        monkeypatch.setattr(owner, name, real)
-        await work()
-        return await real(*arguments)
-
-    real = getattr(owner, name)
-    monkeypatch.setattr(owner, name, interrupted)
+def counts(event):
+    """A pause before a read only shows the run a later store. A write to `barriers2` is part of a read."""
+    is_write = event.command_name not in ("find", "listCollections", "aggregate", "endSessions")
+    return is_write and event.command.get("update") != mongo_fence.BARRIERS
 
 
-def test_one_whose_fence_was_taken_down_keeps_no_backup_and_goes_no_further(site, monkeypatch):  # noqa: F811
-    async def other_refuses():
-        with pytest.raises(Declined):
-            await other.run()
+class Pause(CommandListener):
+    """Holds this thread just before one command, which is then sent as it was."""
 
-    other = elsewhere(site, backup_file=site.config / "backup")
-    once_before(monkeypatch, backup, "_copy_guarded", other_refuses)
-    done = site.upgrade()
-    assert not list(site.data.glob("before-upgrade*")) and "has taken over" in done.output
-    assert site.upgrade().exit_code == 0
-    site.assert_is_upgraded()
+    def __init__(self):
+        self._thread, self._left = threading.current_thread(), 0
+
+    def run(self, upgrade, before, meanwhile):
+        self._left, self._meanwhile, self.work = before, meanwhile, None
+        error, self._left = outcome(upgrade), 0
+        if self.work:
+            self.work.result()  # The driver would swallow its error.
+        return error
+
+    def started(self, event):
+        if threading.current_thread() is self._thread and counts(event):
+            self._left -= 1
+            if self._left == 0:
+                print("Paused before", event.command)
+                with ThreadPoolExecutor(1) as pool:
+                    self.work = pool.submit(self._meanwhile)
+
+    def succeeded(self, event):
+        pass
+
+    failed = succeeded
 
 
-@pytest.mark.parametrize("paused_before", [(backup, "back_up"), (procedure, "_has_begun")])
-def test_one_that_fails_leaves_the_fence_of_one_that_has_ended(site, monkeypatch, paused_before):  # noqa: F811
-    other = elsewhere(site)
-    once_before(monkeypatch, *paused_before, other.run)
+@pytest.fixture
+def pause(monkeypatch):
+    async def migrate(store, secrets):
+        await store.put_if_absent("migrated", b"")
+
+    async def make_view(database):
+        if DIES.get():
+            raise StoreAway("it has died between the two commands")
+        await real(database)
+
+    real, pause = mongo_fence._make_view, Pause()
+    monkeypatch.setattr(mongo_fence, "_make_view", make_view)
+    monkeypatch.setattr(procedure, "QUIET_S", 0)
+    for limit in "TIMEOUT_S", "ATTEMPT_S", "DIAL_S":
+        monkeypatch.setattr(mongo, limit, 60)
+    monkeypatch.setitem(
+        migrations.MIGRATIONS, formats.FORMAT, [migrate, *migrations.MIGRATIONS[formats.FORMAT]]
+    )
+    listening = functools.partialmethod(mongo.MongoStore.__init__, event_listeners=[pause])
+    monkeypatch.setattr(mongo.MongoStore, "__init__", listening)
+    return pause
+
+
+def outcome(upgrade):
     try:
-        asyncio.run(Upgrade(site.settings, print, site.config / "backup").run())
-    except BadInput as error:
-        assert not isinstance(error, Declined)
+        asyncio.run(upgrade.run())
+    except (BadInput, StoreAway) as error:
+        return error
+    return None
+
+
+def upgrade_in(site, folder, fate):
+    return Upgrade(replace(site.settings, dir=folder), print, site.config / "b" if fate == "fails" else None)
+
+
+def play(site, pause, before, own_fate, others_fate):
+    def other_runs():
+        DIES.set(others_fate == "dies")
+        others.append(outcome(upgrade_in(site, elsewhere, others_fate)))
+        if others == [None]:
+            site.run(lambda store: store.put_if_absent(LATER, b"its answer"))
+        elif isinstance(others[0], Declined):
+            site.old.insert(LATER, b"its answer")
+            site.records[LATER] = b"its answer"
+
+    site.database.create_collection(formats.TABLE)  # It is in the way, which takes one more command.
+    elsewhere, others = shutil.copytree(site.data, site.data.with_name("c1")), []
+    own = pause.run(upgrade_in(site, site.data, own_fate), before, other_runs)
+    if not others:
+        return
+    [other] = others
+    assert other is None or others_fate != "ends"
+    if None in (own, other):
+        site.assert_is_fenced()
+        assert (LATER in site.served()) == (other is None or LATER in site.records)
+    elif LATER in site.records:
+        site.assert_is_the_old_releases()
+    else:
+        with pytest.raises(PyMongoError):
+            site.old.scan()
+    if own_fate == "ends":  # Only a refusal stops a run, and only one whose draft was made.
+        assert own is None or (isinstance(other, Declined) and "has refused meanwhile" in str(own))
+    if own is not None:
+        assert outcome(upgrade_in(site, site.data, "ends")) is None
+    served = site.served()
+    assert served.keys() >= {*site.records, "migrated"} and served[USED] == b"its answer"
+    assert procedure.BEGUN not in served and folders.is_current(site.data)
+    backups = [as_old_releases_read(each) for each in site.data.parent.glob("c?/before-upgrade*")]
+    assert backups and all(each == site.records for each in backups)
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("others_fate", ["ends", "fails", "dies"])
+@pytest.mark.parametrize("own_fate", ["ends", "fails"])
+def test_a_pause_before_any_write_harms_no_other_run(tmp_path, server, pause, own_fate, others_fate):  # noqa: F811
+    for before in itertools.count(1):
+        (root := tmp_path / str(before)).mkdir()
+        play(Site(root, server["pair"]), pause, before, own_fate, others_fate)
+        server.drop_database("pair")
+        if not pause.work:
+            break
+    assert before > 2
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("paused_before", ["_check_jobs", "_back_up"])
+@pytest.mark.parametrize("own_fate", ["ends", "fails"])
+def test_a_run_that_is_overtaken_behind_the_fence_keeps_no_backup(
+    tmp_path,
+    server,  # noqa: F811
+    monkeypatch,
+    own_fate,
+    paused_before,
+):
+    async def interrupted(upgrade, store):
+        monkeypatch.setattr(Upgrade, paused_before, real)
+        await other.run()
+        if own_fate == "fails":
+            raise BadInput("the disk is full")
+        return await real(upgrade, store)
+
+    site, real = Site(tmp_path, server[tmp_path.name]), getattr(Upgrade, paused_before)
+    other = upgrade_in(site, shutil.copytree(site.data, tmp_path / "c1"), "ends")
+    monkeypatch.setattr(procedure, "QUIET_S", 0)
+    monkeypatch.setattr(Upgrade, paused_before, interrupted)
+    assert "has this release's format" in site.upgrade("--fail-jobs").output
     site.assert_is_fenced()
-    assert site.served().keys() >= site.records.keys()
+    assert site.served().keys() >= site.records.keys() and not list(site.data.glob("before-upgrade*"))
+
+
+def test_a_members_folder_has_one_run_at_a_time(tmp_path):
+    config = lone_coordinator(tmp_path, "a")
+    members = (
+        f'store_members.{name} = {{host = "127.0.0.1", first_port = {port}}}\n'
+        for name, port in (("a", 9000), ("b", 9050), ("c", 9100))
+    )
+    config.write_text(config.read_text() + "".join(members))
+    with procedure._only_run_in(load_settings(config).dir):
+        assert "another run" in shoal_store("upgrade", "--config", config).output

@@ -254,11 +254,14 @@ class MongoStore:
     async def old_clients(self) -> list[str]:
         return await self._alone(lambda: mongo_fence.old_clients(self._records.database))
 
-    async def set_up_fence(self) -> None:
-        await self._alone(lambda: mongo_fence.set_up(self._records.database))
+    async def draft_fence(self) -> str:
+        return await self._alone(lambda: mongo_fence.draft(self._records.database))
 
-    async def take_down_fence(self) -> None:
-        await self._alone(lambda: mongo_fence.take_down(self._records.database))
+    async def set_up_fence(self, draft: str | None) -> None:
+        await self._alone(lambda: mongo_fence.set_up(self._records.database, draft))
+
+    async def call_off_fence(self) -> bool:
+        return await self._alone(lambda: mongo_fence.call_off(self._records.database))
 
     @property
     def collection(self) -> AsyncCollection[Document]:
@@ -436,6 +439,8 @@ async def _persist(attempt: Callable[[], Awaitable[T]]) -> T:
                 except (PyMongoError, Overtaken, TimeoutError) as error:
                     if getattr(error, "code", None) == DATABASE_DIFFERS_IN_CASE:
                         raise StoreAway(f"`store_uri` cannot name that database: {brief(error)}") from error
+                    if getattr(error, "code", None) == mongo_fence.FAILED_READ:
+                        raise StoreAway(_explain(error)) from error
                     cause = error
                 await asyncio.sleep(RETRY_PAUSE_S)
     raise StoreAway(_explain(cause)) from cause

@@ -1,8 +1,7 @@
-"""The fence around each kind of store, as an upgrade sets it up, or takes it down when it cannot go on."""
+"""The fence around each kind of store, as an upgrade sets it up, or calls it off when it cannot go on."""
 
 import asyncio
 import contextlib
-import secrets
 import sqlite3
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -12,29 +11,23 @@ from shoal.cluster.stores import EMBEDDED_NAME, has_embedded, open_mongo
 from shoal.config.settings import Settings
 from shoal.errors import BadInput
 from shoal.store import sqlite_file
-from shoal.store.base import Store, closing, upsert
+from shoal.store.base import Store, StoreAway, closing
 from shoal.store.formats import FIRST_TABLE, TABLE
 
 if TYPE_CHECKING:
     from shoal.store.mongo import MongoStore
 
-RUNS_TABLE, LATEST_RUN = "upgrades", "latest"
-
 Look = Callable[[Store], Awaitable[None]]
 
 
 class Fence(Protocol):
-    async def take_over(self) -> None:
-        """From any earlier run of the upgrade, which may be dead, paused or at work."""
-
-    async def is_taken_over(self) -> bool: ...
-
     async def look_before(self, look: Look) -> None:
-        """Shows the records of a store that has no fence, if a coordinator might be using them."""
+        """Shows the records of a store that has no fence, if its fence could not be taken down."""
 
     async def set_up(self) -> None: ...
 
-    async def take_down(self) -> None: ...
+    async def call_off(self) -> bool:
+        """Leaves the store to the old release. False if it is too late for that."""
 
     async def refuse_two_stores(self) -> None:
         """For a store that had its fence, beside which an earlier release may have made another."""
@@ -50,20 +43,15 @@ class SqliteFence:
     def __init__(self, path: Path) -> None:
         self._path = path
 
-    async def take_over(self) -> None:
-        pass
-
-    async def is_taken_over(self) -> bool:
-        return False
-
     async def look_before(self, look: Look) -> None:
         pass
 
     async def set_up(self) -> None:
         await self._run(sqlite_file.set_up_fence)
 
-    async def take_down(self) -> None:
+    async def call_off(self) -> bool:
         await self._run(sqlite_file.take_down_fence)
+        return True
 
     async def refuse_two_stores(self) -> None:
         pass
@@ -77,30 +65,27 @@ class SqliteFence:
 
 class MongoFence:
     def __init__(self, settings: Settings) -> None:
-        self._settings, self._run = settings, secrets.token_bytes(16)
-
-    async def take_over(self) -> None:
-        async with self._opened(RUNS_TABLE) as runs:
-            await upsert(runs, LATEST_RUN, lambda _: self._run)
-
-    async def is_taken_over(self) -> bool:
-        async with self._opened(RUNS_TABLE) as runs:
-            latest = await runs.get(LATEST_RUN)
-        return latest is None or latest.value != self._run
+        self._settings = settings
+        self._draft: str | None = None
 
     async def look_before(self, look: Look) -> None:
         async with self._opened(FIRST_TABLE) as store:
             if await store.has_first_table():
-                await look(store)
+                self._draft = await store.draft_fence()
+                try:
+                    await look(store)
+                except (BadInput, StoreAway):
+                    if await store.has_first_table():  # Or another run has moved the records meanwhile.
+                        raise
                 await self._refuse_sleepers(store)
 
     async def set_up(self) -> None:
         async with self._opened(TABLE) as store:
-            await store.set_up_fence()
+            await store.set_up_fence(self._draft)
 
-    async def take_down(self) -> None:
+    async def call_off(self) -> bool:
         async with self._opened(TABLE) as store:
-            await store.take_down_fence()
+            return await store.call_off_fence()
 
     async def refuse_two_stores(self) -> None:
         async with self._opened(TABLE) as store:
@@ -109,7 +94,7 @@ class MongoFence:
                     f"the database holds an upgraded store in `{TABLE}`, and an earlier release's in "
                     f"`{FIRST_TABLE}`: rename the one that is not live, and run this again"
                 )
-            await store.set_up_fence()
+            await store.set_up_fence(None)
 
     async def _refuse_sleepers(self, store: "MongoStore") -> None:
         """Without keys, 0.2.0 could bind a used id if it woke between the fence's two commands."""

@@ -2,6 +2,7 @@
 
 A step gets the store while no coordinator runs, in an upgrade or in the restore of an older backup. It may
 be killed anywhere, and then all steps run again. A repeated restore first puts back what they deleted.
+An upgrade that was paused may go on with a step while the store serves, so each write must be conditional.
 """
 
 from collections.abc import Awaitable, Callable

@@ -1,17 +1,19 @@
 """The steps of an upgrade: look, fence, look again, back up, migrate, and name the new format.
 
-Until the backup is noted in the store, no record has changed, and a refusal takes the fence down again.
-From then on there is only the way forward, and that backup. A run that was killed is simply repeated.
-Of runs that overlap, only the last may take the fence down or note its backup.
+Until the backup is noted in the store, no record has changed. SQLite's fence can come down again until then.
+MongoDB's can't, so all that may refuse is first tried without it. A run that was killed is simply repeated.
+Runs may overlap and be paused anywhere: after the fence's first command, they all take the same way forward.
 """
 
 import asyncio
 import contextlib
+import fcntl
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from uuid import uuid4
 
 from shoal.cluster import folders, legacy
 from shoal.cluster.stores import format_of_store, has_embedded, open_own_or_shared, secret_tag, spare_bytes
@@ -23,7 +25,7 @@ from shoal.front.errors import ApiError
 from shoal.front.jobs import unfinishable
 from shoal.ledger import records
 from shoal.process.supervisor import own_folder
-from shoal.store import backup, formats, identity
+from shoal.store import backup, drafts, formats, identity
 from shoal.store.base import Store, StoreAway, closing
 from shoal.store.formats import FORMAT
 from shoal.store.sqlite import SqliteStore
@@ -33,14 +35,18 @@ from shoal.upgrade.fences import Fence, fence_of
 from shoal.upgrade.migrations import migrate
 
 BEGUN = "upgrading"  # This record names the backup, while records may have either format.
-BACKUP_NAME = "before-upgrade.backup"
+BACKUP_NAME, MEMBERS_LOCK = "before-upgrade.backup", "upgrade.lock"
 QUIET_S = 2.0  # A steward writes twice a second. One that sleeps through this meets the fence.
 TIMEOUT_S, LOOK_S = 120.0, 0.25  # For members to start.
-TAKEN_OVER = "another run of `shoal store upgrade` has taken over. If that one fails, run this again"
+TOO_LATE = "The upgrade has begun, and the old release can no longer use the store."
 
 
 class Declined(BadInput):
     """The store is left as the earlier release needs it."""
+
+
+class _JobsWouldFail(BadInput):
+    pass
 
 
 @dataclass(frozen=True)
@@ -57,17 +63,16 @@ class Upgrade:
             raise BadInput(f"run this on a store member: {', '.join(settings.store_members)}")
         # Members run meanwhile. Their passwords show that they are of this release.
         is_alone = has_embedded(settings) or not settings.store_members
-        with own_folder(settings.dir) if is_alone else contextlib.nullcontext():
+        with own_folder(settings.dir) if is_alone else _only_run_in(settings.dir):
             if (found := await self._format()) > FORMAT:
                 raise BadInput(formats.refusal(found))
-            await (fence := fence_of(settings)).take_over()
+            fence = fence_of(settings)
             async with closing(open_own_or_shared(settings)) as store:
-                # In this order, since another run may have begun, and may end at any time.
-                if await _has_begun(store) or (found := await self._format()) == FORMAT:
+                if await self._is_past_backup(store):
                     await fence.refuse_two_stores()
-                elif not await self._begin(store, fence):
-                    found = FORMAT
-                if found < FORMAT:
+                else:
+                    await self._begin(store, fence)
+                if (found := await self._format()) < FORMAT:
                     await self._end_unproven_key(store, found)
                     await migrate(in_use(settings.secret_file), store, found)
                     await identity.raise_format(store, secret_tag(settings))
@@ -84,7 +89,8 @@ class Upgrade:
         with tempfile.TemporaryDirectory(dir=file.parent) as scratch:
             async with closing(SqliteStore(Path(scratch) / file.name)) as store:
                 await backup.copy_into(store, file)
-                await self._check(store)
+                await self._check_store(store)
+                await self._check_jobs(store)
                 await migrate(in_use(self.settings.secret_file), store, backup.format_of(file))
         self.say(f"The store could be upgraded, as {file} has it.")
 
@@ -106,46 +112,64 @@ class Upgrade:
                     raise StoreAway(f"{error}. Start every member under this release first") from error
             await asyncio.sleep(LOOK_S)
 
-    async def _begin(self, store: Store, fence: Fence) -> bool:
-        """False if the store is empty, and so needs only its fence."""
+    async def _is_past_backup(self, store: Store) -> bool:
+        """In this order, since another run may have begun, and may end at any time."""
+        return await _has_begun(store) or await self._format() == FORMAT
+
+    async def _begin(self, store: Store, fence: Fence) -> None:
+        """Afterwards the store has its fence, and it is empty or some run has noted a backup."""
         folder = self.settings.dir
         try:
-            await fence.look_before(self._check_unfenced)
-            if await fence.is_taken_over():
-                raise BadInput(TAKEN_OVER)
-            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+            await fence.look_before(self._try_unfenced)
             folders.fence(folder)  # First, since MongoDB looks empty to an old release in between.
             await fence.set_up()
             if not await store.scan("", limit=1):
-                return False
-            await self._check(store)
+                return
+            await self._check_store(store)
+            await self._check_jobs(store)
             file = await self._back_up(store)
         except (BadInput, OSError, StoreAway) as error:
-            if await fence.is_taken_over():
-                raise BadInput(TAKEN_OVER) from None
             if isinstance(error, StoreAway) and not has_embedded(self.settings):
-                raise  # A command that has timed out may still take effect, so the fences stay.
-            if not await _has_begun(store):  # By a second run of this command.
-                await fence.take_down()
-                folders.unfence(folder)
-            raise Declined(f"{error}\nThe store is not upgraded, and the old release can use it.") from None
-        if await fence.is_taken_over():  # The records may have had their old name for part of the backup.
-            file.unlink()
-            raise BadInput(TAKEN_OVER)
+                raise  # A command that has timed out may still take effect, so the folder's fence stays.
+            is_fenced = folders.is_fenced(folder)  # A member that waits fences it too, once a run has ended.
+            if await fence.call_off():
+                if is_fenced:
+                    folders.unfence(folder)
+                raise Declined(
+                    f"{error}\nThe store is not upgraded, and the old release can use it."
+                ) from None
+            if await self._is_past_backup(store):
+                return
+            if isinstance(error, _JobsWouldFail):
+                way_back = await self._back_up(store)
+                raise BadInput(f"{TOO_LATE} Give --fail-jobs, or go back to it with {way_back}") from None
+            raise BadInput(f"{error}\n{TOO_LATE} Mend that, and run this again.") from None
         await store.put_if_absent(BEGUN, f"{file} on {self.settings.name}".encode(errors="replace"))
-        return True
+
+    async def _try_unfenced(self, store: Store) -> None:
+        await self._check_unfenced(store)
+        file = self._backup_path.with_name(
+            uuid4().hex + drafts.SUFFIX
+        )  # After a kill, any backup removes it.
+        # Without a guard, so that it writes nothing to the store.
+        await backup.back_up(store, file, records.PREFIX, "", spare_bytes(self.settings, file.parent))
+        file.unlink(missing_ok=True)
+        await self._check_unfenced(store)  # The backup may have taken long.
 
     async def _check_unfenced(self, store: Store) -> None:
         if await is_in_use(store, QUIET_S):
             raise BadInput("the store is in use: stop every coordinator of the old release")
+        await self._check_store(store)
         if not self.fails_jobs:
-            await self._check(store)
+            await self._check_jobs(store)
 
-    async def _check(self, store: Store) -> None:
+    async def _check_store(self, store: Store) -> None:
         if await store.get(identity.RESTORING):
             raise BadInput("the store holds only part of a backup: restore that first")
         if (found := await identity.read(store)) and found.secret not in ("", secret_tag(self.settings)):
             raise BadInput(f"the store was made under another secret than {self.settings.secret_file}")
+
+    async def _check_jobs(self, store: Store) -> None:
         try:
             jobs = await unfinishable.find(store, in_use(self.settings.secret_file))
         except ApiError as error:
@@ -157,15 +181,43 @@ class Upgrade:
             for job in jobs:
                 self.say(f"  {printable(str(job))}")
             if not self.fails_jobs:
-                raise BadInput("let the old release finish those jobs or cancel them, or give --fail-jobs")
+                raise _JobsWouldFail(
+                    "let the old release finish those jobs or cancel them, or give --fail-jobs"
+                )
+
+    @property
+    def _backup_path(self) -> Path:
+        return (self.backup_file or self.settings.dir / BACKUP_NAME).absolute()
 
     async def _back_up(self, store: Store) -> Path:
         """A file from an earlier run may be older than the store, so it never counts."""
-        file = free_name((self.backup_file or self.settings.dir / BACKUP_NAME).absolute())
+
+        async def refuse_migrated(store: Store, _: backup.Copied) -> None:
+            if await self._is_past_backup(store):
+                raise BadInput("another run of `shoal store upgrade` has gone on meanwhile")
+
+        file = free_name(self._backup_path)
         spare = spare_bytes(self.settings, file.parent)
-        count = await backup.back_up(store, file, records.PREFIX, records.HEAD, spare)
+        count = await backup.back_up(
+            store, file, records.PREFIX, records.HEAD, spare, reconcile=refuse_migrated
+        )
         self.say(f"Wrote {count} records to {file}.")
         return file
+
+
+@contextlib.contextmanager
+def _only_run_in(folder: Path) -> Iterator[None]:
+    """A member's folder has another owner meanwhile."""
+    with contextlib.ExitStack() as stack:
+        try:
+            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+            lock = stack.enter_context((folder / MEMBERS_LOCK).open("a"))
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise BadInput(f"another run of `shoal store upgrade` is at work in {folder}") from None
+        except OSError as error:
+            raise BadInput(f"cannot use the folder {folder}: {error.strerror}") from None
+        yield
 
 
 async def _has_begun(store: Store) -> bool:
