@@ -178,6 +178,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A killed front forgot the tokens of its unfinished replies](a-killed-front-forgot-tokens.md)
 - [Clocks changed what an account paid](clocks-changed-charges.md)
 - [A retry found its own work cached](a-retry-found-its-own-work-cached.md)
+- [A late retry took its prompt's price back](a-late-retry-took-its-prompt-back.md)
 - [A finished reply lost its charge](a-finished-reply-lost-its-charge.md)
 - [A response had half of its usage's details](half-of-a-usages-details.md)
 - [After a lost engine, a retry paid for its prompt again](a-lost-engine-charged-a-prompt-again.md)

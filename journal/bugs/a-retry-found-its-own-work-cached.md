@@ -30,7 +30,7 @@ The first needs the second. Otherwise a client could hang up after the prefill, 
 | A line keeps its request id for all runs | Its `created` would be the batch's, and a publish would still need a new id |
 | The store notes each line's start before it runs | A write for each line, and a front can be killed before it knows the figure |
 
-We first refused to charge what the answer shows, because a retry at a cold engine then raises the price. It does, but that engine did read the prompt, the reply says so, and the prompt is still paid for once. A retry that finds a checkpoint keeps the first figure.
+We first refused to charge what the answer shows, because a retry at a cold engine then raises the price. It does, but that engine did read the prompt, the reply says so, and the prompt is still paid for once. A retry that finds a checkpoint keeps the first figure, and so does [one whose page has it](a-late-retry-took-its-prompt-back.md).
 
 **Tests.** `tests/engine/test_first_starts.py`, `tests/front/ids/test_shown_usage.py`, and the step `answer` in `tests/front/accounts/test_histories.py`.
 

@@ -87,12 +87,15 @@ class Page(msgspec.Struct):
     requests: dict[int, int] = {}  # By reading.
     charges: dict[bytes, msgspec.Raw] = {}  # Each a `Charge`, by request.
 
+    def charge_of(self, request: bytes) -> Charge:
+        raw = self.charges.get(request)
+        return _decode_charge(raw) if raw else Charge()
+
     def merge(self, reading: Reading) -> Charge:
         if reading.requests > self.requests.get(reading.id, 0):
             self.requests[reading.id] = reading.requests
             self.changes += 1
-        raw = self.charges.get(reading.request)
-        charge, added, is_new = _decode_charge(raw) if raw else Charge(), 0, False
+        charge, added, is_new = self.charge_of(reading.request), 0, False
         for index, cost in reading.costs.items():
             before = charge.costs.get(index, _NOTHING)
             is_begun = cost.prompt or cost.tokens or cost.shown is not None

@@ -5,12 +5,13 @@ import asyncio
 import pytest
 
 from shoal.front.accounts.keys import Account
-from shoal.front.ids import answers
+from shoal.front.ids import answers, checkpoints
 from shoal.front.jobs import batch_runs
 from tests.front.accounts.test_keys import bearer
 from tests.front.ids.test_one_bill import used_tokens
-from tests.front.ids.test_two_engines import price_of, run, two_attempts
+from tests.front.ids.test_two_engines import BODY, price_of, run, two_attempts
 from tests.front.jobs.clients import jsonl, line, once, sdk, submit
+from tests.front.jobs.test_charges_and_clocks import hang_up
 from tests.front.scripted import Rig, until
 
 
@@ -78,3 +79,17 @@ async def test_the_choices_that_pay_for_a_prompt_together_share_its_id(rig, more
     assert (await rig.ask({"prompt": [[5] * 9, [6] * 9], "max_tokens": 2, "n": 3} | more))[0] == 200
     ids = prompt_ids(rig)
     assert (len(ids), len(set(ids))) == (6, payers)
+
+
+@pytest.mark.parametrize("id", ["id", None], ids=["its own id", "a signed id"])
+async def test_a_late_retry_takes_back_no_prompt_that_other_requests_have_kept_cached(rig, monkeypatch, id):
+    """Its checkpoint has expired, and its engine has forgotten it."""
+    monkeypatch.setattr(checkpoints, "STOPPED_KEPT_S", -1)
+    ada = await bearer(rig, "create", "ada")
+    id = await hang_up(rig, id, ada)
+    assert await used_tokens(rig) == 50 + 2
+    rig.script(automatic=False, busy_for_s=1)
+    retry, stream = asyncio.create_task(rig.ask(BODY, id, front=1, **ada)), await rig.next_stream()
+    await run(rig, 1, stream, 99, 6)
+    usage = (await retry)[1]["usage"]
+    assert await used_tokens(rig) == price_of(usage) == 50 + 6

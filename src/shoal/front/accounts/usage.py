@@ -13,7 +13,7 @@ from shoal.errors import BadInput
 from shoal.front.accounts import legacy, readings, use_records
 from shoal.front.accounts.keys import ANONYMOUS, Account
 from shoal.front.cache import Cache
-from shoal.front.charges import Charge, Limit, Meter, Page, Reading, minute_of
+from shoal.front.charges import Charge, Cost, Limit, Meter, Page, Reading, minute_of
 from shoal.store.base import Store, StoreAway
 from shoal.system.disk import Disk
 from shoal.system.durable import write_private
@@ -28,14 +28,19 @@ SAVE_PAUSE_S = 0.1  # Between writes to the disk, so a kill loses at most about 
 WRITES_AT_ONCE = 16
 LAST_SAVE_S = 2.0
 MINUTE_KEPT_S = 10.0
+READ_KEPT_S, MOST_PAGES_READ = 1.0, 16  # So that a herd of retries shares its reads.
 NAME_BYTES = 8  # Of a request, among its account's of one minute.
+
+
+def _name(request: str) -> bytes:
+    return hashlib.blake2s(request.encode(), digest_size=NAME_BYTES).digest()
 
 
 class Usage:
     def __init__(self, store: Store, front: str, folder: Path) -> None:
         self.minute = 0  # Of the cluster's running time, as last read.
         self._minutes = Cache[int](MINUTE_KEPT_S, ahead_s=MINUTE_KEPT_S / 2, is_strict=True)
-        self._store = store
+        self._store, self._pages = store, Cache[Page](READ_KEPT_S, MOST_PAGES_READ)
         self._coordinator, _, name = front.rpartition("/")
         self._path, self._disk = folder / (name + readings.SUFFIX), Disk()
         self._meters: dict[Meter, None] = {}  # Until the store has all of them.
@@ -83,8 +88,16 @@ class Usage:
         """The minute in which the running time's present day began."""
         return minute_of(0, await self.read_minute())
 
+    async def paid_prompts(self, account: str, bound_minute: int, request: str) -> dict[int, Cost]:
+        """By choice, for a retry. If it finds them cached, that must not take their price back."""
+        if account == ANONYMOUS.name:
+            return {}
+        place = account, minute_of(bound_minute, self.minute)
+        page = await self._pages.get(lambda: use_records.read_page(self._store, *place), place)
+        return {index: Cost(cost.prompt) for index, cost in page.charge_of(_name(request)).costs.items()}
+
     def follow(self, meter: Meter, minute: int, request: str) -> None:
-        self._follow(meter, minute, hashlib.blake2s(request.encode(), digest_size=NAME_BYTES).digest())
+        self._follow(meter, minute, _name(request))
 
     def _follow(self, meter: Meter, minute: int, request: bytes) -> None:
         if meter.reading.account != ANONYMOUS.name:

@@ -58,6 +58,18 @@ def _counting(count: Callable[[Total, int, Page], None], pages: dict[int, Page],
     return total
 
 
+def _page_key(account: str, minute: int) -> str:
+    return f"{PAGES}{minute:09d}/{account}"
+
+
+async def read_page(store: Store, account: str, minute: int) -> Page:
+    """It may be stale, and is empty if it is damaged."""
+    with passing_damage():
+        if record := await store.peek(_page_key(account, minute)):
+            return msgspec.msgpack.decode(record.value, type=Page)
+    return Page()
+
+
 async def merge(
     store: Store, account: str, minute: int, readings: list[Reading]
 ) -> tuple[Page, list[Charge]]:
@@ -67,7 +79,7 @@ async def merge(
         charges[:] = map(page.merge, readings)
         return page
 
-    return await _change(store, f"{PAGES}{minute:09d}/{account}", Page, merging), charges
+    return await _change(store, _page_key(account, minute), Page, merging), charges
 
 
 async def count(store: Store, account: str, pages: dict[int, Page]) -> None:
