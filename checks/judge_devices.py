@@ -167,9 +167,7 @@ def judge_devices(record: Record, skew_ms: int, out: Findings) -> None:
         assert isinstance(life[0], records.Started)
         _judge_life(life, f"{life[0].role} {life[0].device}", orphans, accounts[life[0].device], out)
     for device, account in accounts.items():
-        for one, following in itertools.pairwise(sorted(account.issued)):
-            apart = one[0] != following[0] or one[1] + one[2] <= following[1]
-            out.expect("credit: distinct pieces", apart, device, one, following)
+        _judge_numbers(device, account, out)
         if account.probes:
             few = len(account.probes) <= account.probes_due
             out.expect("credit: probes", few, device, len(account.probes), "of at most", account.probes_due)
@@ -177,6 +175,15 @@ def judge_devices(record: Record, skew_ms: int, out: Findings) -> None:
     for url in {each.url for each in record.readings} | {each.url for each in record.attempts}:
         if not any(each.final and each.url == url for each in record.readings):
             out.expect("credit: final", False, url, "gave no last reading")
+
+
+def _judge_numbers(device: str, account: Account, out: Findings) -> None:
+    """A probe has the next call's numbers, and any call that earned nothing may have been one."""
+    issued = sorted(account.issued, key=lambda each: (each[:2], each in account.acknowledged))
+    for one, following in itertools.pairwise(issued):
+        if one in account.acknowledged:
+            apart = one[0] != following[0] or one[1] + one[2] <= following[1]
+            out.expect("credit: distinct pieces", apart, device, one, following)
 
 
 def orphaned(record: Record) -> Iterator[set[Interval]]:

@@ -14,7 +14,8 @@ from checks.work import BOTH
 SHOWN_CHARS = 120
 
 Outcome = Literal["done", "error", "hung_up", "unreachable", "broken", "silent", "overdue"]
-Interval = tuple[str, int, int]  # A dispatcher's run, the first piece and the count of pieces.
+# A dispatcher's run, the first piece, the count of pieces, and the start of the ticket's authenticator.
+Interval = tuple[str, int, int, int]
 
 
 def now_ms() -> int:

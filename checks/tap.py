@@ -17,9 +17,9 @@ from checks.records import Interval, now_ms
 from shoal.wire.connection import Connection
 from shoal.worker.line import Line
 
-CALL = struct.Struct("<BBHI16sQI16x")  # Kind, flags, leases, id, run, first piece, pieces.
+CALL = struct.Struct("<BBHI16sQII12x")  # Kind, flags, leases, id, and the ticket as an `Interval`.
 RESULT = struct.Struct("<BxxxII")  # Kind, id, size of the sums.
-CLAIM = struct.Struct("<BxHI16sQI16xII")  # Kind, slices, id, run, first, pieces, sizes of work and sums.
+CLAIM = struct.Struct("<BxHI16sQII12xII")  # Kind, slices, id, the ticket, sizes of work and sums.
 CALL_KIND, RESULT_KIND, CLAIM_KIND = 1, 2, 3
 HEDGE_FLAG, COMPACT_FLAG = 1, 2
 NONCE_BYTES, COMPACT_MAGIC = 32, b"\xff"
@@ -30,8 +30,8 @@ def note(event: records.Event) -> None:
 
 
 def claimed_interval(frame: bytes) -> Interval:
-    run, first, pieces = CLAIM.unpack_from(frame)[3:6]
-    return run.hex(), first, pieces
+    run, first, pieces, authenticator = CLAIM.unpack_from(frame)[3:7]
+    return run.hex(), first, pieces, authenticator
 
 
 class Tap:
@@ -76,9 +76,9 @@ class Tap:
             self._note_control(json.loads(frame))
             self.line.on_frame(frame)
             return
-        _, flags, count, call, run, first, pieces = CALL.unpack_from(frame)
+        _, flags, count, call, run, first, pieces, authenticator = CALL.unpack_from(frame)
         leases = struct.unpack_from(f"<{count}I", frame, CALL.size)
-        self.intervals[call] = run.hex(), first, pieces
+        self.intervals[call] = run.hex(), first, pieces, authenticator
         asked = frame[CALL.size + 4 * count :]
         if flags & COMPACT_FLAG:
             asked, self.nonces[call] = asked[:-NONCE_BYTES], asked[-NONCE_BYTES:]

@@ -525,3 +525,4 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Any fault excused a job's `version_gone`](any-fault-excused-a-job.md)
 - [More tests that failed by chance](more-tests-that-failed-by-chance.md)
 - [The black-box judge excused too much](the-judge-excused-too-much.md)
+- [The judge took a probe for the next call](the-judge-took-a-probe-for-a-call.md)

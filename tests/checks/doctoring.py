@@ -200,6 +200,12 @@ def insert_after(where, make):
     return doctor
 
 
+def issue_again(record, pick):
+    life, index, _, sent = pick([each for each in fates(record) if each[0][each[1]].fate == "used"])
+    call = next(filter(of(records.Called, interval=sent.interval), life))
+    life.insert(index + 1, replace(call, at=life[index].at))
+
+
 def revive(event):
     return [replace(event, leases=[]), event]
 
@@ -532,7 +538,7 @@ DOCTORS = [
         insert_after(of(Answered, trick=""), lambda e: [Told(e.at, e.line, "wrong", [e.call])]),
     ),
     ("credit: one fate", insert_after(of(Told, fate="used"), lambda event: [event])),
-    ("credit: distinct pieces", insert_after(of(records.Called), lambda event: [event])),
+    ("credit: distinct pieces", issue_again),
     ("credit: false claims", retell(lambda sent: sent.trick == "forged", "claims_credited")),
     (
         "credit: false claims",
