@@ -35,13 +35,16 @@ A front that starts also charges the latest answers, in case its disk was lost. 
 **Cost.** One `get` at a front every 5 to 10 s while it serves accounts, beside the key's, and one in each sweep. About 10 bytes in an id's record. Nothing was timed.
 A cluster that is often off keeps its pages for longer by the calendar, and a late retry is free for longer.
 
+**Two faults of the first version**, found by reading. Each has a test that failed.
+
+- Two coordinators whose maps differ may both sweep. Both added their minutes, so a retry paid again after half a day. Now each counts on from its own last result, and the higher time stands. Only a process's first sweep, of at most two minutes, can still be counted twice.
+- Answers are filed by the clock. Those of a clock that was days ahead were swept after their pages had closed, so a lost disk's last replies went uncharged unless a front started. Now the sweep charges what is dated over half a day ahead, once an hour. That is one empty scan while the clocks are right.
+
 **What is left.**
 
-- Two coordinators that both take themselves for the sweeper both add to the time, for as long as their maps differ. A day is shorter by that much.
 - A job's attempt that begins over a day of running after its id was bound pays again, as any retry does. That takes an id that was used before the job, or a deadline that reboots have stretched.
-- Answers are still filed by the clock. If a disk is lost, the clock goes back by days and no front starts afterwards, their sweep finds that disk's last replies too late to charge them.
 - Where two attempts truly started a prompt, and the request never got an answer, the fronts' clocks still say whose price counts. It is paid once either way.
 
-**Deadlines do not use it.** It could end a job on a [lone unsynchronised clock](lone-clock.md) after a reboot, as 0.3.1's sweeps did. But it may run fast, as above, and a job must never end early.
+**Deadlines do not use it.** It could end a job on a [lone unsynchronised clock](lone-clock.md) after a reboot, as 0.3.1's sweeps did. But it may run a little fast, as above, and a job must never end early.
 
 **Tests.** `tests/front/jobs/test_charges_and_clocks.py`. The drawn histories of `tests/front/accounts/test_histories.py` now set the clock by up to 400 days each way, and still want the exact price. They failed when the wall clock was planted in a front's minute.

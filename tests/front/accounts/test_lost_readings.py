@@ -109,3 +109,13 @@ async def test_a_batch_ends_only_once_its_charge_is_in_the_store(rig):
     for front in rig.fronts:
         await front._usage.write()
     assert await stored_tokens(rig) == due
+
+
+async def test_an_answer_that_a_wrong_clock_dated_ahead_is_charged_while_its_page_is_open(rig, monkeypatch):
+    ada = await bearer(rig, "create", "ada")
+    with monkeypatch.context() as ahead:
+        ahead.setattr(time, "time", lambda now=time.time: now() + 9 * 86_400)
+        _, reply = await rig.ask(BODY, "id", **ada)
+    for _ in range(120):
+        await rig.fronts[1]._answers.sweep(time.time(), 60.5)
+    assert await stored_tokens(rig) == price(reply["usage"])

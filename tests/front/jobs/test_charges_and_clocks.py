@@ -249,3 +249,25 @@ async def test_a_sweep_at_a_coordinator_whose_clock_is_days_ahead_closes_no_page
     await until(has_swept.is_set)
     sweeping.cancel()
     assert await rig.store.real.scan(use_records.PAGES)
+
+
+async def test_two_fronts_that_both_sweep_count_the_running_time_once(rig, monkeypatch):
+    async def sweep(store, elapsed_s, *more):
+        await turns[sweepers.index(asyncio.current_task())].acquire()
+        try:
+            return await real(store, 60, *more)
+        finally:
+            swept.release()
+
+    real, turns, swept = use_records.sweep, [asyncio.Semaphore(0) for _ in rig.fronts], asyncio.Semaphore(0)
+    monkeypatch.setattr(use_records, "sweep", sweep)
+    monkeypatch.setattr(server, "SWEEP_PERIOD_S", 0)
+    sweepers, times_s = [asyncio.create_task(rig.fronts[0]._sweep_forever()) for _ in turns], []
+    for _ in range(5):
+        for turn in turns:
+            turn.release()
+            await swept.acquire()
+        times_s.append(await use_records.running_s(rig.store))
+    for each in sweepers:
+        each.cancel()
+    assert times_s[-1] - times_s[0] == 4 * 60

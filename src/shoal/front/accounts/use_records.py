@@ -1,6 +1,7 @@
 """The store's pages and totals of use. `shoal.front.charges` says what they hold."""
 
 import contextlib
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
@@ -123,17 +124,23 @@ async def read_all(store: Store) -> dict[str, dict[str, int]]:
     return {account: dict(zip(UNUSED, amounts, strict=True)) for account, amounts in used.items()}
 
 
-async def sweep(store: Store, elapsed_s: float) -> None:
-    """Deletes the old pages. `elapsed_s` of uptime has passed since the last sweep."""
+async def sweep(store: Store, elapsed_s: float, swept_s: float = math.inf) -> float:
+    """Deletes the old pages, and returns the running time.
+
+    `elapsed_s` of uptime has passed since the caller's last sweep, which returned `swept_s`. It counts from
+    there, so that time which another sweeper has counted meanwhile is not added again.
+    """
     last_s = await running_s(store) or 60.0 * await last_minute(store)
-    now_s = await _change(store, RUNNING_KEY, float, lambda stored_s: max(stored_s, last_s + elapsed_s))
+    own_s = max(last_s, min(last_s, swept_s) + elapsed_s)
+    now_s = await _change(store, RUNNING_KEY, float, lambda stored_s: max(stored_s, own_s))
     until, after = (now_s - PAGE_KEPT_S) // 60, ""
     while found := await sound_page(store, PAGES, after, SWEPT_AT_ONCE):
         for after, record in found:
             minute, _, account = after.removeprefix(PAGES).partition("/")
             if int(minute) >= until:
-                return
+                return now_s
             pages = {int(minute): msgspec.msgpack.decode(record.value, type=Page)}
             with passing_damage():
                 await _change(store, TOTALS + account, Total, partial(_counting, Total.close, pages))
                 await store.delete(after)
+    return now_s
