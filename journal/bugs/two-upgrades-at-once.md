@@ -39,6 +39,7 @@ The fence begins when it renames that draft over `barriers`. A run that refuses 
 Two runs in one member's folder would race for its files, so they now take a lock there.
 
 **The test** holds one run in the driver, just before each of its writes in turn, while another ends, refuses, or dies between the two commands.
+Run once with a pause before every read too, it passed all 255 cases.
 Before the fix, with a run that would refuse beside one that ended, 5 of 11 pauses did harm: four opened the store, and one set it aside. Beside one that also refused, three pauses left `records` empty.
 
 **Cost:** a second backup and 2 s more of outage, in MongoDB only. A failure behind the fence no longer gives the store back. That takes a disk that fills between the two backups, a rerun with other options after a kill,
