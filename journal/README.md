@@ -146,6 +146,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [One log of all that was ended](log-of-endings.md)
 - [Deletes that don't wait for the log's head](deletes-past-the-head.md)
 - [Repairing a damaged store](repairing-a-store.md)
+- [MongoDB keeps each key twice](keys-kept-twice.md)
 - [What a replaced secret can still do](replaced-secrets.md)
 - [Paying unchecked work after a new secret](unpaid-calls.md)
 - [Copies of a secret don't vote](copies-of-a-secret.md)

@@ -61,7 +61,7 @@ A checksum takes 1 µs for 200 bytes and 0.6 ms for a MiB, on each read and writ
 
 ## What is left
 
-- MongoDB has each key once. A vanished document, or one whose key has changed, makes its id look unused until a repair, and only a backup or a single flipped bit can name it.
+- MongoDB had each key once, so a damaged one made its id look unused until a repair. It now [has each twice](keys-kept-twice.md).
 - A shard without a recent backup may lack credit, though the report names its devices. A lost run or batch loses minutes of credit.
 - Spreading devices anew rewrites all their days, which may be too much for one transaction in a large and old ledger. A backup avoids that, since it has the salt.
 

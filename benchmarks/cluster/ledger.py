@@ -117,7 +117,9 @@ async def main() -> None:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         if mongo:
             members = await stack.enter_async_context(founded(folder, cache_gb=1.0))
-            await run(await stack.enter_async_context(members.store()))
+            store = await stack.enter_async_context(members.store())
+            await store.index_copies()
+            await run(store)
         else:
             await run(SqliteStore(folder / "store.sqlite"))
 

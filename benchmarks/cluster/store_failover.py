@@ -119,6 +119,7 @@ async def main() -> None:
         began = time.monotonic()
         async with founded(Path(folder), proxied=True) as members, members.store() as store:
             print(f"first start: {time.monotonic() - began:.1f} s")
+            await store.index_copies()
             for _ in range(TRIALS):
                 print(f"crowd: {await crowd_on_a_slow_store(members, store)}", flush=True)
             for how in "SIGKILL", "SIGSTOP", "cut off", "SIGTERM":

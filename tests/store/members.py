@@ -20,7 +20,8 @@ from bson import Timestamp
 
 from shoal.config.ports import reserve_ports
 from shoal.lab.bench.switchboard import Switchboard
-from shoal.store.base import Store, StoreAway
+from shoal.store.base import StoreAway
+from shoal.store.mongo import MongoStore
 from shoal.store.replicas.gate import GateReport, Phase
 from shoal.store.replicas.gate_http import Gates
 from shoal.store.replicas.member import MemberAddress, MemberSettings, connect
@@ -131,7 +132,7 @@ class Members:
             (self.folder / f"{name}-old").rename(disk)
 
     @contextlib.asynccontextmanager
-    async def store(self) -> AsyncIterator[Store]:
+    async def store(self) -> AsyncIterator[MongoStore]:
         store = connect(self.settings())
         try:
             yield store

@@ -112,6 +112,7 @@ def server(tmp_path_factory):
     """A replica set of the operator's own."""
     folder, port = tmp_path_factory.mktemp("mongo"), reserve_ports(1)
     options = f"--port {port} --bind_ip 127.0.0.1 --replSet r --wiredTigerCacheSizeGB 0.25 --nounixsocket"
+    options += " --setParameter enableTestCommands=1"
     with contextlib.ExitStack() as stack:
         process = subprocess.Popen(
             [find_mongod(), "--dbpath", folder, *options.split()], stdout=subprocess.DEVNULL

@@ -62,7 +62,7 @@ class Pause(CommandListener):
 
 
 @pytest.fixture
-def pause(monkeypatch):
+def pause(monkeypatch, server):  # noqa: F811
     async def migrate(store, secrets):
         await store.put_if_absent("migrated", b"")
 
@@ -81,7 +81,10 @@ def pause(monkeypatch):
     )
     listening = functools.partialmethod(mongo.MongoStore.__init__, event_listeners=[pause])
     monkeypatch.setattr(mongo.MongoStore, "__init__", listening)
-    return pause
+    # A run waits until MongoDB ends a paused one's transaction, which takes a minute by default.
+    was = server.admin.command("setParameter", transactionLifetimeLimitSeconds=1)["was"]
+    yield pause
+    server.admin.command("setParameter", transactionLifetimeLimitSeconds=was)
 
 
 def outcome(upgrade):

@@ -1,5 +1,6 @@
 """Repairs a store in MongoDB, in one transaction, which also keeps the damaged documents aside."""
 
+import itertools
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -15,9 +16,10 @@ from shoal.errors import BadInput
 from shoal.repair.damage import Damage, Remains
 from shoal.repair.embedded import REPORT_NAME
 from shoal.repair.plan import plan
-from shoal.store import checksums, formats, mongo
+from shoal.store import checksums, formats, mongo, mongo_documents
 from shoal.store.base import Record, closing, first_edition
-from shoal.store.mongo import Document, MongoStore
+from shoal.store.mongo import MongoStore
+from shoal.store.mongo_documents import CHECKSUM, KEY_COPY, Document
 from shoal.system.durable import write_private
 
 _ANY_BYTES: "CodecOptions[Document]" = CodecOptions(unicode_decode_error_handler="surrogateescape")
@@ -38,13 +40,14 @@ async def _repair(store: MongoStore, settings: Settings, file: Path | None) -> l
     every = records.with_options(codec_options=_ANY_BYTES).find()
     damaged = [each async for each in every if not _is_sound(each)]
     for document in damaged:
-        key, record = document["_id"], mongo.unchecked(document)
-        checksum = document.get(mongo.CHECKSUM)
-        if record and (own := next((k for k in _near(key) if checksums.of(k, *record) == checksum), None)):
-            if await store.get(own) is None:  # Otherwise it has been written anew since.
+        keys, record = mongo_documents.keys_of(document), mongo_documents.unchecked(document)
+        checksum, likely = document.get(CHECKSUM), itertools.chain(keys, _near(document["_id"]))
+        if record and (own := next((k for k in likely if _fits(k, record, checksum)), None)):
+            other = await records.with_options(codec_options=_ANY_BYTES).find_one({"_id": own})
+            if not (other and _is_sound(other)):  # Otherwise it has been written anew since.
                 damage.mislaid[own] = record
-        elif isinstance(key, str) and key.isprintable():
-            damage.records[key] = Remains(checksum, record)
+        else:
+            damage.records |= dict.fromkeys(filter(str.isprintable, keys), Remains(checksum, record))
     if await replacing.is_in_use(store, replacing.QUIET_S):
         raise BadInput("the store is in use: stop every coordinator. Members run `shoal store serve`")
     mending = await plan(store, damage, settings, file)
@@ -53,11 +56,11 @@ async def _repair(store: MongoStore, settings: Settings, file: Path | None) -> l
     kept, writes = records.database[replacing.new_name()], []
     for key, change in mending.changes.items():
         if change is not None:
-            new = mongo.document_of(
+            new = mongo_documents.document_of(
                 key, change if isinstance(change, Record) else Record(change, first_edition())
             )
-            if records.name == formats.FIRST_TABLE:  # Its release would not keep that up to date.
-                del new[mongo.CHECKSUM]
+            if records.name == formats.FIRST_TABLE:  # Its release would not keep those up to date.
+                del new[CHECKSUM], new[KEY_COPY]
             writes.append(ReplaceOne({"_id": key}, new, upsert=True))
 
     async def change_all(session: AsyncClientSession) -> None:
@@ -78,8 +81,15 @@ async def _repair(store: MongoStore, settings: Settings, file: Path | None) -> l
 
 def _is_sound(document: Document) -> bool:
     try:
-        return isinstance(mongo.record_of(document), Record)
+        return isinstance(mongo_documents.record_of(document["_id"], document), Record)
     except UnicodeEncodeError:  # Its key is no longer UTF-8.
+        return False
+
+
+def _fits(key: str, record: Record, checksum: object) -> bool:
+    try:
+        return checksums.of(key, *record) == checksum
+    except UnicodeEncodeError:
         return False
 
 
@@ -100,5 +110,5 @@ def _encodable(document: Document) -> Document:
 def _filter_for(document: Document) -> Document:
     """The driver can't send a key that is no longer UTF-8."""
     if isinstance(key := document["_id"], str) and not key.isprintable():
-        return {name: document.get(name) for name in ("revision", mongo.CHECKSUM)}
+        return {name: document.get(name) for name in ("revision", CHECKSUM)}
     return {"_id": key}

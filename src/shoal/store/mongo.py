@@ -1,4 +1,4 @@
-"""The replicated store: a MongoDB replica set, without transactions."""
+"""The replicated store: a MongoDB replica set, served without transactions."""
 
 import asyncio
 import contextlib
@@ -6,7 +6,7 @@ import itertools
 import random
 import re
 import ssl
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import Any, TypeVar, cast
 from urllib.parse import unquote_plus
@@ -14,6 +14,7 @@ from urllib.parse import unquote_plus
 import pymongo
 from bson import ObjectId
 from pymongo import InsertOne, UpdateOne
+from pymongo.asynchronous.client_session import AsyncClientSession
 from pymongo.asynchronous.collection import AsyncCollection
 from pymongo.errors import (
     BulkWriteError,
@@ -27,11 +28,22 @@ from pymongo.read_concern import ReadConcern
 from pymongo.server_description import ServerDescription
 
 from shoal.errors import BadInput
-from shoal.store import checksums, identity, mongo_fence, mongo_uri
+from shoal.store import identity, mongo_fence, mongo_uri
 from shoal.store.base import Record, StoreAway, check_size, first_edition, prefix_end
 from shoal.store.checksums import ADVICE, Damaged
 from shoal.store.dials import Dials
-from shoal.store.formats import TABLE, Unfenced
+from shoal.store.formats import FIRST_TABLE, TABLE, Unfenced
+from shoal.store.mongo_documents import (
+    KEY_COPY,
+    Document,
+    add_guards,
+    by_key,
+    document_of,
+    fields_of,
+    has_only,
+    index_copies,
+    record_of,
+)
 from shoal.store.turns import Turns
 from shoal.system.renewal import load_certificate
 
@@ -49,12 +61,10 @@ NO_MAJORITY = 134, 187  # Of a read, at a new primary and at a deposed one.
 MAX_NAME_BYTES = 63
 LEAST_WIRE_VERSION = 25  # MongoDB 8.0's. An older one would serve, and fail only at a restore.
 BARRIERS = 1024  # Writes that meet at one document conflict, and MongoDB tries them again after pauses.
-CHECKSUM = "checksum"  # Against damage in a memory or on a wire, which every member would copy.
 FORCED_TAG = "shoal-forced-start"
 
 Q = TypeVar("Q")
 T = TypeVar("T")
-Document = dict[str, Any]
 Found = Record | Damaged | None  # A damaged record fails only its own call.
 
 
@@ -156,6 +166,7 @@ class MongoStore:
         attempts = itertools.count()
         if key in (identity.KEY, identity.RESTORING):  # One of these is every store's first record.
             await self._alone(lambda: mongo_fence.set_view(self._records.database))
+            await self._alone(lambda: index_copies(self._records))
 
         async def attempt() -> Record:
             if next(attempts) and self.before_retry:
@@ -172,15 +183,15 @@ class MongoStore:
     async def cas(self, key: str, edition: int, value: bytes) -> bool:
         check_size(key, value)
         tag = ObjectId()  # Lets a retry recognise the work of an attempt that timed out.
-        change = {"$set": _fields(key, Record(value, edition + 1)) | {"tag": tag}}
+        change = {"$set": fields_of(key, Record(value, edition + 1)) | {"tag": tag}}
         attempts = 0
 
         async def attempt() -> bool:
             nonlocal attempts
             attempts += 1
-            if (await self._records.update_one({"_id": key, "revision": edition}, change)).matched_count:
+            if (await self._records.update_one(self._at(key, edition), change)).matched_count:
                 return True
-            found = await self._latest.find_one({"_id": key}, {"value": False}) or {}
+            found = await self._head(key)
             if found.get("revision") == edition:
                 raise Overtaken
             if attempts > 1 and found.get("revision") != edition + 1:
@@ -193,19 +204,19 @@ class MongoStore:
         return [(key, _sound(found)) for key, found in await self._scan(prefix, after, limit)]
 
     async def _scan(self, prefix: str, after: str, limit: int) -> list[tuple[str, Record | Damaged]]:
-        keys = {"$gte": prefix, "$gt": after, "$lt": prefix_end(prefix)}
-        found = await self._alone(lambda: self._find(keys, limit)) if limit else []
+        found = await self._alone(lambda: self._page(prefix, after, limit)) if limit else []
         if found or prefix or after or not limit or self._table != TABLE:
             return found
         if await self.has_first_table():
             raise Unfenced  # It only looks empty.
-        return await self._alone(lambda: self._find(keys, limit))  # An upgrade may have come between.
+        return await self._alone(lambda: self._page(prefix, after, limit))  # An upgrade may have come.
 
     async def delete(self, key: str) -> None:
         async def attempt() -> None:
             # It names the edition, so an attempt that lands late spares the key's next record.
-            found = await self._latest.find_one({"_id": key}, {"revision": True})
-            if found and not (await self._records.delete_one(found)).deleted_count:
+            found = await self._head(key)
+            same = self._at(key, found.get("revision"))
+            if found and not (await self._records.delete_one(same)).deleted_count:
                 raise Overtaken
 
         await self._alone(attempt)
@@ -236,8 +247,15 @@ class MongoStore:
         await self._alone(attempt)
 
     async def delete_if(self, key: str, edition: int) -> bool:
-        outcome = await self._alone(lambda: self._records.delete_one({"_id": key, "revision": edition}))
+        outcome = await self._alone(lambda: self._records.delete_one(self._at(key, edition)))
         return bool(outcome.deleted_count)
+
+    async def index_copies(self) -> None:
+        """It reads every record, so it has no time limit."""
+        await _once(index_copies(self._records))
+
+    async def add_guards(self, records: list[tuple[str, Record]]) -> None:
+        await _once(add_guards(self._records, records))
 
     async def rename(self, name: str) -> None:
         """Moves all records at once to a collection with that new name, which leaves the store empty."""
@@ -285,28 +303,55 @@ class MongoStore:
         servers = self._client.topology_description.server_descriptions().values()
         return next((server.tags.get(FORCED_TAG) for server in servers if server.is_writable), None)
 
+    def _under(self, keys: object) -> Document:
+        if self._table == FIRST_TABLE:  # It has no copies, and may lack their index.
+            return {"_id": keys}
+        return {"$or": [{"_id": keys}, {KEY_COPY: keys}]}
+
+    def _at(self, key: str, edition: int | None) -> Document:
+        return self._under(key) | {"revision": edition}
+
+    async def _head(self, key: str) -> Document:
+        """The latest document without its value, or an empty one."""
+        found = await self._latest.find_one(self._under(key), {"value": False}) or {}
+        return _sound(found if has_only(key, found) else Damaged(key))
+
     async def _read(self, keys: list[str]) -> list[Found]:
         if len(keys) == 1:  # MongoDB's own linearizable read saves a round trip, but is for one document.
-            document = await self._latest.find_one({"_id": keys[0]})
-            return [record_of(document) if document else None]
-        found = dict(await self._find({"$in": keys}, len(keys)))
-        return [found.get(key) for key in keys]
+            document = await self._latest.find_one(self._under(keys[0]))
+            return [record_of(keys[0], document) if document else None]
+        async with self._caught_up() as session:
+            return await self._peek(keys, session)
 
-    async def _peek(self, keys: list[str]) -> list[Found]:
+    async def _peek(self, keys: list[str], session: AsyncClientSession | None = None) -> list[Found]:
         """Only a deposed primary is behind."""
-        documents = await self._records.find({"_id": {"$in": keys}}, batch_size=len(keys) + 1).to_list()
-        found = {document["_id"]: record_of(document) for document in documents}
+        cursor = self._records.find(self._under({"$in": keys}), session=session, batch_size=len(keys) + 1)
+        found = by_key(await cursor.to_list())
         return [found.get(key) for key in keys]
 
-    async def _find(self, keys: Document, limit: int) -> list[tuple[str, Record | Damaged]]:
-        """Each record is committed, and no older than this call."""
+    async def _page(self, prefix: str, after: str, limit: int) -> list[tuple[str, Record | Damaged]]:
+        span = {"$gte": prefix, "$gt": after, "$lt": prefix_end(prefix)}
+
+        async def first(field: str, projection: Document | None = None) -> list[Document]:
+            cursor = self._records.find({field: span}, projection, session=session, batch_size=limit)
+            return await cursor.sort(field).limit(limit).to_list()
+
+        async with self._caught_up() as session:
+            found: dict[str, Found] = {**by_key(await first("_id"))}
+            copies = await first(KEY_COPY, {KEY_COPY: True, "_id": False}) if self._table == TABLE else []
+            if missed := [each[KEY_COPY] for each in copies if each[KEY_COPY] not in found]:
+                found |= zip(missed, await self._peek(missed, session), strict=True)  # New, or damaged.
+        keys = sorted(key for key in found if key > after and key.startswith(prefix))
+        return [(key, record) for key in keys if (record := found[key])][:limit]
+
+    @contextlib.asynccontextmanager
+    async def _caught_up(self) -> AsyncIterator[AsyncClientSession]:
+        """Each record that the session reads is committed, and no older than this call."""
         # In a causal session, a read sees all that came before the session's own write.
         async with self._client.start_session(causal_consistency=True) as session:
             barrier = {"_id": random.randrange(BARRIERS)}
             await self._barriers.update_one(barrier, {"$inc": {"n": 1}}, upsert=True, session=session)
-            cursor = self._records.find({"_id": keys}, session=session, batch_size=limit)
-            found = await cursor.sort("_id").limit(limit).to_list()
-        return [(document["_id"], record_of(document)) for document in found]
+            yield session
 
     async def _insert(self, documents: list[Document]) -> list[bool]:
         """False for each whose key was taken."""
@@ -390,30 +435,6 @@ def brief(error: Exception) -> str:
     return cause[:300] or type(error).__name__
 
 
-def document_of(key: str, record: Record) -> Document:
-    return {"_id": key} | _fields(key, record)
-
-
-def _fields(key: str, record: Record) -> Document:
-    checksum = checksums.of(key, memoryview(record.value), record.edition)
-    return {"value": record.value, "revision": record.edition, CHECKSUM: checksum}
-
-
-def unchecked(document: Document) -> Record | None:
-    match document:
-        case {"value": bytes(value), "revision": int(edition)} if type(value) is bytes:
-            return Record(value, int(edition))
-    return None
-
-
-def record_of(document: Document) -> Record | Damaged:
-    """Releases before 0.4 wrote no checksum."""
-    key, record = document.get("_id", ""), unchecked(document)
-    if record and (CHECKSUM not in document or document[CHECKSUM] == checksums.of(key, *record)):
-        return record
-    return Damaged(key)
-
-
 def _sound(found: T | Damaged) -> T:
     if isinstance(found, Damaged):
         raise StoreAway(f"the store is damaged ({found}): {ADVICE}") from found
@@ -444,6 +465,13 @@ async def _persist(attempt: Callable[[], Awaitable[T]]) -> T:
                     cause = error
                 await asyncio.sleep(RETRY_PAUSE_S)
     raise StoreAway(_explain(cause)) from cause
+
+
+async def _once(call: Awaitable[None]) -> None:
+    try:
+        await call
+    except PyMongoError as error:
+        raise StoreAway(_explain(error)) from error
 
 
 def _explain(error: Exception) -> str:

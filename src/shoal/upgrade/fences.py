@@ -74,6 +74,7 @@ class MongoFence:
                 self._draft = await store.draft_fence()
                 try:
                     await look(store)
+                    await store.index_copies()  # Every read behind the fence needs that index.
                 except (BadInput, StoreAway):
                     if await store.has_first_table():  # Or another run has moved the records meanwhile.
                         raise

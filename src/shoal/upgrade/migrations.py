@@ -11,11 +11,17 @@ from shoal.cluster.legacy import note_replaced_keys
 from shoal.config.secrets import Secrets
 from shoal.store.base import Store
 from shoal.store.formats import FORMAT
+from shoal.store.legacy import add_guards
 
 Step = Callable[[Store, Secrets], Awaitable[None]]
 
+
+async def guard_documents(store: Store, secrets: Secrets) -> None:
+    await add_guards(store)
+
+
 MIGRATIONS: dict[int, list[Step]] = {
-    2: [note_replaced_keys],
+    2: [guard_documents, note_replaced_keys],
 }
 
 

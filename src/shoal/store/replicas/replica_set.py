@@ -9,7 +9,8 @@ from pymongo.errors import OperationFailure
 
 from shoal.errors import BadInput
 from shoal.store.formats import FIRST_TABLE, TABLE
-from shoal.store.mongo import FORCED_TAG, Document, follow_certificate
+from shoal.store.mongo import FORCED_TAG, follow_certificate
+from shoal.store.mongo_documents import Document
 from shoal.store.replicas.gate import Config, Disk, Plan
 from shoal.store.replicas.settings import DATABASE, REPLICA_SET, USER, MemberAddress, MemberSettings
 from shoal.store.replicas.stall import Lead
