@@ -117,6 +117,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A revocation stopped a batch's running lines](a-revocation-stopped-running-lines.md)
 - [Coordinators on one kernel failed each other's jobs](a-shared-boot-failed-running-jobs.md)
 - [After a reboot, a lone wrong clock ended jobs](a-wrong-clock-after-a-reboot.md)
+- [A time namespace ended a batch after seconds](a-time-namespace-ended-a-batch.md)
 - [A lone wrong clock deleted a full account's files](a-wrong-clock-deleted-files.md)
 - [0.3.0 streamed a new job without its text](an-old-front-streamed-a-job-without-its-text.md)
 - [Large jobs failed every backup over a slow link](large-jobs-failed-every-backup.md)

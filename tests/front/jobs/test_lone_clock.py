@@ -215,3 +215,20 @@ async def test_in_a_boot_without_a_name_an_old_process_ends_no_new_job(rig, ther
     id = (await there.responses.create(**job())).id
     set_clocks(rig, monkeypatch, NINE_DAYS_S)
     assert not (await there.responses.retrieve(id)).error
+
+
+@pytest.mark.parametrize(("shift_s", "left_s"), [(0, 3540), (3_000_000, 3600)])
+def test_a_restart_in_a_time_namespace_ends_no_job(tmp_path, monkeypatch, shift_s, left_s):
+    def started(shift_s, uptime_s):
+        (tmp_path / "offsets").write_text(f"monotonic {shift_s:10} {0:9}\nboottime {shift_s:10} {0:9}\n")
+        readings = SimpleNamespace(time=lambda: 1000.0, monotonic=lambda: uptime_s + shift_s)
+        monkeypatch.setattr(clocks, "time", readings)
+        return clocks.Clock("c0/front-0")
+
+    (tmp_path / "boot_id").write_text("one boot")
+    monkeypatch.setattr(
+        clocks, "Path", lambda path: tmp_path / path.rpartition("/")[2].removeprefix("timens_")
+    )
+    set_synchronised(monkeypatch, False)
+    accepted = SimpleNamespace(created_s=1000, ends_s=4600, due=started(0, 100).uptime_in(3600))
+    assert started(shift_s, 160).left_s(accepted) == left_s

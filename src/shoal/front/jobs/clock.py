@@ -26,11 +26,18 @@ def is_synchronised() -> bool:
     return bool(0 <= _adjtimex(ctypes.create_string_buffer(_TIMEX_BYTES)) < _TIME_ERROR)
 
 
-def _boot() -> str:
+def _read(path: str) -> str:
     try:
-        return Path("/proc/sys/kernel/random/boot_id").read_text()[:18]
+        return Path(path).read_text()
     except OSError:
         return ""
+
+
+def _boot() -> str:
+    """Uptimes compare only under one name. A container's time namespace may shift them within a boot."""
+    boot = _read("/proc/sys/kernel/random/boot_id")[:18]
+    shift = _read("/proc/self/timens_offsets").split()[1:2]
+    return "+".join([boot, *shift]) if boot and shift != ["0"] else boot
 
 
 def _ahead_s(reading: tuple[float, float], earlier: tuple[float, float]) -> float:
