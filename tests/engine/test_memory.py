@@ -107,6 +107,21 @@ def test_a_finished_turn_is_kept_while_there_is_room_and_the_oldest_goes_first()
     assert [reply.cached_tokens for reply in again] == [105, 0]
 
 
+@pytest.mark.parametrize("at_mirror", [False, True])
+def test_a_short_chat_takes_only_the_last_pages_of_a_long_conversation(at_mirror):
+    fleet = Fleet(kv_bytes=pages_bytes(12))
+    pair = Pair(fleet, Fleet(kv_bytes=pages_bytes(12)))
+    turn = fleet.finish(pair.start(Reply(fleet.rng.choices(range(200), k=11 * PAGE_TOKENS))))
+    for _ in range(5):
+        fleet.run(0.2)
+        pair.deliver()
+    full = pair.successor if at_mirror else fleet
+    full.finish(full.start(Reply([7] * 20)))
+    assert_accounted(full)
+    again = full.finish(full.start(Reply(turn.prompt + turn.tokens)))
+    assert again.cached_tokens == 10 * PAGE_TOKENS
+
+
 @pytest.mark.parametrize("read_s", [0, 0.05], ids=["in line", "partly read"])
 def test_abandoned_prompts_are_kept_only_within_the_budget(read_s):
     fleet = Fleet(kv_bytes=pages_bytes(16))

@@ -65,7 +65,7 @@ def test_chats_in_line_behind_those_that_lack_a_slice_are_told_of_it():
 def test_a_turn_whose_kv_was_taken_while_it_waited_is_read_as_a_long_prompt():
     fleet = narrow_fleet(kv_bytes=pages_bytes(14))
     said = fleet.finish(ask(fleet, 700))
-    taker = ask(fleet, 800, account="taker")
+    taker = ask(fleet, 860, account="taker")  # It needs every page.
     turn = fleet.start(Reply([*said.prompt, 5, 5], 1))
     fleet.finish(taker)
     fleet.run_until(lambda: turn.cached_tokens is not None)

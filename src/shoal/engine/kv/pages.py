@@ -161,13 +161,27 @@ class Pages:
             self.forget(sequence)
 
     def _make_room(self, more_bytes: int, sequence: Sequence | None, unused_since: float = inf) -> bool:
-        while self.used_bytes + more_bytes > max(self.budget_bytes, self.promised_bytes):
+        most_bytes = max(self.budget_bytes, self.promised_bytes) - more_bytes
+        while self.used_bytes > most_bytes:
             idle = chain(self._idle_batch, self._idle)
             oldest = next((other for other in idle if other is not sequence), None)
             if oldest is None or (oldest.used_at > unused_since and not oldest.is_batch):
                 return False
-            self.forget(oldest)
+            self._shorten(oldest, self.used_bytes - most_bytes)
         return True
+
+    def _shorten(self, sequence: Sequence, by_bytes: int) -> None:
+        """Its last pages go first, since a page is of no use without those before it."""
+        gone = -(-by_bytes // sequence.version.trunk.page_bytes)
+        kept = len(sequence.pages) - gone
+        if kept <= 0 or sequence.pages[kept - 1].holders > 1:  # Then another keeps what would be left.
+            self.forget(sequence)
+            return
+        self._cut(sequence, kept)
+        sequence.settled = min(sequence.settled, kept * PAGE_TOKENS)
+        if sequence in self._tail_bytes:
+            self._tail_bytes[sequence] += gone * HOLDER_BYTES
+            self.used_bytes += gone * HOLDER_BYTES
 
     def _remove_idle(self, sequence: Sequence) -> None:
         self._idle.pop(sequence, None)
