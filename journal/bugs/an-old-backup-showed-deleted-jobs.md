@@ -17,6 +17,11 @@ Found before its release by reading two changes together, and shown on the real 
 
 **Cost.** One more read, only for a job that has expired and is not yet swept.
 
-**What remains.** A job that was still open in such a backup has no expiry yet. If it was deleted or cancelled later, it returns, and fails for its deadline. Hiding it would also hide the fate of a job that nobody ended.
+**A job that was still open** in such a backup has no expiry yet, so at first it returned, and failed for its deadline. Hiding every open job would hide the fate of one that nobody ended.
+But the log keeps a delete for 30 days beyond the expiry in the job's name. So only a job that is older than that at the restore may have been deleted unseen, and only such a one is hidden. Had it ended in time, it would have expired a month before.
 
-**Test.** `test_a_restore_brings_back_no_job_that_had_expired`.
+- It is hidden from its runner too. If it ended late, it would be kept for longer, and a second restore would show it.
+- A sweep deletes it once the sweeps' own time has passed that day. If the clock was wrong, it is there again once that is corrected, and goes on when its owner asks for it.
+- Noting how far the log has dropped entries would spare a cluster that was merely off for a month. I rejected that: one steward's wrong clock would then cost open jobs at a later restore.
+
+**Tests.** `test_a_restore_brings_back_no_job_that_had_expired`, `test_a_job_that_was_open_in_an_old_backup_stays_deleted` and `test_such_a_job_never_ends_and_goes_only_by_a_sweep`.

@@ -44,7 +44,7 @@ class Coordinator:
             "secret_file": f"secret-{secret}",
             "store_uri": f"mongodb://{host}/?tls=false",
         }
-        settings = parse_settings(values, folder)
+        self.settings = settings = parse_settings(values, folder)
         settings.dir.mkdir(exist_ok=True)
         write_private(settings.secret_file, secret * 32)
         self.witness = identity.Witness(settings.dir)

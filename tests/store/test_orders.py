@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from shoal.cluster import bans, rebinding
 from shoal.cluster.endings import pages
-from shoal.cluster.endings.entries import Deleted, Listed
+from shoal.cluster.endings.entries import Deleted, Entry, Listed
 from shoal.cluster.endings.folder import Folder
 from shoal.cluster.endings.writer import Endings
 from shoal.cluster.state import Ask
@@ -263,8 +263,11 @@ async def test_a_peer_appends_what_a_lost_steward_did_not(tmp_path, patient, is_
         await link.copiers["a"].append_waiting(0)
     await peer.copy(0)
     for _ in range(2):
+        peer.accept([Entry(own := Deleted("its own", b"", "part"), 10**10)])
         await peer.append_waiting(time.monotonic() + 60)
-    assert [each.act for each in pages.page_of(await store.get(pages.HEAD)).entries] == [act]
+    assert [each.act for each in pages.page_of(await store.get(pages.HEAD)).entries if each.act != own] == [
+        act
+    ]
 
 
 async def test_a_trials_delete_is_a_trials_and_reaches_no_live_steward(tmp_path, patient):

@@ -12,7 +12,7 @@ import msgspec
 import pytest
 
 from shoal.cluster import bans, state
-from shoal.cluster.endings import entries
+from shoal.cluster.endings import awaited, entries
 from shoal.config import secrets
 from shoal.front import charges
 from shoal.front.accounts import keys as accounts
@@ -41,7 +41,7 @@ FORMATS = {
     "ledger": [ledger],
     "cluster": [state.State, state.CoordinatorRecord, election, bans, secrets],
     "store": [identity, watermark],
-    "endings": [entries],
+    "endings": [entries, awaited],
     "device": [device_identity, memory],
     "model": [model_format.Manifest],
 }

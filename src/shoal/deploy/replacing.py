@@ -139,10 +139,11 @@ async def _rename_records(settings: Settings, uri: str) -> str | None:
         stack.push_async_callback((store := open_uri(uri)).close)
         if not await store.scan("", limit=1):
             return None
-        if await is_in_use(store, QUIET_S):
-            raise BadInput("the store at `store_uri` is in use: stop every coordinator and any other restore")
+        before = await _signs_of_use(store)
         if (found := await present_identity(settings)) and found.secret == secret_tag(settings):
             await take_log(store, Folder(settings.dir))
+        if await is_in_use(store, QUIET_S) or await _signs_of_use(store) != before:
+            raise BadInput("the store at `store_uri` is in use: stop every coordinator and any other restore")
         await store.rename(name := new_name())
     return f"the collection {name}"
 
@@ -167,19 +168,19 @@ async def take_log(store: Store, folder: Folder) -> None:
         raise BadInput(f"cannot save the old store's log of endings in {folder.path}: {error}") from None
 
 
-async def is_in_use(store: Store, quiet_s: float) -> bool:
+async def _signs_of_use(store: Store) -> list[object]:
     """Every confirmed write raises a watermark, whatever the steward does.
 
     Release 0.2.0 only renews its lead.
     """
+    prefixes = identity.KEY, identity.RESTORING, election.KEY, watermark.PREFIX
+    return [each for prefix in prefixes async for each in scan_sound(store, prefix)]
 
-    async def signs() -> list[object]:
-        prefixes = identity.KEY, identity.RESTORING, election.KEY, watermark.PREFIX
-        return [each for prefix in prefixes async for each in scan_sound(store, prefix)]
 
-    before = await signs()
+async def is_in_use(store: Store, quiet_s: float) -> bool:
+    before = await _signs_of_use(store)
     for _ in range(round(quiet_s / LOOK_S)):
         await asyncio.sleep(LOOK_S)
-        if await signs() != before:
+        if await _signs_of_use(store) != before:
             return True
     return False

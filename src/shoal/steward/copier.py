@@ -92,10 +92,10 @@ class Copier:
 
     async def append_waiting(self, now_s: float) -> None:
         """Also a peer's that are overdue, so that a folder which was down gets them."""
-        if not self._waiting:
-            self._waiting += (entry for entry, kept_s in self._kept.items() if kept_s < now_s - OVERDUE_S)
-            for entry in self._waiting:
-                del self._kept[entry]
+        overdue = {entry for entry, kept_s in self._kept.items() if kept_s < now_s - OVERDUE_S}
+        for entry in overdue:
+            del self._kept[entry]
+        self._waiting += overdue.difference(self._waiting)
         while lot := [
             self._waiting.popleft() for _ in range(min(len(self._waiting), pages.APPENDED_AT_ONCE))
         ]:

@@ -7,7 +7,7 @@ from collections.abc import Collection
 from functools import partial
 
 from shoal.cluster import legacy
-from shoal.cluster.endings import effects
+from shoal.cluster.endings import awaited, effects
 from shoal.cluster.stores import is_embedded, secret_tag
 from shoal.config.settings import Settings
 from shoal.store import cadence, election, identity
@@ -71,6 +71,8 @@ class IdentitySync:
         async with self._turn:
             if found.begun:
                 await effects.repeat(self._settings.dir, self._store)
+                if (wait := await awaited.hear(self._store, self._settings)).withholds:
+                    log.warning("%s", wait.advice)
             if found.begun and self._epoch:
                 await election.outrank(self._store, self._epoch)
             await self._save(found)

@@ -71,7 +71,21 @@ async def reinstate(store: Store, names: Collection[str]) -> None:
     if unknown := set(names).difference(await suspended_accounts(store)):
         raise BadInput(f"the account {min(unknown)!r} has no suspended key")
     for name in names:
-        await update(store, PREFIX + name, lambda value: _move(value, _SUSPENDED, _VALID, {_ROLLBACK: ""}))
+        await update(store, PREFIX + name, _reinstated)
+
+
+async def reinstate_all(store: Store, rollback: str) -> None:
+    """Those of one rollback. Others may do so at once."""
+
+    def change(value: bytes) -> bytes:
+        return _reinstated(value) if _fields(value).get(_ROLLBACK) == rollback else value
+
+    for name in await suspended_accounts(store, rollback):
+        await update(store, PREFIX + name, change)
+
+
+def _reinstated(value: bytes) -> bytes:
+    return _move(value, _SUSPENDED, _VALID, {_ROLLBACK: ""})
 
 
 def _fields(value: bytes) -> dict[str, object]:

@@ -3,12 +3,18 @@
 import asyncio
 import time
 
+import msgspec
 import openai
 import pytest
+from msgspec.structs import replace
 
-from shoal.cluster.endings import effects
+from shoal.cluster.endings import awaited, effects
+from shoal.cluster.state import STATE_KEY
 from shoal.front.accounts.keys import Account
+from shoal.front.jobs import objects
+from shoal.front.jobs.records import ResponseJob
 from shoal.front.jobs.storage import HEADS, PARTS, Storage
+from shoal.steward.planner import FIRST_STATE
 from shoal.store import identity
 from shoal.store.base import upsert
 from tests.front.jobs.clients import ended, job, jsonl, line, once, results, sdk, submit, sweep_after
@@ -120,3 +126,56 @@ async def test_a_restore_brings_back_no_job_that_had_expired(rig, monkeypatch):
             assert (await ada.responses.create(**job(), **NAMED)).created_at > time.time() - 86_400
         set_clocks(rig, monkeypatch, 0)  # If the clock was wrong, nothing is lost.
         assert await results(ada, batch.output_file_id)
+
+
+async def test_a_job_that_was_open_in_an_old_backup_stays_deleted(rig, here, monkeypatch):
+    rig.script(automatic=False)
+    id = (await here.responses.create(**job())).id
+    backup = await rig.store.real.scan("jobs/head/")
+    await here.responses.delete(id)
+    for key, record in backup:
+        await upsert(rig.store.real, key, lambda _, record=record: record.value)
+    await restore_after_40_days(rig, monkeypatch)
+    assert not await rig.fronts[0]._jobs.storage.heads(ResponseJob, "response/")
+
+
+@pytest.mark.parametrize("was_clock_wrong", [False, True])
+async def test_such_a_job_never_ends_and_goes_only_by_a_sweep(rig, here, monkeypatch, was_clock_wrong):
+    rig.script(automatic=False)
+    id, storage = (await here.responses.create(**job())).id, rig.fronts[0]._jobs.storage
+    [head] = await storage.heads(ResponseJob, "response/")
+    with monkeypatch.context() as late:
+        await restore_after_40_days(rig, late)
+        assert not await storage.change(ResponseJob, head.name, objects.cancelled)
+        with pytest.raises(openai.NotFoundError):
+            await here.responses.retrieve(id)
+        await storage.sweep(time.time())  # Its time is still the backup's.
+        assert await rig.store.real.scan(HEADS)
+        if not was_clock_wrong:
+            await sweep_after(rig, 0)
+            assert not await rig.store.real.scan(HEADS)
+    if was_clock_wrong:
+        rig.script(automatic=True)
+        assert (await here.responses.cancel(id)).id == id
+
+
+async def test_what_a_folder_that_is_away_may_have_deleted_is_withheld(rig, here, monkeypatch):
+    file = await here.files.create(file=jsonl([line("a")]), purpose="batch")
+    id = (await here.responses.create(**job())).id
+    await upsert(
+        rig.store, STATE_KEY, lambda _: msgspec.msgpack.encode(replace(FIRST_STATE, members=["a", "b"]))
+    )
+    await upsert(rig.store, identity.KEY, lambda _: identity.encode(identity.successor("forced")))
+    rig.fronts[0]._jobs.storage._withheld.clear()
+    for fetch, its in (
+        (here.files.content, file.id),
+        (here.files.retrieve, file.id),
+        (here.responses.retrieve, id),
+    ):
+        with pytest.raises(openai.InternalServerError, match="may know of a delete"):
+            await fetch(its)
+    set_clocks(rig, monkeypatch, 2)
+    assert await here.files.content((await here.files.create(file=jsonl([line("b")]), purpose="batch")).id)
+    await awaited.give_up(rig.store)
+    rig.fronts[0]._jobs.storage._withheld.clear()
+    assert (await here.files.content(file.id)).content == jsonl([line("a")])

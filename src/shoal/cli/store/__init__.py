@@ -10,6 +10,7 @@ from shoal.cli.store import accounts, backups, forcing, members, repairing, rest
     commands=[
         accounts.rebind,
         accounts.reinstate,
+        accounts.stop_waiting,
         backups.back_up,
         backups.verify,
         forcing.force_start,

@@ -1,12 +1,13 @@
 """The commands that give a key or an identity back to its owner."""
 
 import re
+from functools import partial
 
 import click
 
 from shoal.cli.store.common import config_option, with_store
 from shoal.cluster import rebinding
-from shoal.cluster.endings import effects
+from shoal.cluster.endings import awaited, effects
 from shoal.cluster.endings.writer import Endings, wait_for_stewards
 from shoal.config.settings import Settings
 from shoal.errors import BadInput
@@ -22,13 +23,35 @@ def reinstate(accounts: tuple[str, ...], everyone: bool, config: Settings) -> No
     """Let the suspended keys of ACCOUNTS work again. With none, list the suspended ones.
 
     A key that this coordinator knows to be revoked or rotated is not suspended, but ended.
+    With --all, it takes effect once enough coordinators' folders have met the store.
     """
     with_store(config, lambda store: effects.repeat_keys(config.dir, store))
     names = with_store(config, _lately_suspended) if everyone else accounts
-    if names:
+    if names and everyone and with_store(config, partial(_wait_of, config)).withholds:
+        with_store(config, awaited.reinstate_when_over)
+        click.echo(f"Reinstated {' '.join(names)}. Their keys work once enough coordinators have started.")
+    elif names:
         with_store(config, lambda store: keys.reinstate(store, names))
         click.echo(f"Reinstated {' '.join(names)}. Their keys work within 5 s.")
     tell_of_suspended_keys(config)
+
+
+@click.command("stop-waiting")
+@config_option
+def stop_waiting(config: Settings) -> None:
+    """After a restore or a forced start, serve without the coordinators that have not come back.
+
+    What only their folders know to be deleted or revoked is served again, until one of them starts.
+    """
+    with_store(config, partial(effects.repeat, config.dir))
+    with_store(config, awaited.give_up)
+    click.echo("The store waits for no folder.")
+    tell_of_suspended_keys(config)
+
+
+async def _wait_of(config: Settings, store: Store) -> awaited.Awaited:
+    """What is left of it once this coordinator runs."""
+    return (await awaited.read(store, await identity.read(store))).with_folder(config)
 
 
 @click.command()
@@ -53,10 +76,13 @@ async def _lately_suspended(store: Store) -> list[str]:
 
 
 def tell_of_suspended_keys(config: Settings) -> None:
-    if names := with_store(config, keys.suspended_accounts):
+    if (wait := with_store(config, partial(_wait_of, config))).withholds:
+        click.echo(wait.advice)
+    coming = set(with_store(config, _lately_suspended) if wait.reinstates else ())
+    if names := [name for name in with_store(config, keys.suspended_accounts) if name not in coming]:
         click.echo(f"These accounts' keys are suspended: {' '.join(names)}")
         click.echo(
             "Use `shoal store reinstate` for those that you know are still good, or `shoal keys rotate`."
         )
-    else:
+    elif not coming:
         click.echo("No key is suspended.")

@@ -1,0 +1,33 @@
+# A store that went back waits for the folders
+
+**The problem.** A forced store served as soon as one coordinator had met it. If that one had been cut off when a file was deleted, the file was served until another returned. So was a revoked key, after `shoal store reinstate --all`. A test showed both.
+
+**Nobody can know.** To the survivor, "I was cut off, and then both others died" looks just like "both others died". So it can only withhold, or guess.
+
+**The design.** Every confirmed act has [two copies](bugs/a-delete-was-confirmed-with-one-copy.md): two folders, or under `store_uri` a folder and the store's log. The record `endings/awaited` counts the copies that are unheard:
+
+- each coordinator in the store's state, or in a returning folder's, that has not met the store;
+- each that came back with an empty folder;
+- the old log, if it may have been a second copy and the restore did not read it.
+
+While those are two or more, and a coordinator may still come, files and jobs from before the rollback get 503. `reinstate --all` is noted, and carried out by the steward that ends the wait. So the manual's steps work in their old order, and end as before.
+Until the first steward has written the record, readers work it out from the state. That also closes the time in which a running front served a forced store before its own steward had met it.
+
+**Options.**
+
+| Option | Verdict |
+| --- | --- |
+| Confirm an act only once all folders have it | One dead coordinator would stop every delete and revocation |
+| Delete what is in doubt | It loses good files |
+| Wait for a fixed time | It only moves the hole |
+| Have `reinstate --all` refuse | Every restore's script runs it before the coordinators start |
+| Always wait for all | One lost folder, which the manual promises to survive, would need the operator |
+| Let `force-start` stand for "they are gone" | It is about `store` folders. Their machines often return with the rest intact |
+| Pause jobs during the wait | Good ones would miss their deadlines. So a cancelled one may run on, but is not shown |
+
+**Cost.** After a forced start, `--all` and older files wait for a second machine, or for one more command. A front that is asked for files or jobs reads the identity once a second, and in a store that has ever gone back, this record too.
+
+**What is left.** "From before" goes by the clock of the restore. If that is behind, files from the last moments before the backup are not withheld. A folder that is an old copy counts as heard. Bans are not withheld, since that would shut out every device.
+The rest [has no fix](admitted.md#no-fix-is-possible).
+
+**Tests.** `tests/store/endings/test_awaited.py`, and `test_what_a_folder_that_is_away_may_have_deleted_is_withheld`.

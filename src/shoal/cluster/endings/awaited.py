@@ -1,0 +1,112 @@
+"""The folders that a store which went back has yet to hear from.
+
+Each confirmed act has two copies. While two are unheard, any key, file or job from before may have been
+ended, so it is withheld. That lasts until enough folders have met the store, or the operator gives them up.
+"""
+
+from collections.abc import Callable
+
+import msgspec
+from msgspec.structs import replace
+
+from shoal.cluster.endings.entries import COPIES
+from shoal.cluster.state import STATE_KEY, State, read_saved
+from shoal.cluster.stores import is_embedded
+from shoal.config.settings import Settings
+from shoal.store import identity, keys
+from shoal.store.base import Store, upsert
+from shoal.store.identity import StoreIdentity
+
+KEY = "endings/awaited"
+
+
+class Awaited(msgspec.Struct, frozen=True):
+    store: str  # Its identity. Empty as a restore leaves it.
+    away: frozenset[str] = frozenset()  # Coordinators.
+    heard: frozenset[str] = frozenset()
+    emptied: int = 0  # How many of those came without their folders.
+    lacks_log: bool = True  # The last store's log may have held a second copy, and is unheard.
+    log_at: str = ""  # The coordinator into whose folder a restore has read that log.
+    reinstates: bool = False  # The operator wants all keys back once the wait is over.
+
+    @property
+    def withholds(self) -> bool:
+        return bool(self.away) and (
+            not self.heard or len(self.away) + self.emptied + self.lacks_log >= COPIES
+        )
+
+    @property
+    def advice(self) -> str:
+        return (
+            f"The folders of {', '.join(sorted(self.away))} may know of later deletes and revocations. "
+            "So older files and jobs get 503, and `reinstate --all` waits, until those coordinators start. "
+            "If they are gone for good, run `shoal store stop-waiting`."
+        )
+
+    def with_folder(self, settings: Settings) -> "Awaited":
+        """Once this coordinator's entries have been applied. No wait that is over begins again."""
+        name, saved = settings.name, read_saved(settings.dir)
+        if not self.withholds or name in self.heard:
+            return self
+        heard, known = self.heard | {name}, self.away.union(saved.members if saved else ())
+        return replace(
+            self,
+            away=frozenset() if is_embedded(settings) else known - heard,
+            heard=heard,
+            emptied=self.emptied + (name in known and not identity.Witness(settings.dir).read()),
+            lacks_log=self.lacks_log and name != self.log_at and len(settings.store_members) < COPIES,
+        )
+
+
+async def read(store: Store, found: StoreIdentity | None) -> Awaited:
+    """Until the first steward has served such a store, it awaits all that its state names."""
+    if found is None or not found.begun or found.founded or found.is_trial:
+        return Awaited("")
+    noted = _decode(record.value if (record := await store.get(KEY)) else b"")
+    if noted.store == found.id:
+        return noted
+    if found.beats:  # An earlier release has served it.
+        return Awaited("")
+    state = await store.get(STATE_KEY)
+    members = msgspec.msgpack.decode(state.value, type=State).members if state else []
+    away = frozenset(members).union(noted.away if noted.withholds else ())
+    return Awaited(found.id, away, log_at="" if noted.store else noted.log_at)
+
+
+def restored(backed_up: bytes | None, log_at: str) -> dict[str, bytes]:
+    """The record that takes the place of a backup's."""
+    noted = _decode(backed_up or b"")
+    new = Awaited("", noted.away if noted.withholds else frozenset(), log_at=log_at)
+    return {KEY: msgspec.json.encode(new)} if backed_up or log_at else {}
+
+
+async def hear(store: Store, settings: Settings) -> Awaited:
+    return await _change(store, lambda now: now.with_folder(settings))
+
+
+async def reinstate_when_over(store: Store) -> None:
+    await _change(store, lambda now: replace(now, reinstates=True))
+
+
+async def give_up(store: Store) -> None:
+    await _change(store, lambda now: replace(now, away=frozenset()))
+
+
+async def _change(store: Store, change: Callable[[Awaited], Awaited]) -> Awaited:
+    """Any number may do so at once. One that is killed is repeated."""
+
+    def changed(value: bytes) -> bytes:
+        nonlocal last
+        last = change(noted if (noted := _decode(value)).store == first.store else first)
+        return msgspec.json.encode(last)
+
+    first = await read(store, await identity.read(store))
+    if (last := change(first)) != first and first.store:
+        await upsert(store, KEY, changed)
+    if last.reinstates and not last.withholds:
+        await keys.reinstate_all(store, first.store)
+    return last
+
+
+def _decode(value: bytes) -> Awaited:
+    return msgspec.json.decode(value, type=Awaited) if value else Awaited("")

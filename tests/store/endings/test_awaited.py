@@ -1,0 +1,148 @@
+"""A store that went back withholds what the folders that are away may have ended."""
+
+import asyncio
+import shutil
+from unittest.mock import Mock
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from shoal.cli.store import accounts as commands
+from shoal.cluster.endings import awaited
+from shoal.cluster.endings.entries import Deleted
+from shoal.cluster.state import SAVED_NAME, STATE_KEY
+from shoal.front.accounts.keys import Account
+from shoal.steward.planner import FIRST_STATE
+from shoal.store import identity
+from tests.store.endings.test_copies import SOON_S, no_flushes, works  # noqa: F401
+from tests.store.fakes import MemoryStore
+from tests.store.logs import endings_in
+from tests.store.test_identity import Coordinator, every_call_is_checked  # noqa: F401
+from tests.store.test_killed_commands import stores_left_by_kills
+from tests.store.test_restores import accounts, restored_copy
+
+
+def state_of(members):
+    return msgspec.msgpack.encode(replace(FIRST_STATE, members=list(members)))
+
+
+async def withholds(store):
+    return (await awaited.read(store, await identity.read(store))).withholds
+
+
+async def cluster(folder, names):
+    await Coordinator(folder, names[0], store := MemoryStore(), bootstrap=True).serve()
+    await store.put_if_absent(STATE_KEY, state_of(names))
+    return store, [await Coordinator(folder, name, store).copy() for name in names]
+
+
+@pytest.fixture
+async def forced(tmp_path, monkeypatch):
+    """Only `a` and `b` know that Eve's key and a file were ended, and only `c` has met the forced store."""
+
+    async def command(name, *arguments):
+        await asyncio.to_thread(getattr(commands, name).callback, *arguments, away.settings)
+
+    store, (*knowing, away) = await cluster(tmp_path, "abc")
+    good, revoked = [await accounts(store).create(Account(name)) for name in ("ada", "eve")]
+    await store.put_if_absent("file/1", b"private")
+    before = dict(store.records)
+    await accounts(store).revoke("eve")
+    await endings_in(store).add(Deleted("file/1", b"", "no parts"), SOON_S)
+    await store.delete("file/1")
+    for each in knowing:
+        await each.copier.copy(await endings_in(store).last_stamp())
+    store.records = before
+    await identity.set_back(store, "forced", away.witness.read())
+    await Coordinator(tmp_path, "c", store).copy()
+    monkeypatch.setattr(commands, "with_store", lambda _, work: asyncio.run(work(store)))
+    return store, good, revoked, command
+
+
+async def test_what_was_ended_stays_so_while_the_folders_that_know_are_away(tmp_path, forced, capsys):
+    store, good, revoked, command = forced
+    await command("reinstate", (), True)
+    assert "The folders of a, b may know" in capsys.readouterr().out
+    assert await withholds(store) and not await works(store, revoked)
+    for name in "ab":
+        await Coordinator(tmp_path, name, store).serve()
+        assert not await works(store, revoked) and not await store.get("file/1")
+    assert await works(store, good) and not await withholds(store)
+
+
+async def test_the_operator_may_vouch_for_one_key_or_give_the_folders_up(tmp_path, forced):
+    store, good, revoked, command = forced
+    await command("reinstate", ("ada",), False)
+    assert await works(store, good) and await withholds(store)
+    await command("stop_waiting")
+    assert not await withholds(store) and not await works(store, revoked)
+    await command("reinstate", (), True)
+    assert await works(store, revoked)
+    await Coordinator(tmp_path, "a", store).serve()
+    assert not await works(store, revoked) and not await withholds(store)
+
+
+async def test_a_steward_that_is_killed_as_it_ends_the_wait_still_reinstates(tmp_path, forced):
+    async def hear(store):
+        await awaited.hear(store, Coordinator(tmp_path, "b", store).settings)
+
+    store, good, revoked, command = forced
+    await command("reinstate", (), True)
+    await Coordinator(tmp_path, "a", store).serve()
+    async for left in stores_left_by_kills(store, hear):
+        await hear(left)
+        assert await works(left, good) and not await works(left, revoked)
+
+
+@pytest.mark.parametrize(
+    ("names", "heard", "emptied", "second_copy", "is_withheld"),
+    [
+        ("a", "", "", "a lost log", True),
+        ("a", "a", "a", "a lost log", False),
+        ("ab", "a", "", "a lost log", True),
+        ("ab", "a", "", "a read log", False),
+        ("ab", "b", "", "a read log", True),
+        ("ab", "a", "a", "a read log", True),
+        ("ab", "ab", "ab", "a lost log", False),
+        ("abc", "ab", "", "a lost log", True),
+        ("abc", "a", "", "a folder", True),
+        ("abc", "ab", "", "a folder", False),
+        ("abc", "ab", "b", "a folder", True),
+        ("abc", "axy", "", "a folder", True),
+    ],
+)
+async def test_it_waits_while_both_copies_of_an_act_may_be_unheard(
+    tmp_path, names, heard, emptied, second_copy, is_withheld
+):
+    restored = await restored_copy((await cluster(tmp_path, names))[0], tmp_path)
+    if second_copy == "a read log":
+        await restored.put_if_absent(awaited.KEY, awaited.restored(None, "a")[awaited.KEY])
+    for name in emptied:
+        shutil.rmtree(tmp_path / name)
+    for name in heard:
+        settings = Coordinator(tmp_path, name, restored).settings
+        if second_copy == "a folder":
+            settings = Mock(dir=settings.dir, store_members=dict.fromkeys(names))
+            settings.name = name
+        await awaited.hear(restored, settings)
+    assert await withholds(restored) == is_withheld
+
+
+async def test_a_coordinator_that_joined_after_the_backup_is_awaited_through_a_second_rollback(tmp_path):
+    restored = await restored_copy((await cluster(tmp_path, "a"))[0], tmp_path)
+    (tmp_path / "a" / SAVED_NAME).write_bytes(state_of("ab"))
+    await Coordinator(tmp_path, "a", restored).serve()
+    (tmp_path / "a" / SAVED_NAME).write_bytes(state_of("a"))
+    await identity.set_back(restored, "again")
+    await Coordinator(tmp_path, "a", restored).serve()
+    assert await withholds(restored)
+
+
+async def test_neither_a_trial_waits_nor_a_store_that_an_earlier_release_has_served(tmp_path):
+    store, _ = await cluster(tmp_path, "abc")
+    assert not await withholds(await restored_copy(store, tmp_path / "trial", trial=True))
+    restored = await restored_copy(store, tmp_path)
+    await identity.beat(restored, "a", await identity.read(restored), "")
+    await Coordinator(tmp_path, "new", restored).serve()
+    assert not await withholds(restored)
