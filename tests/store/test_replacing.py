@@ -12,7 +12,7 @@ import pymongo
 import pytest
 
 from shoal.cluster.endings import awaited
-from shoal.cluster.endings.entries import Deleted
+from shoal.cluster.endings.entries import Deleted, TermsEnded
 from shoal.cluster.state import STATE_KEY
 from shoal.cluster.stores import secret_tag
 from shoal.config.ports import reserve_ports
@@ -184,6 +184,12 @@ class TestUnderStoreUri:
             )
             assert [key for key, _ in await store.scan("file/")] == ["file/kept"]
             assert not (await awaited.hear(store, load_settings(options[-1]))).lacks_log
+
+    async def test_a_damaged_head_of_the_log_of_endings_is_replaced(self, tmp_path, server):
+        async with closing(MongoStore(own_database(tmp_path, server, "head")[0])) as store:
+            before = await endings_in(store).append(TermsEnded())
+            server["head"][TABLE].update_many({}, {"$set": {"value": b"?"}})
+            assert (await endings_in(store).append(TermsEnded())).stamp > before.stamp
 
     def test_an_old_mongodb_is_refused(self, tmp_path, file, server, monkeypatch):
         monkeypatch.setattr(

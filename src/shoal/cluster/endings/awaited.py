@@ -95,13 +95,15 @@ async def give_up(store: Store) -> None:
 async def _change(store: Store, change: Callable[[Awaited], Awaited]) -> Awaited:
     """Any number may do so at once. One that is killed is repeated."""
 
+    first = await read(store, await identity.read(store))
+    last = change(first)
+
     def changed(value: bytes) -> bytes:
         nonlocal last
         last = change(noted if (noted := _decode(value)).store == first.store else first)
         return msgspec.json.encode(last)
 
-    first = await read(store, await identity.read(store))
-    if (last := change(first)) != first and first.store:
+    if last != first and first.store:
         await upsert(store, KEY, changed)
     if last.reinstates and not last.withholds:
         await keys.reinstate_all(store, first.store)
