@@ -121,6 +121,7 @@ typedef struct {
 } ShoalRuns;
 
 extern ShoalRuns shoal_runs[256];
+extern uint64_t shoal_ones[256]; /* a byte for each one: its place */
 void shoal_fill_runs(void);
 
 /* The holders must outlive the call, and so must the work. */
@@ -129,6 +130,9 @@ ShoalStatus shoal_read_header(ShoalCall *call, const ShoalHolder *const *holders
 
 /* Reads the rows into `pieces`, which has room for call->piece_count. */
 ShoalStatus shoal_read_pieces(ShoalCall *call, ShoalPiece *pieces);
+
+/* Fills `order` with expert << 16 | piece, sorted. */
+void shoal_order_pieces(const ShoalCall *call, uint32_t *order);
 
 size_t shoal_scratch_bytes(const ShoalCall *call, size_t parts);
 
@@ -162,20 +166,20 @@ typedef struct {
     /* Unpacks the first sum in `data` and sets r2 . sum. Returns its size, or 0 if it is malformed. */
     size_t (*read_sum)(const uint64_t *r2, size_t hidden, const uint8_t *data, size_t size, int64_t *vector,
                        uint64_t *residue);
-    /* Unpacks the first sum in `data` into the room at `vector`. Returns as read_sum does. */
-    size_t (*unpack_sum)(const uint8_t *data, size_t size, size_t hidden, int64_t *vector);
-    /* total += vector, in the width of a sum. */
-    void (*add)(int64_t *total, const int64_t *vector, size_t hidden);
+    /* Packs the total of `count` sums at `total`, which is followed by a vector's room. Returns its size, or
+     * 0 if one is malformed. */
+    size_t (*add)(const ShoalBytes *sums, size_t count, size_t hidden, int64_t *total);
     /* Packs a vector in place, and returns its size. */
     size_t (*pack)(int64_t *vector, size_t length, uint8_t *room);
-    /* mixed = f32(H . total). It spoils `total`. */
-    void (*mix)(int64_t *total, size_t hidden, float *mixed);
+    /* mixed = f32(H . the first sum in `data`), by way of the room at `vector`. Returns as read_sum does. */
+    size_t (*mix)(const uint8_t *data, size_t size, size_t hidden, int64_t *vector, float *mixed);
     /* key = r . weights. `halves` has room for 2 * width. */
     void (*project)(const uint64_t *r, const int8_t *weights, size_t lines, size_t width, int64_t *halves,
                     uint64_t *key);
 } ShoalPath;
 
-extern const ShoalPath shoal_path_portable, shoal_path_avx2, shoal_path_avx512, shoal_path_neon;
+extern const ShoalPath shoal_path_portable, shoal_path_avx2, shoal_path_avx512, shoal_path_vbmi,
+    shoal_path_neon;
 
 /* This build's paths, slowest first, and how many of them this processor can run. */
 extern const ShoalPath *const shoal_paths[];

@@ -30,6 +30,11 @@ SHOAL_INLINE unsigned shoal_rounding_shift(const ShoalPiece *piece) {
     return shift;
 }
 
+SHOAL_INLINE int shoal_activation_shift(int ex, int floor) {
+    const int shift = ex - 7 - floor;
+    return shift < 0 ? 0 : shift > SHOAL_MAX_SHIFT ? SHOAL_MAX_SHIFT : shift;
+}
+
 /* expert_numpy.activate, for one piece. `floats` has room for 2 * intermediate. Returns the shift. */
 SHOAL_INLINE int shoal_activate(const ShoalPiece *piece, const int64_t *restrict accumulators,
                                 unsigned rounding_shift, int floor, float *restrict floats,
@@ -59,8 +64,7 @@ SHOAL_INLINE int shoal_activate(const ShoalPiece *piece, const int64_t *restrict
     shoal_rot(floats, floats, n);
     for (size_t i = 0; i < n; i++) floats[i] = floats[i] * down_scale * gate;
 
-    int shift = shoal_ex(floats, n) - 7 - floor;
-    shift = shift < 0 ? 0 : shift > SHOAL_MAX_SHIFT ? SHOAL_MAX_SHIFT : shift;
+    const int shift = shoal_activation_shift(shoal_ex(floats, n), floor);
     const float unit = shoal_pow2(-(floor + shift));
     for (size_t i = 0; i < n; i++) values[i] = (int8_t)shoal_rint(shoal_clip(floats[i] * unit, 127));
     return shift;

@@ -5,9 +5,11 @@
 #ifdef SHOAL_X86
 #include "expert_x86.h"
 
+#ifndef PATH /* expert_vbmi.c compiles it again */
 #define PATH shoal_path_avx512
 #define PATH_NAME "avx512"
 #define TARGET SHOAL_TARGET("avx2,bmi2,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")
+#endif
 #define TILE_OPERANDS 4
 #define MULTIPLIES_WIDE_LANES
 #define LANE_BITS 3

@@ -114,16 +114,19 @@ static void sort(uint32_t *keys, size_t count) {
     }
 }
 
+void shoal_order_pieces(const ShoalCall *call, uint32_t *order) {
+    for (size_t i = 0; i < call->piece_count; i++) {
+        const ShoalPiece *piece = &call->pieces[i];
+        order[i] = (uint32_t)((piece->holder->first_expert + piece->offset) << 16 | i);
+    }
+    sort(order, call->piece_count);
+}
+
 ShoalStatus shoal_plan(ShoalCall *call, void *scratch, size_t parts) {
     lay_out(call, (uintptr_t)scratch, parts);
     const ShoalStatus status = shoal_read_pieces(call, call->pieces);
-    if (status != SHOAL_OK) return status;
-    for (size_t i = 0; i < call->piece_count; i++) {
-        const ShoalPiece *piece = &call->pieces[i];
-        call->order[i] = (uint32_t)((piece->holder->first_expert + piece->offset) << 16 | i);
-    }
-    sort(call->order, call->piece_count);
-    return SHOAL_OK;
+    if (status == SHOAL_OK) shoal_order_pieces(call, call->order);
+    return status;
 }
 
 size_t shoal_gather(const int64_t *vectors, size_t count, size_t length, uint8_t *out) {

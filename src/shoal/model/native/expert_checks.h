@@ -3,6 +3,10 @@
 #include "expert_residues.h"
 #include "expert_unpacking.h"
 
+#ifdef NARROW_HEADER
+#include "expert_narrow.h"
+#endif
+
 #define PIECES_AHEAD 2
 
 SHOAL_INLINE const uint64_t *key_of(const void *keys, const ShoalPiece *piece, size_t length) {
@@ -17,56 +21,108 @@ SHOAL_INLINE void prefetch_keys(const ShoalCall *call, const ShoalPiece *piece) 
     shoal_prefetch(key_of(piece->holder->down, piece, intermediate), intermediate * sizeof(uint64_t));
 }
 
-/* r1 . accumulators, by the key. */
-SHOAL_INLINE uint64_t true_residue(const ShoalCall *call, const ShoalPiece *piece) {
-    return dot_bytes(key_of(piece->holder->gate_up, piece, call->hidden), piece->values, call->hidden);
+TARGET SHOAL_INLINE uint64_t dot_key(const void *keys, const ShoalPiece *piece, const int8_t *values,
+                                     size_t length) {
+#ifdef NARROW_HEADER
+    return dot_narrow_bytes(key_of(keys, piece, length), values, length);
+#else
+    return dot_bytes(key_of(keys, piece, length), values, length);
+#endif
 }
 
-/* r2 . output, from the accumulators in the scratch. */
-SHOAL_INLINE uint64_t term_of(const ShoalCall *call, const ShoalPiece *piece, unsigned rounding_shift,
-                              ShoalCheckScratch scratch) {
-    const int shift =
-        shoal_activate(piece, scratch.vector, rounding_shift, call->floor, scratch.floats, scratch.values);
-    const uint64_t *down_key = key_of(piece->holder->down, piece, call->intermediate);
-    return times_power_of_two(dot_bytes(down_key, scratch.values, call->intermediate), shift);
+typedef struct {
+    uint64_t shortfall; /* r1 . (the true accumulators - those that were read) */
+    uint64_t term;      /* r2 . output */
+} Reading;
+
+/* Reads the vector that `data` begins with as a piece's accumulators >> raise. Returns as unpack does. */
+TARGET static size_t read_piece(const ShoalCall *call, const ShoalPiece *piece, const uint64_t *r1,
+                                ShoalBytes data, unsigned max_bits, unsigned raise, unsigned rounding_shift,
+                                ShoalCheckScratch scratch, Reading *reading) {
+    const size_t width = 2 * call->intermediate;
+    size_t used;
+    uint64_t residue;
+    int shift;
+#ifdef NARROW_HEADER
+    if (is_narrow(data.data, data.size, width)) {
+        int32_t *vector = (int32_t *)scratch.vector;
+        if (!(used = read_narrow(r1, data.data, data.size, width, max_bits, vector, &residue))) return 0;
+        residue = times_power_of_two(residue, (int)raise);
+        shift = activate_narrow(piece, vector, raise, rounding_shift, call->floor, scratch.floats,
+                                scratch.values);
+    } else
+#endif
+    {
+        int64_t *vector = scratch.vector;
+        if (!(used = unpack(data.data, data.size, width, max_bits, vector))) return 0;
+        for (size_t i = 0; raise && i < width; i++) vector[i] = (int64_t)((uint64_t)vector[i] << raise);
+        residue = dot_proof(r1, vector, width);
+        shift = shoal_activate(piece, vector, rounding_shift, call->floor, scratch.floats, scratch.values);
+    }
+    reading->term =
+        times_power_of_two(dot_key(piece->holder->down, piece, scratch.values, call->intermediate), shift);
+    reading->shortfall =
+        reduce(dot_key(piece->holder->gate_up, piece, piece->values, call->hidden) + P - residue);
+    return used;
 }
 
 TARGET static bool terms(const ShoalCall *call, const uint64_t *r1, const uint8_t *proofs, size_t size,
                          ShoalCheckScratch scratch, uint64_t *out) {
-    const size_t intermediate = call->intermediate;
     for (size_t i = 0; i < call->piece_count && i < PIECES_AHEAD; i++) prefetch_keys(call, call->pieces + i);
     for (size_t i = 0; i < call->piece_count; i++) {
         const ShoalPiece *piece = &call->pieces[i];
         if (i + PIECES_AHEAD < call->piece_count) prefetch_keys(call, piece + PIECES_AHEAD);
-        const size_t used = unpack(proofs, size, 2 * intermediate, SHOAL_PROOF_BITS, scratch.vector);
-        if (!used) return false;
+        Reading reading;
+        const size_t used = read_piece(call, piece, r1, (ShoalBytes){proofs, size}, SHOAL_PROOF_BITS, 0,
+                                       shoal_rounding_shift(piece), scratch, &reading);
+        if (!used || reading.shortfall) return false;
         proofs += used;
         size -= used;
-        if (dot_proof(r1, scratch.vector, 2 * intermediate) != true_residue(call, piece)) return false;
-        out[i] = term_of(call, piece, shoal_rounding_shift(piece), scratch);
+        out[i] = reading.term;
     }
     return size == 0;
 }
 
-TARGET static size_t unpack_sum(const uint8_t *data, size_t size, size_t hidden, int64_t *vector) {
-    return unpack(data, size, hidden, SHOAL_SUM_BITS, vector);
-}
-
 TARGET static size_t read_sum(const uint64_t *r2, size_t hidden, const uint8_t *data, size_t size,
                               int64_t *vector, uint64_t *residue) {
-    const size_t used = unpack_sum(data, size, hidden, vector);
+#ifdef NARROW_HEADER
+    if (is_narrow(data, size, hidden))
+        return read_narrow(r2, data, size, hidden, SHOAL_SUM_BITS, (int32_t *)vector, residue);
+#endif
+    const size_t used = unpack(data, size, hidden, SHOAL_SUM_BITS, vector);
     if (used) *residue = dot_sum(r2, vector, hidden);
     return used;
 }
 
 /* Only a total of lies, which are not checked yet, can wrap around. */
-TARGET static void add(int64_t *restrict total, const int64_t *restrict vector, size_t hidden) {
+TARGET static size_t add(const ShoalBytes *sums, size_t count, size_t hidden, int64_t *total) {
+#ifdef NARROW_HEADER
+    const size_t size = add_narrow(sums, count, hidden, (int32_t *)total);
+    if (size) return size;
+#endif
     const int64_t half = INT64_C(1) << (SHOAL_SUM_BITS - 1);
-    for (size_t i = 0; i < hidden; i++) total[i] = ((total[i] + vector[i] + half) & (2 * half - 1)) - half;
+    int64_t *vector = total + hidden;
+    shoal_fill(total, 0, hidden * sizeof *total);
+    for (const ShoalBytes *sum = sums; sum < sums + count; sum++) {
+        if (!sum->size || unpack(sum->data, sum->size, hidden, SHOAL_SUM_BITS, vector) != sum->size) return 0;
+        for (size_t i = 0; i < hidden; i++)
+            total[i] = ((total[i] + vector[i] + half) & (2 * half - 1)) - half;
+    }
+    return pack(total, hidden, (uint8_t *)vector);
 }
 
-TARGET static void mix(int64_t *signed_total, size_t hidden, float *mixed) {
-    uint64_t *total = (uint64_t *)signed_total;
+TARGET static size_t mix(const uint8_t *data, size_t size, size_t hidden, int64_t *vector, float *mixed) {
+    size_t used;
+#ifdef NARROW_HEADER
+    unsigned value_bits;
+    if (is_narrow(data, size, hidden)) {
+        if (!(used = unpack_narrow(data, size, hidden, SHOAL_SUM_BITS, (int32_t *)vector, &value_bits)))
+            return 0;
+        if (value_bits + BLOCK_BITS <= 32) return mix_narrow(vector, hidden, mixed), used;
+    }
+#endif
+    if (!(used = unpack(data, size, hidden, SHOAL_SUM_BITS, vector))) return 0;
+    uint64_t *total = (uint64_t *)vector;
     const size_t block = shoal_hadamard_block(hidden);
     for (size_t start = 0; start < hidden; start += block) {
         if (block == SHOAL_MAX_BLOCK) { /* a constant block unrolls */
@@ -76,6 +132,7 @@ TARGET static void mix(int64_t *signed_total, size_t hidden, float *mixed) {
         }
     }
     for (size_t i = 0; i < hidden; i++) mixed[i] = (float)(int64_t)total[i];
+    return used;
 }
 
 TARGET static void project(const uint64_t *restrict r, const int8_t *restrict weights, size_t lines,

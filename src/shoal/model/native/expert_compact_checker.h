@@ -2,16 +2,19 @@
 #include "expert_compact.h"
 
 #define ROUNDED_BITS 31
-#define PLACE_BITS 16 /* a tally is a count, above its remainder's place */
+#define FOURS (4 * LANES)
 
 typedef struct {
     Statement statement;
     Transcript transcript;
     ShoalBytes rest; /* of the proof */
     ShoalCheckScratch scratch;
-    uint64_t *residues;        /* r1 . remainders, for each piece */
-    uint64_t *tallies, *batch; /* those that are not 0, shift after shift; and room for one shift's */
-    size_t tally_counts[SHIFTS];
+    const uint8_t **starts; /* of each piece's values */
+    uint32_t *order;
+    uint64_t *residues;         /* r1 . remainders, for each piece */
+    uint32_t *counts[SHIFTS];   /* of each remainder, by its place */
+    uint32_t any_count[SHIFTS]; /* their OR */
+    uint32_t *places;           /* room for one shift's */
     uint8_t *shifts;
     Field *weights;
 } Checker;
@@ -23,49 +26,79 @@ static uintptr_t lay_out_checker(Checker *c, uintptr_t next) {
     c->scratch.vector = shoal_carve(&next, shoal_room_bytes(s->longest));
     c->scratch.floats = shoal_carve(&next, s->width * sizeof(float));
     c->scratch.values = shoal_carve(&next, s->width);
-    c->residues = shoal_carve(&next, s->pieces * sizeof(uint64_t));
-    c->tallies = shoal_carve(&next, 2 * s->longest * sizeof(uint64_t));
-    c->batch = shoal_carve(&next, (s->longest + LANES) * sizeof(uint64_t));
+    c->starts = shoal_carve(&next, s->pieces * sizeof *c->starts);
+    c->order = shoal_carve(&next, s->pieces * sizeof *c->order);
+    c->residues = shoal_carve(&next, s->pieces * sizeof *c->residues);
+    for (size_t shift = 0; shift < SHIFTS; shift++) {
+        c->counts[shift] = shoal_carve(&next, s->totals[shift] ? table_length(shift) * sizeof(uint32_t) : 0);
+    }
+    c->places = shoal_carve(&next, s->longest * sizeof *c->places);
     c->shifts = shoal_carve(&next, s->pieces);
     c->weights = shoal_carve(&next, weights * sizeof(Field));
     return next;
 }
 
-/* The terms are of no use until all else has passed. */
-TARGET static bool read_values(Checker *c, const ShoalCall *call, const uint64_t *r1, uint64_t *out) {
-    const size_t width = c->statement.width;
-    int64_t *vector = c->scratch.vector;
-    for (size_t i = 0; i < call->piece_count; i++) {
-        const ShoalPiece *piece = &call->pieces[i];
-        const unsigned shift = piece->rounding_shift;
-        if (i + PIECES_AHEAD < call->piece_count) prefetch_keys(call, piece + PIECES_AHEAD);
-        if (!take_vector(&c->rest, width, ROUNDED_BITS - shift, vector)) return false;
-        for (size_t j = 0; j < width; j++) vector[j] = (int64_t)((uint64_t)vector[j] << shift);
-        c->residues[i] = reduce(true_residue(call, piece) + P - dot_proof(r1, vector, width));
-        out[i] = term_of(call, piece, shift, c->scratch);
+/* Moves past the pieces' values, by their headers alone. */
+TARGET static bool find_values(Checker *c) {
+    for (size_t i = 0; i < c->statement.pieces; i++) {
+        if (c->rest.size < SHOAL_PACKED_HEADER) return false;
+        const size_t size = shoal_packed_bytes(c->starts[i] = c->rest.data, c->statement.width);
+        if (size > c->rest.size) return false;
+        c->rest.data += size, c->rest.size -= size;
     }
     return true;
 }
 
+/* Expert by expert, so that each one's keys come from memory once. The terms are of no use until all else has
+ * passed. */
+TARGET static bool read_values(Checker *c, const ShoalCall *call, const uint64_t *r1, uint64_t *out) {
+    shoal_order_pieces(call, c->order);
+    for (size_t at = 0; at < call->piece_count; at++) {
+        const size_t i = c->order[at] & UINT16_MAX;
+        const unsigned shift = call->pieces[i].rounding_shift;
+        if (at + PIECES_AHEAD < call->piece_count)
+            prefetch_keys(call, call->pieces + (c->order[at + PIECES_AHEAD] & UINT16_MAX));
+        const ShoalBytes data = shoal_span(c->starts[i], c->rest.data);
+        Reading reading;
+        if (!read_piece(call, call->pieces + i, r1, data, ROUNDED_BITS - shift, shift, shift, c->scratch,
+                        &reading))
+            return false;
+        c->residues[i] = reading.shortfall, out[i] = reading.term;
+    }
+    return true;
+}
+
+/* Takes the next vector, whose values have 32 bits. */
+TARGET static bool take_table(Checker *c, size_t length, uint32_t *table) {
+#ifdef NARROW_HEADER
+    if (is_narrow(c->rest.data, c->rest.size, length)) {
+        unsigned value_bits;
+        int32_t *vector = (int32_t *)c->scratch.vector;
+        const size_t used =
+            unpack_narrow(c->rest.data, c->rest.size, length, SHOAL_PROOF_BITS, vector, &value_bits);
+        c->rest.data += used, c->rest.size -= used;
+        if (used) shoal_copy(table, vector, length * sizeof *table);
+        return used;
+    }
+#endif
+    if (!take_vector(&c->rest, length, SHOAL_PROOF_BITS, c->scratch.vector)) return false;
+    for (size_t i = 0; i < length; i++) table[i] = (uint32_t)c->scratch.vector[i];
+    return true;
+}
+
 TARGET static bool read_counts(Checker *c) {
-    const int64_t *vector = c->scratch.vector;
-    uint64_t *tallies = c->tallies;
     for (size_t shift = 0, step = 1; shift < SHIFTS; shift++, step *= 2) {
-        const int64_t expected = (int64_t)c->statement.totals[shift], mean = expected >> shift;
-        c->tally_counts[shift] = 0;
+        const size_t expected = c->statement.totals[shift];
+        uint32_t *counts = c->counts[shift], any = 0, filling = 0;
+        c->any_count[shift] = 0;
         if (!expected) continue;
-        if (!take_vector(&c->rest, table_length(shift), SHOAL_PROOF_BITS, c->scratch.vector)) return false;
-        int64_t total = 0, signs = 0, filling = 0;
-        for (size_t i = 0; i < step; i++) total += vector[i] + mean, signs |= vector[i] + mean;
-        for (size_t i = step; i < table_length(shift); i++) filling |= vector[i];
-        if (total != expected || signs < 0 || filling) return false;
-        size_t kept = 0;
-        for (size_t place = 0; place < step; place++) {
-            const uint64_t count = (uint64_t)(vector[place] + mean);
-            tallies[kept] = count << PLACE_BITS | place;
-            kept += count != 0;
-        }
-        tallies += c->tally_counts[shift] = kept;
+        if (!take_table(c, table_length(shift), counts)) return false;
+        uint64_t total = 0; /* a negative count is now above 2^31, which is more than any total */
+        for (size_t i = 0; i < step; i++)
+            total += counts[i] += (uint32_t)(expected >> shift), any |= counts[i];
+        for (size_t i = step; i < table_length(shift); i++) filling |= counts[i];
+        if (total != expected || filling) return false;
+        c->any_count[shift] = any;
     }
     return true;
 }
@@ -82,42 +115,58 @@ TARGET static bool rest_is_elements(const Checker *c) {
     return !too_large;
 }
 
-/* Multiplies the leaves of `count` places into the lanes of `product`. */
-TARGET static Field multiply_leaves(Field product, Field least_leaf, const uint64_t *places, size_t count) {
-    Field other = element(1, 0); /* two products, so that neither waits for the other */
+/* Lists the places whose count has that bit, and returns how many they are. */
+TARGET static size_t list_places(const uint32_t *counts, size_t length, unsigned bit, uint32_t *places) {
+    size_t found = 0;
+#ifdef NARROW_HEADER
+    for (uint32_t at = 0; at < length; at += NARROW_LANES) {
+        found += list_negatives((Ints)(*(const Words *)(counts + at) << (31 - bit)), at, places + found);
+    }
+#else
+    for (uint32_t at = 0; at < length; at++) places[found] = at, found += counts[at] >> bit & 1;
+#endif
+    return found;
+}
+
+/* Multiplies the leaves of `count` places into the lanes of `product`. With x for the least leaf, four of
+ * them make x^4 - e1 x^3 + e2 x^2 - e3 x + e4, where the e are whole numbers below 2^60. */
+TARGET static Field multiply_leaves(Field product, Field x, const uint32_t *places, size_t count) {
+    const Field x2 = times(x, x), x4 = times(x2, x2);
+    const Field less_x = minus(element(0, 0), x), less_x3 = times(less_x, x2);
     size_t at = 0;
-    for (; at + 2 * LANES <= count; at += 2 * LANES) {
-        product = times(leaves_at(least_leaf, load_lanes(places + at)), product);
-        other = times(leaves_at(least_leaf, load_lanes(places + at + LANES)), other);
+    for (; at + FOURS <= count; at += FOURS) {
+        const Lanes first = load_lanes(places + at), second = load_lanes(places + at + FOURS / 2);
+        const Lanes a = first & UINT32_MAX, b = first >> 32, c = second & UINT32_MAX, d = second >> 32;
+        const Lanes ab = MULTIPLY_HALVES(a, b), cd = MULTIPLY_HALVES(c, d);
+        const Lanes e1 = a + b + c + d, e2 = ab + cd + MULTIPLY_HALVES(a + b, c + d);
+        const Lanes e3 = MULTIPLY_HALVES(a + b, cd) + MULTIPLY_HALVES(c + d, ab),
+                    e4 = MULTIPLY_HALVES(ab, cd);
+        const Lanes real = small_product(e1, less_x3.real) + two_products(e2, x2.real, e3, less_x.real);
+        const Lanes imaginary =
+            small_product(e1, less_x3.imaginary) + two_products(e2, x2.imaginary, e3, less_x.imaginary);
+        product = times((Field){shrink(x4.real + real + e4), shrink(x4.imaginary + imaginary)}, product);
     }
     for (; at < count; at += LANES) {
         uint64_t real[LANES], imaginary[LANES];
         for (size_t lane = 0; lane < LANES; lane++) {
             const bool is_leaf = at + lane < count;
-            real[lane] = is_leaf ? reduce(lane_of(least_leaf.real, 0) + P - places[at + lane]) : 1;
-            imaginary[lane] = is_leaf ? lane_of(least_leaf.imaginary, 0) : 0;
+            real[lane] = is_leaf ? reduce(lane_of(x.real, 0) + P - places[at + lane]) : 1;
+            imaginary[lane] = is_leaf ? lane_of(x.imaginary, 0) : 0;
         }
-        other = times((Field){load_lanes(real), load_lanes(imaginary)}, other);
+        product = times((Field){load_lanes(real), load_lanes(imaginary)}, product);
     }
-    return times(product, other);
+    return product;
 }
 
-/* Square and multiply, for all the counts at once. It spoils the tallies. */
+/* Square and multiply, for all the counts at once. */
 TARGET static Field promised_product(Checker *c, Field alpha) {
     const Statement *s = &c->statement;
     Field by_bit[MAX_DEPTH + 1]; /* the product of the leaves whose count has that bit */
     for (size_t bit = 0; bit <= s->depth; bit++) by_bit[bit] = element(1, 0);
-    uint64_t *tallies = c->tallies, *batch = c->batch;
-    for (size_t shift = 0; shift < SHIFTS; tallies += c->tally_counts[shift++]) {
-        for (size_t bit = 0, left = c->tally_counts[shift]; left; bit++) {
-            size_t odd = 0, kept = 0;
-            for (size_t i = 0; i < left; i++) {
-                const uint64_t tally = tallies[i], count = tally >> (PLACE_BITS + bit);
-                batch[odd] = tally & UINT16_MAX, odd += count & 1;
-                tallies[kept] = tally, kept += count > 1;
-            }
-            by_bit[bit] = multiply_leaves(by_bit[bit], minus(alpha, least_pair(shift)), batch, odd);
-            left = kept;
+    for (size_t shift = 0; shift < SHIFTS; shift++) {
+        for (unsigned bit = 0; c->any_count[shift] >> bit; bit++) {
+            const size_t found = list_places(c->counts[shift], table_length(shift), bit, c->places);
+            by_bit[bit] = multiply_leaves(by_bit[bit], minus(alpha, least_pair(shift)), c->places, found);
         }
     }
     const size_t padding = ((size_t)1 << s->depth) - s->pieces * s->width;
@@ -190,7 +239,7 @@ TARGET static bool compact_terms(const ShoalCall *call, const uint64_t *r1, Shoa
     lay_out_checker(&c, (uintptr_t)memory->start);
 
     c.rest = (ShoalBytes){proof.data + 1, proof.size - 1};
-    if (!read_values(&c, call, r1, out)) return false;
+    if (!find_values(&c) || !read_values(&c, call, r1, out)) return false;
     const ShoalBytes values = shoal_span(proof.data + 1, c.rest.data);
     if (!read_counts(&c) || !rest_is_elements(&c)) return false;
     const ShoalBytes counts = shoal_span(values.data + values.size, c.rest.data);

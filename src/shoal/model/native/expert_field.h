@@ -63,6 +63,12 @@ TARGET SHOAL_INLINE Lanes two_products(Lanes a, Lanes b, Lanes c, Lanes d) {
 #endif
 }
 
+/* a b, below 2^62, for an `a` below 2^29 */
+TARGET SHOAL_INLINE Lanes small_product(Lanes a, Lanes b) {
+    const Lanes high = MULTIPLY_HALVES(a, b >> 31);
+    return MULTIPLY_HALVES(a, b & INT32_MAX) + (high << 31 & P) + (high >> 30);
+}
+
 TARGET SHOAL_INLINE Field element(uint64_t real, uint64_t imaginary) {
     return (Field){in_all_lanes(real), in_all_lanes(imaginary)};
 }

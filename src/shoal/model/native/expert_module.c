@@ -44,6 +44,12 @@ static void *allocate(size_t size) {
     return memory ? memory : (void *)PyErr_NoMemory();
 }
 
+/* The first cache line in memory that has one to spare. A load that spans two takes twice as long. */
+static void *aligned(void *memory) {
+    uintptr_t next = (uintptr_t)memory;
+    return shoal_carve(&next, 0);
+}
+
 /* The residues in a bytes object, and how many they are. */
 static const uint64_t *read_residues(PyObject *object, size_t *length) {
     const char *data = PyBytes_AsString(object);
@@ -183,10 +189,11 @@ static PyObject *check_call(ShoalCall *call, const uint64_t *r1, size_t length, 
     if (length != 2 * call->intermediate) return refuse(OTHER_SHAPE);
     const size_t pieces = call->piece_count;
     const size_t room_bytes = shoal_room_bytes(length);
-    uint8_t *memory = allocate(room_bytes + length * (4 + 1) + pieces * (8 + sizeof(ShoalPiece)));
+    uint8_t *memory =
+        allocate(SHOAL_CACHE_LINE + room_bytes + length * (4 + 1) + pieces * (8 + sizeof(ShoalPiece)));
     if (!memory) return NULL;
-    float *floats = (float *)(memory + room_bytes);
-    const ShoalCheckScratch scratch = {(int64_t *)memory, floats, (int8_t *)(floats + length)};
+    float *floats = (float *)((uint8_t *)aligned(memory) + room_bytes);
+    const ShoalCheckScratch scratch = {aligned(memory), floats, (int8_t *)(floats + length)};
     uint64_t *terms = (uint64_t *)(scratch.values + length);
     PyObject *result = NULL;
     if (is_ok(shoal_read_pieces(call, (ShoalPiece *)(terms + pieces)))) {
@@ -312,9 +319,9 @@ FASTCALL(read_sums) {
     const Py_ssize_t rows = PyLong_AsSsize_t(args[2]);
     Py_buffer sums;
     if ((rows == -1 && PyErr_Occurred()) || PyObject_GetBuffer(args[1], &sums, PyBUF_SIMPLE)) return NULL;
-    int64_t *vector = allocate(shoal_room_bytes(hidden));
-    PyObject *result = vector ? split_sums(r2, hidden, &sums, rows, vector) : NULL;
-    PyMem_Free(vector);
+    void *room = allocate(SHOAL_CACHE_LINE + shoal_room_bytes(hidden));
+    PyObject *result = room ? split_sums(r2, hidden, &sums, rows, aligned(room)) : NULL;
+    PyMem_Free(room);
     PyBuffer_Release(&sums);
     return result;
 }
@@ -325,29 +332,40 @@ static bool read_width(PyObject *number, size_t *width) {
     return is_width(given) || (!PyErr_Occurred() && refuse("sums cannot have that width"));
 }
 
-/* The packed total of a row's sums. `total` is followed by the room for one more vector. */
-static PyObject *add_row(PyObject *row, size_t hidden, int64_t *total) {
-    if (!PyList_Check(row)) return PyErr_Format(PyExc_TypeError, "expected a list of sums");
-    int64_t *vector = total + hidden;
-    memset(total, 0, hidden * sizeof *total);
-    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(row); i++) {
-        char *sum;
-        Py_ssize_t size;
-        if (PyBytes_AsStringAndSize(PyList_GET_ITEM(row, i), &sum, &size)) return NULL;
-        if (!size || path->unpack_sum((const uint8_t *)sum, (size_t)size, hidden, vector) != (size_t)size) {
-            return refuse(MALFORMED_SUM);
-        }
-        path->add(total, vector, hidden);
+/* The packed total of a row's sums. `views` and `sums` have room for each. */
+static PyObject *add_row(PyObject *row, size_t hidden, int64_t *total, Py_buffer *views, ShoalBytes *sums) {
+    const size_t count = (size_t)PyTuple_GET_SIZE(row);
+    size_t held = 0;
+    for (; held < count && !PyObject_GetBuffer(PyTuple_GET_ITEM(row, held), &views[held], PyBUF_SIMPLE);
+         held++) {
+        sums[held] = bytes_of(&views[held]);
     }
-    return PyBytes_FromStringAndSize((char *)total, (Py_ssize_t)path->pack(total, hidden, (uint8_t *)vector));
+    PyObject *packed = NULL;
+    if (held == count) {
+        const size_t size = path->add(sums, count, hidden, total);
+        packed = size ? PyBytes_FromStringAndSize((char *)total, (Py_ssize_t)size) : refuse(MALFORMED_SUM);
+    }
+    while (held) PyBuffer_Release(&views[--held]);
+    return packed;
 }
 
 FASTCALL(add_sums) {
     size_t hidden;
     if (!expect_arguments(count, 2) || !read_width(args[1], &hidden)) return NULL;
-    int64_t *total = allocate(hidden * sizeof *total + shoal_room_bytes(hidden));
-    PyObject *packed = total ? add_row(args[0], hidden, total) : NULL;
-    PyMem_Free(total);
+    PyObject *row = PyList_Check(args[0]) ? PyList_AsTuple(args[0])
+                                          : PyErr_Format(PyExc_TypeError, "expected a list of sums");
+    if (!row) return NULL;
+    const size_t sums = (size_t)PyTuple_GET_SIZE(row),
+                 vector_bytes = hidden * sizeof(int64_t) + shoal_room_bytes(hidden);
+    Py_buffer *views =
+        allocate(sums * (sizeof *views + sizeof(ShoalBytes)) + SHOAL_CACHE_LINE + vector_bytes);
+    PyObject *packed = NULL;
+    if (views) {
+        ShoalBytes *spans = (ShoalBytes *)(views + sums);
+        packed = add_row(row, hidden, aligned(spans + sums), views, spans);
+    }
+    PyMem_Free(views);
+    Py_DECREF(row);
     return packed;
 }
 
@@ -365,12 +383,12 @@ static PyObject *mix_all(const uint8_t *next, size_t left, size_t hidden, int64_
     if (rows * hidden / 8 > left) return refuse(MALFORMED_SUM); /* a value takes at least a bit */
     PyObject *mixed = PyBytes_FromStringAndSize(NULL, (Py_ssize_t)(rows * hidden * sizeof(float)));
     for (size_t row = 0; mixed && row < rows; row++) {
-        const size_t used = path->unpack_sum(next, left, hidden, vector);
+        const size_t used =
+            path->mix(next, left, hidden, vector, (float *)PyBytes_AS_STRING(mixed) + row * hidden);
         if (!used) {
             Py_DECREF(mixed);
             return refuse(MALFORMED_SUM);
         }
-        path->mix(vector, hidden, (float *)PyBytes_AS_STRING(mixed) + row * hidden);
         next += used;
         left -= used;
     }
@@ -382,9 +400,9 @@ FASTCALL(mix_totals) {
     Py_buffer totals;
     if (!expect_arguments(count, 2) || !read_width(args[1], &hidden)) return NULL;
     if (PyObject_GetBuffer(args[0], &totals, PyBUF_SIMPLE)) return NULL;
-    int64_t *vector = allocate(shoal_room_bytes(hidden));
-    PyObject *mixed = vector ? mix_all(totals.buf, (size_t)totals.len, hidden, vector) : NULL;
-    PyMem_Free(vector);
+    void *room = allocate(SHOAL_CACHE_LINE + shoal_room_bytes(hidden));
+    PyObject *mixed = room ? mix_all(totals.buf, (size_t)totals.len, hidden, aligned(room)) : NULL;
+    PyMem_Free(room);
     PyBuffer_Release(&totals);
     return mixed;
 }

@@ -5,6 +5,7 @@
  *     TILE_OPERANDS     the most operands that multiply_tile takes
  *     MULTIPLIES_WIDE_LANES   if one instruction multiplies lanes of 64 bits
  *     LANE_BITS, MULTIPLY_HALVES(a, b)   if one multiplies the low halves of 2^LANE_BITS such lanes
+ *     NARROW_HEADER     if it has what expert_narrow.h needs
  *     multiply_tile(weights, width, operands, count, line, ahead)
  *         adds the products of SHOAL_TILE_LINES lines, shifted, to those of `count` operands from `line` on,
  *         and may prefetch a tile's worth of bytes from `ahead` */
@@ -18,6 +19,5 @@ const ShoalPath PATH = {.name = PATH_NAME, .run = run, .compact = compact};
 #include "expert_checks.h"
 
 #include "expert_compact_checker.h"
-const ShoalPath PATH = {PATH_NAME,  run, compact, compact_terms, terms, read_sum,
-                        unpack_sum, add, pack,    mix,           project};
+const ShoalPath PATH = {PATH_NAME, run, compact, compact_terms, terms, read_sum, add, pack, mix, project};
 #endif

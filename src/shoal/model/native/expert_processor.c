@@ -13,12 +13,20 @@
 #define SAVES_REGISTERS (1u << 27) /* in leaf 1 */
 #define YMM_STATE 0x06u
 #define ZMM_STATE 0xe6u
-#define AVX2_AND_BMI2 (1u << 5 | 1u << 8) /* in leaf 7, as the next three */
+#define AVX2_AND_BMI2 (1u << 5 | 1u << 8) /* in leaf 7, as all the next */
 #define AVX512_F_DQ_BW_VL (1u << 16 | 1u << 17 | 1u << 30 | 1u << 31)
 #define AVX512_VNNI (1u << 11)
+#define AVX512_VBMI_1_2 (1u << 1 | 1u << 6)
 #define SHA (1u << 29)
 
-const ShoalPath *const shoal_paths[] = {&shoal_path_portable, &shoal_path_avx2, &shoal_path_avx512};
+const ShoalPath *const shoal_paths[] = {
+    &shoal_path_portable,
+    &shoal_path_avx2,
+    &shoal_path_avx512,
+#ifdef SHOAL_GNU_C
+    &shoal_path_vbmi,
+#endif
+};
 
 typedef struct {
     unsigned a, b, c, d;
@@ -42,7 +50,8 @@ SHOAL_TARGET("xsave") size_t shoal_usable_paths(void) {
     const Leaf features = read_leaf(7);
     if (!has_all(saved, YMM_STATE) || !has_all(features.b, AVX2_AND_BMI2)) return 1;
     if (!has_all(saved, ZMM_STATE) || !has_all(features.b, AVX512_F_DQ_BW_VL)) return 2;
-    return has_all(features.c, AVX512_VNNI) ? 3 : 2;
+    if (!has_all(features.c, AVX512_VNNI)) return 2;
+    return has_all(features.c, AVX512_VBMI_1_2) ? sizeof shoal_paths / sizeof *shoal_paths : 3;
 }
 
 bool shoal_has_sha_extensions(void) { return read_leaf(0).a >= 7 && has_all(read_leaf(7).b, SHA); }

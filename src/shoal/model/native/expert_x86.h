@@ -5,6 +5,10 @@
 
 #define AVX2 SHOAL_TARGET("avx2,bmi2")
 
+#if defined(SHOAL_GNU_C) && !defined(NARROW_HEADER)
+#define NARROW_HEADER "expert_lanes_avx2.h"
+#endif
+
 /* Adds a tile's four dot products to the operand's product. */
 AVX2 SHOAL_INLINE void add_dots(const ShoalOperand *operand, size_t line, __m128i dots) {
     __m256i *product = (__m256i *)(operand->product + line);
