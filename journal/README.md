@@ -145,6 +145,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [The operator says what a restore is](declared-restores.md)
 - [One log of all that was ended](log-of-endings.md)
 - [Deletes that don't wait for the log's head](deletes-past-the-head.md)
+- [Comparing the log of endings in constant memory](comparing-the-log.md)
 - [A store that went back waits for the folders](the-wait-for-folders.md)
 - [Repairing a damaged store](repairing-a-store.md)
 - [MongoDB keeps each key twice](keys-kept-twice.md)

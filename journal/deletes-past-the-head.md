@@ -46,4 +46,4 @@ What is left is a flush at each steward: they take 5.7 ms of CPU for a delete, a
 
 **Cost.** There are two ways into the log. If one of just two coordinators is paused, a delete waits for it twice, 4 s in all, until its link is dropped.
 
-**Not mended.** A comparison holds two hashes for each entry. By [the figures for 200,000](log-of-endings.md#what-it-costs), a month at ten deletes a second would take it 10 GB and seven minutes. That is derived, and was not run.
+**[Mended later](comparing-the-log.md).** A comparison held two hashes for each entry. By [the figures for 200,000](log-of-endings.md#what-it-costs), a month at ten deletes a second would take it 10 GB and seven minutes. That is derived, and was not run.

@@ -13,6 +13,7 @@ from shoal.cluster.endings.entries import Entry
 
 CACHE_KIB = 16 << 10  # Enough for a million entries. The rest go to a temporary file that has no name.
 ADDED_AT_ONCE = 2000
+_LACKED = "SELECT json_group_array(value) FROM json_each(?) WHERE value NOT IN hashes"
 
 
 class Tally:
@@ -36,15 +37,14 @@ class Tally:
     def _add(self, entries: Iterable[Entry]) -> list[Entry] | None:
         if not (by_hash := {hash(entry): entry for entry in entries}):
             return None
-        hashes = [msgspec.json.encode(list(by_hash)).decode()]
         try:
             with self._turn:
-                new = self._db.execute("SELECT value FROM json_each(?) WHERE value NOT IN hashes", hashes)
-                lacked = [by_hash[each] for (each,) in new]
-                self._db.execute("INSERT OR IGNORE INTO hashes SELECT value FROM json_each(?)", hashes)
+                [(lacked,)] = self._db.execute(_LACKED, [msgspec.json.encode(sorted(by_hash)).decode()])
+                self._db.execute("INSERT INTO hashes SELECT value FROM json_each(?)", [lacked])
         except sqlite3.Error as error:
             raise OSError(f"its temporary file failed: {error}") from None
-        return lacked
+        new = set(msgspec.json.decode(lacked))
+        return [entry for its, entry in by_hash.items() if its in new]
 
     def close(self) -> None:
         with self._turn:
