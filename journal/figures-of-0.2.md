@@ -41,7 +41,7 @@ These ran once each on quieter VMs of that kind, at `5f42106`, before dispatcher
 
 In [three pairs of runs of 30 s](a-layers-time.md#all-together), 0.3.0 had 0.74 of 0.2.1's gap and made 9% more tokens. Its first tokens took 0.4 s longer.
 
-With half the layers, each cell has [two cores](../docs/dispatch.md#two-cores-for-a-cell). In [single runs](several-cores-a-layer.md#what-it-gained), `tenth.toml` made 4,918 tokens a second at 14.4 ms a layer.
+With half the layers, each cell has [two cores](several-cores-a-layer.md). In [single runs](several-cores-a-layer.md#what-it-gained), `tenth.toml` made 4,918 tokens a second at 14.4 ms a layer.
 `drafted-tenth.toml`, cut to 22 s, made 5,450 at a gap of 0.11 s, against 0.2.1's 4,185 at 0.14 s, and misses its limit of 6,500. Its first token took 2.0 s against 1.1.
 
 Whole runs are of earlier versions: `shoal bench scenarios/fifth.toml --seed N`, for N = 9504 to 9506, on a 32-core AMD EPYC VM, with the two versions of a table alternately.

@@ -55,7 +55,7 @@ class Served:
             secret=lambda purpose: SECRET,
             library=SimpleNamespace(model=lambda version: toy()),
         )
-        service = DispatcherService(role, self.dispatcher, Rules())
+        service = self.service = DispatcherService(role, self.dispatcher, Rules())
         processes, cells = [Process("d0", "c", "", 0, "d0")], [Cell(0, ("d0",))]
         coordinators = [Coordinator("c", "", "origin")]
         cluster = ClusterMap(1, 1, "c", coordinators, [], processes, cells, [toy().version], None)

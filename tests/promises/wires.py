@@ -48,8 +48,13 @@ class Wire:
         self._calls, self._leases, self._expires_at = {}, {}, self.rig.now + LEASE_S
         self.far_end = SimpleNamespace(send=self._send_down, close=self.close)
         network = self.rig.network or device.name
-        self.session = station.dispatcher.connect(self.far_end, network, self.rig.now, device.chatter)
+        self._connect(network)
         station.wires.append(self)
+
+    def _connect(self, network):
+        self.session = self.station.dispatcher.connect(
+            self.far_end, network, self.rig.now, self.device.chatter
+        )
 
     def send(self, frame):
         if self.open and not self.device.intercept(self, frame):
@@ -62,8 +67,11 @@ class Wire:
         if self.open:
             self.open = False
             delay_s = self.device.delay_s
-            self.rig.after(delay_s, self.station.act, lambda: self.session.on_close(self.rig.now))
+            self._end_far_side()
             self.rig.after(delay_s, self.device.act, self.listener.on_close)
+
+    def _end_far_side(self):
+        self.rig.after(self.device.delay_s, self.station.act, lambda: self.session.on_close(self.rig.now))
 
     def told(self, kind):
         return [message for message in self.heard if isinstance(message, kind)]
@@ -89,7 +97,8 @@ class Wire:
                 assert not self._leases, "an expired lease was renewed"
             self._expires_at = self.rig.now + LEASE_S
 
-    def _arrive(self, frame):
+    def _arrive(self, frame, answer=None):
+        """A carrier sends its `answer` in place of the frame."""
         now, fenced = self.rig.now, False
         if frame[:1] == bytes([frames.RESULT]) and len(frame) >= len(frames.pack_result(0, b"", b"")):
             leases, work, called_at = self._calls.get(frames.unpack_result(frame)[0], ([None], b"", 0))
@@ -98,5 +107,5 @@ class Wire:
                 hidden = EVERY_SLICE[self._leases[leases[0]]].hidden
                 self.station.witness.on_leased_result(work, hidden, called_at)
         answers = self.station.answers
-        self.session.on_frame(frame, now)
+        self.session.on_frame(answer or frame, now)
         assert not fenced or self.station.answers == answers, "a result was used without a lease"

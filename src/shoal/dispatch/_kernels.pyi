@@ -24,7 +24,7 @@ def load(
     tables: BoundTables,
     pool: BoundPool,
     head: int,
-    data: bytes,
+    data: bytes | memoryview,
     order: float,
     bundle: Bundle | None,
     is_reply: bool,
@@ -93,7 +93,15 @@ def write_call(
     now: float,
     /,
 ) -> tuple[bytes, int, int, float]:
-    """Books a call, and queues the proofs of its sums. Returns its work, pieces, id and `overdue_at`."""
+    """Books a call, and queues the proofs of its sums. Returns its work, pieces, id and `overdue_at`.
+
+    The work is empty if the seat's carrier writes it.
+    """
+
+def write_work(
+    rows: memoryview, row_bytes: int, input_bytes: int, floor: int, wants: int, items: bytes, /
+) -> bytes:
+    """The same work, from rows that lie at their slots."""
 
 def note_sent(tables: BoundTables, call: int, owed: Call, run: bytes, first: int, now: float, /) -> None: ...
 def note_answer(tables: BoundTables, call: int, unread_s: float, now: float, /) -> bool:

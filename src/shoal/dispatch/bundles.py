@@ -57,7 +57,8 @@ class Bundles:
             length = min(request.prompt_tokens / self._rules.long_prompt_tokens, 1.0)
             order += length * self._rules.long_prompt_units * pool.ranking.unit_s
         bundle = Bundle(client, request.bundle, pool, head, count, now, is_reply, request.may_run_ahead)
-        _kernels.load(tables.bound, pool.bound, head, request.rows, order, bundle, is_reply)
+        data = tables.keep(head, request.rows, pool.layer.row_bytes)
+        _kernels.load(tables.bound, pool.bound, head, data, order, bundle, is_reply)
         client.bundles[request.bundle] = bundle
         # If it is sent anew, the earlier verdict must not pass for its own.
         client.unwritten.pop(request.bundle, None)

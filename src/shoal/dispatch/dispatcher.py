@@ -11,6 +11,7 @@ import numpy as np
 
 from shoal.dispatch import limits
 from shoal.dispatch.bundles import Bundles, EngineClient
+from shoal.dispatch.carriers.memory import SharedRows
 from shoal.dispatch.clock import earlier
 from shoal.dispatch.devices.handshake import Venue
 from shoal.dispatch.devices.health import Timeouts
@@ -86,7 +87,7 @@ class Dispatcher:
         self._rounds = Rounds(tables.seats, lease_manager, planner, results, self._reports, timeouts, rules)
         self._roles = Roles(tables, planner, lease_manager.devices, keyring.name, rules)
 
-        self._chores = 0
+        self._chores, self._carriers_busy = 0, 0.0
         self._on_checked: Callable[[], None] | None = None
         self._work: Parts | None = None  # What is under way, of all that no reply waits for.
         self._step_at = self._learn_at = self._chore_at = -inf
@@ -206,6 +207,21 @@ class Dispatcher:
     def chain_calls(self, link_of: Callable[[str, bytes, int, int], int]) -> None:
         """It gets the same, and gives the link for that call's ticket. A probe counts no pieces."""
         self._planner.caller.link_of = link_of
+
+    def share_rows(self, shared: SharedRows, in_transit: Callable[[], bytes]) -> None:
+        """Before the first carrier starts. `in_transit` gives ended calls' items that one may yet read."""
+        pools = [policy.pool for policy in self._planner.policies.values()]
+        self._tables.share(shared, {pool.number: pool.layer.row_bytes for pool in pools})
+        self._tables.in_transit = in_transit
+
+    def pool_numbers(self) -> set[int]:
+        return {policy.pool.number for policy in self._planner.policies.values()}
+
+    def on_carriers(self, busiest: float, is_late: bool, now: float) -> None:
+        """`busiest` is a share of a core. While one is late, no device is blamed for a missed call."""
+        self._carriers_busy = busiest
+        if is_late:
+            self._timeouts.stalled_until = now
 
     def hold_verdicts(self, on_checked: Callable[[], None] | None) -> None:
         """Engines then hear that a bundle is right only through `release_verdicts`. None ends that."""
@@ -378,7 +394,7 @@ class Dispatcher:
         )
         self.lag.review(row_s)
         cpu_s, elapsed_s = self._cpu_clock(), now - self._reported_at
-        share = min((cpu_s - self._cpu_s) / max(elapsed_s, self._rules.tick_s), 1.0)
+        share = min(max((cpu_s - self._cpu_s) / max(elapsed_s, self._rules.tick_s), self._carriers_busy), 1.0)
         self._busy += elapsed_s / (elapsed_s + self._rules.round_s) * (share - self._busy)
         self._cpu_s, self._reported_at = cpu_s, now
         own_overload = float(np.interp(self._busy, rules.straining_busy, (0.0, 1.0)))

@@ -45,9 +45,10 @@ class Duties:
         manifest, index = self._manifests[version], layer_of(cell)
         found = [keyring.get(info.hash) for info in manifest.slices[index]]
         known = [entry for entry in found if entry]
-        return (
-            ServedLayer(manifest, index, known[0][0], [keys for _, keys in known]) if known == found else None
-        )
+        if len(known) < len(found):
+            return None
+        keys, stored = [each.keys for each in known], [each.stored for each in known]
+        return ServedLayer(manifest, index, known[0].checker, keys, stored)
 
     def assignment(self, grant: Grant, order: tuple[int, int]) -> Assignment | None:
         """None if the grant is for another map than this one."""

@@ -134,7 +134,7 @@ class LeaseManager:
             self._seat(device, pool, [])
         for pool, held in wanted.items():
             proven = [at for at in held if leased[pool.layer.slices[at].hash] in device.proven]
-            self._seat(device, pool, [] if device.leaving else proven)
+            self._seat(device, pool, [] if device.leaving or device.is_moving else proven)
             self._prove(device, pool, [at for at in held if at not in proven], now)
         self._results.review_owed(device, now)
         device.needs_a_visit()
@@ -186,7 +186,7 @@ class LeaseManager:
 
     def _prove(self, device: ConnectedDevice, pool: Pool, slices: list[int], now: float) -> None:
         owed = self._planner.caller.owed[device.seat]
-        if not slices or device.leaving or len(owed) >= limits.CALLS_OWED_TO_PROVE:
+        if not slices or device.leaving or device.is_moving or len(owed) >= limits.CALLS_OWED_TO_PROVE:
             return
         asked = {lease for call in owed.values() for lease in call.holder.lease_ids}
         slices = [at for at in slices if device.leases.by_hash[pool.layer.slices[at].hash] not in asked]

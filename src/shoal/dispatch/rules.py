@@ -138,6 +138,10 @@ class Rules:
     split_hold_s: float = 10.0
     split_timeout_s: float = 0.5  # With a standby that does not report.
 
+    # A dispatcher with spare cores has a carrier for so many devices, unless those are all that it has.
+    devices_a_carrier: int = 128
+    most_carriers: int = 8  # With more, the dispatcher's own core would be the limit.
+
     # What is waited for, and how long. After that, a device claims its credit.
     heartbeats_a_term: int = 6
     greeting_timeout_s: float = 15.0

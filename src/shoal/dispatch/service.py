@@ -18,6 +18,9 @@ from shoal.cluster import trials
 from shoal.cluster.library import Library
 from shoal.dispatch import _kernels, clock, limits
 from shoal.dispatch.ban_enforcer import BanEnforcer
+from shoal.dispatch.carriers.crew import Crew
+from shoal.dispatch.carriers.messages import Secrets
+from shoal.dispatch.carriers.remote import CarriedSocket
 from shoal.dispatch.chain_log import ChainLog
 from shoal.dispatch.credit_log import CreditLog
 from shoal.dispatch.devices.blocks import Block, Blocks
@@ -39,6 +42,7 @@ from shoal.dispatch.unstored import Unstored
 from shoal.ingress.sites import Sites
 from shoal.ledger.writer import CreditWriter
 from shoal.model.experts import expert
+from shoal.process import handover
 from shoal.process.event_log import events
 from shoal.process.role import Role
 from shoal.store import cadence
@@ -76,8 +80,10 @@ class DeviceListener:
 class DeviceMeter:
     """Charges a device's address for what its socket does and holds."""
 
-    def __init__(self, socket: sockets.Socket, listener: DeviceListener, hoard: Hoard) -> None:
-        self.on_frame = listener.on_frame
+    def __init__(
+        self, socket: sockets.Socket | CarriedSocket, listener: DeviceListener, hoard: Hoard
+    ) -> None:
+        self.on_frame, self.session = listener.on_frame, listener.session
         self._socket, self._listener, self._hoard = socket, listener, hoard
         self._socket_bytes = self._parts_bytes = 0
         self._has_ended = False
@@ -146,7 +152,7 @@ class DispatcherService:
             *address, FromProver, put, partial(put, item=Reached(cell)), partial(put, item=None)
         )
 
-    def on_socket(self, socket: sockets.Socket, peer: str, forwarded: str) -> DeviceMeter:
+    def on_socket(self, socket: sockets.Socket | CarriedSocket, peer: str, forwarded: str) -> DeviceMeter:
         return DeviceMeter(socket, self.on_device(socket, peer, forwarded), self._hoard)
 
     def on_device(self, connection: Connection, peer: str, forwarded: str) -> DeviceListener:
@@ -239,9 +245,14 @@ async def main(
     dispatcher.note_calls(recent_calls.note)
     chain_log = ChainLog(settings.dir, role.index, writer, role.secret("tickets" + trial))
     dispatcher.chain_calls(chain_log.link)
+    secrets = Secrets(role.secret("check"), role.secrets.for_tickets("tickets" + trial)[0])
+    briefing = handover.pack(settings, role.secrets)
+    crew = Crew(dispatcher, role.name, settings, briefing, secrets, service.on_socket, rules)
     role.follow_map(service.on_map)
+    role.follow_map(crew.follow)
     ticker, accepts = service.ticker, ToDispatcher | FromMarket | ListDevices | ToProver
     role.report_metrics(ticker.metrics)
+    role.report_metrics(crew.metrics)
     await peers.serve(
         settings.listen,
         role.peer_port,
@@ -251,14 +262,20 @@ async def main(
         lambda link: ticker.put(link, None),
     )
     sites = Sites(settings, lambda: role.map)
-    await sockets.serve(
-        settings.listen, role.public_port, role.public_tls, service.on_socket, sites.page_refusal
-    )
+
+    def on_socket(socket: sockets.Socket, peer: str, forwarded: str) -> DeviceMeter:
+        meter = service.on_socket(socket, peer, forwarded)
+        crew.on_own(meter.session)
+        return meter
+
+    port = settings.listen, role.public_port, role.public_tls
+    await sockets.serve(*port, on_socket, sites.page_refusal, crew.divert)
     try:
         await asyncio.gather(
             service.commit_forever(unstored, credit_log.on_saved),
             credit_log.run(),
             chain_log.run(),
+            crew.run(),
             recent_calls.keep_fresh(),
             dispatcher.starvation.watch_forever(),
             ticker.failure,
@@ -266,4 +283,5 @@ async def main(
         )
     except asyncio.CancelledError:
         await service.settle(unstored, (*credit_log.paths, *chain_log.paths, recent_calls.path))
+        crew.flush()
         raise

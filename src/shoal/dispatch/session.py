@@ -5,6 +5,7 @@ from collections.abc import Callable
 import msgspec
 
 from shoal.dispatch import limits
+from shoal.dispatch.carriers.messages import Answer
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.handshake import Handshake, TurnedAway, Venue
 from shoal.dispatch.devices.slice_cache import SliceCache
@@ -45,16 +46,19 @@ class Session:
         self._parts = bytearray()  # The end of the next claim.
         self.on_parts: Callable[[int], None] | None = None  # Hears their size.
 
-    def on_frame(self, frame: bytes, now: float) -> None:
+    def on_frame(self, frame: bytes | Answer, now: float) -> None:
         device = self.device
         try:
-            if device is None:
+            if isinstance(frame, Answer):
+                if device and device.connected and not self._results.take(device, frame.call, frame, now):
+                    self._spend(1, now)
+            elif device is None:
                 if not self.closed and (hello := self._handshake.on_frame(self._paid_for(frame, now))):
                     self._admit(hello, now)
             elif not device.connected:
                 return
             elif frame and frame[0] == frames.RESULT:
-                if not self._results.take(device, frame, now):
+                if not self._on_result(device, frame, now):
                     self._spend(1 + len(frame) // limits.FRAME_BYTES_A_UNIT, now)
             elif frame and frame[0] == frames.CLAIM:
                 self._on_claim(device, frame, now)
@@ -92,6 +96,28 @@ class Session:
     def close(self) -> None:
         self._connection.close()
 
+    @property
+    def is_holder(self) -> bool:
+        return bool(self.device and self._lease_manager.holders.get(self.device))
+
+    def move(self, now: float) -> bool:
+        """Has it dial again, if others can do its work meanwhile. Returns whether that has just begun.
+
+        It is hung up on once it owes no more answers, so this is called until then.
+        """
+        device = self.device
+        if not (device and device.connected):
+            return False
+        if device.is_moving:
+            if not self._results.awaits(device):
+                self._credit.flush(device)
+                self.close()
+        elif all(holder.is_replaceable for holder in self._lease_manager.holders[device].values()):
+            device.is_moving = True
+            self._lease_manager.reconcile(device, now)
+            return True
+        return False
+
     def on_close(self, now: float) -> None:
         if not self.closed:
             self.closed, self._parts, self.on_parts = True, bytearray(), None
@@ -111,6 +137,16 @@ class Session:
             )
         )
         device.send_ping(now)
+
+    def _on_result(self, device: ConnectedDevice, frame: bytes, now: float) -> bool:
+        if (call_id := frames.call_of_result(frame)) < 0:
+            raise BadInput(
+                f"a result frame has at least {frames.RESULT_HEADER_BYTES} bytes, not {len(frame)}"
+            )
+        if not device.carried:
+            return self._results.take(device, call_id, frame, now)
+        self._credit.on_stray(device, call_id)  # Its carrier knew of no such call when it came.
+        return False
 
     def _on_part(self, device: ConnectedDevice, frame: bytes, now: float) -> None:
         """Its size is paid for with its claim."""

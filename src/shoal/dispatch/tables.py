@@ -6,7 +6,7 @@ passed on. Once its sum has been asked for, the same goes for its proof and `que
 standby has the row.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from enum import IntEnum
 from math import inf
 from typing import Any, ClassVar, NamedTuple
@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from shoal.dispatch import _kernels
+from shoal.dispatch.carriers.memory import SharedRows
 
 Floats = NDArray[np.float64]
 Flags = NDArray[np.bool_]
@@ -102,6 +103,7 @@ class Seats(Table):
     """One for each connected device."""
 
     device: Objects = column(object, None)
+    is_carried: Flags = column(bool)  # A carrier has its socket.
 
     # Its pace: a round trip, and the time that it takes to send a sum or a proof, and to compute an expert.
     trip_s: Floats = column(float, inf)
@@ -246,6 +248,8 @@ class Sums(Table):
 class Tables:
     def __init__(self) -> None:
         self.width = 8
+        self.shared: SharedRows | None = None  # Where rows lie once there are carriers.
+        self.in_transit: Callable[[], bytes] = bytes  # The items of ended calls that a carrier may yet read.
         # How many were answered, and their seconds from tick to tick, of which each counts 1 at most.
         self.sum_calls = np.zeros(2)
         self.seats, self.calls = Seats(self.width, self._bind), Calls(self.width, self._bind)
@@ -257,6 +261,17 @@ class Tables:
             self.width = self.rows.width = -(-picks // 8) * 8
             self.rows.resize(self.rows.size)
             self._bind()
+
+    def keep(self, head: int, data: bytes, row_bytes: int) -> bytes | memoryview:
+        """What to load from `head` on."""
+        return self.shared.put(head, data, row_bytes) if self.shared else data
+
+    def share(self, shared: SharedRows, row_bytes: Mapping[int, int]) -> None:
+        """Copies the rows that are there already. `row_bytes` has each pool that can still make calls."""
+        rows, self.shared = self.rows, shared
+        for slot in np.flatnonzero(rows.taken).tolist():
+            if (size := row_bytes.get(rows.pool.item(slot))) and (data := rows.data[slot]) is not None:
+                shared.put(slot, data[rows.offset[slot] : rows.offset[slot] + size], size)
 
     def move(self, slots: Ints | list[int], move: Move) -> None:
         """Every pick of these rows."""
@@ -271,11 +286,15 @@ class Tables:
         rows.head[jobless] = jobless
         named[sums.row[sums.taken]] = True
         owed = calls.owed[calls.taken & (calls.fate == Fate.OWED)]
-        named[np.frombuffer(b"".join([call.items for call in owed]), ITEM)["row"]] = True
+        named[np.frombuffer(b"".join([self.in_transit(), *[call.items for call in owed]]), ITEM)["row"]] = (
+            True
+        )
         freed = jobless[~named[jobless]]
         rows.taken[freed], rows.data[freed], rows.queued[freed], rows.head[freed] = False, None, 0, 0
         for table in rows, calls, sums:
             table.fit()
+        if self.shared:
+            self.shared.fit(rows.size)
 
     def _bind(self) -> None:
         self.bound = _kernels.bind_tables(self)

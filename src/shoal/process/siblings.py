@@ -6,18 +6,15 @@ They accept from one queue of the kernel, so one that is busy or hung leaves new
 import contextlib
 import os
 import socket
-import sys
-import tempfile
 from collections.abc import Iterator
 from typing import NamedTuple
 
 from shoal.config.ports import bind
 from shoal.config.settings import Settings
 from shoal.process.shared_counts import HELD_BYTES, PROCESS_BYTES
-from shoal.system import libc
+from shoal.system.memory_files import memory_file
 
 VARIABLE = "SHOAL_FRONT_FILES"
-MFD_CLOEXEC = 1
 
 
 class Lent(NamedTuple):
@@ -40,7 +37,7 @@ class Siblings:
         self._address = settings.listen, settings.port
         self._port: socket.socket | None = None  # Only while a front runs, so that clients go elsewhere.
         self._running = 0
-        self._counts = _memory_file()
+        self._counts = memory_file("shoal-counts")
         os.ftruncate(self._counts, settings.count("front") * PROCESS_BYTES)
 
     @contextlib.contextmanager
@@ -56,11 +53,3 @@ class Siblings:
             if not self._running:
                 self._port.close()
                 self._port = None
-
-
-def _memory_file() -> int:
-    """On a disk that hangs or is full, a write to the mapping would stop a front. macOS has no other way."""
-    if sys.platform == "linux":
-        return libc.call("memfd_create", b"shoal-counts", MFD_CLOEXEC)
-    with tempfile.TemporaryFile() as file:
-        return os.dup(file.fileno())

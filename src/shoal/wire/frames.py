@@ -29,7 +29,7 @@ TICKET_BYTES = INTERVAL.size + AUTHENTICATOR_BYTES
 
 _CALL = struct.Struct(f"<BBHI{TICKET_BYTES}s")
 _RESULT = struct.Struct("<BxxxII")
-_SUMS_AT = _RESULT.size
+RESULT_HEADER_BYTES = _RESULT.size
 _CLAIM = struct.Struct(f"<BxHI{TICKET_BYTES}sII")
 
 Bytes = TypeVar("Bytes", bytes, memoryview)
@@ -80,11 +80,19 @@ def pack_result(call: int, sums: bytes, proofs: bytes) -> bytes:
 
 def unpack_result(frame: Bytes) -> tuple[int, Bytes, Bytes]:
     """The arguments of `pack_result`."""
-    if len(frame) < _SUMS_AT:
-        raise BadInput(f"a result frame has at least {_SUMS_AT} bytes, not {len(frame)}")
+    if len(frame) < RESULT_HEADER_BYTES:
+        raise BadInput(f"a result frame has at least {RESULT_HEADER_BYTES} bytes, not {len(frame)}")
     _, call, sums_size = _RESULT.unpack_from(frame)
-    proofs_at = _SUMS_AT + sums_size
-    return call, frame[_SUMS_AT:proofs_at], frame[proofs_at:]
+    proofs_at = RESULT_HEADER_BYTES + sums_size
+    return call, frame[RESULT_HEADER_BYTES:proofs_at], frame[proofs_at:]
+
+
+def call_of_result(frame: bytes) -> int:
+    """-1 unless the frame is a result."""
+    call: int = (
+        _RESULT.unpack_from(frame)[1] if len(frame) >= RESULT_HEADER_BYTES and frame[0] == RESULT else -1
+    )
+    return call
 
 
 def pack_claim(claim: Claim) -> bytes:

@@ -197,18 +197,69 @@ async def dial(
     return connection
 
 
+class _Port(socket.socket):
+    """A listening socket, whose connections may be served elsewhere."""
+
+    divert: Callable[[socket.socket], bool]
+
+    def accept(self) -> tuple[socket.socket, Any]:
+        connection, address = super().accept()
+        if self.divert(connection):
+            raise BlockingIOError
+        return connection, address
+
+
+class _Door(socket.socket):
+    """It passes for a listening socket, but another process sends it the connections."""
+
+    def listen(self, backlog: int = 0, /) -> None:
+        pass
+
+    def accept(self) -> tuple[socket.socket, Any]:
+        if not (files := socket.recv_fds(self, 1, 1)[1]):
+            raise BlockingIOError
+        return socket.socket(fileno=files[0]), None
+
+
+Accept = Callable[[Socket, str, str], Listener]
+PageRefusal = Callable[[str | None], str | None]
+
+
 async def serve(
     host: str,
     port: int,
     tls: ssl.SSLContext | None,
-    accept: Callable[[Socket, str, str], Listener],
-    page_refusal: Callable[[str | None], str | None] = lambda origin: None,
+    accept: Accept,
+    page_refusal: PageRefusal = lambda origin: None,
+    divert: Callable[[socket.socket], bool] = lambda connection: False,
 ) -> asyncio.Server:
     """`accept` gets each connection, its peer's address and its X-Forwarded-For header.
 
     Before that, `page_refusal` gets its Origin header, since browsers let any page dial any WebSocket.
+    And before anything is read, `divert` may take it away.
     """
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    bound = socket.create_server((host, port), family=family, dualstack_ipv6=host == EVERY_ADDRESS)
+    listening = _Port(fileno=bound.detach())
+    listening.divert = divert
+    if sys.platform == "linux":
+        # Otherwise a herd is accepted while it is still silent, and its handshakes then come all at once.
+        listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, int(HANDSHAKE_TIMEOUT_S))
+    server = await _serve(listening, tls, accept, page_refusal)
+    listening.listen(WAITING_CONNECTIONS)
+    return server
 
+
+async def serve_handed(
+    door: int, tls: ssl.SSLContext | None, accept: Accept, page_refusal: PageRefusal
+) -> asyncio.Server:
+    """The same for diverted connections. Each comes through a Unix socket, with one byte."""
+    return await _serve(_Door(fileno=door), tls, accept, page_refusal)
+
+
+async def _serve(
+    listening: socket.socket, tls: ssl.SSLContext | None, accept: Accept, page_refusal: PageRefusal
+) -> asyncio.Server:
     def upgrade(request: picows.WSUpgradeRequest) -> Socket | picows.WSUpgradeResponseWithListener:
         if refusal := page_refusal(request.headers.get("Origin")):
             response = picows.WSUpgradeResponse.create_error_response(HTTPStatus.FORBIDDEN, refusal.encode())
@@ -216,14 +267,9 @@ async def serve(
         forwarded = forwarded_for(request.headers.items())
         return Socket(lambda connection: accept(connection, connection.peer_address, forwarded))
 
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    listening = socket.create_server((host, port), family=family, dualstack_ipv6=host == EVERY_ADDRESS)
-    if sys.platform == "linux":
-        # Otherwise a herd is accepted while it is still silent, and its handshakes then come all at once.
-        listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, int(HANDSHAKE_TIMEOUT_S))
     # The backlog is also how many connections a loop turn accepts. One at a time keeps a herd's
     # TLS handshakes from holding up calls; the kernel's queue is then made deep again.
-    server = await picows.ws_create_server(
+    return await picows.ws_create_server(
         upgrade,
         sock=listening,
         backlog=1,
@@ -232,6 +278,5 @@ async def serve(
         enable_auto_pong=False,
         max_frame_size=MAX_FRAME_BYTES,
         read_buffer_init_size=READ_BUFFER_BYTES,
+        use_aiofastnet=True,
     )
-    listening.listen(WAITING_CONNECTIONS)
-    return server

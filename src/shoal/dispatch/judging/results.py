@@ -1,9 +1,13 @@
 """What becomes of each call: it is answered, declined, overdue or given up. Its device's health follows."""
 
 from collections.abc import Callable
+from itertools import islice
+
+import numpy as np
 
 from shoal.dispatch._kernels import note_answer, note_proofs, note_sums
 from shoal.dispatch.bundles import Bundles
+from shoal.dispatch.carriers.messages import Answer
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.health import COUNTING, IN_DOUBT, TAKING_CALLS, Event, State, Timeouts
 from shoal.dispatch.judging.credit import Credit
@@ -11,14 +15,17 @@ from shoal.dispatch.planning.calls import CANARY, PROBE, Call
 from shoal.dispatch.planning.planner import Planner
 from shoal.dispatch.planning.pool import Holder
 from shoal.dispatch.rules import Rules
-from shoal.dispatch.tables import ITEM_BYTES, Fate, Tables
-from shoal.model.experts.work import PROOFS, SUMS
-from shoal.wire.frames import unpack_result
+from shoal.dispatch.tables import ITEM, Fate, Tables
+from shoal.model.experts.proof import P
 
 # Plain names and numbers, since an enum's members are slow to look up and to store.
 USED, LATE, STALE, PROBES = int(Fate.USED), int(Fate.LATE), int(Fate.STALE), int(Fate.PROBES)
 SERVING = State.SERVING
-COPIED_BYTES = 8192  # A smaller result costs less to copy than to view.
+
+
+def _agree(items: bytes, terms: list[int], parts: list[tuple[bytes, int]]) -> bool:
+    rest, picks = iter(terms), np.frombuffer(items, ITEM)["picks"].tolist()
+    return [sum(islice(rest, each.bit_count())) % P for each in picks] == [residue for _, residue in parts]
 
 
 class Results:
@@ -36,11 +43,8 @@ class Results:
         self._credit, self._timeouts, self._rules, self._on_proven = credit, timeouts, rules, on_proven
         self._lag, self._owed = planner.caller.lag, planner.caller.owed
 
-    def take(self, device: ConnectedDevice, frame: bytes, now: float) -> bool:
-        """Proofs are checked now, and sums once their proofs are in. Returns False if it was not owed."""
-        call_id, sums, proofs = (
-            unpack_result(frame) if len(frame) < COPIED_BYTES else unpack_result(memoryview(frame))
-        )
+    def take(self, device: ConnectedDevice, call_id: int, result: bytes | Answer, now: float) -> bool:
+        """Proofs are checked at once, and sums when their proofs are in. False if it was not owed."""
         call = self._owed[device.seat].pop(call_id, None)
         if call is None:
             self._credit.on_stray(device, call_id)
@@ -52,12 +56,14 @@ class Results:
         if is_copy or call.overdue or device.state is not SERVING or device.conduct.misses:
             self._appraise(call, is_newest, now)
 
-        checker, items, wants = holder.checker, call.items, call.wants
-        terms = () if wants == SUMS else checker.terms(holder.keys, call.work, proofs, call.binding)
-        parts = () if wants == PROOFS else checker.read_sums(sums, len(items) // ITEM_BYTES)
+        items = call.items
+        if isinstance(result, bytes):
+            terms, parts = holder.codec.check(result, call.wants, items, call.work, call.binding)
+        else:
+            terms, parts = result.terms, result.parts
         live = device.leases.honours(holder.lease_ids, now)  # The fence.
         if terms and parts and not live:  # Its proofs may vouch for nothing but its own credit.
-            parts = () if checker.check(holder.keys, call.work, sums, proofs) else None
+            parts = [] if _agree(items, terms, parts) else None
         if terms is None or parts is None:
             self._credit.refuse(slot, now, is_probe=purpose is PROBE)
             self._planner.pass_on(call, now)
@@ -120,6 +126,12 @@ class Results:
         answered, numbers = self._tables.seats.answered[device.seat], self._tables.calls.number
         owed = self._owed[device.seat].values()
         return next((call for call in owed if call.overdue and numbers[call.slot] > answered), None)
+
+    def awaits(self, device: ConnectedDevice) -> bool:
+        """Whether it owes a call that is not yet overdue."""
+        return any(
+            not call.overdue and call.purpose is not PROBE for call in self._owed[device.seat].values()
+        )
 
     def on_path_pong(self, device: ConnectedDevice, took_s: float) -> None:
         self._caller.lag.on_path_pong(device.seat, took_s - self._tables.seats.quickest_s.item(device.seat))

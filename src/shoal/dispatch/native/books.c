@@ -14,10 +14,10 @@ KERNEL(load) {
     PyObject *data, *bundle;
     double order;
     bool is_reply;
-    if (!PARSE("TPnSdOp", &t, &l, &head, &data, &order, &bundle, &is_reply)) return NULL;
+    if (!PARSE("TPnBdOp", &t, &l, &head, &data, &order, &bundle, &is_reply)) return NULL;
     const bool wanted = bundle != Py_None;
-    const Size count = PyBytes_GET_SIZE(data) / row_bytes(l);
-    const uint8_t *bytes = (const uint8_t *)PyBytes_AS_STRING(data);
+    const Size count = length_of(data) / row_bytes(l);
+    const uint8_t *bytes = start_of(data);
     if (!fits(t, l) || !within(head, Py_MAX(count, 1), t->rows.size)) return NULL;
     for (Size at = 0; at < count; at++) {
         Py_SETREF(t->rows.data[head + at], Py_NewRef(Py_None)); /* If this fails, the row is no pool's. */
@@ -48,23 +48,57 @@ static inline uint8_t *put_u16(uint8_t *at, Size value) {
     return at + 2;
 }
 
-/* The work, as shoal.model.experts.work lays it out. Counts the different experts in it. */
-static PyObject *encode(const Tables *t, const Pool *l, Items items, Size pieces, Size wants, Size *experts) {
+/* Work is laid out as in shoal.model.experts.work. This has its header, and `end` is where its rows go. */
+static PyObject *begin_work(Size rows, Size pieces, Size input_bytes, Size floor, Size wants, uint8_t **end) {
+    PyObject *work = PyBytes_FromStringAndSize(NULL, HEADER_BYTES + rows * (input_bytes + COUNT_BYTES) + pieces * PICK_BYTES);
+    if (work) *end = put_u16(put_u16(put_u16(put_u16((uint8_t *)PyBytes_AS_STRING(work), rows), pieces), floor), wants);
+    return work;
+}
+
+static inline uint8_t *put_row(uint8_t *end, const uint8_t *row, Size input_bytes, Picks picks) {
+    end = put_u16((uint8_t *)memcpy(end, row, input_bytes) + input_bytes, count_of(picks));
+    EACH_PICK(pick, picks) end = (uint8_t *)memcpy(end, row + input_bytes + COUNT_BYTES + pick * PICK_BYTES, PICK_BYTES) + PICK_BYTES;
+    return end;
+}
+
+static inline const uint8_t *row_at(const Tables *t, Size row) { return start_of(t->rows.data[row]) + t->rows.offset[row]; }
+
+static PyObject *encode(const Tables *t, const Pool *l, Items items, Size pieces, Size wants) {
+    uint8_t *end;
+    PyObject *work = begin_work(items.count, pieces, l->input_bytes, l->floor, wants, &end);
+    if (work) EACH_ITEM(item, items) end = put_row(end, row_at(t, item->row), l->input_bytes, item->picks);
+    return work;
+}
+
+static Size count_experts(const Tables *t, const Pool *l, Items items) {
     static uint64_t seen_in[1 << 16], serial;
-    const Size size = HEADER_BYTES + items.count * (l->input_bytes + COUNT_BYTES) + pieces * PICK_BYTES;
-    PyObject *work = PyBytes_FromStringAndSize(NULL, size);
-    if (!work) return NULL;
-    uint8_t *end = (uint8_t *)PyBytes_AS_STRING(work);
-    end = put_u16(put_u16(put_u16(put_u16(end, items.count), pieces), l->floor), wants);
+    Size experts = 0;
     serial++;
     EACH_ITEM(item, items) {
-        const uint8_t *row = (const uint8_t *)PyBytes_AS_STRING(t->rows.data[item->row]) + t->rows.offset[item->row];
-        end = put_u16((uint8_t *)memcpy(end, row, l->input_bytes) + l->input_bytes, count_of(item->picks));
         EACH_PICK(pick, item->picks) {
-            uint64_t *seen = &seen_in[expert_of(memcpy(end, picks_of(l, row) + pick * PICK_BYTES, PICK_BYTES))];
-            *experts += *seen != serial, *seen = serial, end += PICK_BYTES;
+            uint64_t *seen = &seen_in[expert_of(picks_of(l, row_at(t, item->row)) + pick * PICK_BYTES)];
+            experts += *seen != serial, *seen = serial;
         }
     }
+    return experts;
+}
+
+KERNEL(write_work) {
+    PyObject *rows, *packed;
+    Size size, input_bytes, floor, wants, pieces = 0;
+    if (!PARSE("BnnnnS", &rows, &size, &input_bytes, &floor, &wants, &packed) ||
+        !within(input_bytes, COUNT_BYTES + PICK_BYTES, Py_MAX(size, 0)))
+        return NULL;
+    const Picks possible = all_picks(Py_MIN((size - input_bytes - COUNT_BYTES) / PICK_BYTES, MAX_PICKS));
+    const Items items = {(const Item *)PyBytes_AS_STRING(packed), PyBytes_GET_SIZE(packed) / (Size)sizeof(Item)};
+    const Size slots = length_of(rows) / size;
+    EACH_ITEM(item, items) {
+        if (!within(item->row, 1, slots) || (item->picks & ~possible && !refuse("no such pick"))) return NULL;
+        pieces += count_of(item->picks);
+    }
+    uint8_t *end;
+    PyObject *work = begin_work(items.count, pieces, input_bytes, floor, wants, &end);
+    if (work) EACH_ITEM(item, items) end = put_row(end, start_of(rows) + item->row * size, input_bytes, item->picks);
     return work;
 }
 
@@ -97,7 +131,7 @@ static void book(Tables *t, const Pool *l, Size call, Size seat, double now) {
 KERNEL(write_call) {
     Tables *t;
     Pool *l;
-    Size call, seat, wants, pieces = 0, experts = 0;
+    Size call, seat, wants, pieces = 0;
     PyObject *work;
     Items items;
     bool is_reply;
@@ -110,7 +144,9 @@ KERNEL(write_call) {
         pieces += count_of(item->picks);
     }
     if (!within(0, pieces, wants == PROOFS ? l->max_proofs : l->max_pieces)) return NULL;
-    if (!(work = encode(t, l, items, pieces, wants, &experts))) return NULL;
+    work = t->seats.is_carried[seat] ? PyBytes_FromString("") : encode(t, l, items, pieces, wants);
+    if (!work) return NULL;
+    const Size experts = count_experts(t, l, items);
 
     if (wants == SUMS) EACH_ITEM(item, items) move_picks(t, *item, SUM_ASKED);
     const double proof_s = t->seats.proof_s[seat], expert_s = t->seats.expert_s[seat];

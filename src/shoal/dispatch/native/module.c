@@ -124,6 +124,10 @@ static bool read_argument(char letter, PyObject *value, Tables **t, void *into) 
     case 'd': return (*(double *)into = PyFloat_AsDouble(value)) != -1 || !PyErr_Occurred();
     case 'p': return (*(bool *)into = PyObject_IsTrue(value) > 0) || !PyErr_Occurred();
     case 'S': return PyBytes_Check(*(Object *)into = value) || refuse("that must be bytes");
+    case 'B':
+        return PyBytes_Check(*(Object *)into = value) ||
+               (PyMemoryView_Check(value) && PyBuffer_IsContiguous(PyMemoryView_GET_BUFFER(value), 'C')) ||
+               refuse("that must be bytes");
     case 'L': return PyList_Check(*(Object *)into = value) || refuse("that must be a list");
     default: return (*(Object *)into = value);
     }

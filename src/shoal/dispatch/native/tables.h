@@ -25,7 +25,7 @@ typedef struct {
     X(double, slack, 1) X(double, cpu_at, 1) X(double, uplink_at, 1) X(double, short_until, 1)             \
     X(double, replies_until, 1) X(double, handicap_s, 1) X(double, heard_at, 1) X(double, called_at, 1)    \
     X(double, room_s, 1) X(int32_t, planned, 1) X(bool, next_door, 1) X(int64_t, booked, 1)                \
-    X(int64_t, answered, 1) X(int32_t, latest_call, 1) X(double, others_until, 1)
+    X(int64_t, answered, 1) X(int32_t, latest_call, 1) X(bool, is_carried, 1) X(double, others_until, 1)
 #define CALLS(X)                                                                                          \
     X(int32_t, seat, 1) X(int64_t, number, 1) X(int32_t, later_call, 1) X(int32_t, pieces, 1)              \
     X(uint8_t, wants, 1) X(int32_t, in_flight, 1) X(double, sent_at, 1) X(double, compute_s, 1)            \
@@ -97,7 +97,7 @@ typedef struct {
 } Slots;
 
 /* Reads a kernel's arguments, a letter each: T tables, P a pool, I items of the tables before them, R rows,
- * S bytes, L a list, O any object, n a size, d a double, p a bool. It takes no references. */
+ * S bytes, B bytes or a view of some, L a list, O any object, n a size, d a double, p a bool. It takes no references. */
 bool parse(PyObject *const *args, Size count, const char *letters, ...);
 #define PARSE(...) parse(args, arg_count, __VA_ARGS__)
 
@@ -110,7 +110,7 @@ static inline bool within(Size first, Size count, Size size) {
 }
 
 #define KERNELS(X)                                                                                        \
-    X(load) X(write_call) X(note_sent) X(note_answer) X(note_proofs) X(note_sums)                          \
+    X(load) X(write_work) X(write_call) X(note_sent) X(note_answer) X(note_proofs) X(note_sums)                          \
     X(move) X(move_rows) X(take_totals) X(judge_sums) X(take_checked) X(find_waiting) X(take_overdue)      \
     X(cover) X(fill) X(deal) X(soonest_prover) X(use_huge_pages)
 #define KERNEL(name) PyObject *name(PyObject *Py_UNUSED(module), PyObject *const *args, Size arg_count)
@@ -136,6 +136,14 @@ static inline double later(double a, double b) { return a > b ? a : b; }
 static inline int count_of(Picks picks) { return __builtin_popcountll(picks); }
 static inline Picks all_picks(Size count) { return ~(Picks)0 >> (MAX_PICKS - count); }
 static inline Size row_bytes(const Pool *l) { return l->input_bytes + COUNT_BYTES + PICK_BYTES * l->top_k; }
+
+/* Of what `parse` took as B. Nothing releases a view that the tables hold. */
+static inline const uint8_t *start_of(PyObject *data) {
+    return PyBytes_Check(data) ? (const uint8_t *)PyBytes_AS_STRING(data) : PyMemoryView_GET_BUFFER(data)->buf;
+}
+static inline Size length_of(PyObject *data) {
+    return PyBytes_Check(data) ? PyBytes_GET_SIZE(data) : PyMemoryView_GET_BUFFER(data)->len;
+}
 
 /* Appends, and takes over the reference. False if there was none, or no memory. */
 static inline bool append(PyObject *list, PyObject *value) {

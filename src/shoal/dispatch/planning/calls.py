@@ -1,6 +1,5 @@
 """Sends calls, and knows which are owed and which are overdue."""
 
-import secrets
 from collections import defaultdict
 from collections.abc import Callable
 from enum import Enum, auto
@@ -79,14 +78,13 @@ class Caller:
         link = self.link_of(device.id, run, first, asked)
         if not is_probe:
             self.on_asked(device.id, run, first, pieces)
-        ticket, flags, nonce = holder.tickets.issue(run, first, pieces, work, is_probe, link), 0, b""
+        flags = 0
         call = self.owed[holder.seat][call_id] = Call(slot, call_id, holder, wants, items, work, purpose)
         _kernels.note_sent(tables.bound, slot, call, run, first, now)
         if wants == PROOFS and pieces >= holder.pool.compact_from and not device.pace.is_next_door:
-            nonce = secrets.token_bytes(frames.NONCE_BYTES)  # A device that foresaw it could forge a proof.
-            call.binding = nonce + ticket
+            flags = frames.COMPACT
         if hedged is not None:
-            call.is_hedge, flags = True, frames.HEDGE
+            call.is_hedge, flags = True, flags | frames.HEDGE
             if hedged.is_hedge:
                 least_s = self.lag.next_wait_s(now - tables.calls.sent_at.item(hedged.slot))
                 overdue_at = tables.calls.overdue_at[slot] = max(overdue_at, now + least_s)
@@ -94,7 +92,11 @@ class Caller:
             tables.calls.overdue_at[slot], tables.calls.is_probe[slot] = inf, True
         elif overdue_at < self.alarm_at:
             self.alarm_at = overdue_at
-        device.connection.send(frames.pack_call(call_id, flags, ticket, holder.packed_ids, work, nonce))
+        if device.carried:
+            device.carried.ask(holder, call_id, flags, wants, items, run, first, pieces, is_probe, link)
+        else:
+            frame, call.binding = holder.codec.pack(call_id, flags, run, first, pieces, is_probe, link, work)
+            device.connection.send(frame)
 
     def take_overdue(self, by: float) -> list[Call]:
         overdue, self.alarm_at = _kernels.take_overdue(self._tables.bound, by)
@@ -104,4 +106,6 @@ class Caller:
         """No result is awaited any more."""
         calls = self._tables.calls
         del self.owed[call.holder.seat][call.id]
+        if carried := call.holder.device.carried:
+            carried.forget(call.id, call.items)
         calls.owed[call.slot], calls.fate[call.slot], calls.overdue_at[call.slot] = None, Fate.SETTLED, inf

@@ -1,5 +1,7 @@
 """The shape of one version's layer, and the keys that check it."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from shoal.dispatch import limits
@@ -14,10 +16,18 @@ PoolKey = tuple[int, str]  # A cell and a version.
 
 
 class ServedLayer:
-    def __init__(self, manifest: Manifest, index: int, checker: Checker, keys: list[SliceKeys]) -> None:
+    def __init__(
+        self,
+        manifest: Manifest,
+        index: int,
+        checker: Checker,
+        keys: list[SliceKeys],
+        stored_keys: Sequence[bytes] = (),
+    ) -> None:
         shape = manifest.architecture
         self.slices, self.floor = manifest.slices[index], manifest.floors[index]
         self.checker, self.keys, self.arithmetic = checker, keys, manifest.arithmetic
+        self.stored_keys = stored_keys  # For carriers. `keys` are views of these.
         self.rounded = all(each.rounded for each in keys)
         self.hidden, self.top_k = shape.hidden, shape.top_k
         self.depth = len(manifest.slices)  # Of the model.

@@ -6,6 +6,7 @@ from math import exp, inf
 import numpy as np
 
 from shoal.dispatch import _kernels
+from shoal.dispatch.devices.codec import CallCodec
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.tickets import Tickets
 from shoal.dispatch.planning.layer import PoolKey, ServedLayer
@@ -20,16 +21,16 @@ class Holder:
     """A device, with its leases on some of a pool's slices. A call is made, and fenced, under them all."""
 
     __slots__ = (
-        "checker",
+        "codec",
         "device",
+        "hashes",
         "holds",
-        "keys",
         "lease_ids",
+        "ordered_slices",
         "packed_ids",
         "pool",
         "seat",
         "slices",
-        "tickets",
     )
 
     def __init__(self, device: ConnectedDevice, pool: "Pool", slices: list[int], secret: bytes) -> None:
@@ -39,8 +40,9 @@ class Holder:
         self.device, self.seat, self.pool, self.slices = device, device.seat, pool, frozenset(slices)
         self.holds = bytes(at in self.slices for at in range(len(layer.slices)))
         self.lease_ids, self.packed_ids = frozenset(ids), pack_lease_ids(ids)
-        self.checker, self.keys = layer.checker, tuple(layer.keys[at] for at in slices)
-        self.tickets = Tickets(secret, device.id, bytes.fromhex("".join(hashes)))
+        self.ordered_slices, self.hashes = slices, bytes.fromhex("".join(hashes))
+        keys, tickets = tuple(layer.keys[at] for at in slices), Tickets(secret, device.id, self.hashes)
+        self.codec = CallCodec(layer.checker, keys, tickets, self.packed_ids)
 
     @property
     def is_replaceable(self) -> bool:

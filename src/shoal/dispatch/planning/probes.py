@@ -24,7 +24,8 @@ def load_probe(tables: Tables, pool: Pool, slices: list[int], least_pieces: int)
         pick = info.first_expert + random.randrange(info.experts), random.choice(picks)[1]
         made_up.append(work.encode_row(work.Row(scale, values, [pick] * layer.top_k)))
     head = tables.rows.claim(count)
-    _kernels.load(tables.bound, pool.bound, head, b"".join(made_up), 0.0, None, False)
+    data = tables.keep(head, b"".join(made_up), layer.row_bytes)
+    _kernels.load(tables.bound, pool.bound, head, data, 0.0, None, False)
     return pack_items(np.arange(head, head + count), [1] * count)
 
 

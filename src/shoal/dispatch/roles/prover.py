@@ -41,7 +41,15 @@ class Prover:
         pool.primarys_sums_per_s = request.sums_per_s
         count = len(request.rows) // pool.layer.row_bytes
         head = rows.claim(count)
-        _kernels.load(self._tables.bound, pool.bound, head, request.rows, now, None, True)
+        _kernels.load(
+            self._tables.bound,
+            pool.bound,
+            head,
+            self._tables.keep(head, request.rows, pool.layer.row_bytes),
+            now,
+            None,
+            True,
+        )
         _kernels.move_rows(self._tables.bound, head, count, Move.ORDERED)
         rows.is_head[head] = True
         self.orders[head] = Order(pool, request.first, count)

@@ -61,6 +61,8 @@ class Meter:
                 return f"{Path(config).parent.name}/supervisor-0"
             case [_, "-m", module, config, index] if module in self._roles:
                 return f"{Path(config).parent.name}/{self._roles[module]}-{index}"
+            case [_, "-m", "shoal.dispatch.carriers", name, *_]:
+                return "-".join(name.rsplit("/", 1))  # It counts as a dispatcher.
             case [_, "-m", "shoal.lab.fleet", _, shard]:
                 return f"fleet-{shard}"
             case [_, "-m", "shoal.lab.oracle", _]:

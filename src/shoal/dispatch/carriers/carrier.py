@@ -1,0 +1,158 @@
+"""What a carrier does with its dispatcher's orders and its devices' frames. No I/O but theirs.
+
+Replies wait for sums, so proofs are checked one call at a time, between looks at the sockets.
+"""
+
+import itertools
+import time
+from collections import deque
+from collections.abc import Callable
+from functools import cache
+from typing import NamedTuple
+
+from shoal.dispatch._kernels import write_work
+from shoal.dispatch.carriers import messages as m
+from shoal.dispatch.carriers.memory import LEAST_RING_BYTES, RingWriter, map_region
+from shoal.dispatch.devices.codec import CallCodec
+from shoal.dispatch.devices.tickets import Tickets
+from shoal.model.experts.proof import Checker, SliceKeys, key_shape
+from shoal.model.experts.work import PROOFS
+from shoal.wire import frames, sockets
+from shoal.wire.cluster_map import ClusterMap
+
+
+class Holding(NamedTuple):
+    codec: CallCodec
+    layout: tuple[memoryview, int, int, int]  # The first arguments of `write_work`.
+
+
+Owed = tuple[Holding, m.Ask, bytes]  # With its binding. Its work is written again for the check.
+
+
+class CarriedDevice:
+    """One socket's listener and meter."""
+
+    def __init__(self, carrier: "Carrier", number: int, connection: sockets.Socket) -> None:
+        self.number, self.socket = number, connection
+        self.holdings: dict[int, Holding] = {}  # By pool.
+        self.owed: dict[int, Owed] = {}
+        self.waiting = 0  # Its frames in the carrier's queue. None may overtake those.
+        self._carrier = carrier
+
+    def on_frame(self, frame: bytes) -> None:
+        owed = self.owed.get(frames.call_of_result(frame))
+        if self.waiting or (owed and owed[1].wants == PROOFS):
+            self._carrier.put_off(self, frame)
+        else:
+            self.take(frame)
+
+    def on_close(self) -> None:
+        self._carrier.put_off(self, None)
+
+    def pay_for_frame(self) -> bool:
+        self._carrier.tell(m.Chatter(self.number))
+        return True
+
+    def on_held(self, size_bytes: int) -> None:
+        self._carrier.tell(m.Held(self.number, size_bytes))
+
+    def ask(self, ask: m.Ask) -> None:
+        holding = self.holdings[ask.pool]
+        work = write_work(*holding.layout, ask.wants, ask.items)
+        frame, binding = holding.codec.pack(
+            ask.call, ask.flags, ask.run, ask.first, ask.pieces, ask.is_probe, ask.link, work
+        )
+        self.owed[ask.call] = holding, ask, binding
+        self.socket.send(frame)
+
+    def take(self, frame: bytes) -> None:
+        carrier = self._carrier
+        if (owed := self.owed.pop(frames.call_of_result(frame), None)) is None:
+            carrier.tell(m.Frame(self.number, frame))
+            return
+        holding, ask, binding = owed
+        work = write_work(*holding.layout, ask.wants, ask.items) if ask.wants & PROOFS else b""
+        terms, parts = holding.codec.check(frame, ask.wants, ask.items, work, binding)
+        placed = carrier.ring.place(parts) if parts and len(frame) >= LEAST_RING_BYTES else []
+        carrier.tell(m.Answer(self.number, ask.call, terms, [] if placed else parts, placed))
+
+
+class Carrier:
+    def __init__(
+        self,
+        tell: Callable[[m.FromCarrier], None],
+        soon: Callable[[Callable[[], None]], object],
+        rows_file: int,
+        ring_file: int,
+    ) -> None:
+        """`soon` calls back once what was told has left, and the sockets have been looked at."""
+        self.map: ClusterMap | None = None
+        self.ring = RingWriter(ring_file)
+        self.tell, self._soon = tell, soon
+        self._region = cache(lambda region: memoryview(map_region(rows_file, region)))
+        self._checker = cache(lambda *shape: Checker(self._secrets.check, *shape))
+        self._keys: dict[tuple[int, int], tuple[Checker, SliceKeys]] = {}  # By pool and slice.
+        self._devices: dict[int, CarriedDevice] = {}
+        self._numbers, self._queue = itertools.count(), deque[tuple[CarriedDevice, bytes | None]]()
+
+    def on_socket(self, connection: sockets.Socket, peer: str, forwarded: str) -> CarriedDevice:
+        device = CarriedDevice(self, next(self._numbers), connection)
+        self._devices[device.number] = device
+        self.tell(m.Opened(device.number, peer, forwarded))
+        connection.report_to(device)
+        return device
+
+    def put_off(self, device: CarriedDevice, frame: bytes | None) -> None:
+        """None is the end of its connection."""
+        if not self._queue:
+            self._soon(self._take_next)
+        self._queue.append((device, frame))
+        device.waiting += 1
+
+    def _take_next(self) -> None:
+        device, frame = self._queue.popleft()
+        device.waiting -= 1
+        if self._queue:
+            self._soon(self._take_next)
+        if frame is None:
+            del self._devices[device.number]
+            self.tell(m.Closed(device.number))
+        else:
+            device.take(frame)
+
+    def obey(self, orders: list[m.ToCarrier]) -> None:
+        for order in orders:
+            if type(order) is m.Ask:
+                if device := self._devices.get(order.socket):
+                    device.ask(order)
+                continue
+            match order:
+                case m.Send(number, frame) if device := self._devices.get(number):
+                    device.socket.send(frame)
+                case m.Taken(position):
+                    self.ring.taken = position
+                case m.Ping(number):
+                    self.tell(m.Pong(number, time.process_time()))
+                case m.Hold() if device := self._devices.get(order.socket):
+                    device.holdings[order.pool] = self._holding(order)
+                case m.Forget(number, call) if device := self._devices.get(number):
+                    device.owed.pop(call, None)
+                case m.Close(number, at_once) if device := self._devices.get(number):
+                    device.socket.drop() if at_once else device.socket.close()
+                case m.Keys(pool, at, stored):
+                    checker = self._checker(*key_shape(stored))
+                    self._keys[pool, at] = checker, checker.load_keys(stored)
+                case m.Retire(pool):
+                    self._keys = {place: its for place, its in self._keys.items() if place[0] != pool}
+                    for device in self._devices.values():
+                        device.holdings.pop(pool, None)
+                case m.Map(cluster):
+                    self.map = cluster
+                case m.Secrets():
+                    self._secrets = order
+
+    def _holding(self, hold: m.Hold) -> Holding:
+        checkers, keys = zip(*(self._keys[hold.pool, at] for at in hold.slices), strict=True)
+        tickets = Tickets(self._secrets.tickets, hold.device, hold.hashes)
+        layout = self._region(hold.region), hold.row_bytes, hold.input_bytes, hold.floor
+        return Holding(CallCodec(checkers[0], keys, tickets, hold.lease_ids), layout)

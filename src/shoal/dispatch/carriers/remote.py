@@ -1,0 +1,150 @@
+"""A carrier and its sockets, as their dispatcher sees them. No I/O."""
+
+from collections import deque
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any, Protocol
+
+from shoal.dispatch.carriers import messages as m
+from shoal.dispatch.carriers.memory import RING_BYTES, RingReader, SharedRows
+from shoal.dispatch.tables import ITEM_BYTES
+from shoal.wire.sockets import Meter
+
+if TYPE_CHECKING:
+    from shoal.dispatch.planning.pool import Holder
+
+
+class Listener(Protocol):
+    on_frame: Callable[[Any], None]  # It also gets each `Answer`.
+
+    def on_close(self) -> None: ...
+
+
+class CarriedSocket:
+    """It stands in for a `sockets.Socket`. But a call goes to `ask`, and its result comes back checked."""
+
+    listener: Listener
+    meter: Meter
+
+    def __init__(self, carrier: "RemoteCarrier", number: int) -> None:
+        self.largest_call_bytes = 0
+        self.holders: dict[int, Holder] = {}  # By pool: the one that the carrier was last told of.
+        self._carrier, self._number, self._send = carrier, number, carrier.send
+
+    def report_to(self, meter: Meter) -> None:
+        self.meter = meter
+
+    def send(self, frame: bytes) -> None:
+        self._send(m.Send(self._number, frame))
+
+    def close(self) -> None:
+        self._send(m.Close(self._number, False))
+
+    def drop(self) -> None:
+        self._send(m.Close(self._number, True))
+
+    def ask(
+        self,
+        holder: "Holder",
+        call: int,
+        flags: int,
+        wants: int,
+        items: bytes,
+        run: bytes,
+        first: int,
+        pieces: int,
+        is_probe: bool,
+        link: int,
+    ) -> None:
+        pool = holder.pool
+        if self.holders.get(pool.number) is not holder:
+            self.holders[pool.number] = holder
+            self._carrier.introduce(self._number, holder)
+        if (size_bytes := len(items) // ITEM_BYTES * pool.layer.row_bytes) > self.largest_call_bytes:
+            self.largest_call_bytes = size_bytes
+        self._send(
+            m.Ask(self._number, pool.number, call, flags, wants, items, run, first, pieces, is_probe, link)
+        )
+
+    def forget(self, call: int, items: bytes) -> None:
+        """The carrier may still read the call's rows, until it has heard this."""
+        self._send(m.Forget(self._number, call))
+        self._carrier.keep(items)
+
+
+class RemoteCarrier:
+    def __init__(
+        self,
+        send: Callable[[m.ToCarrier], None],
+        rows: SharedRows,
+        ring_file: int,
+        on_socket: Callable[[CarriedSocket, str, str], Listener],
+    ) -> None:
+        self.send = send
+        self.sockets: dict[int, CarriedSocket] = {}
+        self.pings = self.pongs = self.opened = 0
+        self.cpu_s = 0.0
+        self._forgotten = deque[tuple[int, bytes]]()  # Calls' items, each after so many pings.
+        self._rows, self._ring, self._on_socket = rows, RingReader(ring_file), on_socket
+        self._told_taken = 0
+        self._has_keys: dict[int, set[int]] = {}  # By pool: the slices.
+
+    def ping(self) -> None:
+        self.pings += 1
+        self.send(m.Ping(self.pings))
+
+    def keep(self, items: bytes) -> None:
+        self._forgotten.append((self.pings, items))
+
+    def in_transit(self) -> bytes:
+        """The items of the calls that have ended, as far as it may not have heard so."""
+        return b"".join([items for _, items in self._forgotten])
+
+    def introduce(self, number: int, holder: "Holder") -> None:
+        pool, layer, slices = holder.pool.number, holder.pool.layer, holder.ordered_slices
+        has_keys = self._has_keys.setdefault(pool, set())
+        for at in holder.slices - has_keys:
+            self.send(m.Keys(pool, at, layer.stored_keys[at]))
+        has_keys |= holder.slices
+        layout = self._rows.region_of(layer.row_bytes), layer.row_bytes, layer.input_bytes, layer.floor
+        self.send(m.Hold(number, pool, holder.device.id, holder.packed_ids, slices, holder.hashes, *layout))
+
+    def keep_only(self, pools: set[int]) -> None:
+        for pool in self._has_keys.keys() - pools:
+            del self._has_keys[pool]
+            self.send(m.Retire(pool))
+            for each in self.sockets.values():
+                each.holders.pop(pool, None)
+
+    def end(self) -> None:
+        """Its process is dead or dying, and all its connections with it."""
+        while self.sockets:
+            self.sockets.popitem()[1].listener.on_close()
+
+    def hear(self, news: list[m.FromCarrier]) -> None:
+        sockets = self.sockets
+        for each in news:
+            if type(each) is m.Answer:
+                if each.placed:
+                    each.parts = self._ring.take(each.placed)
+                sockets[each.socket].listener.on_frame(each)
+                continue
+            match each:
+                case m.Frame(number, frame):
+                    sockets[number].listener.on_frame(frame)
+                case m.Pong(number, cpu_s):
+                    self.pongs, self.cpu_s = number, cpu_s
+                    while self._forgotten and self._forgotten[0][0] < number:
+                        self._forgotten.popleft()
+                case m.Opened(number, peer, forwarded):
+                    opened = sockets[number] = CarriedSocket(self, number)
+                    opened.listener = self._on_socket(opened, peer, forwarded)
+                    self.opened += 1
+                case m.Held(number, size_bytes) if number in sockets:
+                    sockets[number].meter.on_held(size_bytes)
+                case m.Chatter(number) if not sockets[number].meter.pay_for_frame():
+                    sockets[number].close()
+                case m.Closed(number):
+                    sockets.pop(number).listener.on_close()
+        if self._ring.taken > self._told_taken + RING_BYTES // 4:
+            self._told_taken = self._ring.taken
+            self.send(m.Taken(self._told_taken))

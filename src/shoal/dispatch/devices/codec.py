@@ -1,0 +1,51 @@
+"""All that is done with one holder's bytes, in the dispatcher's own process or in a carrier."""
+
+import secrets
+
+from shoal.dispatch.devices.tickets import Tickets
+from shoal.dispatch.tables import ITEM_BYTES
+from shoal.model.experts.proof import Checker, SliceKeys
+from shoal.model.experts.work import PROOFS, SUMS
+from shoal.wire.frames import COMPACT, NONCE_BYTES, pack_call, unpack_result
+
+COPIED_BYTES = 8192  # A smaller result costs less to copy than to view.
+
+Terms = list[int] | None  # Each is None if its part of the result is wrong, and empty if none was wanted.
+Parts = list[tuple[bytes, int]] | None
+
+
+class CallCodec:
+    __slots__ = ("_checker", "_keys", "_lease_ids", "_tickets")
+
+    def __init__(
+        self, checker: Checker, keys: tuple[SliceKeys, ...], tickets: Tickets, lease_ids: bytes
+    ) -> None:
+        self._checker, self._keys, self._tickets, self._lease_ids = checker, keys, tickets, lease_ids
+
+    def pack(
+        self,
+        call: int,
+        flags: int,
+        run: bytes,
+        first: int,
+        pieces: int,
+        is_probe: bool,
+        link: int,
+        work: bytes,
+    ) -> tuple[bytes, bytes]:
+        """The call's frame, and its binding: its nonce and its ticket, if its proofs may be compact."""
+        ticket = self._tickets.issue(run, first, pieces, work, is_probe, link)
+        if not flags & COMPACT:
+            return pack_call(call, flags, ticket, self._lease_ids, work), b""
+        nonce = secrets.token_bytes(NONCE_BYTES)  # A device that foresaw it could forge a proof.
+        return pack_call(call, flags, ticket, self._lease_ids, work, nonce), nonce + ticket
+
+    def check(
+        self, result: bytes, wants: int, items: bytes, work: bytes, binding: bytes
+    ) -> tuple[Terms, Parts]:
+        """Proofs are checked whole. A sum is only read, and is right if it agrees with its proofs' terms."""
+        _, sums, proofs = (
+            unpack_result(result) if len(result) < COPIED_BYTES else unpack_result(memoryview(result))
+        )
+        terms = [] if wants == SUMS else self._checker.terms(self._keys, work, proofs, binding)
+        return terms, [] if wants == PROOFS else self._checker.read_sums(sums, len(items) // ITEM_BYTES)

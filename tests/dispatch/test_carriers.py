@@ -1,0 +1,190 @@
+"""Real carriers' processes beside a dispatcher in this one, and their shared memory."""
+
+import asyncio
+import contextlib
+import os
+import random
+from dataclasses import replace
+from pathlib import Path
+
+import aiohttp
+import numpy as np
+import pytest
+
+from shoal.config.secrets import Secrets
+from shoal.config.settings import Settings
+from shoal.dispatch import _kernels
+from shoal.dispatch.carriers import child, crew, memory
+from shoal.dispatch.carriers import messages as m
+from shoal.dispatch.carriers.crew import Crew, spare_cores
+from shoal.dispatch.rules import Rules
+from shoal.dispatch.tables import pack_items
+from shoal.model.experts import work
+from shoal.process import handover
+from shoal.wire import frames, sockets
+from shoal.wire.cluster_map import Cell, ClusterMap, Process
+from tests.clusters import eventually
+from tests.dispatch.test_ticker import HEARTBEAT, HERE, NAT, Served
+from tests.promises.station import SECRET
+
+
+def cluster_of(primaries, here):
+    processes = [Process(f"d{at}", "c" if at < here else "far", "", 0, "") for at in range(primaries + 1)]
+    cells = [Cell(at, (f"d{at}", f"d{primaries}")) for at in range(primaries)]
+    return ClusterMap(1, 1, "c", [], [], processes, cells, [], None)
+
+
+@pytest.fixture
+async def start(monkeypatch, tmp_path):
+    monkeypatch.setattr(crew, "PING_S", 0.02)
+    for name in "HUNG_PINGS", "START_PINGS", "RESTING_PINGS":
+        monkeypatch.setattr(crew, name, 10**6)
+
+    async def start(devices_a_carrier=128, **options):
+        served, settings = (
+            Served(),
+            Settings(name="c", dir=tmp_path, secret_file=tmp_path, cores=4, api_keys=False, **options),
+        )
+        await served.open(exits)
+        briefing, rules = (
+            handover.pack(settings, Secrets.unchanged(SECRET.hex())),
+            replace(Rules(), devices_a_carrier=devices_a_carrier),
+        )
+        secrets, on_socket = m.Secrets(SECRET, SECRET), served.service.on_socket
+        its = served.crew = Crew(served.dispatcher, "c/d0", settings, briefing, secrets, on_socket, rules)
+        its.follow(cluster_of(1, 1))
+
+        def on_own(*arguments):
+            its.on_own((meter := on_socket(*arguments)).session)
+            return meter
+
+        port = await sockets.serve(HERE, 0, None, on_own, divert=its.divert)
+        served._port = port.sockets[0].getsockname()[1]
+        exits.callback(lambda: [(each.child.kill(), each.child.process.wait()) for each in its.members])
+        exits.callback(lambda: [task.cancel() for task in its._watchers])
+        exits.callback(asyncio.create_task(its.run()).cancel)
+        exits.callback(port.close)
+        return served
+
+    with contextlib.ExitStack() as exits:
+        yield start
+    await asyncio.sleep(0.05)
+
+
+def spread(served):
+    return sorted(len(each.remote.sockets) for each in served.crew.members)
+
+
+@pytest.mark.parametrize(
+    ("cores", "primaries", "here", "spare"), [(8, 12, 4, 1), (24, 3, 3, 4), (16, 2, 0, 8), (16, 0, 1, 0)]
+)
+def test_half_of_the_cores_are_shared_among_the_primaries_here(cores, primaries, here, spare):
+    assert (
+        spare_cores(
+            Settings(name="c", dir=Path(), secret_file=Path(), cores=cores), cluster_of(primaries, here)
+        )
+        == spare
+    )
+
+
+async def test_carriers_come_with_the_devices_and_go_with_them(start, monkeypatch):
+    served = await start(devices_a_carrier=2)
+    holder, idle = await served.holder(), await served.stranger(NAT)
+    link, heard = await served.engine()
+    await served.ask(link, heard)
+    assert not served.crew.members
+    lines = [await served.stranger(NAT) for _ in range(4)]
+    await eventually(idle.closed.is_set)
+    assert spread(served) == [2, 2]
+    await served.ask(link, heard)
+    assert not holder.closed.is_set()  # Its slices have no other holder.
+    monkeypatch.setattr(crew, "IDLE_PINGS", 1)
+    for line in lines:
+        line.close()
+    await eventually(lambda: not served.crew.members)
+    await served.ask(link, heard)
+
+
+async def test_a_working_device_moves_to_a_carrier_when_others_can_stand_in(start):
+    served = await start(devices_a_carrier=1)
+    first = await served.holder()
+    link, heard = await served.engine()
+    for _ in range(8):
+        await served.holder()
+    while not first.closed.is_set():
+        await served.ask(link, heard)
+    assert not first.refusal and spread(served) == [4, 4]
+
+
+async def test_a_carrier_that_cannot_start_leaves_the_sockets_to_the_dispatcher(start, monkeypatch):
+    monkeypatch.setattr(child, "MODULE", "no.such.module")
+    served = await start(carriers=1)
+    with pytest.raises(ConnectionError):
+        await served.holder()
+    await eventually(lambda: not served.crew.members)
+    await served.holder()
+    await served.ask(*await served.engine())
+
+
+@pytest.mark.parametrize("frame", [HEARTBEAT, frames.pack_result(7, b"", b""), bytes([frames.RESULT])])
+async def test_a_carried_stranger_is_limited_too_and_a_neighbour_still_serves(start, frame):
+    served = await start(carriers=1)
+    await served.holder()
+    engine, stranger = await served.engine(), await served.stranger(NAT)
+    while not stranger.closed.is_set():
+        for _ in range(500):
+            stranger._connection.send(frame)
+        await served.ask(*engine)
+    assert stranger.refusal
+
+
+async def test_a_carrier_turns_other_sites_pages_away(start):
+    served = await start(carriers=1)
+    async with aiohttp.ClientSession() as http:
+        with pytest.raises(aiohttp.WSServerHandshakeError, match="403"):
+            await http.ws_connect(f"ws://{HERE}:{served._port}", origin="https://example.org")
+
+
+def test_no_sum_is_overwritten_in_the_ring_before_it_is_taken(monkeypatch):
+    monkeypatch.setattr(memory, "RING_BYTES", 4096)
+    rng, file, waiting, refused = random.Random(1), memory.new_ring(), [], 0
+    writer, reader = memory.RingWriter(file), memory.RingReader(file)
+    os.close(file)
+    for _ in range(5000):
+        parts = [
+            (rng.randbytes(rng.choice([1, 100, 1500, 4096, 5000])), at) for at in range(rng.randint(1, 3))
+        ]
+        if placed := writer.place(parts):
+            waiting.append((placed, parts))
+        refused += not placed
+        while waiting and rng.random() < 0.2:
+            placed, parts = waiting.pop(0)
+            assert reader.take(placed) == parts
+            writer.taken = reader.taken
+    assert refused and reader.taken > 100 * 4096
+
+
+def test_work_is_written_from_rows_at_their_slots_and_from_nowhere_else():
+    rng, hidden, picks = random.Random(2), 16, 5
+    size, input_bytes = work.row_bytes(hidden, picks), work.input_bytes(hidden)
+    chosen = [[(rng.randrange(99), 0.5) for _ in range(picks)] for _ in range(9)]
+    values = [np.frombuffer(rng.randbytes(hidden), "i1") for _ in chosen]
+    rows = memoryview(
+        b"".join(work.encode_row(work.Row(1.0, *each)) for each in zip(values, chosen, strict=True))
+    )
+    for _ in range(2000):
+        slots = [rng.choice([-1, 9, 1 << 60, *range(9), *range(9)]) for _ in range(rng.randint(1, 3))]
+        masks = [rng.choice([1 << picks, 1 << 63, *range(1, 1 << picks)]) for _ in slots]
+        arguments = rows, size, input_bytes, -3, work.PROOFS, pack_items(slots, masks)
+        if max(masks) >> picks or not set(slots) <= set(range(9)):
+            with pytest.raises(ValueError, match="no such"):
+                _kernels.write_work(*arguments)
+            continue
+        wanted = [
+            work.Row(1.0, values[slot], [pick for at, pick in enumerate(chosen[slot]) if mask >> at & 1])
+            for slot, mask in zip(slots, masks, strict=True)
+        ]
+        assert _kernels.write_work(*arguments) == work.encode_work(work.Work(-3, work.PROOFS, wanted))
+    for sizes in (0, 0), (size, size), (-1, 4), (size, -1):
+        with pytest.raises(ValueError, match="no such"):
+            _kernels.write_work(rows, *sizes, 0, work.SUMS, pack_items([0], [1]))
