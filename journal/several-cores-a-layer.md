@@ -1,5 +1,7 @@
 # Several cores for a layer
 
+Since 0.4, [carriers](carriers.md) replace the split by role.
+
 ## The problem
 
 Every token passes every layer's dispatcher. Each is one core that is nine tenths busy, while the uplinks are under half full.
@@ -14,7 +16,7 @@ The other design's patch applies to the commit that last changed it.
 whose primaries all use 0.8 of a core, as long as each cell would still have a process if the largest coordinator were lost. A core with half the rows is hardly less busy, so cells
 merge by their pieces: after a minute under 0.6 of what one cell fewer has carried. Only the rule is tested. It has not run in a cluster.
 
-**A split by role** ([`roles/`](../src/shoal/dispatch/roles/)). A cell's standby already has a lease on every device, and is idle. So a primary that uses 0.6 of a core keeps only replies' sums.
+**A split by role** (`dispatch/roles/`, in 0.3). A cell's standby already has a lease on every device, and is idle. So a primary that uses 0.6 of a core keeps only replies' sums.
 
 - It sends those rows to the standby, which has them proved, and returns eight numbers a row. The primary holds its sums against those.
 - Engines send prompts straight to the standby. The two tell each other how long each device is booked.

@@ -1,6 +1,6 @@
 """A scenario in virtual time: the real engine, before a real dispatcher with one layer's emulated devices.
 
-    python -m benchmarks.engine.scheduler scenarios/drafted-tenth.toml --cpu 0.6 --split
+    python -m benchmarks.engine.scheduler scenarios/drafted-tenth.toml --cpu 0.6
     python -m benchmarks.engine.scheduler scenarios/fifth.toml --batch 1000
     python -m benchmarks.engine.scheduler 7 --load 0.3 --bursts
 
@@ -26,7 +26,6 @@ from benchmarks.dispatch.one_layer import WARM_UP_S, Chats
 from benchmarks.dispatch.one_layer_fleet import gather_devices, inflict
 from benchmarks.engine.busy_world import BusyWorld
 from benchmarks.engine.chains import RIGHT, WRONG, ZEROS, idle_version
-from benchmarks.engine.standby import Standby
 from shoal.dispatch.planning.policy import Policy
 from shoal.dispatch.rules import Rules as DispatchRules
 from shoal.engine.drafter import Guess
@@ -50,17 +49,15 @@ LINK_S = 0.0002  # Each way, between the engine and the dispatcher.
 class Player:
     """The engine's host, its clients and its drafter."""
 
-    def __init__(self, world, scenario, layer, rules, standby=None):
+    def __init__(self, world, scenario, layer, rules):
         self.world, self.scenario, self.layers = world, scenario, scenario.model.layers
         self.zero, self.replies, self.gauges = WARM_UP_S + scenario.ramp_s, [], []
         self._layer, self._counts, self._streams, self._due_at = layer, {}, itertools.count(), np.inf
         self._busy = self._busy_s = 0.0
         self.engine = Engine(1 << 40, rules, self if scenario.drafts else None)
         self.engine.add_version(idle_version(self.layers))
-        self.engine.follow({""}, [Cell(at, ("d", "s")) for at in range(self.layers)], self.layers, 0.0)
+        self.engine.follow({""}, [Cell(at, ("d",)) for at in range(self.layers)], self.layers, 0.0)
         self._attach("d", world)
-        if standby:
-            self._attach("s", standby)
         self._others = [Link(None) for _ in range(self.layers - 1)]
         world.at(WARM_UP_S - 1, self._tick)
 
@@ -174,17 +171,14 @@ def figures(player):
     return {name: np.round(value, 3).tolist() for name, value in found.items()}
 
 
-def run(scenario, rules, cpu, batch, split=False):
+def run(scenario, rules, cpu, batch):
     random.seed(scenario.seed)
     with tempfile.TemporaryDirectory() as folder:
         model = Model.open(make_versions(scenario, Path(folder))[0])
         world = BusyWorld(cpu, scenario, model, DispatchRules(), Policy)
         layer = Chats(world, scenario, model)
-        standby = Standby(world, cpu, scenario, model, DispatchRules(), Policy) if split else None
     devices = gather_devices(world, scenario, layer.demand)
-    if standby:
-        devices += [standby.connect(device) for device in devices]
-    player = Player(world, scenario, layer, rules, standby)
+    player = Player(world, scenario, layer, rules)
     for kind in scenario.chats:
         for slot in range(0, kind.sessions, player.layers):
             at_s = scenario.ramp_s * (slot / kind.sessions - 1) if kind.start_s is None else kind.start_s
@@ -207,7 +201,6 @@ def main():
     parser.add_argument("--seconds", type=float, help="in place of the scenario's")
     parser.add_argument("--cpu", type=float, default=0.8, help="a dispatcher's costs, over those of 0.2.1")
     parser.add_argument("--batch", type=int, default=0, help="so many requests come as batch work")
-    parser.add_argument("--split", action="store_true", help="the dispatcher has an idle standby")
     parser.add_argument("--rule", action="append", default=[], metavar="NAME=VALUE")
     options = parser.parse_args()
     if options.scenario.isdigit():
@@ -219,7 +212,7 @@ def main():
         events = [event for event in scenario.events if event.at_s < options.seconds]
         scenario = replace(scenario, duration_s=options.seconds, events=events)
     rules = Rules(**{name: json.loads(value) for name, value in (rule.split("=") for rule in options.rule)})
-    print(json.dumps(run(scenario, rules, options.cpu, options.batch, options.split)))
+    print(json.dumps(run(scenario, rules, options.cpu, options.batch)))
 
 
 if __name__ == "__main__":

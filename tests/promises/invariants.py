@@ -20,12 +20,11 @@ def check_tables(dispatcher):
     bundles = [
         bundle for client in dispatcher._bundles.clients.values() for bundle in client.bundles.values()
     ]
-    _check_bundles(tables.rows, bundles, dispatcher._roles.prover.orders)
-    away = [row for split in dispatcher._roles.splits.values() for row in split.away.values()]
+    _check_bundles(tables.rows, bundles)
     _check_calls(tables, owed, planner.caller.owed, devices)
-    _check_sums(tables, dispatcher._roles.prover.orders)
+    _check_sums(tables)
     dealt = [items for policy in planner.policies.values() for _, items in policy.dealt]
-    _check_responsibility(tables, owed, dealt, away, planner.caller.alarm_at)
+    _check_responsibility(tables, owed, dealt, planner.caller.alarm_at)
     _check_seats(tables.seats, devices, [policy.pool for policy in planner.policies.values()])
 
 
@@ -44,11 +43,9 @@ def _within(masks, others):
     return not (masks & ~others).any()
 
 
-def _check_bundles(rows, bundles, orders):
-    assert sorted([*(bundle.head for bundle in bundles), *orders]) == np.flatnonzero(rows.is_head).tolist()
+def _check_bundles(rows, bundles):
+    assert sorted(bundle.head for bundle in bundles) == np.flatnonzero(rows.is_head).tolist()
     has_bundle = np.zeros(rows.size, bool)
-    for head, order in orders.items():
-        has_bundle[head : head + order.rows] = True
     for bundle in bundles:
         span = slice(bundle.head, bundle.head + bundle.count)
         assert rows.bundle[bundle.head] is bundle and not has_bundle[span].any()
@@ -82,26 +79,20 @@ def _check_calls(tables, owed, by_seat, devices):
             assert bytes(rows.data[row][rows.offset[row] :][:size]) in work, "a call's row was reused"
 
 
-def _check_sums(tables, orders):
+def _check_sums(tables):
     calls, rows, sums = tables.calls, tables.rows, tables.sums
     assert rows.taken[sums.row[sums.taken]].all() and calls.taken[sums.call[sums.taken]].all()
     assert (np.bincount(sums.call[sums.taken], minlength=calls.size) == calls.unjudged_sums).all()
     in_use, judged = sums.taken & sums.used, np.zeros_like(rows.unchecked)
     np.bitwise_or.at(judged, sums.row[in_use], sums.picks[in_use])
-    summed = rows.unchecked & ~rows.unsummed * ~np.isin(rows.head, list(orders))
+    summed = rows.unchecked & ~rows.unsummed
     assert _within(summed, judged), "a sum is in use, and will never be judged"
     assert _within(judged * (rows.unchecked != 0), rows.unchecked), "a sum counts as checked too early"
 
 
-def _check_responsibility(tables, owed, dealt, away, alarm_at):
+def _check_responsibility(tables, owed, dealt, alarm_at):
     rows = tables.rows
     will_come = {SUMS: rows.unplaced.copy(), PROOFS: rows.queued.copy()}
-    away = [  # A slot's next row is not the standby's.
-        slot
-        for slot, data, at in away
-        if slot < rows.size and rows.data[slot] is data and rows.offset[slot] == at
-    ]
-    will_come[PROOFS][away] |= rows.unproved[away]
     items = np.frombuffer(b"".join(dealt), ITEM)
     assert rows.taken[items["row"]].all(), "a batch outlived its row"
     np.bitwise_or.at(will_come[PROOFS], items["row"], items["picks"])

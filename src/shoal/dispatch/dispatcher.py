@@ -30,7 +30,6 @@ from shoal.dispatch.planning.layer import PoolKey
 from shoal.dispatch.planning.planner import MakePolicy, Parts, Planner
 from shoal.dispatch.planning.policy import Policy
 from shoal.dispatch.reports import Reports
-from shoal.dispatch.roles.roles import RoleNews, Roles
 from shoal.dispatch.rounds import Rounds
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
@@ -43,7 +42,7 @@ from shoal.wire.listing_messages import ListDevices
 from shoal.wire.market_messages import FromMarket, Grants, Lead
 from shoal.wire.row_messages import Attach, Drop, Health, Keep, Rows, Stuck, ToDispatcher
 
-FromPeer = ToDispatcher | FromMarket | ListDevices | RoleNews
+FromPeer = ToDispatcher | FromMarket | ListDevices
 CHORES_A_REVIEW = 8  # Housekeeping comes in small parts, so that no reply waits for it all.
 CHORES_A_VISIT = 4  # But code that has rested is slow, so the parts are not too small.
 LATE_REVIEWS = 1.25  # A full core is slow with its chores, and engines would take it for silent.
@@ -85,7 +84,6 @@ class Dispatcher:
         self._lease_manager, self._reports = lease_manager, Reports(lease_manager, planner, rules)
         self.register, writer.connected = lease_manager.register, lease_manager.devices
         self._rounds = Rounds(tables.seats, lease_manager, planner, results, self._reports, timeouts, rules)
-        self._roles = Roles(tables, planner, lease_manager.devices, keyring.name, rules)
 
         self._chores, self._carriers_busy = 0, 0.0
         self._on_checked: Callable[[], None] | None = None
@@ -137,21 +135,17 @@ class Dispatcher:
                 self._reports.take_grants(link, message, now)
             case ListDevices():
                 self.register.send_page(link, message, now)
-            case _ if isinstance(message, RoleNews):
-                self._roles.take(link, message, now)
 
     def on_link_closed(self, link: Link) -> None:
         if link is self._reports.market:
             self._reports.market = None
         self._bundles.detach(link)
         self.register.on_link_closed(link)
-        self._roles.on_link_closed(link)
 
     def follow(self, duties: Duties, now: float) -> None:
         """The cluster's map has changed, or keys that were missing may be back."""
         self._lease_manager.duties, policies = duties, self._planner.policies
         self.register.slice_names = duties.slice_names
-        self._roles.spare_for = duties.spare_for
         if retired := policies.keys() - duties.pool_keys():
             self._retire(retired)
         for key in sorted(duties.pool_keys() - policies.keys()):
@@ -266,7 +260,6 @@ class Dispatcher:
             "jobs": sum(len(client.bundles) for client in bundles.clients.values()),
             "crowding": bundles.queueing_delay.network.level,
             "strain": self._overload,
-            "split_cells": sum(split.is_on for split in self._roles.splits.values()),
             "limp": self.starvation.grade,
             "on_probation": len(self._planner.on_probation()),
             "jammed_cells": len(self._jams.since),
@@ -290,8 +283,6 @@ class Dispatcher:
 
     def _set_timer(self, now: float) -> None:
         """Batches of answers that are due leave first. A tick or a step may have begun others."""
-        if self._roles.prover.primary and not self._work:
-            self._roles.prover.tell_bookings(now)
         due_at = self._bundles.batcher.release_due(now)
         if (alarm_at := self._planner.caller.alarm_at + self.lag.grace_s) < due_at:
             due_at = alarm_at
@@ -317,7 +308,6 @@ class Dispatcher:
         elif now >= self._step_at:
             yield from self._step(now)
         else:
-            self._roles.hand_over(now)
             yield from self._planner.serve_waiting(now)
 
     def _step(self, now: float) -> Parts:
@@ -328,13 +318,11 @@ class Dispatcher:
         judge_sums(self._tables, self._bundles, self._credit, now)
         now = yield
         self._bundles.close_checked(now)
-        self._roles.prover.tell_terms()
         if self._on_checked and (
             self._credit.checked or self._bundles.has_unwritten() or self._credit.unlisted().any()
         ):
             self._on_checked()
         now = yield
-        self._roles.hand_over(now)
         yield from self._planner.serve_waiting(now)
 
     def _sweep(self) -> Parts:
@@ -402,7 +390,6 @@ class Dispatcher:
         self._long_unit_s = self._unit_s * (1 + rules.overloaded_steps * self._overload)
         self._reports.send(now)
         health = self._health()
-        self._roles.review(health, self._bundles.replies, self._busy, now)
         for client in self._bundles.clients.values():
             client.send_news(health)
         if self._bundles.has_stuck or any(pool.ranking.lacks_holders for pool in pools):

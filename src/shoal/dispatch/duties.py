@@ -17,10 +17,6 @@ class Duties:
         self.cells = {cell for cell, place in places.items() if name in place.dispatchers}
         self.epoch, self.serving, self._cluster = cluster.epoch, cluster.serving, cluster
         self.dispatcher_count = max(1, len({name for cell in cluster.cells for name in cell.dispatchers}))
-        pairs = {cell: place.dispatchers for cell, place in places.items() if cell in self.cells}
-        # Of the cells that it is the primary of. With none, it can help the first that it stands by for.
-        self.standbys = {cell: pair[1:2] for cell, pair in pairs.items() if pair[0] == name}
-        self.spare_for = None if self.standbys else min(pairs, default=None)
         self._manifests = {version: manifest_of(version) for version in cluster.versions}
         infos = [info for each in self._manifests.values() for layer in each.slices for info in layer]
         self._offers = {info.hash: Offer(info.hash, info.size_bytes) for info in infos}

@@ -131,13 +131,6 @@ class Rules:
     loading_quiet_s: float = 2.5  # A device reports its download more often than this.
     roll_call_share: float = 0.01  # With so many heartbeats a little late, a network may be down.
 
-    # A primary that uses this share of a core splits its cell with an idle standby that has enough of its
-    # devices. They merge when both together have long used less.
-    split_busy: float = 0.6
-    split_strength: float = 0.85
-    split_hold_s: float = 10.0
-    split_timeout_s: float = 0.5  # With a standby that does not report.
-
     # A dispatcher with spare cores has a carrier for so many devices, unless those are all that it has.
     devices_a_carrier: int = 128
     most_carriers: int = 8  # With more, the dispatcher's own core would be the limit.

@@ -34,7 +34,6 @@ from shoal.dispatch.planning.planner import MakePolicy
 from shoal.dispatch.planning.policy import Policy
 from shoal.dispatch.recent_calls import RecentCalls
 from shoal.dispatch.register import Sighting
-from shoal.dispatch.roles.roles import Reached
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
 from shoal.dispatch.ticker import Ticker
@@ -48,11 +47,10 @@ from shoal.process.role import Role
 from shoal.store import cadence
 from shoal.store.base import StoreAway
 from shoal.wire import peers, sockets
-from shoal.wire.cluster_map import ClusterMap, Process
+from shoal.wire.cluster_map import ClusterMap
 from shoal.wire.connection import Connection
 from shoal.wire.listing_messages import ListDevices
 from shoal.wire.market_messages import FromMarket
-from shoal.wire.proof_messages import FromProver, ToProver
 from shoal.wire.row_messages import ToDispatcher
 
 log = logging.getLogger(__name__)
@@ -128,7 +126,6 @@ class DispatcherService:
         self._max_connections = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - limits.SPARE_DESCRIPTORS
         self._has_map, self._hoard = False, Hoard()
         dispatcher.register.on_verdict = log_verdict
-        self._standbys: dict[tuple[int, Process], peers.Dialer] = {}
         self._ban_enforcer = BanEnforcer(lambda: role.bans)
         role.on_bans = lambda: self._ban_enforcer.on_bans(clock.now())
 
@@ -137,20 +134,6 @@ class DispatcherService:
         self._dispatcher.follow(duties, clock.now())
         self._has_map = True
         self._blocks.dispatchers = max(len(cluster.dispatchers), 1)
-        standbys = duties.standbys.items()
-        wanted = {
-            (cell, each) for cell, names in standbys for each in cluster.dispatchers if each.name in names
-        }
-        for key in self._standbys.keys() - wanted:
-            self._standbys.pop(key).close()
-        for key in wanted - self._standbys.keys():
-            self._standbys[key] = self._dial_standby(*key)
-
-    def _dial_standby(self, cell: int, standby: Process) -> peers.Dialer:
-        put, address = self.ticker.put, (standby.host, standby.port, self._role.security)
-        return peers.Dialer(
-            *address, FromProver, put, partial(put, item=Reached(cell)), partial(put, item=None)
-        )
 
     def on_socket(self, socket: sockets.Socket | CarriedSocket, peer: str, forwarded: str) -> DeviceMeter:
         return DeviceMeter(socket, self.on_device(socket, peer, forwarded), self._hoard)
@@ -250,7 +233,7 @@ async def main(
     crew = Crew(dispatcher, role.name, settings, briefing, secrets, service.on_socket, rules)
     role.follow_map(service.on_map)
     role.follow_map(crew.follow)
-    ticker, accepts = service.ticker, ToDispatcher | FromMarket | ListDevices | ToProver
+    ticker, accepts = service.ticker, ToDispatcher | FromMarket | ListDevices
     role.report_metrics(ticker.metrics)
     role.report_metrics(crew.metrics)
     await peers.serve(

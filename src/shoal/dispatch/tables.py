@@ -2,8 +2,7 @@
 
 A row's experts are its picks, and a bit mask names some of them. An item is a row's slot and such a mask.
 Until a pick has its sum, something is responsible for it: its bit in `unplaced`, or a call that has not been
-passed on. Once its sum has been asked for, the same goes for its proof and `queued`; or, in a split cell, the
-standby has the row.
+passed on. Once its sum has been asked for, the same goes for its proof and `queued`.
 """
 
 from collections.abc import Callable, Mapping
@@ -118,7 +117,6 @@ class Seats(Table):
     # Its queues, and its calls, which are numbered.
     cpu_at: Floats = column(float)
     uplink_at: Floats = column(float)
-    others_until: Floats = column(float)  # The cell's other dispatcher has booked its uplink until then.
     booked: Ints = column(np.int64)
     answered: Ints = column(np.int64)  # The highest.
     latest_call: Ints = column(np.int32)
@@ -186,18 +184,17 @@ class Move(IntEnum):
     CLEARED = 0
     OPENED = 1
     TO_PROVE = 2  # Only its proof is wanted.
-    ORDERED = 3  # And the cell's primary waits for that.
-    SUM_PLACED = 4
-    SUM_ASKED = 5
-    SUM_LOST = 6  # Its call is overdue, or has failed.
-    SUM_USED = 7
-    SUM_RIGHT = 8
-    SUM_WRONG = 9
-    PROOF_PLACED = 10
-    PROOF_LOST = 11
-    PROVED = 12
-    SPARED = 13  # Its bundle's verdict need not wait for it.
-    DROPPED = 14
+    SUM_PLACED = 3
+    SUM_ASKED = 4
+    SUM_LOST = 5  # Its call is overdue, or has failed.
+    SUM_USED = 6
+    SUM_RIGHT = 7
+    SUM_WRONG = 8
+    PROOF_PLACED = 9
+    PROOF_LOST = 10
+    PROVED = 11
+    SPARED = 12  # Its bundle's verdict need not wait for it.
+    DROPPED = 13
 
 
 class Wait(IntEnum):

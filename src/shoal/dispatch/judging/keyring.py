@@ -1,6 +1,5 @@
 """The secret check keys of the slices that this dispatcher judges."""
 
-import hmac
 from collections.abc import Callable, Sequence
 from functools import cache
 from typing import NamedTuple
@@ -21,7 +20,6 @@ class Keyring:
         self, secret: bytes, read: Callable[[str], bytes | None], earlier: Sequence["Keyring"] = ()
     ) -> None:
         """`earlier` are under replaced secrets. They serve only claims whose tickets are as old."""
-        self.name = hmac.digest(secret, b"name", "sha256")[:8]  # Equal where proofs give equal terms.
         self._read, self._earlier = read, earlier
         self._loaded: dict[str, Loaded] = {}
         self.checker = cache(lambda hidden, intermediate: Checker(secret, hidden, intermediate))

@@ -199,7 +199,7 @@ KERNEL(note_answer) {
         cpu_at = later(cpu_at, t->calls.sent_at[call]) + t->calls.compute_s[call];
         uplink_at = later(uplink_at, cpu_at) + t->calls.send_s[call];
     }
-    t->seats.cpu_at[seat] = cpu_at, t->seats.uplink_at[seat] = later(uplink_at, t->seats.others_until[seat]);
+    t->seats.cpu_at[seat] = cpu_at, t->seats.uplink_at[seat] = uplink_at;
     Py_RETURN_TRUE;
 }
 

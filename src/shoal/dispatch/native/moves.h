@@ -2,7 +2,7 @@
 enum { UNPLACED = 1, UNSUMMED = 2, UNASKED = 4, QUEUED = 8, UNPROVED = 16, UNCHECKED = 32, EVERY_STATE = 63 };
 
 typedef enum {
-    CLEARED, OPENED, TO_PROVE, ORDERED, SUM_PLACED, SUM_ASKED, SUM_LOST, SUM_USED, SUM_RIGHT, SUM_WRONG,
+    CLEARED, OPENED, TO_PROVE, SUM_PLACED, SUM_ASKED, SUM_LOST, SUM_USED, SUM_RIGHT, SUM_WRONG,
     PROOF_PLACED, PROOF_LOST, PROVED, SPARED, DROPPED, MOVE_COUNT
 } Move;
 
@@ -12,7 +12,6 @@ static const struct { int from, leaves, enters; } MOVES[MOVE_COUNT] = {
     [CLEARED]      = {0,        EVERY_STATE,                     0},
     [OPENED]       = {0,        0,                               EVERY_STATE & ~QUEUED},
     [TO_PROVE]     = {0,        0,                               UNPROVED},
-    [ORDERED]      = {UNPROVED, 0,                               QUEUED | UNCHECKED},
     [SUM_PLACED]   = {0,        UNPLACED,                        0},
     [SUM_ASKED]    = {UNASKED,  UNASKED,                         QUEUED},
     [SUM_LOST]     = {UNSUMMED, 0,                               UNPLACED},

@@ -71,7 +71,6 @@ class Pool:
         self.rows_sent, self.asked, self.booked = 0, np.zeros(slices, np.int64), np.zeros(2)
         self.rows_per_s, self.asked_per_s, self.booked_per_s = 0.0, np.zeros(slices), np.zeros(2)
         self.scarcity = np.zeros(slices)  # How often, lately, no holder of each slice was idle.
-        self.primarys_sums_per_s = 0.0  # Booked by a primary that this one proves for. It fades unless told.
         self.sum_pieces = 0.0  # What a row's sums have cost.
 
         self._seats, self._rules, self._holders = seats, rules, dict[Holder, None]()
@@ -135,7 +134,7 @@ class Pool:
         self._note_rates(now)
         if self.waiting_prompts:
             ranking.keep_nearest_for_replies(now)
-        sums_per_s = self.booked_per_s[0] + self.primarys_sums_per_s
+        sums_per_s = self.booked_per_s[0]
         ranking.rank_provers(inf if self.waiting_prompts else rules.kept_for_sums * sums_per_s, now)
         if self.compact_from < inf:
             fullness = (sums_per_s + self.booked_per_s[1]) / ranking.pieces_per_s
@@ -156,7 +155,6 @@ class Pool:
         self.asked_per_s += weight * (self.asked / elapsed_s - self.asked_per_s)
         self.booked_per_s += weight * (self.booked / elapsed_s - self.booked_per_s)
         self.rows_per_s += weight * (self.rows_sent / elapsed_s - self.rows_per_s)
-        self.primarys_sums_per_s *= 1 - weight
         if self.rows_sent:
             self.sum_pieces = self.booked_per_s.item(0) / self.rows_per_s
         self.demand += self.asked
