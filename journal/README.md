@@ -205,7 +205,6 @@ git worktree add ../trial 378b443 && cd ../trial && git apply journal/cells-by-l
 | Patch | Applies to | What it does | Why it is left out |
 | --- | --- | --- | --- |
 | [cells-by-load](cells-by-load.patch) | `378b443` | Splits a busy layer's devices among more dispatchers | [The split by role did better](several-cores-a-layer.md) |
-- [Carriers: many processes for a layer's bytes](carriers.md)
 | [gpu-trunk](gpu-trunk.patch) | `1cdbd3e` | The GPU trunk in CUDA C | [Triton replaced it](gpu-trunk.md) |
 | [one-sure-tool-call](one-sure-tool-call.patch) | `1add7fa` | Adds a user who insists on a tool call to the black-box check | [It was never tried](checks-of-0.3.0.md) |
 | [proofs-by-device](proofs-by-device.patch) | `5e6926d` | Asks for compact proofs only where they are quicker, and makes fewer calls | [Two tests fail under it](proofs-by-device.md#why-it-stays-out) |

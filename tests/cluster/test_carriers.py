@@ -43,7 +43,7 @@ async def test_a_killed_or_frozen_carrier_or_dispatcher_costs_only_time(up):
             await go_on()
             for each in (struck := with_devices(coordinator)):
                 each.send_signal(number)
-            await eventually(lambda: not set(struck) & set(carriers_of(coordinator)))  # noqa: B023
+            await eventually(lambda: not set(struck) & set(carriers_of(coordinator)))
         await go_on()
         [dispatcher] = roles_of(coordinator, "dispatcher")
         for each in (dispatcher, with_devices(coordinator)[0]):

@@ -73,7 +73,7 @@ def test_rows_go_to_whichever_is_less_starved_and_stay_exact_and_credited_once()
     for grades, name in {(0, 0): "d0", (1, 0): "d1", (1, 1): "d0", (2, 1): "d1", (0, 2): "d0"}.items():
         under_way = rig.chat([50 + len(rig.replies)], 60)
         for station, grade in zip(rig.stations.values(), grades, strict=True):
-            station.dispatcher.starvation.grade = grade
+            station.dispatcher.load.starvation.grade = grade
         rig.finish(under_way)
         assert answerers(rig) == {name}
     rig.settle()
@@ -85,7 +85,7 @@ def test_a_standby_with_a_cell_of_its_own_takes_over_only_from_a_bad_limp():
     rig.tell_engine()
     rig.device()
     rig.warm_up()
-    for rig.station.dispatcher.starvation.grade, name in (1, "d0"), (2, "d1"):
+    for rig.station.dispatcher.load.starvation.grade, name in (1, "d0"), (2, "d1"):
         assert answerers(rig) == {name}
     rig.stations["d1"].crash()
     assert answerers(rig) == {"d0"}

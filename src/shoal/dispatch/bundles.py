@@ -3,9 +3,9 @@
 import msgspec
 
 from shoal.dispatch import _kernels
+from shoal.dispatch.load import Load, Trips
 from shoal.dispatch.outbox import AnswerBatcher, Link, Outbox
 from shoal.dispatch.planning.pool import Pool
-from shoal.dispatch.queueing_delay import QueueingDelay, Trips
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Move, Tables, each_pick, pack_items
 from shoal.wire.row_messages import ExpertOutput, Rows, Stuck, Verdict
@@ -37,13 +37,12 @@ class Bundle(msgspec.Struct, gc=False):
 
 
 class Bundles:
-    def __init__(self, tables: Tables, rules: Rules) -> None:
+    def __init__(self, tables: Tables, load: Load, rules: Rules) -> None:
         self.has_stuck = self.holds_verdicts = False
         self.clients: dict[Link, EngineClient] = {}
         self.replies, self.replies_s = 0, 0.0  # Those answered, and how long that took.
-        self.queueing_delay = QueueingDelay(rules)
-        self.batcher = AnswerBatcher(self.queueing_delay.network, rules)
-        self._tables, self._rules = tables, rules
+        self.batcher = AnswerBatcher(load, rules)
+        self._tables, self._load, self._rules = tables, load, rules
 
     def open(self, client: EngineClient, request: Rows, pool: Pool, now: float) -> Bundle:
         tables, is_reply = self._tables, not request.priority
@@ -196,7 +195,7 @@ class Bundles:
         self.replies += 1
         self.replies_s += now - bundle.arrived_at
         client.replies_owed -= 1
-        if self.queueing_delay.network.level or client.batch:
+        if self._load.crowding or client.batch:
             self.batcher.join(client, bundle.pool.ranking.reply_s, now)
         else:
             client.flush()

@@ -23,6 +23,7 @@ from shoal.dispatch.judging.results import Results
 from shoal.dispatch.judging.sums import give_up_sums, judge_sums
 from shoal.dispatch.lag import Lag
 from shoal.dispatch.lease_manager import LeaseManager
+from shoal.dispatch.load import Load
 from shoal.dispatch.outbox import Link
 from shoal.dispatch.planning.calls import Caller
 from shoal.dispatch.planning.gauge import Jams, read_health
@@ -35,7 +36,6 @@ from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
 from shoal.dispatch.tables import Tables
 from shoal.ledger.writer import CreditWriter
-from shoal.process.starvation import Starvation
 from shoal.runtime.allowance import Allowance
 from shoal.wire.connection import Connection
 from shoal.wire.listing_messages import ListDevices
@@ -61,10 +61,11 @@ class Dispatcher:
         cpu_clock: Callable[[], float] = float,
         past_secrets: Sequence[bytes] = (),
     ) -> None:
-        self.due_at, self.lag, self.starvation = -inf, Lag(rules), Starvation()
+        self.due_at, self.load = -inf, Load(rules, cpu_clock)
+        self.lag = Lag(rules, self.load)
         self._keyring, self._venue, self._rules = keyring, venue, rules
         tables, timeouts = self._tables, self._timeouts = Tables(), Timeouts(rules)
-        self._bundles, self._jams = Bundles(tables, rules), Jams()
+        self._bundles, self._jams = Bundles(tables, self.load, rules), Jams()
         planner = self._planner = Planner(tables, Caller(tables, writer.issue, self.lag), rules, make_policy)
         self._credit = Credit(
             tables, writer, keyring, ticket_secrets, lambda *its: lease_manager.on_lie(*its), past_secrets
@@ -85,15 +86,14 @@ class Dispatcher:
         self.register, writer.connected = lease_manager.register, lease_manager.devices
         self._rounds = Rounds(tables.seats, lease_manager, planner, results, self._reports, timeouts, rules)
 
-        self._chores, self._carriers_busy = 0, 0.0
+        self._chores = 0
         self._on_checked: Callable[[], None] | None = None
         self._work: Parts | None = None  # What is under way, of all that no reply waits for.
         self._step_at = self._learn_at = self._chore_at = -inf
         self._timer_at = inf  # When the last tick asked for this one.
         self._unit_s = rules.least_unit_s  # Of the quickest pool that has work.
-        self._overload = 0.0  # From 0 to 1: how far it saves work, at the cost of slower checks.
-        self._long_unit_s = self._unit_s  # It grows with the overload, as batches of proofs do.
-        self._cpu_clock, self._cpu_s, self._busy, self._reported_at = cpu_clock, cpu_clock(), 0.0, 0.0
+        self._long_unit_s = self._unit_s  # It grows with the strain, as batches of proofs do.
+        self._reported_at = 0.0
 
     @property
     def connections(self) -> int:
@@ -213,7 +213,7 @@ class Dispatcher:
 
     def on_carriers(self, busiest: float, is_late: bool, now: float) -> None:
         """`busiest` is a share of a core. While one is late, no device is blamed for a missed call."""
-        self._carriers_busy = busiest
+        self.load.carriers_busy = busiest
         if is_late:
             self._timeouts.stalled_until = now
 
@@ -258,9 +258,9 @@ class Dispatcher:
         return {
             "devices": len(self._lease_manager.devices),
             "jobs": sum(len(client.bundles) for client in bundles.clients.values()),
-            "crowding": bundles.queueing_delay.network.level,
-            "strain": self._overload,
-            "limp": self.starvation.grade,
+            "crowding": self.load.crowding,
+            "strain": self.load.strain,
+            "limp": self.load.starvation.grade,
             "on_probation": len(self._planner.on_probation()),
             "jammed_cells": len(self._jams.since),
             **{f"pieces_{fate}_total": float(pieces[fate]) for fate in fates},
@@ -349,7 +349,7 @@ class Dispatcher:
             calls.took_s[answered], calls.misleads[answered] = 0.0, False
 
     def _do_chore(self, now: float) -> Parts:
-        rules, queueing_delay, probation = self._rules, self._bundles.queueing_delay, self._planner.probation
+        rules, probation = self._rules, self._planner.probation
         self._chores += 1
         self._chore_at = now + rules.review_s / CHORES_A_REVIEW
         if self._chores % CHORES_A_VISIT == CHORES_A_VISIT - 1:
@@ -363,9 +363,7 @@ class Dispatcher:
                 or now > pool.arranged_at + rules.round_s
             )
             if is_urgent or (at % CHORES_A_REVIEW == 0 and (is_due or lacks_holders)):
-                pool.arrange(
-                    now, max(queueing_delay.network.level, self.lag.level), self._overload, probation
-                )
+                pool.arrange(now, self.load.sharing, self.load.strain, probation)
                 policy.canaries.review(now - self._lease_manager.heartbeat_s, now)
         if self._chores % CHORES_A_REVIEW == CHORES_A_REVIEW // 2:
             yield from self._sweep()
@@ -377,17 +375,10 @@ class Dispatcher:
         rules, held = self._rules, [pool for pool in pools if pool.ranking.holders]
         self._unit_s = min([rules.review_s, *(pool.ranking.unit_s for pool in held)])
         row_s = min((pool.ranking.reply_s for pool in held), default=0.0)
-        self._bundles.queueing_delay.review(
-            [client.trips for client in self._bundles.clients.values()], row_s
-        )
-        self.lag.review(row_s)
-        cpu_s, elapsed_s = self._cpu_clock(), now - self._reported_at
-        share = min(max((cpu_s - self._cpu_s) / max(elapsed_s, self._rules.tick_s), self._carriers_busy), 1.0)
-        self._busy += elapsed_s / (elapsed_s + self._rules.round_s) * (share - self._busy)
-        self._cpu_s, self._reported_at = cpu_s, now
-        own_overload = float(np.interp(self._busy, rules.straining_busy, (0.0, 1.0)))
-        self._overload = max(own_overload, self._bundles.queueing_delay.anywhere.level)
-        self._long_unit_s = self._unit_s * (1 + rules.overloaded_steps * self._overload)
+        self.load.review([client.trips for client in self._bundles.clients.values()], row_s, now)
+        self.lag.review()
+        self._reported_at = now
+        self._long_unit_s = self._unit_s * (1 + rules.overloaded_steps * self.load.strain)
         self._reports.send(now)
         health = self._health()
         for client in self._bundles.clients.values():
@@ -403,10 +394,10 @@ class Dispatcher:
         covered.sort(key=lambda pool: pool.ranking.strength)
         strongest = {pool.key[0]: pool for pool in covered}
         told = strongest | {pool.key[0]: pool for pool in covered if pool.key[1] == serving}
-        cells = read_health(list(told.values()), self._busy, self._bundles.queueing_delay.anywhere.mean_s)
+        cells = read_health(list(told.values()), self.load.busy, self.load.queue_s)
         for cell in cells:
             cell.strength = strongest[cell.cell].ranking.strength
-        return Health(cells, self.starvation.grade)
+        return Health(cells, self.load.starvation.grade)
 
     def _retire(self, keys: set[PoolKey]) -> None:
         self._keyring.forget()

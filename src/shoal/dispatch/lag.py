@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Mapping, Sized
 from math import inf
 
 from shoal.dispatch.devices.device import ConnectedDevice
-from shoal.dispatch.queueing_delay import Queueing
+from shoal.dispatch.load import Load
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Floats, Ints
 
@@ -36,12 +36,12 @@ class Shared:
 class Lag:
     """A ticker tells it of the dispatcher's own. Whoever drives a dispatcher in no time need not."""
 
-    def __init__(self, rules: Rules) -> None:
+    def __init__(self, rules: Rules, load: Load) -> None:
         self.clock: Callable[[], float] = float  # A turn's `now` is old by the time that its calls leave.
         self.read_until = inf  # What came before then has been read.
         self.unread_s = 0.0  # For so long, at most, this turn's frames have lain unread.
         self.grace_s = 0.0  # Every call may take so much longer before it is overdue.
-        self._rules, self._queueing = rules, Queueing(rules.behind_rows, rules.behind_gain)
+        self._rules, self._load = rules, load
         self._answers, self._pongs, self._path_pings = Shared(rules), Shared(rules), 0
 
     @property
@@ -49,15 +49,9 @@ class Lag:
         """So much of an answer's lateness may be the path's. A fleet that is slower still pongs in time."""
         return self._pongs.seconds if self._pongs.seconds > self._rules.least_slack_s else 0.0
 
-    @property
-    def level(self) -> float:
-        """How far behind it is, from 0 to 1."""
-        return self._queueing.level
-
     def on_turn(self, frames: int, unread_s: float, read_until: float) -> None:
         self.unread_s, self.read_until = unread_s if unread_s > self._rules.least_slack_s else 0.0, read_until
-        late_s, most_s = self.unread_s + self.grace_s, self._rules.longest_lag_s
-        self._queueing.add(late_s if late_s < most_s else most_s, frames)
+        self._load.on_late(frames, self.unread_s + self.grace_s)
 
     def next_wait_s(self, waited_s: float) -> float:
         """For a hedge's hedge. So these are few even while no answer comes to show that all are late."""
@@ -78,9 +72,8 @@ class Lag:
     def on_path_pong(self, seat: int, late_s: float) -> None:
         self._pongs.add([(seat, late_s - self.unread_s)])
 
-    def review(self, row_s: float) -> None:
-        """`row_s` is what an idle row takes. Grace fades also while nothing is answered."""
-        self._queueing.review(max(row_s, self._rules.least_unit_s))
+    def review(self) -> None:
+        """Grace fades also while nothing is answered."""
         self._answers.fade()
         self._pongs.fade()
         self.grace_s = self._answers.seconds

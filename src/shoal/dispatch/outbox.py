@@ -9,7 +9,7 @@ from collections import deque
 from math import inf
 from typing import Protocol
 
-from shoal.dispatch.queueing_delay import Queueing
+from shoal.dispatch.load import Load
 from shoal.dispatch.rules import Rules
 from shoal.wire.peers import Message
 
@@ -52,21 +52,19 @@ class Outbox:
 class AnswerBatcher:
     """They are for the network alone. Where frames wait for this process, they would make that worse."""
 
-    def __init__(self, network: Queueing, rules: Rules) -> None:
+    def __init__(self, load: Load, rules: Rules) -> None:
         self.held_s = 0.0  # How long replies have waited in them.
         self._waiting: deque[tuple[float, Outbox]] = deque()  # Each with when it must leave.
-        self._network, self._rules = network, rules
+        self._load, self._rules = load, rules
 
     def join(self, engine: Outbox, row_s: float, now: float) -> None:
         """A reply's answer has been put in its outbox. `row_s` is what an idle row takes."""
-        queueing_delay = self._network.level
+        crowding = self._load.crowding
         engine.batch.append(now)
-        if not (
-            queueing_delay and engine.replies_owed and len(engine.batch) < self._rules.most_batched_answers
-        ):
+        if not (crowding and engine.replies_owed and len(engine.batch) < self._rules.most_batched_answers):
             self.release(engine, now)
         elif engine.held_until == inf:
-            engine.held_until = now + queueing_delay * self._rules.hold_rows * row_s
+            engine.held_until = now + crowding * self._rules.hold_rows * row_s
             self._waiting.append((engine.held_until, engine))
 
     def release(self, engine: Outbox, now: float) -> None:

@@ -260,7 +260,7 @@ async def main(
             chain_log.run(),
             crew.run(),
             recent_calls.keep_fresh(),
-            dispatcher.starvation.watch_forever(),
+            dispatcher.load.starvation.watch_forever(),
             ticker.failure,
             end_once_corrected(role.library, corrected_at),
         )

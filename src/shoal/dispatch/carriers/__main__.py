@@ -5,7 +5,6 @@ import gc
 import socket
 import sys
 from collections.abc import Callable
-from functools import partial
 
 import uvloop
 
@@ -43,7 +42,7 @@ async def main(name: str, supervisor: int, pipe: int, door: int, rows: int, ring
 
     # It blocks, so that strangers can't fill its memory while the dispatcher is frozen.
     link = link_over(socket.socket(fileno=pipe), ToCarrier, blocks=True)
-    carrier = Carrier(link.send, partial(loop.call_soon, after_flush), rows, ring)
+    carrier = Carrier(link.send, lambda work: loop.call_soon(after_flush, work), rows, ring)
     link.on_frame = carrier.obey
     sites = Sites(settings, lambda: carrier.map)
     await sockets.serve_handed(door, tls.public_tls(settings), carrier.on_socket, sites.page_refusal)
