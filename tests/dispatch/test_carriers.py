@@ -14,7 +14,8 @@ import pytest
 from shoal.config.secrets import Secrets
 from shoal.config.settings import Settings
 from shoal.dispatch import _kernels
-from shoal.dispatch.carriers import child, crew, memory
+from shoal.dispatch import shared_memory as memory
+from shoal.dispatch.carriers import child, crew
 from shoal.dispatch.carriers import messages as m
 from shoal.dispatch.carriers.crew import Crew, spare_cores
 from shoal.dispatch.rules import Rules

@@ -75,7 +75,7 @@ def _check_calls(tables, owed, by_seat, devices):
         assert calls.seat[call.slot] == device.seat
         for row, _ in np.frombuffer(call.items, ITEM).tolist():
             assert rows.taken[row], "a call outlived its row"
-            work = call.work or device.carried.works[call.id]
+            work = call.work or call.holder.carried.works[call.id]
             assert bytes(rows.data[row][rows.offset[row] :][:size]) in work, "a call's row was reused"
 
 

@@ -9,7 +9,8 @@ import msgspec
 import pytest
 
 from shoal.dispatch import _kernels
-from shoal.dispatch.carriers import carrier, memory, remote
+from shoal.dispatch import shared_memory as memory
+from shoal.dispatch.carriers import carrier, remote
 from shoal.dispatch.carriers import messages as m
 from shoal.model.experts.work import SUMS
 from shoal.wire import frames, messages

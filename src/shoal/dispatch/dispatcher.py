@@ -11,7 +11,6 @@ import numpy as np
 
 from shoal.dispatch import limits
 from shoal.dispatch.bundles import Bundles, EngineClient
-from shoal.dispatch.carriers.memory import SharedRows
 from shoal.dispatch.clock import earlier
 from shoal.dispatch.devices.handshake import Venue
 from shoal.dispatch.devices.health import Timeouts
@@ -34,6 +33,7 @@ from shoal.dispatch.reports import Reports
 from shoal.dispatch.rounds import Rounds
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
+from shoal.dispatch.shared_memory import SharedRows
 from shoal.dispatch.tables import Tables
 from shoal.ledger.writer import CreditWriter
 from shoal.runtime.allowance import Allowance

@@ -14,7 +14,7 @@ from shoal.dispatch.duties import Duties
 from shoal.dispatch.judging.results import Results
 from shoal.dispatch.planning.calls import PROBE
 from shoal.dispatch.planning.planner import Planner
-from shoal.dispatch.planning.pool import Holder, Pool
+from shoal.dispatch.planning.pool import Carried, Holder, Pool
 from shoal.dispatch.planning.probes import load_probe
 from shoal.dispatch.register import Register
 from shoal.dispatch.rules import Rules
@@ -60,6 +60,7 @@ class LeaseManager:
     ) -> ConnectedDevice:
         leases, seats = LeaseSet(self.lease_s, now), self._tables.seats
         device = ConnectedDevice(hello, connection, domain, leases, seats, self._timeouts, self._rules, now)
+        seats.is_carried[device.seat] = isinstance(connection, Carried)
         if earlier := self.devices.get(device.id):
             earlier.say(messages.Refusal("this identity has connected again from elsewhere", 30.0))
             earlier.connection.close()

@@ -5,13 +5,14 @@ from collections.abc import Callable
 import msgspec
 
 from shoal.dispatch import limits
-from shoal.dispatch.carriers.messages import Answer
+from shoal.dispatch.devices.codec import Answer
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.handshake import Handshake, TurnedAway, Venue
 from shoal.dispatch.devices.slice_cache import SliceCache
 from shoal.dispatch.judging.credit import Credit
 from shoal.dispatch.judging.results import Results
 from shoal.dispatch.lease_manager import LeaseManager
+from shoal.dispatch.planning.pool import Carried
 from shoal.dispatch.register import Sighting, seen
 from shoal.errors import BadInput
 from shoal.runtime.allowance import Allowance
@@ -42,6 +43,7 @@ class Session:
             most, per_s + limits.CHATTER_A_HEARTBEAT / lease_manager.heartbeat_s, now
         )
         self._shared_chatter, self._renewed_at, self._held_heartbeats = shared_chatter, now, 0.0
+        self._is_carried = isinstance(connection, Carried)
         self._handshake = Handshake(venue, connection)
         self._parts = bytearray()  # The end of the next claim.
         self.on_parts: Callable[[int], None] | None = None  # Hears their size.
@@ -143,7 +145,7 @@ class Session:
             raise BadInput(
                 f"a result frame has at least {frames.RESULT_HEADER_BYTES} bytes, not {len(frame)}"
             )
-        if not device.carried:
+        if not self._is_carried:
             return self._results.take(device, call_id, frame, now)
         self._credit.on_stray(device, call_id)  # Its carrier knew of no such call when it came.
         return False

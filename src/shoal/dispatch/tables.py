@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from shoal.dispatch import _kernels
-from shoal.dispatch.carriers.memory import SharedRows
+from shoal.dispatch.shared_memory import SharedRows
 
 Floats = NDArray[np.float64]
 Flags = NDArray[np.bool_]

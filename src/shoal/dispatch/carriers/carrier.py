@@ -12,9 +12,9 @@ from typing import NamedTuple
 
 from shoal.dispatch._kernels import write_work
 from shoal.dispatch.carriers import messages as m
-from shoal.dispatch.carriers.memory import LEAST_RING_BYTES, RingWriter, map_region
 from shoal.dispatch.devices.codec import CallCodec
 from shoal.dispatch.devices.tickets import Tickets
+from shoal.dispatch.shared_memory import LEAST_RING_BYTES, RingWriter, map_region
 from shoal.model.experts.proof import Checker, SliceKeys, key_shape
 from shoal.model.experts.work import PROOFS
 from shoal.wire import frames, sockets

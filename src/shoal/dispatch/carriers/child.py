@@ -9,10 +9,10 @@ import sys
 from collections import deque
 from collections.abc import Callable
 
-from shoal.dispatch.carriers.memory import SharedRows, new_ring
 from shoal.dispatch.carriers.messages import FromCarrier
 from shoal.dispatch.carriers.pipe import link_over
 from shoal.dispatch.carriers.remote import CarriedSocket, Listener, RemoteCarrier
+from shoal.dispatch.shared_memory import SharedRows, new_ring
 
 MODULE = "shoal.dispatch.carriers"
 

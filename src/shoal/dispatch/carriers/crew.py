@@ -18,11 +18,11 @@ from shoal.config.settings import Settings
 from shoal.dispatch import clock
 from shoal.dispatch.carriers import messages as m
 from shoal.dispatch.carriers.child import Child
-from shoal.dispatch.carriers.memory import SharedRows
 from shoal.dispatch.carriers.remote import CarriedSocket, Listener
 from shoal.dispatch.dispatcher import Dispatcher
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
+from shoal.dispatch.shared_memory import SharedRows
 from shoal.wire import sockets
 from shoal.wire.cluster_map import ClusterMap
 

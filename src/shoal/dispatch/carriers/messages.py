@@ -1,5 +1,6 @@
 """Between a dispatcher and one of its carriers. The carrier numbers its sockets."""
 
+from shoal.dispatch.devices.codec import Answer as Answer
 from shoal.wire.cluster_map import ClusterMap
 from shoal.wire.peers import Message
 
@@ -99,16 +100,6 @@ class Frame(Message, gc=False):
 
     socket: int
     frame: bytes
-
-
-class Answer(Message, gc=False):
-    """What the checks made of a result, as `CallCodec.check` gives it."""
-
-    socket: int
-    call: int
-    terms: list[int] | None
-    parts: list[tuple[bytes, int]] | None
-    placed: list[tuple[int, int, int]]  # Or the parts are in the ring: each one's position, size and residue.
 
 
 class Chatter(Message, gc=False):

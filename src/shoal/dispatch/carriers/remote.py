@@ -2,15 +2,13 @@
 
 from collections import deque
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any, Protocol
+from typing import Any, Protocol
 
 from shoal.dispatch.carriers import messages as m
-from shoal.dispatch.carriers.memory import RING_BYTES, RingReader, SharedRows
+from shoal.dispatch.planning.pool import Carried, Holder
+from shoal.dispatch.shared_memory import RING_BYTES, RingReader, SharedRows
 from shoal.dispatch.tables import ITEM_BYTES
 from shoal.wire.sockets import Meter
-
-if TYPE_CHECKING:
-    from shoal.dispatch.planning.pool import Holder
 
 
 class Listener(Protocol):
@@ -19,8 +17,8 @@ class Listener(Protocol):
     def on_close(self) -> None: ...
 
 
-class CarriedSocket:
-    """It stands in for a `sockets.Socket`. But a call goes to `ask`, and its result comes back checked."""
+class CarriedSocket(Carried):
+    """It stands in for a `sockets.Socket`."""
 
     listener: Listener
     meter: Meter
@@ -44,7 +42,7 @@ class CarriedSocket:
 
     def ask(
         self,
-        holder: "Holder",
+        holder: Holder,
         call: int,
         flags: int,
         wants: int,
@@ -66,7 +64,6 @@ class CarriedSocket:
         )
 
     def forget(self, call: int, items: bytes) -> None:
-        """The carrier may still read the call's rows, until it has heard this."""
         self._send(m.Forget(self._number, call))
         self._carrier.keep(items)
 
@@ -99,7 +96,7 @@ class RemoteCarrier:
         """The items of the calls that have ended, as far as it may not have heard so."""
         return b"".join([items for _, items in self._forgotten])
 
-    def introduce(self, number: int, holder: "Holder") -> None:
+    def introduce(self, number: int, holder: Holder) -> None:
         pool, layer, slices = holder.pool.number, holder.pool.layer, holder.ordered_slices
         has_keys = self._has_keys.setdefault(pool, set())
         for at in holder.slices - has_keys:

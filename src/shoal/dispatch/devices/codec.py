@@ -7,11 +7,22 @@ from shoal.dispatch.tables import ITEM_BYTES
 from shoal.model.experts.proof import Checker, SliceKeys
 from shoal.model.experts.work import PROOFS, SUMS
 from shoal.wire.frames import COMPACT, NONCE_BYTES, pack_call, unpack_result
+from shoal.wire.peers import Message
 
 COPIED_BYTES = 8192  # A smaller result costs less to copy than to view.
 
 Terms = list[int] | None  # Each is None if its part of the result is wrong, and empty if none was wanted.
 Parts = list[tuple[bytes, int]] | None
+
+
+class Answer(Message, gc=False):
+    """What a carrier's checks made of a result."""
+
+    socket: int
+    call: int
+    terms: Terms
+    parts: Parts
+    placed: list[tuple[int, int, int]]  # Or the parts are in the ring: each one's position, size and residue.
 
 
 class CallCodec:

@@ -3,7 +3,6 @@
 import random
 from math import inf
 
-from shoal.dispatch.carriers.remote import CarriedSocket
 from shoal.dispatch.devices.health import COUNTING, NEXT, TAKING_CALLS, Conduct, Event, State, Timeouts
 from shoal.dispatch.devices.leases import LeaseSet
 from shoal.dispatch.devices.need import Need
@@ -32,7 +31,6 @@ class ConnectedDevice:
         self.id, self.key = device_id(hello.key, hello.attestation), hello.key
         self.budget_bytes, self.name, self.owner = hello.budget_bytes, hello.name or "", hello.owner or ""
         self.connection, self.domain, self.leases = connection, domain, leases
-        self.carried = connection if isinstance(connection, CarriedSocket) else None
         self.release, self.arithmetic = hello.release, hello.arithmetic
         self.slice_cache = SliceCache(hello.holdings)
         self.address = ""  # As we observe it. It is only for the operator.
@@ -53,7 +51,6 @@ class ConnectedDevice:
         self.seat = seat = seats.claim()
         seats.clear(seat)
         seats.device[seat], seats.heard_at[seat], seats.called_at[seat] = self, now, now
-        seats.is_carried[seat] = bool(self.carried)
         # From a random start, so that a result sent to the wrong dispatcher matches no call there.
         seats.booked[seat] = seats.answered[seat] = random.getrandbits(32)
         self.pace, self.conduct = Pace(seats, seat, rules), Conduct(rules)

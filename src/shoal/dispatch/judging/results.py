@@ -7,7 +7,7 @@ import numpy as np
 
 from shoal.dispatch._kernels import note_answer, note_proofs, note_sums
 from shoal.dispatch.bundles import Bundles
-from shoal.dispatch.carriers.messages import Answer
+from shoal.dispatch.devices.codec import Answer
 from shoal.dispatch.devices.device import ConnectedDevice
 from shoal.dispatch.devices.health import COUNTING, IN_DOUBT, TAKING_CALLS, Event, State, Timeouts
 from shoal.dispatch.judging.credit import Credit

@@ -92,8 +92,8 @@ class Caller:
             tables.calls.overdue_at[slot], tables.calls.is_probe[slot] = inf, True
         elif overdue_at < self.alarm_at:
             self.alarm_at = overdue_at
-        if device.carried:
-            device.carried.ask(holder, call_id, flags, wants, items, run, first, pieces, is_probe, link)
+        if holder.carried:
+            holder.carried.ask(holder, call_id, flags, wants, items, run, first, pieces, is_probe, link)
         else:
             frame, call.binding = holder.codec.pack(call_id, flags, run, first, pieces, is_probe, link, work)
             device.connection.send(frame)
@@ -106,6 +106,6 @@ class Caller:
         """No result is awaited any more."""
         calls = self._tables.calls
         del self.owed[call.holder.seat][call.id]
-        if carried := call.holder.device.carried:
+        if carried := call.holder.carried:
             carried.forget(call.id, call.items)
         calls.owed[call.slot], calls.fate[call.slot], calls.overdue_at[call.slot] = None, Fate.SETTLED, inf

@@ -1,5 +1,6 @@
 """The holders of one version's layer, in one cell, and the work that they have lately been given."""
 
+from abc import ABC, abstractmethod
 from collections import OrderedDict, deque
 from math import exp, inf
 
@@ -17,10 +18,34 @@ from shoal.dispatch.tables import Seats
 from shoal.wire.frames import pack_lease_ids
 
 
+class Carried(ABC):
+    """A device's connection at a carrier, which writes its calls and checks their results."""
+
+    @abstractmethod
+    def ask(
+        self,
+        holder: "Holder",
+        call: int,
+        flags: int,
+        wants: int,
+        items: bytes,
+        run: bytes,
+        first: int,
+        pieces: int,
+        is_probe: bool,
+        link: int,
+    ) -> None: ...
+
+    @abstractmethod
+    def forget(self, call: int, items: bytes) -> None:
+        """The carrier may still read the call's rows, until it has heard this."""
+
+
 class Holder:
     """A device, with its leases on some of a pool's slices. A call is made, and fenced, under them all."""
 
     __slots__ = (
+        "carried",
         "codec",
         "device",
         "hashes",
@@ -42,6 +67,7 @@ class Holder:
         self.lease_ids, self.packed_ids = frozenset(ids), pack_lease_ids(ids)
         self.ordered_slices, self.hashes = slices, bytes.fromhex("".join(hashes))
         keys, tickets = tuple(layer.keys[at] for at in slices), Tickets(secret, device.id, self.hashes)
+        self.carried = device.connection if isinstance(device.connection, Carried) else None
         self.codec = CallCodec(layer.checker, keys, tickets, self.packed_ids)
 
     @property
