@@ -1,4 +1,4 @@
-"""A dispatcher's kernels at real width, on each path, with a whole layer's keys.
+"""A dispatcher's kernels at real width, on each path, with a server's keys.
 
     python -m benchmarks.model.checks [PATH...]
 
@@ -8,6 +8,7 @@ The experts are folded, so that a layer's results are quick to make. Their keys 
 import sys
 import time
 from collections.abc import Callable
+from itertools import cycle
 from typing import NamedTuple
 
 import numpy as np
@@ -22,6 +23,7 @@ from shoal.model.toy_trunk import DEEPSEEK_V3
 
 HIDDEN, INTERMEDIATE = DEEPSEEK_V3.hidden, DEEPSEEK_V3.intermediate
 EXPERTS, SLICE_EXPERTS, PIECES, FLOOR, BINDING = 256, 16, 1024, -7, bytes(76)
+LAYERS = 9  # About a server's share, so that keys come from memory.
 
 
 class Call(NamedTuple):
@@ -54,10 +56,13 @@ def make_actions() -> dict[str, Callable[[], list[object]]]:
     )
     slices = tuple(map(folded.read_slice, files))
     checker = Checker(b"secret", HIDDEN, INTERMEDIATE)
-    keys = tuple(map(checker.load_keys, folded.make_keys(checker, slices)))
+    stored = list(folded.make_keys(checker, slices))
+    layers = cycle(
+        [tuple(checker.load_keys(bytes(bytearray(each))) for each in stored) for _ in range(LAYERS)]
+    )
 
     def check_compact(calls: list[Call]) -> Callable[[], list[object]]:
-        return lambda: [checker.terms(keys, call.work, call.compact, BINDING) for call in calls]
+        return lambda: [checker.terms(next(layers), call.work, call.compact, BINDING) for call in calls]
 
     calls = make_calls(slices, 64, 32)
     one, other = (part for part, _ in checker.read_sums(calls[0].sums, 64)[:2])
@@ -65,7 +70,7 @@ def make_actions() -> dict[str, Callable[[], list[object]]]:
         "a compact proof, 64 of 32 experts": check_compact(calls),
         "a compact proof, 32 of 16 experts": check_compact(make_calls(slices, 32, 16)),
         "a compact proof, 64 of 256 experts": check_compact(make_calls(slices, 64, 256)),
-        "an exact proof": lambda: [checker.terms(keys, call.work, call.exact) for call in calls],
+        "an exact proof": lambda: [checker.terms(next(layers), call.work, call.exact) for call in calls],
         "a sum": lambda: [checker.read_sums(call.sums, 64)[0] for call in calls],
         "adding two sums": lambda: [len(add_up([[one, other]], HIDDEN)) for _ in range(PIECES)],
         "an engine's mixing": lambda: [len(mix_totals(one, HIDDEN)) for _ in range(PIECES)],

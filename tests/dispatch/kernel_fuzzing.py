@@ -80,7 +80,7 @@ def fuzz_tables(spoiler):
 
 
 def fuzz_results(spoiler, numbers):
-    hidden = spoiler.rng.choice([16, 48, 80, 128, 272])
+    hidden = spoiler.rng.choice([16, 48, 80, 128, 272, 512])
     slices = random_slices(numbers, hidden, spoiler.rng.choice([16, 48, 64, 80]))
     checker, keys = checker_for(slices)
     largest = pack(np.full(hidden, spoiler.rng.choice([-1, 1]) * ((1 << SUM_BITS - 1) - 1)))
@@ -96,7 +96,9 @@ def fuzz_results(spoiler, numbers):
             vectors = [vector for vector, _ in parts or ()] + [largest] * spoiler.rng.choice([1, 2, 64])
             spoiler.call(expert_kernels.add_sums, vectors, hidden)
         for _ in range(30):
-            small = exactly(pack(numbers.integers(-(1 << spoiler.rng.randrange(26)), 2, hidden)))
+            small = exactly(
+                pack(numbers.integers(-(1 << spoiler.rng.randrange(spoiler.rng.choice([8, 26]))), 2, hidden))
+            )
             spoiler.call(partial(expert_kernels.read_sums, checker._r2), small, 1)
             spoiler.call(expert_kernels.add_sums, [small, small], hidden)
             spoiler.call(expert_kernels.mix_totals, small, hidden)

@@ -9,12 +9,12 @@ from shoal.errors import BadInput
 from shoal.model.experts import compact_numpy, packing, proof_numpy
 from shoal.model.experts.expert import compute
 from shoal.model.experts.expert_native import kernels
-from shoal.model.experts.proof import P
+from shoal.model.experts.proof import P, SliceKeys
 from shoal.model.experts.work import PROOFS, encode_work
 from tests.dispatch.fuzzing import mangle_bytes
 from tests.model.expert_cases import checker_for, random_slices, random_work, wild_work
 
-LENGTHS = 112, 128, 144, 160, 192, 1040
+LENGTHS = 112, 128, 144, 160, 192, 512, 1040
 
 
 def outcome(action, *arguments):
@@ -40,7 +40,7 @@ def read_every_way(rng, packed, length):
 
 
 def some_vector(rng, length):
-    vector = (rng.standard_normal(length) * 2 ** rng.uniform(-2, 27)).astype(np.int64)
+    vector = (rng.standard_normal(length) * 2 ** rng.uniform(-2, rng.choice([7, 27]))).astype(np.int64)
     vector[rng.integers(length)] *= rng.choice([1, 1, 30, 1000])
     return vector << rng.choice([0, 0, 1, 7])
 
@@ -56,7 +56,9 @@ def test_any_sum_is_read_alike_whole_or_spoiled(length):
         read_every_way(rng, mangle_bytes(sums[0], spoiler), length)
 
 
-@pytest.mark.parametrize(("length", "widths"), [(128, range(1, 34)), (32768, (7, 15, 22, 23, 30))])
+@pytest.mark.parametrize(
+    ("length", "widths"), [(128, range(1, 34)), (512, range(1, 10)), (32768, (7, 15, 22, 23, 30))]
+)
 def test_the_ends_of_each_width_overflow_no_lane(length, widths):
     rng, largest = np.random.default_rng(0), np.full(length, P - 1, "<u8").tobytes()
     for bits in widths:
@@ -65,6 +67,21 @@ def test_the_ends_of_each_width_overflow_no_lane(length, widths):
                 vector = np.where(rng.random(length) < share, value, 1)
                 assert agreed(proof_numpy, "read_sums", largest, packing.pack(vector), 1)
                 assert read_every_way(rng, packing.pack(vector), length)
+
+
+@pytest.mark.parametrize("offset", range(0, 64, 8))
+def test_keys_may_begin_anywhere_in_a_cache_line(offset):
+    rng = np.random.default_rng(offset)
+    slices = random_slices(rng, 528, 512, 1)
+    checker, (keys,) = checker_for(slices)
+    tensors = {**keys.common_tensors()}
+    for name, array in ("gate_up_keys", keys.gate_up), ("down_keys", keys.down):
+        memory = np.zeros(array.size + 8, array.dtype)
+        first = (offset - memory.ctypes.data) % 64 // 8
+        tensors[name] = memory[first : first + array.size].reshape(array.shape)
+        tensors[name][:] = array
+    work = encode_work(random_work(rng, slices, 2, 2))
+    assert agreed(proof_numpy, "terms", checker._r1, (SliceKeys(tensors),), work, compute(slices, work)[1])
 
 
 @pytest.mark.parametrize("length", LENGTHS)
@@ -84,7 +101,7 @@ def test_no_other_encoding_of_a_vector_is_read(length, monkeypatch):
 @pytest.mark.parametrize("length", LENGTHS)
 def test_a_high_part_is_not_taken_modulo_256(length):
     rng = np.random.default_rng(length)
-    vector = np.rint(rng.standard_normal(length) * 1000).astype(np.int64)
+    vector = np.rint(rng.standard_normal(length) * 10).astype(np.int64)
     packed = packing.pack(vector)
     bits, shift, unary_bytes = packing.HEADER.unpack_from(packed)
     for at in range(len(packed) - unary_bytes, len(packed) + 1, 5):
@@ -92,7 +109,7 @@ def test_a_high_part_is_not_taken_modulo_256(length):
         assert read_every_way(rng, longer, length) is None
 
 
-@pytest.mark.parametrize(("hidden", "intermediate"), [(48, 64), (1040, 80), (2064, 96), (32768, 64)])
+@pytest.mark.parametrize(("hidden", "intermediate"), [(48, 64), (1040, 80), (2064, 256), (32768, 64)])
 def test_proofs_are_judged_alike_whole_or_spoiled(hidden, intermediate):
     rng, spoiler = np.random.default_rng(hidden), random.Random(hidden)
     slices = random_slices(rng, hidden, intermediate)

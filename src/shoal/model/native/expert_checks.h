@@ -35,10 +35,11 @@ typedef struct {
     uint64_t term;      /* r2 . output */
 } Reading;
 
-/* Reads the vector that `data` begins with as a piece's accumulators >> raise. Returns as unpack does. */
+/* Reads the vector that `data` begins with as a piece's accumulators >> raise. Returns as unpack does.
+ * `is_cold` says that the piece before it had other keys. */
 TARGET static size_t read_piece(const ShoalCall *call, const ShoalPiece *piece, const uint64_t *r1,
                                 ShoalBytes data, unsigned max_bits, unsigned raise, unsigned rounding_shift,
-                                ShoalCheckScratch scratch, Reading *reading) {
+                                bool is_cold, ShoalCheckScratch scratch, Reading *reading) {
     const size_t width = 2 * call->intermediate;
     size_t used;
     uint64_t residue;
@@ -46,10 +47,20 @@ TARGET static size_t read_piece(const ShoalCall *call, const ShoalPiece *piece, 
 #ifdef NARROW_HEADER
     if (is_narrow(data.data, data.size, width)) {
         int32_t *vector = (int32_t *)scratch.vector;
-        if (!(used = read_narrow(r1, data.data, data.size, width, max_bits, vector, &residue))) return 0;
+        const ShoalHolder *holder = piece->holder;
+        const ShoalBytes keys[] = {
+            {(const void *)(holder->gate_up_scales + piece->offset * width), width * sizeof(float)},
+            {(const void *)key_of(holder->down, piece, call->intermediate),
+             call->intermediate * sizeof(uint64_t)},
+            {(const void *)key_of(holder->gate_up, piece, call->hidden), call->hidden * sizeof(uint64_t)},
+            {0},
+        };
+        Ahead ahead = {.later = is_cold ? keys : NULL};
+        if (!(used = read_narrow(r1, data.data, data.size, width, max_bits, vector, &residue, &ahead)))
+            return 0;
         residue = times_power_of_two(residue, (int)raise);
         shift = activate_narrow(piece, vector, raise, rounding_shift, call->floor, scratch.floats,
-                                scratch.values);
+                                scratch.values, ahead);
     } else
 #endif
     {
@@ -74,7 +85,7 @@ TARGET static bool terms(const ShoalCall *call, const uint64_t *r1, const uint8_
         if (i + PIECES_AHEAD < call->piece_count) prefetch_keys(call, piece + PIECES_AHEAD);
         Reading reading;
         const size_t used = read_piece(call, piece, r1, (ShoalBytes){proofs, size}, SHOAL_PROOF_BITS, 0,
-                                       shoal_rounding_shift(piece), scratch, &reading);
+                                       shoal_rounding_shift(piece), true, scratch, &reading);
         if (!used || reading.shortfall) return false;
         proofs += used;
         size -= used;
@@ -87,7 +98,7 @@ TARGET static size_t read_sum(const uint64_t *r2, size_t hidden, const uint8_t *
                               int64_t *vector, uint64_t *residue) {
 #ifdef NARROW_HEADER
     if (is_narrow(data, size, hidden))
-        return read_narrow(r2, data, size, hidden, SHOAL_SUM_BITS, (int32_t *)vector, residue);
+        return read_narrow(r2, data, size, hidden, SHOAL_SUM_BITS, (int32_t *)vector, residue, &(Ahead){0});
 #endif
     const size_t used = unpack(data, size, hidden, SHOAL_SUM_BITS, vector);
     if (used) *residue = dot_sum(r2, vector, hidden);
@@ -114,11 +125,11 @@ TARGET static size_t add(const ShoalBytes *sums, size_t count, size_t hidden, in
 TARGET static size_t mix(const uint8_t *data, size_t size, size_t hidden, int64_t *vector, float *mixed) {
     size_t used;
 #ifdef NARROW_HEADER
-    unsigned value_bits;
     if (is_narrow(data, size, hidden)) {
-        if (!(used = unpack_narrow(data, size, hidden, SHOAL_SUM_BITS, (int32_t *)vector, &value_bits)))
-            return 0;
-        if (value_bits + BLOCK_BITS <= 32) return mix_narrow(vector, hidden, mixed), used;
+        const Unpacked read =
+            unpack_narrow(data, size, hidden, SHOAL_SUM_BITS, (int32_t *)vector, &(Ahead){0});
+        if (!read.used) return 0;
+        if (read.value_bits + BLOCK_BITS <= 32) return mix_narrow(vector, hidden, mixed), read.used;
     }
 #endif
     if (!(used = unpack(data, size, hidden, SHOAL_SUM_BITS, vector))) return 0;

@@ -59,9 +59,10 @@ TARGET static bool read_values(Checker *c, const ShoalCall *call, const uint64_t
         if (at + PIECES_AHEAD < call->piece_count)
             prefetch_keys(call, call->pieces + (c->order[at + PIECES_AHEAD] & UINT16_MAX));
         const ShoalBytes data = shoal_span(c->starts[i], c->rest.data);
+        const bool is_cold = !at || c->order[at] >> 16 != c->order[at - 1] >> 16;
         Reading reading;
-        if (!read_piece(call, call->pieces + i, r1, data, ROUNDED_BITS - shift, shift, shift, c->scratch,
-                        &reading))
+        if (!read_piece(call, call->pieces + i, r1, data, ROUNDED_BITS - shift, shift, shift, is_cold,
+                        c->scratch, &reading))
             return false;
         c->residues[i] = reading.shortfall, out[i] = reading.term;
     }
@@ -72,10 +73,9 @@ TARGET static bool read_values(Checker *c, const ShoalCall *call, const uint64_t
 TARGET static bool take_table(Checker *c, size_t length, uint32_t *table) {
 #ifdef NARROW_HEADER
     if (is_narrow(c->rest.data, c->rest.size, length)) {
-        unsigned value_bits;
         int32_t *vector = (int32_t *)c->scratch.vector;
         const size_t used =
-            unpack_narrow(c->rest.data, c->rest.size, length, SHOAL_PROOF_BITS, vector, &value_bits);
+            unpack_narrow(c->rest.data, c->rest.size, length, SHOAL_PROOF_BITS, vector, &(Ahead){0}).used;
         c->rest.data += used, c->rest.size -= used;
         if (used) shoal_copy(table, vector, length * sizeof *table);
         return used;

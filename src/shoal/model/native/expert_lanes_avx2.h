@@ -3,6 +3,7 @@
 
 typedef int32_t Ints __attribute__((vector_size(32), aligned(1), may_alias));
 typedef uint32_t Words __attribute__((vector_size(32), aligned(1), may_alias));
+typedef uint64_t Longs __attribute__((vector_size(32), aligned(1), may_alias));
 typedef float Floats __attribute__((vector_size(32), aligned(1), may_alias));
 
 #define LEAST(a, b) _mm256_min_ps(a, b)
@@ -10,7 +11,17 @@ typedef float Floats __attribute__((vector_size(32), aligned(1), may_alias));
 #define MOST_INTS(a, b) ((Ints)_mm256_max_epi32((__m256i)(a), (__m256i)(b)))
 #define NEAREST(floats) ((Ints)_mm256_cvtps_epi32(floats))
 #define LOOK_UP(table, places) _mm256_i32gather_ps(table, (__m256i)(places), 4)
+#define ADD_BYTES(longs) ((Longs)_mm256_sad_epu8((__m256i)(longs), _mm256_setzero_si256()))
+#define WIDEN_SIGNED(bytes) ((Ints)_mm256_cvtepi8_epi32(_mm_loadl_epi64((const void *)(bytes))))
 #define WIDEN(bytes) ((Words)_mm256_cvtepu8_epi32(_mm_loadl_epi64((const void *)(bytes))))
+
+TARGET SHOAL_INLINE Longs spread_lanes(const uint8_t *rests, unsigned bits) {
+    const Longs places = (Longs){0, 1, 0, 1} * (bits * EACH_BYTE) + 0x0706050403020100;
+    const __m256i halves = _mm256_loadu2_m128i((const void *)(rests + 2 * bits), (const void *)rests);
+    Longs words = (Longs)_mm256_shuffle_epi8(halves, (__m256i)places);
+    SHOAL_SPREAD(words, bits);
+    return words;
+}
 
 TARGET SHOAL_INLINE Words pick_bytes(const uint8_t *bytes, Words places) {
     const __m256i eight = _mm256_broadcastq_epi64(_mm_loadl_epi64((const void *)bytes));

@@ -4,6 +4,7 @@
 
 typedef int32_t Ints __attribute__((vector_size(64), aligned(1), may_alias));
 typedef uint32_t Words __attribute__((vector_size(64), aligned(1), may_alias));
+typedef uint64_t Longs __attribute__((vector_size(64), aligned(1), may_alias));
 typedef float Floats __attribute__((vector_size(64), aligned(1), may_alias));
 
 #define LEAST(a, b) _mm512_min_ps(a, b)
@@ -11,12 +12,21 @@ typedef float Floats __attribute__((vector_size(64), aligned(1), may_alias));
 #define MOST_INTS(a, b) ((Ints)_mm512_max_epi32((__m512i)(a), (__m512i)(b)))
 #define NEAREST(floats) ((Ints)_mm512_cvtps_epi32(floats))
 #define LOOK_UP(table, places) _mm512_i32gather_ps((__m512i)(places), table, 4)
+#define ADD_BYTES(longs) ((Longs)_mm512_sad_epu8((__m512i)(longs), _mm512_setzero_si512()))
+#define WIDEN_SIGNED(bytes) ((Ints)_mm512_cvtepi8_epi32(_mm_loadu_si128((const void *)(bytes))))
 #define WIDEN(bytes) ((Words)_mm512_cvtepu8_epi32(_mm_loadu_si128((const void *)(bytes))))
 
 /* Bytes in eight runs. Each run is `run`, raised by so much. */
 #define RUNS(run, a, b, c, d, e, f, g, h)                                                                 \
     _mm512_add_epi8(_mm512_set1_epi64(run), _mm512_mullo_epi64(_mm512_setr_epi64(a, b, c, d, e, f, g, h), \
                                                                _mm512_set1_epi64(EACH_BYTE)))
+
+TARGET SHOAL_INLINE Longs spread_lanes(const uint8_t *rests, unsigned bits) {
+    const Longs places = (Longs){0, 1, 2, 3, 4, 5, 6, 7} * (bits * EACH_BYTE) + 0x0706050403020100;
+    const __m512i words = _mm512_permutexvar_epi8((__m512i)places, _mm512_loadu_si512(rests));
+    const __m512i offsets = _mm512_set1_epi64(0x0706050403020100 * bits);
+    return (Longs)_mm512_multishift_epi64_epi8(offsets, words) & ((1u << bits) - 1) * EACH_BYTE;
+}
 
 TARGET SHOAL_INLINE Words pick_bytes(const uint8_t *bytes, Words places) {
     return (Words)_mm512_shuffle_epi8(_mm512_broadcast_i32x4(_mm_loadu_si128((const void *)bytes)),

@@ -1,9 +1,12 @@
 /* The checks' loops over lanes of 32 bits, where the plain ones use 64. They give the same results, and trust
  * as little. A vector that is short, or whose header allows wider values, is left to the plain ones.
  *
- * NARROW_HEADER names a file that defines the vectors Ints, Words and Floats, of NARROW_LANES lanes, and:
+ * NARROW_HEADER names a file that defines the vectors Ints, Words and Floats, of NARROW_LANES lanes, Longs of
+ * half as many, and:
  *
- *     LEAST, MOST, MOST_INTS, NEAREST, LOOK_UP(table, places), WIDEN(bytes)   for each lane
+ *     LEAST, MOST, MOST_INTS, NEAREST, LOOK_UP(table, places), WIDEN(bytes), WIDEN_SIGNED(bytes), ADD_BYTES
+ *         for each lane
+ *     spread_lanes(rests, bits)   SHOAL_SPREAD, for each `bits` bytes. It may read a whole vector
  *     pick_bytes(bytes, places)   each byte is the one at that place, among the first NARROW_LANES
  *     by_digit(v)                 for each eight lanes, their lowest bytes, then their second, and so on
  *     store_bytes(bytes, v)       of lanes that fit a byte
@@ -18,8 +21,27 @@
 
 #define NARROW_BITS 31
 #define LEAST_NARROW 128 /* so many values have a unary part that pick_bytes cannot read beyond */
+#define BYTES_STEP 512   /* and so many have one that spread_lanes cannot */
+#define EDGES 16
 #define BLOCK_BITS 6     /* of SHOAL_MAX_BLOCK */
 #define EACH_LANE(lane) for (size_t lane = 0; lane < NARROW_LANES; lane++)
+
+/* Memory that is soon needed. Loops ask for a little of it at each step, so that it arrives while they work.
+ */
+typedef struct {
+    const uint8_t *next, *end;
+    const ShoalBytes *later; /* up to an empty one */
+} Ahead;
+
+SHOAL_INLINE void fetch_ahead(Ahead *ahead, size_t lines) {
+    if (ahead->next < ahead->end) {
+        for (size_t i = 0; i < lines; i++) __builtin_prefetch(ahead->next + i * SHOAL_CACHE_LINE, 0, 2);
+        ahead->next += lines * SHOAL_CACHE_LINE;
+    } else if (ahead->later) {
+        const ShoalBytes *span = ahead->later;
+        *ahead = (Ahead){span->data, span->data + span->size, span[1].size ? span + 1 : NULL};
+    }
+}
 
 /* Whether the vector that `data` begins with is for this file, if it is well formed. */
 SHOAL_INLINE bool is_narrow(const uint8_t *data, size_t size, size_t length) {
@@ -69,7 +91,8 @@ TARGET SHOAL_INLINE Encoding surveyed_encoding(Survey survey, size_t length) {
 
 /* As join, from rests that are still packed. It also adds up the high parts. */
 TARGET SHOAL_INLINE Encoding join_lanes(Parts parts, unsigned planes, size_t length, int32_t *vector,
-                                        size_t *zeros) {
+                                        size_t *zeros, Ahead *kept) {
+    Ahead ahead = *kept;
     Words offsets, high_total = {0};
     EACH_LANE(lane) offsets[lane] = (uint32_t)lane * parts.rest_bits;
     const Words places = (offsets >> 3) * 0x0101 + 0x0100, none = {0};
@@ -86,59 +109,127 @@ TARGET SHOAL_INLINE Encoding join_lanes(Parts parts, unsigned planes, size_t len
         *(Words *)(vector + i) = values;
         survey_lanes(&survey, values, values ^ signs);
         high_total += highs;
+        fetch_ahead(&ahead, 3 * NARROW_LANES / 16);
     }
+    *kept = ahead;
     EACH_LANE(lane) *zeros += high_total[lane];
     return surveyed_encoding(survey, length);
 }
 
-/* As unpack, for a vector that is_narrow. It also tells the bits of the widest value. */
-TARGET static size_t unpack_narrow(const uint8_t *data, size_t size, size_t length, unsigned max_bits,
-                                   int32_t *vector, unsigned *value_bits) {
+SHOAL_INLINE uint64_t or_of_bytes(uint64_t word) {
+    for (unsigned half = 32; half >= 8; half /= 2) word |= word >> half;
+    return word & 0xff;
+}
+
+/* As join_lanes, for values that fit a byte and are not shifted, which it writes in both forms. Returns
+ * whether they do fit. */
+TARGET SHOAL_INLINE bool join_bytes(Parts parts, size_t length, int32_t *vector, int8_t *bytes,
+                                    Encoding *canonical, size_t *zeros) {
+    Longs ones = {0}, magnitudes = {0}, total = {0}, any_high = {0}, high_total = {0};
+    for (size_t i = 0; i < length; i += sizeof(Longs)) {
+        const Longs highs = *(const Longs *)(parts.highs + i);
+        const Longs stored =
+            highs << parts.rest_bits | spread_lanes(parts.rests + i / 8 * parts.rest_bits, parts.rest_bits);
+        const Longs signs = stored & EACH_BYTE, magnitude = stored >> 1 & 0x7f * EACH_BYTE;
+        ones |= *(Longs *)(bytes + i) = magnitude ^ ((signs << 8) - signs);
+        magnitudes |= magnitude, total += ADD_BYTES(magnitude);
+        any_high |= highs, high_total += ADD_BYTES(highs);
+    }
+    uint64_t all_ones = 0, all_magnitudes = 0, all_highs = 0, sum = 0, high_sum = 0;
+    for (size_t lane = 0; lane < NARROW_LANES / 2; lane++) {
+        all_ones |= ones[lane], all_magnitudes |= magnitudes[lane], all_highs |= any_high[lane];
+        sum += total[lane], high_sum += high_total[lane];
+    }
+    if (or_of_bytes(all_highs) << parts.rest_bits > UINT8_MAX) return false;
+    *canonical = encoding_for(or_of_bytes(all_ones), or_of_bytes(all_magnitudes), sum / length);
+    *zeros = high_sum;
+    for (size_t i = 0; i < length; i += NARROW_LANES) *(Ints *)(vector + i) = WIDEN_SIGNED(bytes + i);
+    return true;
+}
+
+typedef struct {
+    size_t used; /* as unpack returns */
+    unsigned value_bits;
+    const int8_t *bytes; /* the values again, or NULL */
+} Unpacked;
+
+/* As unpack, for a vector that is_narrow. */
+TARGET static Unpacked unpack_narrow(const uint8_t *data, size_t size, size_t length, unsigned max_bits,
+                                     int32_t *vector, Ahead *ahead) {
     const unsigned bits = data[0], shift = data[1], planes = bits / 8;
     const size_t packed_bytes = shoal_packed_bytes(data, length);
-    if (bits + shift >= max_bits || packed_bytes > size) return 0;
+    const Unpacked malformed = {0};
+    if (bits + shift >= max_bits || packed_bytes > size) return malformed;
 
     const uint8_t *body = data + SHOAL_PACKED_HEADER, *unary = body + length / 8 * bits;
     const size_t unary_bytes = (size_t)(data + packed_bytes - unary);
     uint8_t *highs = (uint8_t *)(vector + length);
-    if (!read_highs(unary, unary_bytes, length, highs + length, highs)) return 0;
+    if (!read_highs(unary, unary_bytes, length, highs + length, highs)) return malformed;
     const Parts parts = {body, body + planes * length, highs, bits % 8, shift};
+    int8_t *bytes = (int8_t *)highs + length;
     size_t zeros = 0;
-    const Encoding canonical = planes == 0   ? join_lanes(parts, 0, length, vector, &zeros)
-                               : planes == 1 ? join_lanes(parts, 1, length, vector, &zeros)
-                                             : join_lanes(parts, 2, length, vector, &zeros);
+    Encoding canonical;
+    const bool may_be_bytes = bits < 8 && !shift && length % BYTES_STEP == 0;
+    if (!may_be_bytes || !join_bytes(parts, length, vector, bytes, &canonical, &zeros)) {
+        bytes = NULL;
+        canonical = planes == 0   ? join_lanes(parts, 0, length, vector, &zeros, ahead)
+                    : planes == 1 ? join_lanes(parts, 1, length, vector, &zeros, ahead)
+                                  : join_lanes(parts, 2, length, vector, &zeros, ahead);
+    }
     /* A high part that does not fit a byte has lost some of its zeros. */
-    if (zeros + length != 8 * (unary_bytes - 1) + shoal_bit_length(unary[unary_bytes - 1])) return 0;
-    *value_bits = canonical.value_bits;
+    if (zeros + length != 8 * (unary_bytes - 1) + shoal_bit_length(unary[unary_bytes - 1])) return malformed;
     const bool right = canonical.bits == bits && canonical.shift == shift && canonical.value_bits <= max_bits;
-    return right ? packed_bytes : 0;
+    return right ? (Unpacked){packed_bytes, canonical.value_bits, bytes} : malformed;
+}
+
+/* A load that spans two cache lines takes twice as long. So the dot products leave EDGES residues, at the two
+ * ends, to plain code. This says how many of those come first. */
+SHOAL_INLINE size_t first_edge(const uint64_t *residues) {
+    return (0 - (uintptr_t)residues) % SHOAL_CACHE_LINE / sizeof *residues;
 }
 
 TARGET static uint64_t dot_narrow_bytes(const uint64_t *residues, const int8_t *values, size_t length) {
-    return dot_digits(residues, values, 1, 8, length);
+    if (length < BYTES_STEP) return dot_digits(residues, values, 1, 8, length);
+    const size_t first = first_edge(residues);
+    uint64_t edge_residues[EDGES];
+    int8_t edge_values[EDGES];
+    for (size_t i = 0; i < EDGES; i++) {
+        const size_t at = i < first ? i : length - EDGES + i;
+        edge_residues[i] = residues[at], edge_values[i] = values[at];
+    }
+    return reduce(dot_digits(residues + first, values + first, 1, 8, length - EDGES) +
+                  dot_bytes(edge_residues, edge_values, EDGES));
 }
 
 /* residues . vector mod P. The vector is followed by room for as much again. */
 TARGET static uint64_t dot_narrow_values(const uint64_t *residues, int32_t *vector, size_t length,
                                          unsigned value_bits) {
+    const size_t first = first_edge(residues), inner = length - EDGES;
+    uint64_t edge_residues[EDGES];
+    int64_t edge_values[EDGES];
+    for (size_t i = 0; i < EDGES; i++) {
+        const size_t at = i < first ? i : inner + i;
+        edge_residues[i] = residues[at], edge_values[i] = vector[at];
+    }
     const int32_t middles = 0x808080; /* the three lower digits go from -128 to 127 */
     int8_t *digits = (int8_t *)(vector + length);
-    for (size_t i = 0; i < length; i += NARROW_LANES) {
-        *(Ints *)(digits + 4 * i) = by_digit((*(Ints *)(vector + i) + middles) ^ middles);
+    for (size_t i = 0; i < inner; i += NARROW_LANES) {
+        *(Ints *)(digits + 4 * i) = by_digit((*(Ints *)(vector + first + i) + middles) ^ middles);
     }
-    if (value_bits <= 8) return dot_digits(residues, digits, 1, 32, length);
-    if (value_bits < 16) return dot_digits(residues, digits, 2, 32, length);
-    if (value_bits < 24) return dot_digits(residues, digits, 3, 32, length);
-    return dot_digits(residues, digits, 4, 32, length);
+    const uint64_t dot = value_bits < 16   ? dot_digits(residues + first, digits, 2, 32, inner)
+                         : value_bits < 24 ? dot_digits(residues + first, digits, 3, 32, inner)
+                                           : dot_digits(residues + first, digits, 4, 32, inner);
+    return reduce(dot + dot_sum(edge_residues, edge_values, EDGES));
 }
 
-/* As unpack_narrow, and sets r . vector. */
+/* Unpacks a vector that is_narrow, and sets r . vector. Returns as unpack does. */
 TARGET SHOAL_INLINE size_t read_narrow(const uint64_t *r, const uint8_t *data, size_t size, size_t length,
-                                       unsigned max_bits, int32_t *vector, uint64_t *residue) {
-    unsigned value_bits;
-    const size_t used = unpack_narrow(data, size, length, max_bits, vector, &value_bits);
-    if (used) *residue = dot_narrow_values(r, vector, length, value_bits);
-    return used;
+                                       unsigned max_bits, int32_t *vector, uint64_t *residue, Ahead *ahead) {
+    const Unpacked read = unpack_narrow(data, size, length, max_bits, vector, ahead);
+    if (!read.used) return 0;
+    *residue = read.bytes ? dot_narrow_bytes(r, read.bytes, length)
+                          : dot_narrow_values(r, vector, length, read.value_bits);
+    return read.used;
 }
 
 /* As a path's `add`, but it also returns 0 if a sum or their total is not for this file. */
@@ -148,12 +239,11 @@ TARGET static size_t add_narrow(const ShoalBytes *sums, size_t count, size_t len
     if (!count) return 0;
     for (size_t k = 0; k < count; k++) {
         const ShoalBytes sum = sums[k];
-        unsigned value_bits;
         if (!is_narrow(sum.data, sum.size, length)) return 0;
-        if (unpack_narrow(sum.data, sum.size, length, SHOAL_SUM_BITS, k ? vector : total, &value_bits) !=
-            sum.size)
-            return 0;
-        if ((bound += UINT64_C(1) << value_bits) > UINT64_C(1) << NARROW_BITS) return 0;
+        const Unpacked read =
+            unpack_narrow(sum.data, sum.size, length, SHOAL_SUM_BITS, k ? vector : total, &(Ahead){0});
+        bound += UINT64_C(1) << read.value_bits;
+        if (read.used != sum.size || bound > UINT64_C(1) << NARROW_BITS) return 0;
         for (size_t i = 0; k && i < length; i += NARROW_LANES) *(Ints *)(total + i) += *(Ints *)(vector + i);
     }
     Survey survey = {0};
@@ -212,7 +302,8 @@ TARGET SHOAL_INLINE int ex_of_peaks(Ints peaks) {
 
 /* As shoal_activate, for the accumulators `vector << raise`. */
 TARGET static int activate_narrow(const ShoalPiece *piece, const int32_t *vector, unsigned raise,
-                                  unsigned rounding_shift, int floor, float *floats, int8_t *values) {
+                                  unsigned rounding_shift, int floor, float *floats, int8_t *values,
+                                  Ahead ahead) {
     const ShoalHolder *holder = piece->holder;
     const size_t n = holder->intermediate, count = n / NARROW_LANES;
     const Floats *scales = (const Floats *)(holder->gate_up_scales + piece->offset * 2 * n);
@@ -224,6 +315,7 @@ TARGET static int activate_narrow(const ShoalPiece *piece, const int32_t *vector
 
     Ints peaks = {0};
     for (size_t i = 0; i < count; i++) {
+        fetch_ahead(&ahead, 6 * NARROW_LANES / 16);
         Floats halves[2];
         SHOAL_UNROLL_ALL for (size_t half = 0; half < 2; half++) {
             const Ints rounded = (Ints)(((accumulators[half * count + i] << raises) + step / 2) & (0 - step));

@@ -19,15 +19,17 @@ SHOAL_INLINE bool read_unary(const uint8_t *unary, size_t size, size_t length, u
     return count == length && unary[size - 1] && !(all_firsts >> SHOAL_HIGH_BITS);
 }
 
-/* The reverse of squeeze. It ignores all but the low `bits` bytes. */
-SHOAL_INLINE uint64_t spread(uint64_t word, unsigned bits) {
-    const uint64_t fours = (UINT64_C(1) << 4 * bits) - 1;
-    const uint64_t twos = ((UINT64_C(1) << 2 * bits) - 1) * EACH_HALF;
-    const uint64_t ones = ((UINT64_C(1) << bits) - 1) * EACH_QUARTER;
-    word = (word & fours) | (word >> 4 * bits & fours) << 32;
-    word = (word & twos) | (word >> 2 * bits & twos) << 16;
-    return (word & ones) | (word >> bits & ones) << 8;
-}
+/* The reverse of squeeze, in place, for a word or a vector of them. It ignores all but the low `bits` bytes.
+ */
+#define SHOAL_SPREAD(word, bits)                                           \
+    do {                                                                   \
+        const uint64_t fours = (UINT64_C(1) << 4 * bits) - 1;              \
+        const uint64_t twos = ((UINT64_C(1) << 2 * bits) - 1) * EACH_HALF; \
+        const uint64_t ones = ((UINT64_C(1) << bits) - 1) * EACH_QUARTER;  \
+        word = (word & fours) | (word >> 4 * bits & fours) << 32;          \
+        word = (word & twos) | (word >> 2 * bits & twos) << 16;            \
+        word = (word & ones) | (word >> bits & ones) << 8;                 \
+    } while (0)
 
 SHOAL_INLINE void read_rests(const uint8_t *data, const uint8_t *end, size_t length, unsigned bits,
                              uint64_t *restrict rests) {
@@ -37,7 +39,7 @@ SHOAL_INLINE void read_rests(const uint8_t *data, const uint8_t *end, size_t len
         rests[group] = 0;
         for (unsigned i = 0; i < bits; i++) rests[group] |= (uint64_t)data[i] << 8 * i;
     }
-    for (group = 0; group < length / 8; group++) rests[group] = spread(rests[group], bits);
+    for (group = 0; group < length / 8; group++) SHOAL_SPREAD(rests[group], bits);
 }
 
 typedef struct {
