@@ -14,12 +14,16 @@ import random
 from types import SimpleNamespace
 
 import numpy as np
+from msgspec.structs import replace
 
 from shoal.engine.drafter import Guess
 from shoal.engine.engine import Engine
 from shoal.engine.rules import TICK_S, Rules
 from shoal.lab.scenario import LogNormal
 from shoal.model.experts.packing import pack
+from shoal.model.toy_trunk import DEEPSEEK_V3
+from shoal.model.trunk.arena import ORDER, Arena
+from shoal.model.trunk.client import TrunkClient
 from shoal.wire.chat_messages import Start, Token
 from shoal.wire.cluster_map import Cell, layer_of
 from shoal.wire.row_messages import CellHealth, ExpertOutput, Health, Priority, Rows, Verdict
@@ -33,29 +37,25 @@ SUM_SHARE = 20 / 110  # Of a row's bytes. The rest are proofs.
 DECODE_S = LAYERS * (ROW_S + ROW_SPREAD_S)
 RIGHT, WRONG = 0, 1
 HIDDEN = 32
+SMALLEST_CACHE = {"latent": None, "kv_heads": 1, "head_dim": 16, "draft_layers": 0}
 ZEROS = pack(np.zeros(HIDDEN, np.int64))
 
 
-class Trunk:
-    """A row is its token, in one byte, and the next token is always RIGHT."""
+class IdleTrunk(TrunkClient):
+    """It is its own backend. A row is its token, in one byte, and the next token is always RIGHT."""
 
-    page_bytes = kv_bytes_per_token = 1
-    new_page = copy_page = bytearray
-    multi_token = None
+    def __init__(self, layers):
+        shape = replace(DEEPSEEK_V3, layers=layers, hidden=HIDDEN, vocab=2, context=1 << 20, **SMALLEST_CACHE)
+        super().__init__(shape, Arena(shape, 1 << 18), backend=self)
+        self.page_bytes = self.kv_bytes_per_token = self.routed_bytes = 1
 
-    def new_cache(self):
-        return SimpleNamespace(pages=[])
+    def attach(self, number, arena):
+        pass
 
-    def embed(self, tokens):
-        return tokens
-
-    def advance(self, steps):
-        return [bytes(hidden) for _, hidden, *_ in steps]
-
-    def logits(self, lasts):
-        return np.zeros(
-            (sum(len(expert_output) // (4 * HIDDEN) for _, expert_output in lasts), 2), np.float32
-        )
+    def run(self, orders):
+        for _, stage, _, slot, rows, *_ in ORDER.iter_unpack(orders):
+            if not stage:
+                self.routed[slot : slot + rows] = bytes(self.tokens[slot : slot + rows].tolist())
 
 
 def idle_version(layers):
@@ -64,10 +64,9 @@ def idle_version(layers):
         shape=SimpleNamespace(layers=layers, draft_layers=0, hidden=HIDDEN, vocab=2, context=1 << 20),
         layers=layers,
         width=HIDDEN,
-        trunk=Trunk(),
+        trunk=IdleTrunk(layers),
         vocabulary=SimpleNamespace(end_tokens=lambda options: []),
         head_weight=1,
-        is_wide=False,
         public_tokens=lambda prompt: 0,
     )
 

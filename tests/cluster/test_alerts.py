@@ -145,7 +145,7 @@ def test_figures_that_only_a_busy_cluster_has_are_explained_too():
 
 @pytest.mark.cluster
 async def test_a_cluster_has_the_rules_metrics_and_explains_every_one(tmp_path):
-    with Cluster(tmp_path, "--workers", 2, cores=2) as cluster:
+    with Cluster(tmp_path, "--workers", 2, cores=2, shared_trunk=True) as cluster:
         await chat(cluster.url, chat_body(1))
         async with aiohttp.ClientSession() as session, session.get(f"{cluster.url}/metrics") as response:
             text = await response.text()

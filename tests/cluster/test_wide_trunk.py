@@ -1,55 +1,92 @@
-"""A machine holds one copy of a wide trunk, whatever its number of engines."""
+"""A machine holds one copy of a wide trunk for all its engines. Losing either costs only time."""
+
+import asyncio
+import signal
+from pathlib import Path
 
 import psutil
 import pytest
 
-from shoal.config import engine_plan
-from shoal.config.engine_plan import plan_engines, runs_wide_trunk
 from shoal.config.settings import Settings
+from shoal.config.trunks import shared_threads
 from shoal.model.toy import make_toy
 from shoal.system.cores import core_numbers
-from tests.clusters import chat, chat_body, roles_of
+from tests.clusters import chat, chat_body, eventually, roles_of, signal_each
 
 
-def test_what_the_operator_has_set_stays(tmp_path):
-    def plan(is_wide=True, **values):
-        return plan_engines(
-            Settings(name="a", dir=tmp_path, secret_file=tmp_path, cores=32, **values), is_wide
-        )
-
-    each_bytes = plan(is_wide=False).kv_cache_bytes
-    assert plan(is_wide=False) == plan(engines=8) == (8, 1, each_bytes)
-    assert plan() == (1, 28, 8 * each_bytes)
-    assert plan(engine_threads=5, kv_cache_gb=3) == (1, 5, 3e9)
+def test_the_trunk_takes_most_cores_unless_the_operator_says_otherwise(tmp_path):
+    values = {"name": "a", "dir": tmp_path, "secret_file": tmp_path, "cores": 32}
+    assert shared_threads(Settings(**values)) == 28
+    assert shared_threads(Settings(**values, engine_threads=5)) == 5
 
 
 @pytest.mark.cluster
-async def test_a_wide_model_goes_to_one_engine_which_leaves_its_core(up, tmp_path):
+async def test_all_engines_serve_a_wide_model_and_none_holds_its_weights(up, tmp_path):
     wide, cores = tmp_path / "wide", core_numbers()
     model = make_toy(
         wide, layers=1, experts=4, hidden=3328, intermediate=16, architecture="deepseek_v3_trunk"
     )
     settings = {"cores": 8, "dispatchers": 1, "engine_threads": 1, "pinned_cores": (3 * cores)[:3]}
     cluster = up("--model", wide, "--workers", 2, **settings)
-    for seed in range(4):
-        body = chat_body(seed, max_tokens=2, prompt=f"sea {seed}")
+    bodies = [chat_body(seed, max_tokens=2, prompt=f"sea {seed}") for seed in range(4)]
+    for body in bodies:
         assert await chat(cluster.url, body) == cluster.expected(body)
-
-    def resident_bytes(process: psutil.Process) -> int:
-        return process.memory_info().rss
-
-    idle, working = sorted(roles_of(cluster.coordinators[0], "engine"), key=resident_bytes)
-    assert resident_bytes(working) - resident_bytes(idle) > 0.8 * model.manifest.layers[0].size_bytes
-    assert working.cpu_affinity() == cores and len(idle.cpu_affinity()) == 1
+    engines, (trunk,) = (roles_of(cluster.coordinators[0], kind) for kind in ("engine", "trunk"))
+    most_bytes = trunk.memory_info().rss - 0.8 * model.manifest.layers[0].size_bytes
+    assert all(each.memory_info().rss < most_bytes and len(each.cpu_affinity()) == 1 for each in engines)
+    assert len(arenas_of(trunk)) == len(engines) == 2 and trunk.cpu_affinity() == cores
 
 
-def test_a_wide_version_takes_the_other_engines_only_while_it_is_used(tmp_path, monkeypatch):
-    models = [make_toy(tmp_path / str(hidden), layers=1, hidden=hidden) for hidden in (64, 128)]
-    monkeypatch.setattr(engine_plan, "WIDE_LAYER_BYTES", models[1].manifest.layers[0].size_bytes)
-    ready, (narrow, wide) = (
-        {each.version: each.manifest for each in models},
-        (each.version for each in models),
+@pytest.mark.cluster
+async def test_a_narrow_model_starts_no_trunk(up):
+    cluster = up("--workers", 2, cores=2)
+    assert await chat(cluster.url, chat_body(1)) == cluster.expected(chat_body(1))
+    children = psutil.Process(cluster.coordinators[0]["pgid"]).children()
+    assert not [child for child in children if "shoal.trunk" in child.cmdline()]
+
+
+def arenas_of(process):
+    maps = Path(f"/proc/{process.pid}/maps").read_text().splitlines()
+    return {line.split()[4] for line in maps if "shoal-arena" in line}
+
+
+async def chats_through(cluster, fault, first_seed):
+    """The fault comes while all of them are amid their replies."""
+    bodies = [chat_body(first_seed + at, max_tokens=150, prompt=f"sea {at} " * 30) for at in range(8)]
+    chunks = [[] for _ in bodies]
+    pairs = zip(bodies, chunks, strict=True)
+    replies = asyncio.gather(
+        *(chat(cluster.url, body, on_chunk=lambda its=its: its.append(1)) for body, its in pairs)
     )
-    assert not runs_wide_trunk(ready, {narrow})
-    assert runs_wide_trunk(ready, {narrow, wide})
-    assert runs_wide_trunk(ready, set())
+    await eventually(lambda: min(map(len, chunks)) > 5 or replies.done())
+    assert not replies.done(), replies.result()
+    fault()
+    assert await replies == [cluster.expected(body) for body in bodies]
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("kind", ["trunk", "engine"])
+async def test_one_that_is_killed_or_frozen_changes_no_reply(up, tmp_path, kind):
+    make_toy(model := tmp_path / "model", layers=4, architecture="deepseek_v3", multi_token=True)
+    cluster = up("--model", model, "--workers", 2, cores=2, engines=2, shared_trunk=True)
+    coordinator = cluster.coordinators[0]
+    for number, how in enumerate([signal.SIGKILL, signal.SIGSTOP]):
+        (trunk,) = roles_of(coordinator, "trunk")
+        victim = roles_of(coordinator, kind)[0]
+        await chats_through(cluster, lambda victim=victim, how=how: victim.send_signal(how), 100 * number)
+        await eventually(lambda victim=victim: not victim.is_running())
+        assert trunk.is_running() == (kind == "engine")
+        await eventually(lambda: len(arenas_of(*roles_of(coordinator, "trunk"))) == 2)
+
+
+@pytest.mark.cluster
+async def test_chats_leave_a_frozen_trunk_for_another_coordinator(up):
+    """Its supervisor is frozen too, so nothing restarts it. When it wakes, it serves again."""
+    cluster = up("--coordinators", 3, "--workers", 3, cores=2, shared_trunk=True)
+    frozen = [each for at in cluster.coordinators[:2] for each in roles_of(at, "supervisor", "trunk")]
+    try:
+        await chats_through(cluster, lambda: signal_each(frozen, signal.SIGSTOP), 0)
+    finally:
+        signal_each(frozen, signal.SIGCONT)
+    await chats_through(cluster, lambda: None, 100)
+    assert all(each.is_running() for each in frozen)

@@ -15,7 +15,9 @@ def pages_bytes(pages):
 
 
 def held_bytes(sequences):
-    pages = {id(page): len(page) for sequence in sequences for page in sequence.cache.pages}
+    pages = {
+        (each.version, page): each.version.trunk.page_bytes for each in sequences for page in each.cache.pages
+    }
     return sum(pages.values()) + HOLDER_BYTES * sum(len(sequence.cache.pages) for sequence in sequences)
 
 

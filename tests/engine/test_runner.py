@@ -12,34 +12,37 @@ from shoal.wire import peers
 from shoal.wire.cluster_map import Process
 
 
-def batch_of(advance, expected_s=0.01):
-    return Batch(
-        True, SimpleNamespace(advance=advance, multi_token=None), [], ["a step"], [], 1.0, expected_s
-    )
+def batch_of(run, expected_s=0.01):
+    version = SimpleNamespace(trunk=SimpleNamespace(backend=SimpleNamespace(run=run)))
+    return Batch(True, version, b"an order", 1.0, expected_s)
 
 
 async def test_only_a_tiny_batch_runs_on_the_event_loop():
-    done = asyncio.Queue()
+    done, threads = asyncio.Queue(), []
     runner = CpuRunner("test", done.put_nowait, None)
     service = SimpleNamespace(_engine=SimpleNamespace(update=lambda batch, now: done.put_nowait(batch)))
     for expected_s in 0.0001, 0.01:
         EngineService._run(
-            service, batch_of(lambda steps: threading.current_thread(), expected_s), runner, 0.001
+            service,
+            batch_of(lambda orders: threads.append(threading.current_thread()), expected_s),
+            runner,
+            0.001,
         )
         assert runner.is_free == (expected_s < 0.001)
-        assert ((await done.get()).rows is threading.current_thread()) == (expected_s < 0.001)
+        await done.get()
+        assert (threads.pop() is threading.current_thread()) == (expected_s < 0.001)
 
 
 async def test_a_batch_that_fails_in_its_thread_is_a_crash():
     crashes = asyncio.Queue()
-    CpuRunner("test", None, crashes.put_nowait).run(batch_of(lambda steps: 1 / 0))
+    CpuRunner("test", None, crashes.put_nowait).run(batch_of(lambda orders: 1 / 0))
     assert isinstance(await crashes.get(), ZeroDivisionError)
 
 
 async def test_a_batch_that_hangs_is_a_crash():
     crashes, let_go, done = [], threading.Event(), asyncio.Event()
     runner = CpuRunner("test", lambda batch: done.set(), crashes.append)
-    runner.run(batch_of(lambda steps: let_go.wait()))
+    runner.run(batch_of(lambda orders: let_go.wait()))
     runner.tick(HUNG_S)
     assert not crashes
     runner.tick(2)

@@ -22,17 +22,6 @@ def test_another_versions_chats_pass_a_prompt_by_four_times_its_need_at_most(len
     assert most_passing(full_fleet(), reply, [length], before=6) <= 4 * 720 / length + 12
 
 
-def test_all_accepted_chats_end_when_the_engines_memory_shrinks():
-    fleet = Fleet(kv_bytes=pages_bytes(12), promised_tokens=100)
-    replies = [ask(fleet, 40, max_tokens=tokens) for tokens in (100, 100, 100, 300, 300)]
-    fleet.run_until(lambda: replies[0].tokens)
-    fleet.engine.limit_memory(pages_bytes(3))
-    assert ask(fleet, 40, max_tokens=300).failure
-    fleet.finish(*replies)
-    fleet.pass_time(1)
-    assert fleet.metric("kv_bytes") <= pages_bytes(3)
-
-
 def test_a_document_counts_once_in_line_even_if_its_first_reader_leaves():
     fleet = narrow_fleet()
     run_out(fleet, [ask(fleet, 300)])

@@ -29,7 +29,6 @@ from shoal.cli.resuming import (
 )
 from shoal.cluster.library import Library
 from shoal.config import secrets
-from shoal.config.engine_plan import has_wide_trunk
 from shoal.config.ports import check_free
 from shoal.deploy.local import (
     SHOAL,
@@ -309,10 +308,7 @@ class LoopbackCluster:
         defaults["private"] = self._wishes.settings.get("api_keys") is not False
         if not self._is_toy() and "cores" not in self._wishes.settings:
             count = 2 if usable_cores() >= CORES_FOR_TWO * self._choices.coordinators else 1
-            defaults |= {
-                "engines": 1 if has_wide_trunk(self._model.manifest) else count,
-                "dispatchers": count,
-            }
+            defaults |= {"engines": count, "dispatchers": count}
         return defaults
 
     def _write_index(self) -> None:

@@ -2,6 +2,7 @@
 
 import enum
 import math
+from array import array
 from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
@@ -9,11 +10,12 @@ from typing import NamedTuple
 import msgspec
 
 from shoal.engine.drafter import Guesser
-from shoal.engine.kv.sequence import Sequence
+from shoal.engine.kv.sequence import Sequence, pages_for
 from shoal.engine.link import Link
 from shoal.engine.version import Version
-from shoal.model.text.sampler import Sampler
-from shoal.model.trunk.forward import Hidden, KVCache
+from shoal.model.arithmetic import Floats
+from shoal.model.text.sampler import Pick, Sampler
+from shoal.model.trunk.forward import PAGE_TOKENS
 from shoal.wire.chat_messages import Start, Started, Token, Waiting
 from shoal.wire.peers import Message
 
@@ -124,6 +126,8 @@ class Chat:
         self.waiting_for = ""  # A slice without a holder.
         self.fed = 0  # How many tokens have KV or a pass.
         self.passes: deque[Pass] = deque()  # In order, until they are checked.
+        # How many others still have an order out. It may write the positions of those that replace it.
+        self.abandoned = 0
 
         self.drafts = DraftState()
         # The reader of a reply that has moved here has waited long enough.
@@ -189,18 +193,31 @@ class Chat:
                 listener.link.send(Waiting(listener.stream, self.waiting_for))
 
 
+class Lead(NamedTuple):
+    """A multi-token module's last row, up to its experts. They give a guess at the token after `end`."""
+
+    end: int
+    hidden: Floats
+    row: bytes
+
+
 class Pass(msgspec.Struct, eq=False):
     """It holds all that a layer needs, since the chat's other objects are cold by then."""
 
     chat: Chat
     version: Version
-    cache: KVCache
     start: int
     end: int
-    hidden: Hidden
+    rows: int  # As many as it set out with. Rejected drafts lower only its `end`.
     is_reply: bool
     scored: int  # How many of its last rows need logits.
     weight: float  # Its work at one layer, in rows without attention.
+    urgency: int = 0  # As in its orders.
+    slot: int = -1  # Its first in the trunk's arena, from its first order to its last.
+    logits: int = -1  # The same for its rows of logits, while it is at a head.
+    held_pages: "array[int] | None" = None  # Those that its last order writes, if it is abandoned meanwhile.
+    picks: list[Pick] | None = None  # Once it has been through the head,
+    lead: Lead | None = None  # and then through a multi-token module.
     layer: int = 0  # Its next. The head counts as the layer after the last.
     expert_output: bytes | None = None  # The experts' output for the layer before, once it has come,
     answered_at: float = 0.0  # and when that was.
@@ -218,9 +235,39 @@ class Pass(msgspec.Struct, eq=False):
     @classmethod
     def of(cls, chat: Chat, start: int, end: int) -> "Pass":
         token_buffer, version = chat.token_buffer, chat.version
-        hidden = version.trunk.embed(token_buffer.tokens[start:end])
         scored = max(end - max(start, token_buffer.sampled - 1), 0)
         weight = 2 + (end - start) * (1 + start / version.width)  # Reading the weights costs about two rows.
-        return cls(
-            chat, version, chat.sequence.cache, start, end, hidden, start >= chat.feed_until, scored, weight
-        )
+        is_reply = start >= chat.feed_until
+        urgency = 0 if is_reply else 1 + chat.turn.kind
+        return cls(chat, version, start, end, end - start, is_reply, scored, weight, urgency)
+
+    def pages(self, start: int) -> "array[int]":
+        """Those of its sequence, from that position to its own end."""
+        return self.chat.sequence.cache.pages[start // PAGE_TOKENS : pages_for(self.end)]
+
+    def abandon(self) -> None:
+        """An order can't be called back. So what it writes is given to no other until it is back."""
+        self.live, trunk = False, self.version.trunk
+        if self.slot in trunk.open:
+            self.chat.abandoned += 1
+            self.held_pages = self.pages(self.start)
+            trunk.pool.hold(self.held_pages)
+        else:
+            self.give_back_slots()
+
+    def on_last_order_back(self) -> None:
+        """Of one that is abandoned."""
+        self.chat.abandoned -= 1
+        self.version.trunk.pool.let_go(self.held_pages or ())
+        self.give_back_logits()
+        self.give_back_slots()
+
+    def give_back_slots(self) -> None:
+        if self.slot >= 0:
+            self.version.trunk.slots.give_back(self.slot, self.rows)
+            self.slot = -1
+
+    def give_back_logits(self) -> None:
+        if self.logits >= 0:
+            self.version.trunk.logits_rows.give_back(self.logits, self.scored)
+            self.logits = -1

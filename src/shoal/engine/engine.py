@@ -1,8 +1,8 @@
 """The one way into an engine's logic, which does no I/O and takes the time as an argument.
 
 Its host passes in links, messages and ticks. Then it schedules a batch, runs it anywhere, and updates the
-engine with it, as plan/scheduler.py tells. Replies and prompts have a thread each, so a reply waits for no
-prompt. A quick batch runs on the loop.
+engine with it, as plan/scheduler.py tells. A narrow trunk runs on the loop, or in one thread for replies and
+one for prompts. A wide one runs in the trunk's process.
 
 It runs ahead on unchecked sums. A lie and a rejected draft both truncate a chat's token buffer, and only what
 is checked is released, shared or mirrored. A silent dispatcher's bundles go to the standby too.
@@ -19,7 +19,7 @@ from shoal.engine.link import Link
 from shoal.engine.plan.chats import Chats
 from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.remote.routes import Peer, Routes
-from shoal.engine.rules import TICK_S, Rules
+from shoal.engine.rules import SIBLINGS_REPORT_S, TICK_S, Rules
 from shoal.engine.version import Version
 from shoal.engine.watchers import Watchers
 from shoal.wire.chat_messages import (
@@ -57,6 +57,7 @@ class Engine:
         self._watchers = Watchers()
         self._others: dict[Link, Load] = {}  # The other engines' last reports.
         self._gauge = FleetUnits()
+        self.is_trunk_silent = False  # Its host says so. Then it lacks every layer.
         self._ticks = 0
         self._reviewed_at: float | None = None
         self._busy = self._stranded_s = 0.0
@@ -78,9 +79,6 @@ class Engine:
     def add_version(self, version: Version) -> None:
         self._chats.versions.setdefault(version.id, version)
         self._report()
-
-    def limit_memory(self, kv_bytes: int) -> None:
-        self._chats.limit_memory(kv_bytes)
 
     def follow(self, versions: set[str], cells: list[Cell], engines: int, now: float) -> None:
         """The cluster's map has changed."""
@@ -154,7 +152,7 @@ class Engine:
             idle_layer_s=self._gauge.row_s,
             fullness=self._routes.fullness(),
             dispatchers_busy=self._routes.busiest(),
-            lacking_layers=self._routes.lacking_layers(),
+            lacking_layers=self._lacking_layers(),
             unreached=[
                 version.id
                 for version in chats.versions.values()
@@ -178,12 +176,15 @@ class Engine:
         self._leave_if_stranded(elapsed_s, now)
         self._report()
 
+    def _lacking_layers(self) -> int:
+        return self._gauge.layers if self.is_trunk_silent else self._routes.lacking_layers()
+
     def _leave_if_stranded(self, elapsed_s: float, now: float) -> None:
         """All may lack a layer, such as a new version's last."""
-        lacking, others = self._routes.lacking_layers(), self._others.items()
+        lacking, others = self._lacking_layers(), self._others.items()
         well = {link: load for link, load in others if load.lacking_layers < lacking}
         self._stranded_s = self._stranded_s + min(elapsed_s, 2 * TICK_S) if well else 0.0
-        if self._stranded_s >= self._rules.stranded_s:
+        if self._stranded_s >= (SIBLINGS_REPORT_S if self.is_trunk_silent else self._rules.stranded_s):
             self._chats.give_up(well, now)
 
     def _report(self) -> None:

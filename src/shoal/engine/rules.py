@@ -11,6 +11,7 @@ class Rules:
     # A step.
     chunk_tokens: int = 32  # Chunked prefill: a prompt goes through the layers in passes of this size.
     prefill_budget_s: float = 0.01  # Of one batch of prompts.
+    shared_prefill_s: float = 0.02  # So much work of its prompts may be at a shared trunk, at least a pass.
     inline_decode_s: float = 0.005  # A batch that is quicker than this is not worth a thread's hand-off.
     inline_prefill_s: float = 0.0005  # Less, since replies wait for what runs on the event loop.
     most_unchecked_tokens: int = 64
@@ -108,6 +109,8 @@ QUIET_TICKS = 4  # A dispatcher reports about every other tick. One that misses 
 UNREPORTED_TICKS = 15  # It has so long if it goes on answering bundles, as one with a full core does.
 ENOUGH_STRENGTH = 0.85  # A primary that has just started takes over once it has this share of the devices.
 HUNG_S, HUNG_FACTOR = 120.0, 100  # A batch has hung after so long, plus so many times its expected time.
+SILENT_TRUNK_TICKS = 6  # Then its engines say so, and their chats move to other coordinators
+SIBLINGS_REPORT_S = 0.5  # after so long, by when all engines of that trunk have said it.
 JAM_S = 10.0
 LEAST_AWAITED_TOKENS = 16  # A chat reads fewer itself, and does not wait for another that is reading them.
 WARM_S = 60.0  # For so long after a turn, batch work does not take its conversation's memory.

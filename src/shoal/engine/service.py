@@ -7,7 +7,7 @@ from collections.abc import Callable
 from functools import partial
 from time import monotonic, process_time
 
-from shoal.config.engine_plan import EnginePlan, has_wide_trunk, plan_engines
+from shoal.config.trunks import is_shared
 from shoal.engine.drafter import Drafter
 from shoal.engine.drafts.lookup import LookupDrafter
 from shoal.engine.engine import Engine, Incoming
@@ -15,11 +15,12 @@ from shoal.engine.inboxes import Inboxes
 from shoal.engine.kv.mirror import FirstCopy, Holds, NextCopy
 from shoal.engine.rules import TICK_S, TIMEOUT_S, TIMER_S, Rules
 from shoal.engine.run.batch import Batch, compute
-from shoal.engine.run.cpu import CpuRunner
+from shoal.engine.run.cpu import CpuRunner, open_own
+from shoal.engine.run.shared import SharedRunner
 from shoal.engine.troubles import Troubles
 from shoal.engine.version import Version
+from shoal.model.format import Damaged
 from shoal.process.role import Role
-from shoal.system.cores import unpin
 from shoal.wire import peers
 from shoal.wire.chat_messages import Changes, GossipMessage, Load, ToEngine
 from shoal.wire.cluster_map import ClusterMap, Process
@@ -40,8 +41,7 @@ class EngineService:
         self._dispatchers: dict[Process, peers.Dialer] = {}
         self._mirrors: dict[Process, peers.Dialer] = {}
         self._troubles = Troubles()
-        self._threads = role.settings.engine_threads
-        self._wide_versions: set[str] = set()  # Those that it has loaded.
+        self._shared: dict[str, SharedRunner] = {}  # By version.
         self._step_due = False
         self._alarm_at = math.inf
 
@@ -58,7 +58,12 @@ class EngineService:
             began, cpu_s = monotonic(), process_time()
             await asyncio.sleep(TICK_S)
             now = monotonic()
-            self._engine.tick(now, (process_time() - cpu_s) / (now - began) / self._threads)
+            busy, shared = (process_time() - cpu_s) / (now - began), self._shared.values()
+            busy /= 1 if shared else role.settings.engine_threads
+            for runner in shared:
+                runner.tick()
+            self._engine.is_trunk_silent = any(runner.is_silent for runner in shared)
+            self._engine.tick(now, max([busy, *(runner.busy for runner in shared)]))
             self._replies.tick(TICK_S)
             self._prompts.tick(TICK_S)
             self._step_soon()
@@ -71,27 +76,27 @@ class EngineService:
         _keep_dialled(self._dispatchers, dispatchers, self._dial_dispatcher)
         others = {process for process in cluster.engines if process.name != self._role.name}
         _keep_dialled(self._mirrors, others, self._dial_mirror)
-        if self._wide_versions and self._wide_versions.isdisjoint(cluster.versions):
-            self._wide_versions.clear()
-            self._take_share(plan_engines(self._role.settings, is_wide=False))
+        for version in self._shared.keys() - set(cluster.versions):
+            self._shared.pop(version).close()
 
     async def _load(self, version: str) -> None:
-        model = self._role.library.model(version)
-        plan = plan_engines(self._role.settings, has_wide_trunk(model.manifest))
-        if self._role.index >= plan.engines:
-            return
-        if plan.threads > 1 and self._role.settings.pinned_cores:
-            unpin()
-        options = self._role.settings.shared_prompts, self._role.settings.gpu_cache_bytes
-        loaded = await asyncio.to_thread(Version, model, plan.threads, *options)
-        if loaded.is_wide:
-            self._wide_versions.add(version)
-            self._take_share(plan)
+        model, settings = self._role.library.model(version), self._role.settings
+        runner = SharedRunner(self._commit, self._on_crash) if is_shared(settings, model.manifest) else None
+        if runner:
+            trunk = await runner.open(model, settings.kv_cache_bytes)
+        else:
+            trunk = await asyncio.to_thread(open_own, model, settings.engine_threads, settings.kv_cache_bytes)
+        try:
+            loaded = await asyncio.to_thread(
+                Version, model, shared_prompts=settings.shared_prompts, trunk=trunk
+            )
+        except Damaged:
+            if runner:
+                runner.close()
+            raise
+        if runner:
+            self._shared[version], runner.version = runner, loaded
         self._engine.add_version(loaded)
-
-    def _take_share(self, plan: EnginePlan) -> None:
-        self._threads = plan.threads
-        self._engine.limit_memory(plan.kv_cache_bytes)
 
     def _metrics(self) -> dict[str, float]:
         metrics = self._engine.metrics()
@@ -152,7 +157,7 @@ class EngineService:
         try:
             if self._replies.is_free and (batch := engine.schedule(True, now)):
                 self._run(batch, self._replies, rules.inline_decode_s)
-            if self._prompts.is_free and (batch := engine.schedule(False, now)):
+            if self._has_room_for_prompts() and (batch := engine.schedule(False, now)):
                 self._outgoing.flush()  # Replies' rows don't wait for it.
                 self._run(batch, self._prompts, rules.inline_prefill_s)
             due_at = engine.release(now)
@@ -164,7 +169,7 @@ class EngineService:
         self._step_due = False
         if engine.ready.replies and self._replies.is_free:
             due_at = now
-        if self._prompts.is_free:
+        if self._has_room_for_prompts():
             due_at = min(due_at, engine.prefill_due_at())
         if due_at <= now:
             self._step_soon()
@@ -172,8 +177,18 @@ class EngineService:
             self._alarm_at = due_at
             self._loop.call_later(due_at - now + TIMER_S, self._on_alarm, due_at)
 
+    def _has_room_for_prompts(self) -> bool:
+        """Others wait here, where their turns decide."""
+        if self._shared and (rows := sum(runner.prompt_rows for runner in self._shared.values())):
+            out_s = rows * self._engine.ready.costs[False].unit_s
+            return self._prompts.is_free and out_s < self._rules.shared_prefill_s
+        return self._prompts.is_free
+
     def _run(self, batch: Batch, runner: CpuRunner, inline_s: float) -> None:
-        if batch.expected_s < inline_s and not batch.is_wide:
+        if not batch.version.trunk.backend:
+            if batch.orders:  # The passes of a version that has retired are all abandoned.
+                self._shared[batch.version.id].run(batch)
+        elif batch.expected_s < inline_s:
             compute(batch)
             self._engine.update(batch, monotonic())
         else:

@@ -2,14 +2,11 @@ import logging
 from collections.abc import Iterable
 from itertools import takewhile
 
-from shoal.config.engine_plan import has_wide_trunk
-from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.model.text.fields import RequestError
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.tokenizer import Text
-from shoal.model.trunk.forward import Trunk
-from shoal.model.trunk.gpu.shapes import check_shape
+from shoal.model.trunk.client import TrunkClient, own_trunk
 
 log = logging.getLogger(__name__)
 
@@ -22,14 +19,12 @@ class Version:
         model: Model,
         threads: int = 1,
         shared_prompts: Iterable[str] = (),
-        gpu_cache_bytes: int | None = None,
+        trunk: TrunkClient | None = None,
     ) -> None:
         self.id = model.version
         self.shape = model.manifest.architecture
         self.layers, self.width = self.shape.layers, self.shape.hidden
-        on_gpu = _open_on_gpu(model, threads, gpu_cache_bytes) if gpu_cache_bytes else None
-        self.trunk = on_gpu or Trunk(model, threads)
-        self.is_wide = on_gpu is not None or has_wide_trunk(model.manifest)
+        self.trunk = trunk or own_trunk(model, threads)
         self.vocabulary = Vocabulary(model)
         self.head_weight = self.shape.vocab / (3 * self.shape.hidden)  # The head's work, in layers.
         self._openings = [_opening(self.vocabulary.text, prompt) for prompt in shared_prompts]
@@ -41,17 +36,6 @@ class Version:
         """
         named = max((len(each) for each in self._openings if prompt[: len(each)] == each), default=0)
         return max(named - self.shape.draft_layers, 0)  # A module's KV depends on the next token too.
-
-
-def _open_on_gpu(model: Model, threads: int, cache_bytes: int) -> Trunk | None:
-    try:
-        check_shape(model.manifest.architecture)
-    except BadInput as refusal:  # Were the engine to stop, a publish could end the version that is serving.
-        log.warning("%s runs on the CPU, since %s", model.manifest.name, refusal)
-        return None
-    from shoal.model.trunk.gpu.forward import TrunkOnGpu  # It needs the `gpu-trunk` extra.
-
-    return TrunkOnGpu(model, threads, cache_bytes)
 
 
 def _opening(text: Text, system_prompt: str) -> list[int]:

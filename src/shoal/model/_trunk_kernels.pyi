@@ -15,6 +15,14 @@ def bind(
     /,
 ) -> object: ...
 def advance(build: int, trunk: object, steps: Sequence[Step], /) -> list[bytes]: ...
+def run_layers(
+    build: int,
+    trunk: object,
+    embedding: memoryview,
+    arenas: dict[int, tuple[memoryview, ...]],
+    orders: bytes,
+    /,
+) -> int: ...
 def logits(build: int, trunk: object, lasts: Sequence[Last], /) -> bytearray: ...
 def sample(
     build: int, exp: Floats, logits_row: Floats, seed: int, position: int, temperature: float, top_p: float, /

@@ -221,7 +221,7 @@ class Damaged(BadInput):
 
     def __init__(self, path: Path, fault: str) -> None:
         super().__init__(f"the model's file {path} {fault}")
-        self.path = path
+        self.path, self.fault = path, fault
 
 
 def hash_file(path: Path) -> str:

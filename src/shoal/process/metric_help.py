@@ -87,7 +87,11 @@ _OF_ENGINES = {
     "release_delay_seconds": "The longest that a token is held, so that a stream's pace is even.",
     "unpaced_gap_p50_seconds": "Median time between the checks of a chat's tokens, before any are held.",
     "unpaced_gap_p99_seconds": "99th percentile of the time between the checks of a chat's tokens.",
-    "busy_share": "How much of its processors' time this engine uses. 1 is all.",
+    "busy_share": "How much of its processors' time this trunk uses, or this engine or its trunk. 1 is all.",
+}
+_OF_TRUNKS = {
+    "batches_total": "Batches that this trunk has run. Each reads one layer's weights.",
+    "batched_rows_total": "Rows in this trunk's batches, of all its engines.",
 }
 _OF_DISPATCHERS = {
     "devices": "Devices that are connected to this dispatcher. Each dials more than one.",
@@ -121,4 +125,4 @@ _OF_STEWARDS_AND_ORIGINS = {
     "origin_limit_gbit": "What the origin's core can send over TLS. 0 unless it is busy with downloads.",
     "missing_disk_bytes": "How much more disk this coordinator needs to copy a version. A rollout waits.",
 }
-OF_PROCESSES = _OF_ANY | _OF_FRONTS | _OF_ENGINES | _OF_DISPATCHERS | _OF_STEWARDS_AND_ORIGINS
+OF_PROCESSES = _OF_ANY | _OF_FRONTS | _OF_ENGINES | _OF_TRUNKS | _OF_DISPATCHERS | _OF_STEWARDS_AND_ORIGINS

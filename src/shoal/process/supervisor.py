@@ -23,10 +23,11 @@ from shoal.config import secrets, tls
 from shoal.config.ports import check_free
 from shoal.config.settings import Kind, Settings, load_settings
 from shoal.errors import BadInput
-from shoal.process import certificates, format_check, handover
+from shoal.process import certificates, format_check, handover, trunk_link
 from shoal.process.liveness import until_hung
 from shoal.process.logs import start_logging
 from shoal.process.siblings import Siblings
+from shoal.process.trunk_link import Door
 from shoal.store.replicas.mongod import find_mongod
 from shoal.store.sqlite_file import holds_turn
 from shoal.system.cores import check_pinnable
@@ -41,10 +42,11 @@ MODULES: dict[Kind, str] = {
     "origin": "shoal.origin",
     "dispatcher": "shoal.dispatch",
     "engine": "shoal.engine",
+    "trunk": "shoal.trunk",
     "front": "shoal.front",
 }
-# Dispatchers commit their last credit while the store is still up.
-STOP_ORDER: tuple[tuple[Kind, ...], ...] = (("engine", "dispatcher", "origin", "steward"), ("store",))
+# Dispatchers commit their last credit while the store is still up, and engines never miss the trunk.
+STOP_ORDER: tuple[tuple[Kind, ...], ...] = (("engine", "dispatcher", "origin", "steward"), ("store", "trunk"))
 STOP_GRACE_S = 20.0
 LAST_ERRORS_S = 10.0  # After `drain_s`, for a front that is still telling its clients.
 ORPHANS_TIMEOUT_S = 60.0
@@ -67,8 +69,16 @@ DEFAULTS_BY_KIND = {"dispatcher": {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}}
 
 class Child:
     def __init__(
-        self, config: Path, settings: Settings, kind: Kind, index: int, briefing: bytes, siblings: Siblings
+        self,
+        config: Path,
+        settings: Settings,
+        kind: Kind,
+        index: int,
+        briefing: bytes,
+        siblings: Siblings,
+        door: Door,
     ) -> None:
+        self._door = {"engine": door.of_engines, "trunk": door.of_trunk}.get(kind)
         self.kind, self._index, self._briefing, self._siblings = kind, index, briefing, siblings
         self._settings, self._name = settings, settings.process_name(kind, index)
         self._command = [
@@ -101,6 +111,8 @@ class Child:
     async def _keep_running(self) -> None:
         backoff_s = FIRST_BACKOFF_S
         while True:
+            if self._door and self.kind == "trunk":
+                await trunk_link.until_knocked(self._door)
             started = time.monotonic()
             try:
                 outcome = await self._run_once()
@@ -120,15 +132,17 @@ class Child:
         lending = self._siblings.lending(self._index) if self.kind == "front" else contextlib.nullcontext()
         with ours, theirs, lending as lent:
             ours.sendall(self._briefing)
+            doors = {trunk_link.VARIABLE: self._door.fileno()} if self._door else {}
             self._process = await asyncio.create_subprocess_exec(
                 *self._command,
                 stdin=theirs.fileno(),
-                pass_fds=lent or (),
+                pass_fds=lent or tuple(doors.values()),
                 env={
                     **DEFAULTS_BY_KIND.get(self.kind, {}),
                     **os.environ,
                     **ENVIRONMENT,
                     **(lent.environment if lent else {}),
+                    **{name: str(file) for name, file in doors.items()},
                 },
             )
             monitor = asyncio.create_task(self._kill_when_hung(self._process, ours))
@@ -195,18 +209,19 @@ async def _run(config: Path, settings: Settings, briefing: bytes, copies: list[c
     asked_to_stop = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, asked_to_stop.set)
-    siblings = Siblings(settings)
+    siblings, door = Siblings(settings), Door()
     children: list[Child] = []
 
     def start(kinds: Iterable[Kind]) -> None:
         places = ((kind, index) for kind in kinds for index in range(settings.count(kind)))
-        children.extend(Child(config, settings, *place, briefing, siblings) for place in places)
+        children.extend(Child(config, settings, *place, briefing, siblings, door) for place in places)
 
     async def start_all() -> None:
         start(["store"])
         await format_check.until_upgraded(settings)
         start(kind for kind in MODULES if kind != "store")
-        log.info("started %d processes; the API is at %s", len(children), settings.url)
+        started = sum(child.kind != "trunk" for child in children)
+        log.info("started %d processes; the API is at %s", started, settings.url)
 
     pulse = asyncio.create_task(pulse_to_systemd())
     renewals = asyncio.create_task(certificates.follow_forever(copies))

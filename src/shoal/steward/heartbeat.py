@@ -15,7 +15,6 @@ from shoal.cluster.state import (
     State,
     overwrite,
 )
-from shoal.config.engine_plan import plan_engines, runs_wide_trunk
 from shoal.config.settings import WORKING_KINDS, Address, Kind, load_settings
 from shoal.errors import BadInput
 from shoal.model.text.body import REPLY_REVISION
@@ -66,7 +65,6 @@ class CoordinatorHeartbeat:
         working = [reports[name] for name in settings.process_names(WORKING_KINDS) if name in reports]
         busy.update(version for each in working for version in each.busy)
         unfit = self._hub.unfit(serving) + ([] if origin else settings.process_names(["origin"]))
-        is_wide = runs_wide_trunk({version: self._role.library.manifest(version) for version in ready}, busy)
         limit_gbit = origin.values.get(ORIGIN_LIMIT_METRIC) if origin else None
         return CoordinatorRecord(
             coordinator=Coordinator(
@@ -76,7 +74,7 @@ class CoordinatorHeartbeat:
             ),
             address=Address(settings.peer_host, settings.first_port),
             publish_url=settings.publish_url + (trials.PATH if self._is_trial else ""),
-            engines=self._processes("engine")[: plan_engines(settings, is_wide).engines],
+            engines=self._processes("engine"),
             dispatchers=self._processes("dispatcher"),
             origin_gbit=min(self._origin_gbit, limit_gbit or math.inf),
             ready=ready,

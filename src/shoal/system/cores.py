@@ -31,9 +31,9 @@ def pin_to(core: int) -> None:
         os.sched_setaffinity(0, {core})
 
 
-def unpin(like: int | None = None) -> None:
-    """Lets each thread of this process use the cores that another may: by default, its parent."""
+def unpin(like: int) -> None:
+    """Lets each thread of this process use the cores that another may."""
     if sys.platform == "linux":
         for thread in Path("/proc/self/task").iterdir():
             with contextlib.suppress(ProcessLookupError):
-                os.sched_setaffinity(int(thread.name), os.sched_getaffinity(like or os.getppid()))
+                os.sched_setaffinity(int(thread.name), os.sched_getaffinity(like))

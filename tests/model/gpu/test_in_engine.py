@@ -4,19 +4,25 @@ from functools import partialmethod
 
 import pytest
 
-from shoal.config.engine_plan import plan_engines
 from shoal.config.settings import Settings
+from shoal.config.trunks import is_on_gpu, is_shared
 from shoal.engine.version import Version
 from shoal.errors import BadInput
 from shoal.model.experts.expert import WrongArithmetic
 from shoal.model.toy import make_toy
-from shoal.model.trunk.gpu.forward import TrunkOnGpu
+from shoal.model.trunk.arena import Arena
+from shoal.model.trunk.client import TrunkClient, pages_in
+from shoal.model.trunk.gpu.forward import GpuBackend
 from shoal.model.trunk.gpu.known_rows import CheckedTrunk
 from shoal.model.trunk.softmax import EXP
+from shoal.trunk.service import open_backend
 from tests.engine.fleet import Fleet, Pair
 from tests.promises.toys import HIDDEN, Reply, toy
 
-CACHE_BYTES = 1 << 22
+
+@pytest.fixture
+def settings(tmp_path):
+    return Settings(name="a", dir=tmp_path, secret_file=tmp_path, cores=1, gpu_trunk=True, gpu_cache_gb=0.004)
 
 
 @pytest.fixture
@@ -29,37 +35,37 @@ def model(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("starts_on_gpu", [True, False])
-def test_a_reply_moves_between_a_gpu_and_a_cpu(model, monkeypatch, starts_on_gpu):
+def test_a_reply_moves_between_a_gpu_and_a_cpu(model, settings, monkeypatch, starts_on_gpu):
     cpu = Fleet(lies=0.3, models=[model])
-    version = Version(model, gpu_cache_bytes=CACHE_BYTES)
+    shape, backend = model.manifest.architecture, open_backend(model, settings)
+    arena = Arena(shape, pages_in(shape, 1 << 30))
+    version = Version(model, trunk=TrunkClient(shape, arena, 0, backend, backend.most_pages))
     monkeypatch.setattr("tests.engine.hosting.Version", lambda *_: version)
     gpu = Fleet(lies=0.3, models=[model])
     pair = Pair(gpu, cpu) if starts_on_gpu else Pair(cpu, gpu)
     reply = pair.start(Reply(range(20), max_tokens=5, model=model))
     pair.run_to(reply, 2)
     assert pair.take_over(reply) < len(reply.prompt)
-    assert isinstance(version.trunk, TrunkOnGpu) and version.is_wide
+    assert isinstance(backend, GpuBackend) and is_shared(settings, model.manifest)
 
 
-def test_a_wrong_gpu_loads_no_version(model, monkeypatch):
+def test_a_wrong_gpu_loads_no_version(model, settings, monkeypatch):
     monkeypatch.setattr("shoal.model.trunk.gpu.program.EXP", EXP // 4096)
     with pytest.raises(WrongArithmetic):
-        Version(model, gpu_cache_bytes=CACHE_BYTES)
+        open_backend(model, settings)
 
 
-def test_a_missing_gpu_is_named(model, monkeypatch):
+def test_a_missing_gpu_is_named(model, settings, monkeypatch):
     monkeypatch.setenv("TRITON_INTERPRET", "0")
     monkeypatch.setattr("torch.cuda.is_available", lambda: False)
     with pytest.raises(BadInput, match="NVIDIA GPU"):
-        Version(model, gpu_cache_bytes=CACHE_BYTES)
+        open_backend(model, settings)
 
 
-def test_a_version_that_does_not_fit_runs_on_the_cpu(caplog):
-    assert not isinstance(Version(toy(), gpu_cache_bytes=CACHE_BYTES).trunk, TrunkOnGpu)
-    assert "latent attention" in caplog.text
+def test_a_version_that_does_not_fit_runs_on_the_cpu(settings, caplog):
+    assert not isinstance(open_backend(toy(), settings), GpuBackend)
+    assert "latent attention" in caplog.text and not is_shared(settings, toy().manifest)
 
 
-def test_one_engine_owns_the_gpu(tmp_path):
-    values = {"name": "a", "dir": tmp_path, "secret_file": tmp_path, "cores": 32}
-    assert Settings(**values).gpu_cache_bytes is None
-    assert plan_engines(Settings(**values, gpu_trunk=True, engines=4), is_wide=False).engines == 1
+def test_it_is_off_by_default(model, tmp_path):
+    assert not is_on_gpu(Settings(name="a", dir=tmp_path, secret_file=tmp_path), model.manifest)

@@ -8,42 +8,41 @@ beside it, and follows it. A chain that is unfinished when that token has come t
 """
 
 import math
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Callable
 
-from shoal.engine.chat import Chat, Pass
+from shoal.engine.chat import Chat, Lead, Pass
 from shoal.engine.drafter import Guess, Offer
 from shoal.engine.remote.bundles import Bundles
 from shoal.engine.remote.routes import Routes
 from shoal.engine.rules import MODULE_CHANCES
+from shoal.model.arithmetic import Floats
 from shoal.model.text.sampler import Pick
-from shoal.model.trunk.forward import Hidden
-from shoal.model.trunk.multi_token import DraftStep, MultiToken
 from shoal.model.trunk.sampling import sample
 
 
-class Lead(NamedTuple):
-    """The module's last row, up to its experts. Their answer gives a guess at the token after `end`."""
-
-    end: int
-    hidden: Hidden
-    row: bytes
-
-
 class Chain(Pass, kw_only=True):
-    """One row that goes through the module again and again. Its `layer` is the one after the head's."""
+    """One row that goes round the module's experts, head and attention. Its `layer` is after the head's.
 
-    lead: Lead | None  # None once it has all its guesses.
+    Its `start` is its lead's `end`, which is the position that its attention writes.
+    """
+
     length: int
     offer: Offer
     guesses: list[Guess]
 
+    def guess(self, logits: Floats) -> Pick:
+        """With the draw that the model's own logits will get, a good guess is right at any temperature."""
+        request = self.chat.request
+        token = sample(logits, request.seed, self.start + 1, request.temperature, request.top_p)
+        self.guesses.append(Guess(token, MODULE_CHANCES[len(self.guesses)]))
+        return Pick(token, b"")
+
 
 class ModuleDrafter:
-    def __init__(self, routes: Routes, bundles: Bundles) -> None:
+    def __init__(self, routes: Routes, bundles: Bundles, on_ready: Callable[[Pass], None]) -> None:
         self.leads: dict[Chat, Lead] = {}  # From each one's newest sampled token.
         self._chains: dict[Chat, Chain] = {}
-        self._routes, self._bundles = routes, bundles
+        self._routes, self._bundles, self._on_ready = routes, bundles, on_ready
 
     def guess(self, chat: Chat, most: int, bar: float, offer: Offer, now: float) -> bool:
         """As a `Guesser` does. Returns False if another must stand in."""
@@ -52,12 +51,12 @@ class ModuleDrafter:
             return False
         self.drop(chat)
         if length := chain_length(most, bar, version.layers):
-            place = chat, version, chat.sequence.cache, lead.end - 1, lead.end, lead.hidden
+            place = chat, version, lead.end, lead.end + 1, 1
             chain = self._chains[chat] = Chain(
                 *place,
                 is_reply=True,
                 scored=1,
-                weight=3 * (1 + version.head_weight),
+                weight=3,
                 layer=version.layers + 1,
                 lead=lead,
                 length=length,
@@ -68,17 +67,23 @@ class ModuleDrafter:
         return True
 
     def commit(self, chain: Chain, now: float) -> None:
-        if chain.live and chain.lead:
-            chain.answered_at = now
+        """It is new, or has come from the trunk."""
+        assert chain.lead
+        chain.give_back_slots()  # Its state is in its lead, and its next order may need a later page.
+        if chain.picks is None or chain.lead.end > chain.start:
+            chain.picks, chain.answered_at = None, now
+            chain.start, chain.end = chain.lead.end, chain.lead.end + 1
             self._bundles.ask(chain, chain.version.layers, chain.lead.row, now)
-        elif chain.live:
+        elif len(chain.guesses) < chain.length and chain.start < chain.chat.sequence.cache.capacity:
+            self._on_ready(chain)
+        else:
             chain.offer(chain.guesses)
 
     def drop(self, chat: Chat) -> None:
-        """Its token buffer is cut, as at the end of every decode."""
+        """Its token buffer is cut, or a real row is about to take the place of its guesses in the cache."""
         self.leads.pop(chat, None)
         if chain := self._chains.pop(chat, None):
-            chain.live = False
+            chain.abandon()
             self._bundles.cancel(chain)
 
 
@@ -91,42 +96,3 @@ def chain_length(most: int, bar: float, layers: int) -> int:
             return length - 1
         tokens += all_right
     return min(most, len(MODULE_CHANCES))
-
-
-def follow_passes(
-    module: MultiToken, ended: Sequence[tuple[Pass, list[int], list[Pick]]]
-) -> dict[Pass, Lead]:
-    """In a batch. Each pass comes with its chat's tokens and its picks. Rejected drafts are left out."""
-    steps: dict[Pass, DraftStep] = {}
-    for pass_, known, picks in ended:
-        assert pass_.expert_output is not None
-        if tokens := known[pass_.start + 1 : pass_.end - pass_.scored + 1] + [pick.token for pick in picks]:
-            hidden = pass_.hidden[: len(tokens)]
-            steps[pass_] = DraftStep(
-                pass_.cache, pass_.start, hidden, pass_.expert_output[: hidden.nbytes], tokens
-            )
-    return _leads(steps, module.follow_model(list(steps.values())))
-
-
-def extend_chains(module: MultiToken, chains: Sequence[Chain]) -> None:
-    """In a batch, before its passes: what a guess leaves in the cache must not replace a real row's."""
-    steps: dict[Pass, DraftStep] = {}
-    leads = [(chain.lead, chain.expert_output) for chain in chains if chain.lead and chain.expert_output]
-    all_logits = module.logits([(lead.hidden, expert_output) for lead, expert_output in leads])
-    for chain, (lead, expert_output), logits in zip(chains, leads, all_logits, strict=True):
-        request = chain.chat.request
-        # With the draw that the model's own logits will get, a good guess is right at any temperature.
-        token = sample(logits, request.seed, lead.end + 1, request.temperature, request.top_p)
-        chain.guesses.append(Guess(token, MODULE_CHANCES[len(chain.guesses)]))
-        if len(chain.guesses) < chain.length and lead.end < chain.cache.capacity:
-            steps[chain] = DraftStep(chain.cache, lead.end, lead.hidden, expert_output, [token])
-    further = _leads(steps, module.follow_itself(list(steps.values())))
-    for chain in chains:
-        chain.lead = further.get(chain)
-
-
-def _leads(steps: dict[Pass, DraftStep], results: list[tuple[Hidden, bytes]]) -> dict[Pass, Lead]:
-    return {
-        pass_: Lead(step.position + len(hidden), hidden[-1:], rows[-len(rows) // len(hidden) :])
-        for (pass_, step), (hidden, rows) in zip(steps.items(), results, strict=True)
-    }

@@ -1,11 +1,11 @@
 """The engine's KV memory. Running chats are promised theirs, and idle sequences have what is left.
 
 Batch work takes only what is free or has long been unused, and gives it back as soon as a chat needs it.
-A page is never used again once it is let go, so a batch that still runs for a dead pass can do no harm.
+A backend with a memory of its own, as a GPU has, must have room for all that is promised too.
 """
 
-from collections import OrderedDict
-from collections.abc import Callable, Container, Iterable
+from collections import Counter, OrderedDict
+from collections.abc import Callable, Container
 from itertools import chain
 from math import inf
 
@@ -13,17 +13,17 @@ from shoal.engine.kv.prefixes import Prefixes
 from shoal.engine.kv.sequence import Sequence, SharedPage, pages_for
 from shoal.engine.rules import WARM_S
 from shoal.engine.version import Version
-from shoal.model.trunk.forward import PAGE_TOKENS, Page
+from shoal.model.trunk.forward import PAGE_TOKENS
 
 HOLDER_BYTES = 100 * PAGE_TOKENS  # The tokens and digests of a page, which each holder has for itself.
 
 
 class Pages:
     def __init__(self, budget_bytes: int) -> None:
-        self.share_bytes = budget_bytes  # Of its coordinator's memory.
-        self.budget_bytes = budget_bytes  # More than that while a chat from before the share fell needs it.
+        self.budget_bytes = budget_bytes
         self.used_bytes = 0
         self.promised_bytes = 0  # What running sequences hold, and what they may still take.
+        self._promised_pages = Counter[str]()  # The same, by version.
         self.prefixes = Prefixes()
         self.by_key: dict[bytes, Sequence] = {}  # The idle ones, as places to resume from.
         self._idle: OrderedDict[Sequence, None] = OrderedDict()  # The least recently used first.
@@ -34,13 +34,8 @@ class Pages:
 
     def context(self, version: Version) -> int:
         """The most tokens that a chat can have, with the engine to itself."""
-        return min(self.share_bytes // _new_page_bytes(version) * PAGE_TOKENS, version.shape.context)
-
-    def follow_share(self, accepted: Iterable[tuple[Version, int]]) -> None:
-        """The budget comes as near to the share as lets each accepted chat reach its most tokens."""
-        needs_bytes = [pages_for(tokens) * _new_page_bytes(version) for version, tokens in accepted]
-        self.budget_bytes = max([self.share_bytes, *needs_bytes])
-        self._make_room(0, None)
+        pages = self.budget_bytes // _new_page_bytes(version)
+        return min(min(pages, version.trunk.most_pages or pages) * PAGE_TOKENS, version.shape.context)
 
     def reuse(self, sequence: Sequence, now: float) -> None:
         """Gives an idle sequence the longest prefix that is known."""
@@ -90,11 +85,10 @@ class Pages:
         unshared = sum(not page.runners for page in sequence.pages[:whole])
         kept_bytes = unshared * version.trunk.page_bytes + whole * HOLDER_BYTES
         more_bytes = kept_bytes + new_pages * _new_page_bytes(version)
-        if self.promised_bytes + more_bytes > self.budget_bytes:
+        if not self._promise(version, unshared + new_pages, more_bytes):
             return False
         self._remove_idle(sequence)
         self._running.add(sequence)
-        self.promised_bytes += more_bytes
         self.own_last_page(sequence)
         for page in sequence.pages:
             page.runners += 1
@@ -109,10 +103,9 @@ class Pages:
         if more_pages <= 0:
             return True
         more_bytes = more_pages * _new_page_bytes(sequence.version)
-        while self.promised_bytes + more_bytes > self.budget_bytes:
+        while not self._promise(sequence.version, more_pages, more_bytes):
             if sequence.is_batch or not self.preempt():
                 return False
-        self.promised_bytes += more_bytes
         sequence.promised_pages += more_pages
         return True
 
@@ -121,14 +114,14 @@ class Pages:
         while len(sequence.pages) * PAGE_TOKENS < tokens:
             if not self._make_room(_new_page_bytes(sequence.version), sequence):
                 return False
-            self._put_new(sequence, len(sequence.pages), sequence.version.trunk.new_page())
+            self._put_new(sequence, len(sequence.pages), sequence.version.trunk.pool.take())
         return True
 
     def own_last_page(self, sequence: Sequence) -> None:
         """Before it writes on: a page that is only partly settled may be another's, so it is copied."""
         index, filled = divmod(sequence.settled, PAGE_TOKENS)
         if filled:
-            self._put_new(sequence, index, sequence.version.trunk.copy_page(sequence.pages[index].memory))
+            self._put_new(sequence, index, sequence.version.trunk.pool.copy(sequence.pages[index].number))
             self.prefixes.publish(sequence)
             self._make_room(0, sequence)
 
@@ -139,8 +132,9 @@ class Pages:
         self.prefixes.publish(sequence)
         for page in sequence.pages:
             page.runners -= 1
-            self.promised_bytes -= HOLDER_BYTES + (0 if page.runners else version.trunk.page_bytes)
-        self.promised_bytes -= (sequence.promised_pages - len(sequence.pages)) * _new_page_bytes(version)
+        pages = sequence.promised_pages - sum(page.runners > 0 for page in sequence.pages)
+        self._promised_pages[version.id] -= pages
+        self.promised_bytes -= pages * version.trunk.page_bytes + sequence.promised_pages * HOLDER_BYTES
         sequence.running, sequence.promised_pages = False, 0
         self._running.remove(sequence)
         self._cut(sequence, pages_for(sequence.settled))
@@ -159,6 +153,15 @@ class Pages:
     def retire(self, kept: Container[str]) -> None:
         for sequence in [sequence for sequence in self._idle if sequence.version.id not in kept]:
             self.forget(sequence)
+
+    def _promise(self, version: Version, pages: int, more_bytes: int) -> bool:
+        if self.promised_bytes + more_bytes > self.budget_bytes:
+            return False
+        if self._promised_pages[version.id] + pages > (version.trunk.most_pages or inf):
+            return False
+        self.promised_bytes += more_bytes
+        self._promised_pages[version.id] += pages
+        return True
 
     def _make_room(self, more_bytes: int, sequence: Sequence | None, unused_since: float = inf) -> bool:
         most_bytes = max(self.budget_bytes, self.promised_bytes) - more_bytes
@@ -190,8 +193,8 @@ class Pages:
         if self.by_key.get(sequence.key) is sequence:
             del self.by_key[sequence.key]
 
-    def _put_new(self, sequence: Sequence, index: int, memory: Page) -> None:
-        page = SharedPage(memory)
+    def _put_new(self, sequence: Sequence, index: int, number: int) -> None:
+        page = SharedPage(number)
         page.runners = int(sequence.running)
         self.used_bytes += sequence.version.trunk.page_bytes
         self._put(sequence, index, page)
@@ -201,7 +204,7 @@ class Pages:
         self.used_bytes += HOLDER_BYTES
         self._cut(sequence, index)
         sequence.pages.append(page)
-        sequence.cache.pages.append(page.memory)
+        sequence.cache.pages.append(page.number)
 
     def _cut(self, sequence: Sequence, pages: int) -> None:
         if len(sequence.pages) <= pages:
@@ -212,10 +215,8 @@ class Pages:
             if not page.holders:
                 self.used_bytes -= sequence.version.trunk.page_bytes
                 self.prefixes.withdraw(page)
-        del sequence.pages[pages:]
-        # A running batch may have the old cache, and must find in it no page that is another's by now.
-        sequence.cache = sequence.version.trunk.new_cache()
-        sequence.cache.pages += [page.memory for page in sequence.pages]
+                sequence.version.trunk.pool.let_go([page.number])
+        del sequence.pages[pages:], sequence.cache.pages[pages:]
 
 
 def _new_page_bytes(version: Version) -> int:

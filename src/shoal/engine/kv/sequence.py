@@ -7,16 +7,16 @@ from typing import NamedTuple
 from shoal.engine.token_buffer import TokenBuffer
 from shoal.engine.version import Version
 from shoal.model.text.options import PLAIN, Options
-from shoal.model.trunk.forward import PAGE_TOKENS, Page
+from shoal.model.trunk.forward import PAGE_TOKENS
 
 
 class SharedPage:
     """A page, with what it holds for good and who holds it. Only the sequence that made it writes to it."""
 
-    __slots__ = ("holders", "memory", "opening", "prefix", "runners", "scores", "tokens")
+    __slots__ = ("holders", "number", "opening", "prefix", "runners", "scores", "tokens")
 
-    def __init__(self, memory: Page) -> None:
-        self.memory = memory
+    def __init__(self, number: int) -> None:
+        self.number = number  # In its version's pool.
         self.prefix = b""  # The hash of all that comes before it.
         self.opening = b""  # The hash of the public tokens, if those end within it.
         self.tokens: list[int] = []  # Those whose KV others may use.

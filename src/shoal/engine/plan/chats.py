@@ -116,15 +116,9 @@ class Chats:
         self.admission.retire(kept)
         self.pages.retire(kept)
 
-    def limit_memory(self, kv_bytes: int) -> None:
-        self.pages.share_bytes = kv_bytes
-        self.pages.follow_share((chat.version, chat.most_tokens) for chat in self.by_key.values())
-
     def review(
         self, gauge: FleetUnits, busy: float, others: Collection[Load], elapsed_s: float, now: float
     ) -> None:
-        if max(self.pages.budget_bytes, self.pages.used_bytes) > self.pages.share_bytes:
-            self.limit_memory(self.pages.share_bytes)
         missing = self.scheduler.bundles.missing_slices()
         missing |= self.admission.held_up_by(missing)
         for chat in list(self.by_key.values()):

@@ -10,7 +10,7 @@ from typing import Protocol
 
 from shoal.engine.chat import Chat, Pass
 from shoal.engine.drafter import Guess
-from shoal.engine.drafts.multi_token import Chain, Lead, ModuleDrafter
+from shoal.engine.drafts.multi_token import Chain, ModuleDrafter
 from shoal.engine.kv.pages import Pages
 from shoal.engine.plan.cadence import Cadence
 from shoal.engine.plan.drafting import Drafting
@@ -18,7 +18,7 @@ from shoal.engine.plan.ready import Ready
 from shoal.engine.remote.bundles import Bundles
 from shoal.engine.remote.routes import Routes
 from shoal.engine.rules import Rules
-from shoal.engine.run.batch import Batch
+from shoal.engine.run.batch import Batch, take_back
 from shoal.model.text.sampler import Pick
 from shoal.model.trunk.forward import PAGE_TOKENS
 
@@ -42,7 +42,7 @@ class Passes:
     ) -> None:
         self.ready = Ready(rules)
         self.bundles = Bundles(routes, self, self.ready.add)
-        self._module = ModuleDrafter(routes, self.bundles)
+        self._module = ModuleDrafter(routes, self.bundles, self.ready.add)
         self.moved: set[Chat] = set()  # Their prompts have, so admission may be able to send more.
         self.rollbacks = 0
         self.work_tokens = 0
@@ -84,16 +84,17 @@ class Passes:
 
     def commit(self, batch: Batch, now: float) -> None:
         self.ready.costs[batch.is_urgent].learn(batch)
-        for pass_, rows in zip(batch.advancing, batch.rows):  # noqa: B905  A keyword slows the call.
-            if not pass_.live:
+        layers, has_module = batch.version.layers, batch.version.trunk.multi_token
+        for pass_, rows in take_back(batch):
+            if (layer := pass_.layer) >= layers:
+                self._commit_end(pass_, now)
                 continue
-            layer = pass_.layer
             pass_.layer, pass_.expert_output = layer + 1, None
             if pass_.following:
                 self._let_follow(pass_.following, layer)
             if layer == 0 and not pass_.is_reply:
                 self.moved.add(pass_.chat)
-            if pass_.layer < pass_.version.layers or batch.trunk.multi_token:
+            if layer + 1 < layers or has_module:
                 self.bundles.ask(pass_, layer, rows, now)
             elif pass_.scored:
                 # The last layer's experts feed nothing but the logits.
@@ -101,15 +102,19 @@ class Passes:
                 self.bundles.ask(pass_, layer, rows[-row_bytes * pass_.scored :], now)
             else:
                 self._finish(pass_, now)
-        for index, (pass_, _, _) in enumerate(batch.samplings):
-            if pass_.live and pass_.scored:
-                self._commit_picks(pass_, batch.picks[index], batch.leads.get(pass_), now)
-            elif pass_.live:  # Only the multi-token module has read it.
-                if pass_.following:
-                    self._let_follow(pass_.following, pass_.layer)
-                self._finish(pass_, now)
-        for chain in batch.chains:
-            self._module.commit(chain, now)
+
+    def _commit_end(self, pass_: Pass, now: float) -> None:
+        if isinstance(pass_, Chain):
+            self._module.commit(pass_, now)
+        elif pass_.picks is None:  # Only the multi-token module has read it.
+            if pass_.following:
+                self._let_follow(pass_.following, pass_.layer)
+            self._finish(pass_, now)
+        elif pass_.picks and not pass_.lead and pass_.version.trunk.multi_token:  # That needs its picks.
+            self._module.drop(pass_.chat)
+            self.ready.add(pass_)
+        else:
+            self._commit_picks(pass_, pass_.picks, now)
 
     def on_checked(self, pass_: Pass, now: float) -> None:
         if pass_.finished_at is not None:
@@ -185,7 +190,7 @@ class Passes:
         chat.passes.append(pass_)
         chat.fed = end
 
-    def _commit_picks(self, pass_: Pass, picks: list[Pick], lead: Lead | None, now: float) -> None:
+    def _commit_picks(self, pass_: Pass, picks: list[Pick], now: float) -> None:
         chat, token_buffer = pass_.chat, pass_.chat.token_buffer
         was_drafted = False
         for pick in picks:
@@ -205,8 +210,8 @@ class Passes:
                 self._end_decode(chat, now)
         elif pass_.following:
             self._let_follow(pass_.following, pass_.layer)
-        if lead and picks:
-            self._module.leads[chat] = lead
+        if pass_.lead:
+            self._module.leads[chat] = pass_.lead
         self._reply(chat, now)
         self._finish(pass_, now)
 
@@ -223,7 +228,8 @@ class Passes:
             self.ready.add(following)
 
     def _finish(self, pass_: Pass, now: float) -> None:
-        pass_.finished_at = now
+        pass_.finished_at, pass_.expert_output, pass_.lead = now, None, None
+        pass_.give_back_slots()
         if following := pass_.following:
             pass_.following = following.previous = None
         if not pass_.bundles:
@@ -260,7 +266,7 @@ class Passes:
         """Abandons the passes from position `fed` on, and all but so many tokens."""
         while chat.passes and chat.passes[-1].start >= fed:
             pass_ = chat.passes.pop()
-            pass_.live = False
+            pass_.abandon()
             self.bundles.cancel(pass_)
             if pass_.previous:
                 pass_.previous.following = None

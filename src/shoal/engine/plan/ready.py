@@ -3,13 +3,10 @@
 import heapq
 import itertools
 import math
-from collections import Counter
-from collections.abc import Iterable
 
-from shoal.engine.chat import Chat, Pass, Turn
-from shoal.engine.drafts.multi_token import Chain
+from shoal.engine.chat import Pass, Turn
 from shoal.engine.rules import FADING, TIMER_S, Rules
-from shoal.engine.run.batch import Batch, Sampling
+from shoal.engine.run.batch import Batch, write_orders
 
 
 class Cost:
@@ -30,17 +27,14 @@ class Cost:
 
 
 class Ready:
-    """Replies and prompts are batched apart, so that a reply never waits for a prompt's batch.
-
-    An urgent batch and another may run at once. A position of a chat is only ever written by one kind.
-    """
+    """Replies and prompts are batched apart, so that a reply never waits for a prompt's batch."""
 
     def __init__(self, rules: Rules) -> None:
         self.replies: list[Pass] = []
         self.prompts: list[tuple[Turn, int, int, Pass]] = []  # A heap.
-        self.parked: list[Pass] = []  # At the head, until another process has worked out their grammar.
+        # Until another process has worked out their grammar, slots are free, or an abandoned order is back.
+        self.parked: list[Pass] = []
         self._look_at = 0.0
-        self._waits = Counter[int]()  # By layer: the batches that its ready replies have waited, in all.
         self._serial = itertools.count()
         self.costs = {True: Cost(), False: Cost()}  # By urgency.
         self._budget_s = rules.prefill_budget_s
@@ -50,7 +44,12 @@ class Ready:
         return 3 * self.costs[True].unit_s / row_s if row_s else 0.0
 
     def add(self, pass_: Pass) -> None:
-        if pass_.layer == pass_.version.layers and pass_.scored and not _can_sample(pass_):
+        if (
+            pass_.layer == pass_.version.layers
+            and pass_.scored
+            and not pass_.picks
+            and not _can_sample(pass_)
+        ):
             self.parked.append(pass_)
         elif pass_.is_reply:
             self.replies.append(pass_)
@@ -66,28 +65,10 @@ class Ready:
                     self.add(pass_)
         return self._look_at
 
-    def plan_decode(self, chats: Iterable[Chat]) -> Batch | None:
-        """All that are ready, of one version, and of one layer if that is wide. One may be out at a time."""
+    def plan_decode(self) -> Batch | None:
+        """All that are ready, of one version."""
         passes, self.replies = self.replies, []
-        if not passes:
-            return None
-        return self._batch(True, self._choose_layer(passes, chats) if passes[0].version.is_wide else passes)
-
-    def _choose_layer(self, passes: list[Pass], chats: Iterable[Chat]) -> list[Pass]:
-        """The layer whose replies have waited longest, times the group that they are about to form.
-
-        Rows of one layer share the reading of its weights. That group is they and those a layer ahead. So a
-        straggler hurries back to its group, and a large group catches up with a small one and takes it along.
-        Groups thus grow until the trunk keeps up, and it never idles. The others stay ready.
-        """
-        ready = Counter(pass_.layer for pass_ in passes)
-        newest = (chat.passes[-1] for chat in chats if chat.passes)
-        bound_for = Counter(pass_.layer for pass_ in newest if pass_.is_reply)
-        self._waits.update(ready)
-        layer = max(ready, key=lambda at: self._waits[at] / ready[at] * (ready[at] + bound_for[at + 1]))
-        del self._waits[layer]
-        self.replies = [pass_ for pass_ in passes if pass_.layer != layer]
-        return [pass_ for pass_ in passes if pass_.layer == layer]
+        return self._batch(True, passes) if passes else None
 
     def plan_prefill(self) -> Batch | None:
         """In their turn, as many as fit the budget, and at least one."""
@@ -105,30 +86,14 @@ class Ready:
 
     def _batch(self, is_urgent: bool, passes: list[Pass]) -> Batch:
         version = passes[0].version
-        advancing, steps, samplings, chains = [], [], [], []
-        weight = 0.0
-        for pass_ in passes:
-            if not pass_.live:
-                continue
-            if pass_.version is not version:
-                self.add(pass_)
-            elif pass_.layer < version.layers:
-                advancing.append(pass_)
-                steps.append((pass_.cache, pass_.hidden, pass_.start, pass_.layer, pass_.expert_output))
-                weight += pass_.weight
-            elif isinstance(pass_, Chain):
-                chains.append(pass_)
-                weight += pass_.weight
-            else:
-                token_buffer = pass_.chat.token_buffer
-                assert not pass_.scored or token_buffer.sampled == pass_.end - pass_.scored + 1
-                samplings.append(Sampling(pass_, token_buffer.tokens, token_buffer.digest))
-                weight += (2 + pass_.scored) * version.head_weight + version.shape.draft_layers * pass_.weight
+        own = [pass_ for pass_ in passes if pass_.version is version]
+        if len(own) < len(passes):
+            for pass_ in passes:
+                if pass_.live and pass_.version is not version:
+                    self.add(pass_)
+        orders, weight = write_orders(version, own, self.parked)
         weight = weight or 1.0
-        expected_s = weight * self.costs[is_urgent].unit_s
-        return Batch(
-            is_urgent, version.trunk, advancing, steps, samplings, weight, expected_s, version.is_wide, chains
-        )
+        return Batch(is_urgent, version, orders, weight, weight * self.costs[is_urgent].unit_s)
 
 
 def _can_sample(pass_: Pass) -> bool:

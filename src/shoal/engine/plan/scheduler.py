@@ -50,9 +50,9 @@ class Scheduler:
         self.update = self.passes.commit
 
     def schedule(self, is_urgent: bool, now: float) -> Batch | None:
-        """A batch of replies, which is urgent, or of prompts. One of each kind may be out at a time."""
+        """A batch of replies, which is urgent, or of prompts. Any may be out, and come back in parts."""
         if is_urgent:
-            return self.ready.plan_decode(self._chats)
+            return self.ready.plan_decode()
         if self.admission.due_at <= now or self.passes.moved:
             self.admission.admit(now)
         return self.ready.plan_prefill() if self.ready.prompts else None

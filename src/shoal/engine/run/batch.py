@@ -1,76 +1,146 @@
-"""A step's work for one trunk. It holds all that it reads, so it can run in any thread."""
+"""From passes to a batch of orders, and back. Both happen on the event loop. A backend runs in between."""
 
 import logging
+from array import array
+from collections.abc import Iterator
 from time import perf_counter
-from typing import NamedTuple
 
 import msgspec
 
-from shoal.engine.chat import Pass
-from shoal.engine.drafts.multi_token import Chain, Lead, extend_chains, follow_passes
+from shoal.engine.chat import Lead, Pass
+from shoal.engine.drafts.multi_token import Chain
+from shoal.engine.version import Version
+from shoal.model.arithmetic import Floats
 from shoal.model.text.facts import ValueRefused
 from shoal.model.text.grammar import GrammarFailed
 from shoal.model.text.sampler import Pick
-from shoal.model.trunk.forward import Hidden, Last, Step, Trunk
+from shoal.model.trunk.arena import DRAFT_HEAD, FIELDS, FIRST, FOLLOW_ITSELF, FOLLOW_MODEL, HEAD, ORDER
+from shoal.model.trunk.client import TrunkClient
 
 log = logging.getLogger(__name__)
 
-
-class Sampling(NamedTuple):
-    """The end of a pass: a token from its first scored row, and another from each draft that is kept."""
-
-    pass_: Pass
-    tokens: list[int]  # The token buffer's, drafts and all.
-    digest: bytes
+_order = ORDER.pack
 
 
 class Batch(msgspec.Struct, gc=False):
     is_urgent: bool
-    trunk: Trunk
-    advancing: list[Pass]
-    steps: list[Step]  # One for each of those.
-    samplings: list[Sampling]
+    version: Version
+    orders: bytes
     weight: float
-    expected_s: float
-    is_wide: bool = False  # Then it never runs on the loop, where its threads would wait for messages.
-    chains: list[Chain] = []  # Of drafts, whose experts have answered.
-    # Once it is computed:
-    leads: dict[Pass, Lead] = {}  # For the samplings, if the model has a multi-token module.
-    rows: list[bytes] = []  # For each step, its rows for the experts.
-    picks: list[list[Pick]] = []  # For each sampling. None at all if its sampler failed.
-    took_s: float = 0.0
+    expected_s: float = 0.0
+    took_s: float = 0.0  # Once it is computed.
 
 
 def compute(batch: Batch) -> None:
-    began = perf_counter()
-    if batch.steps:
-        batch.rows = batch.trunk.advance(batch.steps)
-    module = batch.trunk.multi_token
-    if module and batch.chains:
-        extend_chains(module, batch.chains)
-    if batch.samplings:
-        logits = batch.trunk.logits([_scored(each.pass_) for each in batch.samplings if each.pass_.scored])
-        first = 0
-        for sampling in batch.samplings:
-            batch.picks.append(_sample(sampling, logits, first))
-            first += sampling.pass_.scored
-        if module:
-            ended = zip(batch.samplings, batch.picks, strict=True)
-            batch.leads = follow_passes(module, [(each.pass_, each.tokens, picks) for each, picks in ended])
+    """In any thread, for a trunk that runs in this process."""
+    began, backend = perf_counter(), batch.version.trunk.backend
+    assert backend
+    backend.run(batch.orders)
     batch.took_s = perf_counter() - began
 
 
-def _scored(pass_: Pass) -> Last:
-    """A multi-token module needs all rows of the experts' float32 output, and the head only the last."""
-    output = pass_.expert_output
-    return pass_.hidden, output and output[-4 * pass_.scored * pass_.version.width :]
+def write_orders(version: Version, passes: list[Pass], held_back: list[Pass]) -> tuple[bytes, float]:
+    """Returns them with their weight. Passes that can't go yet are added to `held_back`."""
+    trunk, layers, orders, weight = version.trunk, version.layers, [], 0.0
+    number, opened, outputs, size = trunk.number, trunk.open, trunk.expert_output, trunk.output_bytes
+    for pass_ in passes:
+        if not pass_.live:
+            continue
+        if 0 < (layer := pass_.layer) < layers:
+            slot, rows = pass_.slot, pass_.rows
+            outputs[slot * size : (slot + rows) * size] = pass_.expert_output  # type: ignore[assignment]
+            orders.append(_order(number, layer, slot, slot, rows, pass_.start, 0, pass_.urgency))
+            weight += pass_.weight
+        elif order := (_order_end if layer else _order_start)(pass_, trunk):
+            orders.append(order)
+            weight += (2 + pass_.scored) * version.head_weight if pass_.logits >= 0 else pass_.weight
+        else:
+            held_back.append(pass_)
+            continue
+        opened[pass_.slot] = pass_
+    return b"".join(orders), weight
 
 
-def _sample(sampling: Sampling, logits: Hidden, first: int) -> list[Pick]:
-    pass_, tokens, digest = sampling
-    sampler = pass_.chat.sampler
+def take_back(batch: Batch) -> Iterator[tuple[Pass, bytes]]:
+    """The live passes of a computed batch, each with its rows for the experts.
+
+    After the last layer they have no rows. A head gives a pass its `picks`, and the module its `lead`.
+    """
+    trunk, layers = batch.version.trunk, batch.version.layers
+    opened, routed, size = trunk.open, trunk.routed, trunk.routed_bytes
+    for slot in memoryview(batch.orders).cast("i")[FIRST::FIELDS]:
+        pass_: Pass = opened.pop(slot)
+        if not pass_.live:
+            pass_.on_last_order_back()
+        elif pass_.layer < layers:
+            yield pass_, routed[slot * size : (slot + pass_.rows) * size].tobytes()
+        else:
+            _read_end(pass_, trunk)
+            yield pass_, b""
+
+
+def _order_start(pass_: Pass, trunk: TrunkClient) -> bytes:
+    if pass_.chat.abandoned or not _take_slots(pass_, trunk):
+        return b""
+    slot, rows = pass_.slot, pass_.rows
+    trunk.tokens[slot : slot + rows] = array("i", pass_.chat.token_buffer.tokens[pass_.start : pass_.end])
+    return _order(trunk.number, 0, slot, slot, rows, pass_.start, 0, pass_.urgency)
+
+
+def _take_slots(pass_: Pass, trunk: TrunkClient) -> bool:
+    if pass_.slot < 0:
+        pass_.slot = trunk.slots.take(pass_.rows, pass_.is_reply)
+        if pass_.slot < 0:
+            return False
+        pages, at = pass_.pages(0), pass_.slot * trunk.table_pages
+        trunk.tables[at : at + len(pages)] = pages
+    return True
+
+
+def _order_end(pass_: Pass, trunk: TrunkClient) -> bytes:
+    """For a head, or for the multi-token module, which follows it."""
+    is_head, is_chain = pass_.scored and pass_.picks is None, isinstance(pass_, Chain)
+    if (pass_.chat.abandoned and not is_head) or not _take_slots(pass_, trunk):
+        return b""
+    slot, end, output = pass_.slot, pass_.slot + pass_.rows, pass_.expert_output
+    assert output is not None
+    # Without a module, only the scored rows have been to the last layer's experts.
+    trunk.expert_output[end * trunk.output_bytes - len(output) : end * trunk.output_bytes] = output
+    if is_chain:
+        assert pass_.lead
+        trunk.arena.hidden[slot] = pass_.lead.hidden
+    if is_head:
+        pass_.logits = trunk.logits_rows.take(pass_.scored, pass_.is_reply)
+        if pass_.logits < 0:
+            return b""
+        stage, first = DRAFT_HEAD if is_chain else HEAD, end - pass_.scored
+        return _order(trunk.number, stage, slot, first, pass_.scored, 0, pass_.logits, pass_.urgency)
+    tokens = pass_.chat.token_buffer.tokens[pass_.start + 1 : pass_.end - pass_.scored + 1]
+    tokens += [pick.token for pick in pass_.picks or ()]  # Rejected drafts are left out.
+    trunk.tokens[slot : slot + len(tokens)] = array("i", tokens)
+    stage = FOLLOW_ITSELF if is_chain else FOLLOW_MODEL
+    return _order(trunk.number, stage, slot, slot, len(tokens), pass_.start, 0, pass_.urgency)
+
+
+def _read_end(pass_: Pass, trunk: TrunkClient) -> None:
+    arena = trunk.arena
+    if pass_.logits >= 0:
+        logits = arena.logits[pass_.logits : pass_.logits + pass_.scored]
+        pass_.picks = [pass_.guess(logits[0])] if isinstance(pass_, Chain) else _sample(pass_, logits)
+        pass_.give_back_logits()
+    else:
+        rows = pass_.rows - pass_.scored + len(pass_.picks or ())
+        last = pass_.slot + rows - 1
+        pass_.lead = Lead(pass_.start + rows, arena.hidden[last].copy(), arena.routed[last].tobytes())
+
+
+def _sample(pass_: Pass, logits: Floats) -> list[Pick]:
+    """A token from its first scored row, and another from each draft that is kept. None if it fails."""
+    sampler, token_buffer = pass_.chat.sampler, pass_.chat.token_buffer
+    tokens, digest = token_buffer.tokens, token_buffer.digest
+    assert token_buffer.sampled == pass_.end - pass_.scored + 1
     picks: list[Pick] = []
-    for row, position in enumerate(range(pass_.end - pass_.scored + 1, pass_.end + 1), first):
+    for row, position in enumerate(range(token_buffer.sampled, pass_.end + 1)):
         try:
             pick = sampler.pick(logits[row], tokens, position, digest)
         except ValueRefused as refusal:

@@ -1,12 +1,23 @@
-"""Runs batches one at a time in a thread, so that the event loop stays free."""
+"""Runs a narrow trunk's batches one at a time in a thread, so that the event loop stays free."""
 
 import asyncio
 import math
+import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from shoal.engine.rules import HUNG_FACTOR, HUNG_S
 from shoal.engine.run.batch import Batch, compute
+from shoal.model.format import Model
+from shoal.model.trunk.client import TrunkClient, arena_in_file, own_trunk
+
+
+def open_own(model: Model, threads: int, kv_bytes: int) -> TrunkClient:
+    """Linux counts a file's memory only as it is used, even where it refuses to overcommit."""
+    if sys.platform != "linux":
+        return own_trunk(model, threads, kv_bytes)
+    with arena_in_file(model.manifest.architecture, kv_bytes) as (arena, _):
+        return own_trunk(model, threads, arena=arena)
 
 
 class CpuRunner:

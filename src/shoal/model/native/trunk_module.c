@@ -1,4 +1,4 @@
-/* shoal.model._trunk_kernels: from Python's steps to batches of rows. */
+/* shoal.model._trunk_kernels: from Python's steps and orders to batches of rows. */
 #include "trunk_module.h"
 
 #define PRODUCTS_WITHOUT_GIL (4 << 20) /* for less, handing over the lock costs more than it gives */
@@ -40,7 +40,7 @@ static bool expect_arguments(Py_ssize_t given, Py_ssize_t expected) {
 
 typedef struct {
     Py_buffer hidden, mixed;
-    PyObject *pages;    /* those that the step needs, as they were when it began */
+    PyObject *pages;    /* keeps those that the step needs, as they were when it began */
     int8_t **addresses; /* of their bytes */
     size_t layer, rows, out_bytes, order;
     Row first;
@@ -81,7 +81,17 @@ static bool mixed_fits(const Trunk *trunk, const Step *step) {
            trunk_refuse("`mixed` must have one float32 for each value of the hidden state");
 }
 
-/* A page is a bytearray that is never resized. Taking a buffer of each would cost a long context dearly. */
+/* NULL unless it is a plain view of so many bytes or more. Whoever made it never releases it. */
+static char *viewed(PyObject *object, size_t bytes) {
+    const Py_buffer *view = PyMemoryView_Check(object) ? PyMemoryView_GET_BUFFER(object) : NULL;
+    return view && (size_t)view->len >= bytes && PyBuffer_IsContiguous(view, 'C') ? view->buf : NULL;
+}
+
+static size_t page_bytes_of(const Trunk *trunk) {
+    return (depth(trunk) + trunk->draft_layers) * trunk->kv_heads * stretch_bytes(trunk);
+}
+
+/* A page is a view, or a bytearray that is never resized. Taking its buffer would cost a long context dearly. */
 static bool read_pages(const Trunk *trunk, PyObject *cache, Step *step) {
     const size_t position = step->first.position, count = whole_parts(position + step->rows, PAGE_TOKENS);
     const bool fits_context = position < trunk->context && step->rows <= trunk->context - position;
@@ -92,13 +102,12 @@ static bool read_pages(const Trunk *trunk, PyObject *cache, Step *step) {
         return trunk_refuse("a step's rows must fit its cache and the model's context");
     }
     if (!(step->addresses = PyMem_Malloc(count * sizeof(int8_t *)))) return PyErr_NoMemory();
-    const size_t page_bytes = (depth(trunk) + trunk->draft_layers) * trunk->kv_heads * stretch_bytes(trunk);
+    const size_t page_bytes = page_bytes_of(trunk);
     for (size_t i = 0; i < count; i++) {
         PyObject *page = PyList_GET_ITEM(step->pages, i);
-        if (!PyByteArray_Check(page) || (size_t)PyByteArray_GET_SIZE(page) != page_bytes) {
-            return trunk_refuse("a cache's pages must be of this model");
-        }
-        step->addresses[i] = (int8_t *)PyByteArray_AS_STRING(page);
+        const bool is_own = PyByteArray_Check(page) && (size_t)PyByteArray_GET_SIZE(page) == page_bytes;
+        step->addresses[i] = (int8_t *)(is_own ? PyByteArray_AS_STRING(page) : viewed(page, page_bytes));
+        if (!step->addresses[i]) return trunk_refuse("a cache's pages must be of this model");
     }
     step->first.pages = step->addresses;
     return true;
@@ -260,6 +269,101 @@ static PyObject *logits(PyObject *module, PyObject *const *args, Py_ssize_t give
     return result;
 }
 
+/* ---- Orders, as in arena.py ---- */
+
+/* Here a negative number is larger than any limit. */
+typedef struct {
+    uint32_t arena;
+    int32_t stage;
+    uint32_t first, slot, rows, position, logits, urgency;
+} Order;
+
+enum { TOKENS, TABLES, HIDDEN, EXPERT_OUTPUT, ROUTED, PAGES, ARENA_PARTS };
+
+/* The address of the first of so many items, each of that size, in a part of the arena. */
+static void *find_items(PyObject *arena, int part, size_t first, size_t count, size_t size) {
+    size_t bytes;
+    char *start = __builtin_mul_overflow(first + count, size, &bytes) ? NULL : viewed(PyTuple_GET_ITEM(arena, part), bytes);
+    if (!start) trunk_refuse("an order must fit its arena");
+    return start ? start + first * size : NULL;
+}
+
+static bool embed(const Trunk *trunk, PyObject *embedding, const uint32_t *tokens, Step *step) {
+    const size_t size = trunk->hidden * sizeof(float);
+    const char *vectors = viewed(embedding, trunk->vocab * size);
+    for (size_t i = 0; i < step->rows; i++) {
+        const size_t token = tokens[i];
+        if (!vectors || token >= trunk->vocab) return trunk_refuse("a token must be in the embedding");
+        memcpy(step->first.hidden + i * trunk->hidden, vectors + token * size, size);
+    }
+    return true;
+}
+
+static bool find_pages(const Trunk *trunk, const Order *order, PyObject *arena, Step *step) {
+    const size_t count = whole_parts((size_t)order->position + order->rows, PAGE_TOKENS);
+    const size_t table_bytes = whole_parts(trunk->context, PAGE_TOKENS) * sizeof(uint32_t);
+    const uint32_t *table = find_items(arena, TABLES, order->first, 1, table_bytes);
+    int8_t *pages = find_items(arena, PAGES, 0, 0, 1);
+    if (!table || !pages) return false;
+    if (!(step->addresses = PyMem_Malloc(count * sizeof(int8_t *)))) return PyErr_NoMemory();
+    const size_t page_bytes = page_bytes_of(trunk);
+    const size_t pool_pages = (size_t)PyMemoryView_GET_BUFFER(PyTuple_GET_ITEM(arena, PAGES))->len / page_bytes;
+    for (size_t i = 0; i < count; i++) {
+        const size_t page = table[i];
+        if (page >= pool_pages) return trunk_refuse("an order must fit its arena");
+        step->addresses[i] = pages + page * page_bytes;
+    }
+    step->first.pages = step->addresses;
+    return true;
+}
+
+static bool read_order(const Trunk *trunk, PyObject *embedding, PyObject *arenas, const Order *order, Step *step) {
+    PyObject *number = PyLong_FromSize_t(order->arena), *arena = number ? PyDict_GetItem(arenas, number) : NULL;
+    Py_XDECREF(number);
+    if (!arena || !PyTuple_Check(arena) || PyTuple_GET_SIZE(arena) != ARENA_PARTS) {
+        return trunk_refuse("an order's arena must be attached");
+    }
+    const size_t slot = order->slot, rows = order->rows, size = trunk->hidden * sizeof(float);
+    if ((size_t)order->stage >= trunk->expert_layers || !rows || order->position + rows > trunk->context) {
+        return trunk_refuse("an order needs a layer of the model, and rows that fit its context");
+    }
+    step->pages = Py_NewRef(arena);
+    step->layer = (size_t)order->stage;
+    step->rows = rows;
+    step->out_bytes = row_bytes(trunk);
+    step->first.position = order->position;
+    step->first.hidden = find_items(arena, HIDDEN, slot, rows, size);
+    step->first.out = find_items(arena, ROUTED, slot, rows, step->out_bytes);
+    step->first.mixed = step->layer ? find_items(arena, EXPERT_OUTPUT, slot, rows, size) : NULL;
+    const uint32_t *tokens = step->layer ? NULL : find_items(arena, TOKENS, slot, rows, sizeof *tokens);
+    return !PyErr_Occurred() && (!tokens || embed(trunk, embedding, tokens, step)) &&
+           find_pages(trunk, order, arena, step);
+}
+
+/* (build, trunk, embedding, arenas, orders) */
+static PyObject *run_layers(PyObject *module, PyObject *const *args, Py_ssize_t given) {
+    if (!expect_arguments(given, 5)) return NULL;
+    const Kernels *kernels = find_build(args[0]);
+    const Trunk *trunk = kernels ? PyCapsule_GetPointer(args[1], TRUNK_CAPSULE) : NULL;
+    if (!trunk || !PyDict_Check(args[3]) || !PyBytes_Check(args[4]) || PyBytes_GET_SIZE(args[4]) % sizeof(Order)) {
+        trunk_refuse("expected arenas by their numbers, and whole orders");
+        return NULL;
+    }
+    const size_t orders = (size_t)PyBytes_GET_SIZE(args[4]) / sizeof(Order);
+    Step *steps = PyMem_Calloc(orders, sizeof(Step));
+    if (!steps) return PyErr_NoMemory();
+    size_t count = 0;
+    bool is_sound = true;
+    for (size_t i = 0; is_sound && i < orders; i++) {
+        Order order;
+        memcpy(&order, PyBytes_AS_STRING(args[4]) + i * sizeof order, sizeof order);
+        if (order.stage >= 0) is_sound = read_order(trunk, args[2], args[3], &order, &steps[count++]);
+    }
+    is_sound = is_sound && run_steps(kernels, trunk, steps, count);
+    release_steps(steps, count);
+    return is_sound ? PyLong_FromSize_t(orders - count) : NULL;
+}
+
 /* ---- Sampling ---- */
 
 static PyObject *sample(PyObject *module, PyObject *args) {
@@ -300,6 +404,7 @@ static PyMethodDef methods[] = {
     {"bind", trunk_bind, METH_VARARGS, NULL},
     {"advance", (PyCFunction)(void (*)(void))advance, METH_FASTCALL, NULL},
     {"logits", (PyCFunction)(void (*)(void))logits, METH_FASTCALL, NULL},
+    {"run_layers", (PyCFunction)(void (*)(void))run_layers, METH_FASTCALL, NULL},
     {"sample", sample, METH_VARARGS, NULL},
     {NULL},
 };

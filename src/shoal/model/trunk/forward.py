@@ -46,7 +46,7 @@ class Trunk:
         weights = Weights.load(model, threads)
         self._shape = weights.architecture
         self._embedding = weights.ends.embedding
-        self._kernels = self._open(weights, threads)
+        self.kernels = self._open(weights, threads)
         self.multi_token = self._open_module(model, weights, threads)
         self.new_page = self.new_cache().new_page
         self.kv_bytes_per_token = kv_bytes_per_token(self._shape)
@@ -80,7 +80,7 @@ class Trunk:
         A step at layer 0 first goes through the dense layers. In a model without experts that is all, and
         its rows are empty. Other threads run during a long call, and may change the caches' lists of pages.
         """
-        return self._kernels.advance(steps)
+        return self.kernels.advance(steps)
 
     def logits(self, lasts: Sequence[Last]) -> Floats:
         """Returns [rows, vocab].
@@ -88,4 +88,4 @@ class Trunk:
         Each of `lasts` is a hidden state, and the last layer's `expert_output` for its last one or more rows.
         In a model without experts that is None, and all rows count.
         """
-        return self._kernels.logits(lasts)
+        return self.kernels.logits(lasts)

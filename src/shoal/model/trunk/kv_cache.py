@@ -112,7 +112,9 @@ class KVCache:
     def read(self, layer: int, end: int) -> Entries:
         size = self._layout.page.itemsize // self._shape.cached_layers
         needed = self.pages[: -(-end // PAGE_TOKENS)]
-        joined = b"".join(memoryview(page)[layer * size : (layer + 1) * size] for page in needed)
+        joined = b"".join(
+            memoryview(self._bytes_of(page))[layer * size : (layer + 1) * size] for page in needed
+        )
         pages = np.frombuffer(joined, self._layout.page.base).reshape(len(needed), -1)
         by_slot: list[NDArray[Any]] = [
             np.ascontiguousarray(pages["keys"].transpose(0, 2, 4, 1, 3)).view(np.int8),
@@ -140,4 +142,7 @@ class KVCache:
 
     def _view(self, page: Page) -> NDArray[Any]:
         """[layers, kv_heads] stretches."""
-        return np.ndarray((), self._layout.page, page)
+        return np.ndarray((), self._layout.page, self._bytes_of(page))
+
+    def _bytes_of(self, page: Page) -> Any:
+        return page

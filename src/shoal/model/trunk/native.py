@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from shoal.model.arithmetic import Floats
+from shoal.model.trunk.arena import Arena
 from shoal.model.trunk.attention import attention_factor
 from shoal.model.trunk.softmax import EXP
 from shoal.model.trunk.spec import Last, Step
@@ -36,6 +37,10 @@ class NativeTrunk:
         )
         self._build = BUILDS[build]
         self._vocab = shape.vocab
+        # Takes arenas' views by their numbers, and orders. Returns how many it left, as being of no layer.
+        self.run_layers = functools.partial(
+            _trunk_kernels.run_layers, self._build, self._trunk, weights.ends.embedding.data
+        )
 
     def advance(self, steps: Sequence[Step]) -> list[bytes]:
         return _trunk_kernels.advance(self._build, self._trunk, steps)
@@ -43,6 +48,11 @@ class NativeTrunk:
     def logits(self, lasts: Sequence[Last]) -> Floats:
         flat = _trunk_kernels.logits(self._build, self._trunk, lasts)
         return np.frombuffer(flat, np.float32).reshape(-1, self._vocab)
+
+
+def views_of(arena: Arena) -> tuple[memoryview, ...]:
+    parts = arena.tokens, arena.tables, arena.hidden, arena.expert_output, arena.routed, arena.pages
+    return tuple(part.data for part in parts)
 
 
 def native_sampler(build: str) -> Draw:

@@ -1,0 +1,1 @@
+"""The process that runs a wide trunk for all engines of its coordinator."""

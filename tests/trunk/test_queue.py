@@ -1,0 +1,65 @@
+"""Which orders make a batch. Replies gather in groups that share each reading of a layer's weights."""
+
+import heapq
+import random
+
+from shoal.model.toy_trunk import DEEPSEEK_V3
+from shoal.model.trunk.arena import ARENA, FIRST, HEAD, ORDER, STAGE
+from shoal.trunk.queue import Queue
+
+LAYERS = DEEPSEEK_V3.layers
+
+
+def order(name, stage, rows=1, urgency=0, position=0, arena=0):
+    return ORDER.pack(arena, stage, name, name, rows, position, 0, urgency)
+
+
+def queue_of(*orders):
+    queue = Queue(DEEPSEEK_V3, 64)
+    queue.add(b"".join(orders))
+    return queue
+
+
+def names(queue, prefers_prompts=False):
+    return queue.take(prefers_prompts, 0.0)[:, FIRST].tolist()
+
+
+def test_scattered_replies_gather_and_none_is_left_behind():
+    """Time is in virtual ms."""
+    rng, queue, now, readings, rows = random.Random(0), queue_of(), 0.0, 0, [0] * 96
+    away = sorted((rng.random(), name, rng.randrange(LAYERS)) for name in range(len(rows)))
+    while now < 20_000:
+        now = now if queue else max(now, away[0][0])
+        while away and away[0][0] <= now:
+            queue.add(order(*heapq.heappop(away)[1:]))
+        batch = queue.take(False, now / 1000)
+        readings += 1
+        now += 1.1 + 0.13 * len(batch)
+        for name, stage in batch[:, [FIRST, STAGE]].tolist():
+            rows[name] += 1
+            after = HEAD if stage + 1 == LAYERS else stage + 1  # The head is -1.
+            heapq.heappush(away, (now + (0 if stage == HEAD else rng.uniform(9, 17)), name, after))
+    assert sum(rows) / readings > 11 and min(rows) / max(rows) > 0.75
+
+
+def test_prompts_come_along_with_replies_if_they_fit():
+    queue = queue_of(*(order(name, 3, 32, urgency=1) for name in (1, 2)), order(3, 3), order(4, 5, 8, 1))
+    assert [names(queue), names(queue), names(queue)] == [[3, 1], [2], [4]]
+    assert not queue
+
+
+def test_the_oldest_of_the_most_urgent_prompts_leads_and_takes_replies_along():
+    queue = queue_of(order(1, 7, 32, 2), order(2, 3, 32, 1), order(3, 4, 32, 1), order(4, 3), order(5, 9))
+    assert [names(queue, True) for _ in range(4)] == [[2, 4], [3], [1], [5]]
+
+
+def test_no_reply_waits_in_a_batch_for_a_prompt_that_attends_to_much():
+    for prefers_prompts in False, True:
+        queue = queue_of(order(1, 3, 32, 2, position=100_000), order(2, 3))
+        assert names(queue, prefers_prompts) == [1 if prefers_prompts else 2]
+
+
+def test_a_lost_engines_orders_are_dropped():
+    queue = queue_of(order(1, 3, arena=5), order(2, 3, arena=6))
+    queue.drop(5)
+    assert queue.take(False, 0.0)[:, ARENA].tolist() == [6] and not queue
