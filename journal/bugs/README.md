@@ -308,6 +308,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 
 ## Workers and the join page
 
+- [Calls to other machines had no limit, or ignored the proxy](calls-to-other-machines.md)
 - [A cut-off coordinator's dispatcher kept workers idle](a-cut-off-dispatcher-kept-workers-idle.md)
 - [A device's private key was lost](lost-private-keys.md)
 - [A full disk or a paused terminal ended a worker, or stuck it](workers-that-ended-or-stuck.md)

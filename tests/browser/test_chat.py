@@ -343,6 +343,12 @@ async def test_markup_that_could_be_plain_text_is_shown_as_written(fronts, page)
     assert shown == [written.split() for written in PLAIN_TEXTS]
 
 
+async def test_a_number_or_a_word_in_brackets_may_be_bold(fronts, page):
+    await fronts.say(page, "hello", reply(text("It is **24**. Yes (**really**), and f(**a**)")))
+    await ends_with(page, "digest")
+    assert await page.locator(".answer strong").all_inner_texts() == ["24", "really"]
+
+
 async def test_code_outside_a_fence_keeps_its_indentation(fronts, page):
     written = "def f(x):\n    if x:\n        x  =  1\n\n    return x"
     await fronts.say(page, "hello", reply(text(written)))

@@ -134,3 +134,12 @@ async def test_copy_code_leaves_out_a_fence_of_tildes(fronts, page):
     await page.click("[name=copyCode]")
     await shows(page, "#spoken", "Copied")
     assert await page.evaluate("() => navigator.clipboard.readText()") == 'print("<&>")\n'
+
+
+async def test_a_draft_that_was_too_large_to_keep_does_not_come_back(fronts, page):
+    await page.evaluate("localStorage.setItem('filler', 'x'.repeat(5 * 2 ** 20 - 10000))")
+    await page.fill("#prompt", "sea " * 5000)
+    await page.fill("#prompt", "")
+    await fronts.say(page, "hello", reply(text("yes")))
+    await ends_with(page, "digest")
+    assert await page.input_value("#prompt") == ""

@@ -43,6 +43,12 @@ def test_experts_that_are_too_wide_together_are_refused_by_name():
         read_config(COMMON | QWEN | wide | dict.fromkeys(["num_experts", "num_local_experts"], 40))
 
 
+def test_an_infinite_setting_is_refused_by_name():
+    rope = {"rope_parameters": {"rope_type": "default", "rope_theta": float("inf")}}
+    with pytest.raises(BadInput, match="rope_theta"):
+        read_config(COMMON | QWEN | rope)
+
+
 def test_modelopts_block_scales_are_read():
     fp8 = read_fp8({"quant_method": "modelopt", "quant_algo": "FP8_PB_WO", "group_size": 128})
     assert fp8.block_of("scale", [256, 256], [2, 1, 2, 1]) == (128, 128)

@@ -152,10 +152,8 @@ def import_name_with_wrong_theta(deepseek, tmp_path, monkeypatch):
     config, rope = snapshot / "config.json", Config.rope
     edit_json(config, rope_scaling=json.loads(config.read_text())["rope_parameters"])
     monkeypatch.setattr(huggingface_hub.constants, "HF_HUB_CACHE", str(tmp_path / "hub"))
-    monkeypatch.setattr(huggingface_hub, "model_info", lambda _: Mock(sha=Hub.COMMIT))
-    monkeypatch.setattr(
-        huggingface_hub, "list_repo_files", Mock(return_value=[each.name for each in snapshot.iterdir()])
-    )
+    info = Mock(sha=Hub.COMMIT, siblings=[Mock(rfilename=each.name) for each in snapshot.iterdir()])
+    monkeypatch.setattr(huggingface_hub, "model_info", Mock(return_value=info))
     monkeypatch.setattr(huggingface_hub, "hf_hub_download", lambda _, file, **__: snapshot / file)
     with monkeypatch.context() as earlier:
         earlier.setattr(Config, "rope", lambda self: rope(self._replace(rope_theta=7.0)))
@@ -269,6 +267,23 @@ def test_shards_come_from_the_hub_once_each_and_a_few_at_a_time(deepseek, tmp_pa
     names, held = zip(*hub.downloads, strict=True)
     assert len(set(names)) == len(names) == len(list(deepseek.glob("*.safetensors"))) >= 12
     assert max(held) <= 4 and not list(tmp_path.rglob("*.safetensors"))
+
+
+class Silent(Hub):
+    def do_GET(self):
+        self.rfile.read()
+
+
+@pytest.mark.timeout(120)
+def test_a_hub_that_never_answers_is_given_up(deepseek, tmp_path):
+    script = "from shoal.model.importing import source as s; s.QUESTION_S = 1; s.HubSource('sea/tiny', None)"
+    with ThreadingHTTPServer(("127.0.0.1", 0), Silent) as hub:
+        hub.folder, hub.watched, hub.downloads = deepseek, tmp_path, []
+        threading.Thread(target=hub.serve_forever, daemon=True).start()
+        env = os.environ | {"HF_ENDPOINT": f"http://127.0.0.1:{hub.server_port}", "HF_HOME": str(tmp_path)}
+        failed = subprocess.run([sys.executable, "-c", script], env=env, text=True, capture_output=True)
+        hub.shutdown()
+    assert "Hugging Face did not supply it: timed out" in failed.stderr
 
 
 class Failing(Hub):

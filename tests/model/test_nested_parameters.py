@@ -74,9 +74,17 @@ def test_values_that_ask_for_nothing_may_stand_in_any_place():
 def test_other_servers_samplers_may_be_sent_while_they_are_off():
     off = {"min_tokens": 0, "typical_p": 1, "top_a": 0, "repeat_penalty": 1.0, "mirostat": 0}
     assert parsed("chat", **off, cache_prompt=True, keep_alive="5m").content() == parsed("chat").content()
-    for name in off:
+    for name in off.keys() - {"repeat_penalty"}:
         with pytest.raises(RequestError, match=name):
             parsed("chat", **{name: 2})
+
+
+def test_other_servers_names_and_notes_are_understood():
+    sent = parsed("chat", repeat_penalty=1.1, usage={"include": True}, chat_id="a")
+    assert sent.content() == parsed("chat", repetition_penalty=1.1).content()
+    for wrong in {"repeat_penalty": 0}, {"repeat_penalty": 2, "repetition_penalty": 3}:
+        with pytest.raises(RequestError, match="'repeat_penalty'"):
+            parsed("chat", **wrong)
 
 
 @pytest.mark.parametrize(

@@ -36,7 +36,7 @@ def place(deepseek, tmp_path, monkeypatch):
 
 
 def go_offline(monkeypatch):
-    for name in "model_info", "list_repo_files", "hf_hub_download":
+    for name in "model_info", "hf_hub_download":
         monkeypatch.setattr(huggingface_hub, name, Mock(side_effect=ConnectionError))
 
 
@@ -79,7 +79,7 @@ def test_the_default_length_of_an_earlier_release_is_no_misreading(place):
 def test_an_import_stays_although_its_name_has_a_later_commit(place, tmp_path, monkeypatch):
     snapshots, later, said = tmp_path / "hub" / "models--sea--tiny" / "snapshots", "2" * 40, []
     edit_json(shutil.copytree(snapshots / Hub.COMMIT, snapshots / later) / "config.json", rms_norm_eps=0.01)
-    monkeypatch.setattr(huggingface_hub, "model_info", lambda _: Mock(sha=later))
+    monkeypatch.setattr(huggingface_hub.model_info.return_value, "sha", later)
     monkeypatch.setattr(
         huggingface_hub, "hf_hub_download", lambda _, file, revision: snapshots / revision / file
     )

@@ -1,18 +1,25 @@
 """Uploads to a store that damages files, wants a login, or hides what it lacks."""
 
+import asyncio
 import base64
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import aiohttp
 import pytest
 
 from shoal.errors import BadInput
+from shoal.model.slice_store import SliceStore
 from shoal.model.toy import make_toy
 from shoal.model.uploading import Uploader
 
 
 class Bucket(BaseHTTPRequestHandler):
     def do_GET(self):
+        if self.command in self.server.ignored:
+            self.server.ignored.remove(self.command)
+            self.rfile.read()  # Until the client gives up.
+            return
         data = self.server.files.get(self.path[-64:])
         self._answer(self.server.absent if data is None else 200, data or b"")
 
@@ -28,7 +35,8 @@ class Bucket(BaseHTTPRequestHandler):
 
     def _answer(self, status, data):
         self.send_response(status)
-        self.send_header("Content-Length", str(len(data)))
+        if self.server.states_length or self.command != "GET":
+            self.send_header("Content-Length", str(len(data)))
         self.end_headers()
         if self.command == "GET":
             self.wfile.write(data)
@@ -38,6 +46,7 @@ class Bucket(BaseHTTPRequestHandler):
 def bucket():
     with ThreadingHTTPServer(("127.0.0.1", 0), Bucket) as server:
         server.files, server.absent, server.login, server.damages = {}, 404, None, False
+        server.states_length, server.ignored = True, set()
         server.url = f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         yield server
@@ -79,6 +88,33 @@ def test_a_store_may_answer_403_for_what_it_lacks(bucket, model):
     [[info]], bucket.absent = model.manifest.slices, 403
     list(Uploader(bucket.url).upload(model.files, [info]))
     assert bucket.files == {info.hash: model.read(info.hash)}
+
+
+def test_a_store_need_not_state_a_length(bucket, model):
+    [[info]], bucket.states_length = model.manifest.slices, False
+    Uploader(bucket.url).move(model.files, [info])
+    assert not model.path(info.hash).exists()
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.parametrize("method", ["HEAD", "GET"])
+def test_a_read_that_is_never_answered_is_asked_again(bucket, model, monkeypatch, method):
+    monkeypatch.setattr("shoal.model.uploading.TIMEOUT_S", 2, raising=False)
+    monkeypatch.setattr("shoal.model.slice_store.TIMEOUT", aiohttp.ClientTimeout(sock_read=2))
+    [[info]], bucket.ignored = model.manifest.slices, {method}
+    assert list(Uploader(bucket.url).upload(model.files, [info])) == [info]
+    assert not bucket.ignored
+
+
+def test_a_store_is_written_and_read_through_the_proxy(bucket, model, monkeypatch):
+    """The bucket plays the proxy, and nothing listens at the store's own address."""
+    [[info]], url = model.manifest.slices, "http://localhost:1/slices"
+    for name in "http_proxy", "HTTP_PROXY":
+        monkeypatch.setenv(name, bucket.url)
+    for name in "no_proxy", "NO_PROXY":
+        monkeypatch.delenv(name, raising=False)
+    list(Uploader(url).upload(model.files, [info]))
+    assert asyncio.run(SliceStore(url).read(info))[:] == model.read(info.hash)
 
 
 def test_a_login_is_sent_and_never_shown(bucket, model):

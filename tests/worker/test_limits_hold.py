@@ -6,6 +6,7 @@ import datetime
 import errno
 import math
 import shutil
+from unittest.mock import Mock
 
 import aiohttp
 import msgspec
@@ -64,6 +65,21 @@ async def test_a_capped_worker_rests_while_it_cannot_save_its_count(tmp_path, mo
             full.setattr("os.fsync", no_space)
             await eventually(lambda: "can't save" in device._status().state)
         await eventually(lambda: "connecting" in device._status().state)
+
+
+async def test_a_worker_at_rest_lets_its_disk_sleep(tmp_path, monkeypatch):
+    saves, rounds, race = Mock(wraps=save_memory), [], lending._race
+    monkeypatch.setattr(lending, "save_memory", saves)
+    monkeypatch.setattr(lending, "REMEMBER_EVERY_S", 0.01)
+    monkeypatch.setattr(lending, "_race", lambda *waits: rounds.append(1) or race(*waits))
+    control.write_pause(tmp_path, math.inf)
+    async with lent(NOWHERE, tmp_path) as device:
+        await eventually(lambda: len(rounds) > 10)
+        before = saves.call_count
+        await eventually(lambda: len(rounds) > 30)
+        assert saves.call_count == before
+        device._memory.name = "new"
+        await eventually(lambda: load_memory(tmp_path, device._memory.device).name == "new")
 
 
 @pytest.mark.parametrize(("memory_only", "left"), [(False, 1), (True, 0)])

@@ -10,9 +10,9 @@ import psutil
 import pytest
 
 from shoal.model.experts.work import HEADER
+from shoal.system.proxies import proxy_for
 from shoal.worker.machine import Machine, Uplink
 from shoal.worker.memory import Memory, load_memory, save_memory
-from shoal.worker.network import proxy_for
 from shoal.worker.rest import Rest
 from shoal.worker.traffic import Caps, Traffic
 from tests.clusters import eventually
@@ -83,12 +83,15 @@ def test_it_serves_where_batteries_cannot_be_read(monkeypatch):
         ("https://near.example:1", None),
         ("https://ada:sesame@near.example:1", None),
         ("http://127.0.0.1:8600", None),
+        ("http://10.1.2.3:8600", None),
+        ("http://[fd00::1]:8600", None),
+        ("http://11.1.2.3:8600", "http://plain.example:3128"),
     ],
 )
 def test_the_proxy_follows_the_environment(monkeypatch, url, proxy):
     monkeypatch.setenv("http_proxy", "plain.example:3128")
     monkeypatch.setenv("https_proxy", "http://secure.example:3128")
-    monkeypatch.setenv("no_proxy", "near.example")
+    monkeypatch.setenv("no_proxy", "near.example, 10.0.0.0/8,fd00::/8")
     assert proxy_for(url) == proxy
 
 

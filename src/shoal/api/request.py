@@ -19,7 +19,7 @@ from shoal.model.text.chat_types import (
     is_read_anew,
 )
 from shoal.model.text.exact_bounds import with_exact_bounds, with_exact_nested
-from shoal.model.text.fields import Json, RequestError, check_fields, decode_body
+from shoal.model.text.fields import Json, RequestError, check_fields, convert, decode_body
 from shoal.model.text.options import Options
 from shoal.model.text.thinking import BudgetTokens, with_plain_names
 
@@ -145,7 +145,9 @@ def continued_thought(fields: Json, kind: Kind) -> int | None:
 
 def parse_fields(given: Json, kind: Kind, is_strict: bool = True) -> Request:
     given = given if kind == "completion" else with_plain_names(given)
-    fields = check_fields(given, _COMPLETION_TYPES if kind == "completion" else _CHAT_TYPES)
+    fields = check_fields(
+        _with_penalty_renamed(given), _COMPLETION_TYPES if kind == "completion" else _CHAT_TYPES
+    )
     if is_strict:
         check_places(given)
     required = "prompt" if kind == "completion" else "messages"
@@ -177,6 +179,18 @@ def parse_fields(given: Json, kind: Kind, is_strict: bool = True) -> Request:
         message = "'add_generation_prompt' is false with 'continue_final_message', and true otherwise"
         raise RequestError(message, "add_generation_prompt")
     return request
+
+
+def _with_penalty_renamed(given: Json) -> Json:
+    """From llama.cpp's and Ollama's name. Their clients send 1 by default, which leaves the model's own."""
+    if (penalty := given.get("repeat_penalty")) in (None, 1):
+        return given
+    if given.get("repetition_penalty") not in (None, penalty):
+        raise RequestError(
+            "'repeat_penalty' and 'repetition_penalty' differ: give only one", "repeat_penalty"
+        )
+    convert("repeat_penalty", penalty, _OPTION_TYPES["repetition_penalty"])
+    return given | {"repeat_penalty": None, "repetition_penalty": penalty}
 
 
 def _check_together(request: Request) -> None:

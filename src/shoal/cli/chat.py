@@ -16,11 +16,12 @@ import click
 from shoal.cli.numbers import Number
 from shoal.cli.remote import ca_option, call, check_one_login, open_session, pasted_key, url_option
 from shoal.client import DEFAULT_DEADLINE_S, MAX_DEADLINE_S, Attempt, Client, RequestFailed, SecondAnswer
+from shoal.system.proxies import proxy_for
 from shoal.system.terminal import printable, without_secrets
 from shoal.wire import local_key
 from shoal.wire.messages import Directory
 from shoal.worker.machine import get_json
-from shoal.worker.network import is_stranger, proxy_for, within_reach
+from shoal.worker.network import is_stranger, within_reach
 
 NOTE_POLL_S = 0.2
 NOTE_KEPT_S = 15.0

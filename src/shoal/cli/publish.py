@@ -13,7 +13,7 @@ from shoal.cli.remote import admin_key_option, ca_option, check_one_login, url_o
 from shoal.market.forecast import forecast
 from shoal.model.format import Manifest, Model
 from shoal.origin.publishing import Status, publish
-from shoal.worker.network import proxy_for
+from shoal.system.proxies import proxy_for
 
 LINE_EVERY_S = 10.0  # Where there is no terminal for a bar.
 

@@ -13,10 +13,10 @@ import msgspec
 
 from shoal.cli.paths import GivenPath
 from shoal.client import DEFAULT_URL, refusal
+from shoal.system.proxies import proxy_for
 from shoal.system.terminal import printable
 from shoal.wire.bearer import bearer
 from shoal.wire.tls import client_context
-from shoal.worker.network import proxy_for
 
 CALL_TIMEOUT_S = 30.0
 

@@ -6,14 +6,16 @@ import hashlib
 import itertools
 import mmap
 import re
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping
 from functools import partial
 from http import HTTPStatus
 
 import aiohttp
+from yarl import URL
 
 from shoal.errors import BadInput
 from shoal.model.format import SliceInfo
+from shoal.system.proxies import proxy_for
 
 TIMEOUT_S = 30.0
 TIMEOUT = aiohttp.ClientTimeout(connect=6, sock_read=TIMEOUT_S)
@@ -27,6 +29,10 @@ class SliceStoreAway(BadInput):
     """Another try may do better."""
 
 
+class WrongFile(BadInput):
+    """The store has other bytes under that hash."""
+
+
 def stated_extent(response: aiohttp.ClientResponse) -> tuple[int | None, int | None]:
     """Where the response begins, and the size of the whole file, as far as its headers say."""
     if response.status != HTTPStatus.PARTIAL_CONTENT:
@@ -36,8 +42,11 @@ def stated_extent(response: aiohttp.ClientResponse) -> tuple[int | None, int | N
 
 
 class SliceStore:
-    def __init__(self, url: str) -> None:
-        self.url = url.rstrip("/")
+    def __init__(
+        self, url: str, login: Mapping[str, str] | None = None, sign: Callable[[str], str] | None = None
+    ) -> None:
+        """A store that is not public needs the headers of a `login`, or an address signed for each hash."""
+        self.url, self._login, self._sign = url.rstrip("/"), dict(login or {}), sign
 
     @contextlib.asynccontextmanager
     async def open(
@@ -48,11 +57,16 @@ class SliceStore:
         A redirect is followed to the letter, since its address may be signed.
         """
         headers = {"Accept-Encoding": "identity"} | ({"Range": byte_range} if byte_range else {})
+        url = URL(self._sign(slice_hash), encoded=True) if self._sign else URL(f"{self.url}/{slice_hash}")
+        try:
+            proxy = proxy_for(str(url))
+        except OSError as error:
+            raise aiohttp.ClientConnectionError(error) from None
         async with (
             aiohttp.ClientSession(
                 timeout=TIMEOUT, read_bufsize=buffer_bytes, requote_redirect_url=False
             ) as session,
-            session.get(f"{self.url}/{slice_hash}", headers=headers, raise_for_status=True) as response,
+            session.get(url, headers=headers | self._login, proxy=proxy, raise_for_status=True) as response,
         ):
             yield response
 
@@ -115,14 +129,14 @@ class SliceStore:
         """Where the response begins, if it says. It must not be of a file of another size."""
         first, size_bytes = stated_extent(response)
         if size_bytes not in (None, info.size_bytes):
-            raise BadInput(
+            raise WrongFile(
                 f"{self.url}/{info.hash} does not have that hash: it is sent with {size_bytes:,} bytes, "
                 f"not {info.size_bytes:,}. Check the server, or run `shoal model upload`"
             )
         return first
 
-    def _wrong(self, info: SliceInfo) -> BadInput:
-        return BadInput(
+    def _wrong(self, info: SliceInfo) -> WrongFile:
+        return WrongFile(
             f"{self.url}/{info.hash} does not have that hash: move it aside, and upload a good copy"
         )
 

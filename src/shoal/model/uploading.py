@@ -1,8 +1,8 @@
 """Puts slices in a slice store, by hash: in an S3 bucket, or on an HTTP server that takes PUT."""
 
+import asyncio
 import base64
 import contextlib
-import hashlib
 import os
 import re
 from collections.abc import Iterable, Iterator
@@ -12,18 +12,19 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 from urllib.parse import unquote_to_bytes, urlsplit
 
+import obstore
 from obstore.exceptions import BaseError, PermissionDeniedError
 from obstore.store import HTTPStore, S3Store
 
 from shoal.errors import BadInput
 from shoal.model.format import SliceInfo, read_verified
-from shoal.model.slice_store import SliceStoreAway
+from shoal.model.slice_store import LEAST_BYTES_PER_S, TIMEOUT_S, SliceStore, SliceStoreAway, WrongFile
 
 if TYPE_CHECKING:
     from obstore.store import ClientConfig
 
 PARALLEL_SLICES = 4
-_CLIENT: "ClientConfig" = {"allow_http": True, "timeout": timedelta(minutes=30)}  # A PUT may be a slice.
+SIGNED_FOR = timedelta(hours=1)  # Each request is signed anew, so this is slack for a wrong clock.
 _TOKEN = r"[!-~]*", "plain ASCII"
 _NAME = r"[A-Za-z0-9_.-]*", "a region's name"
 _ADDRESS = r"https?://([A-Za-z0-9_.-]+|\[[0-9A-Fa-f:.]+\])(:[0-9]{1,5})?(/[!-~]*)?", "like https://HOST"
@@ -37,9 +38,9 @@ _S3_SETTINGS = {  # The library panics at others.
 class Uploader:
     def __init__(self, target: str) -> None:
         """`target` is s3://BUCKET/PREFIX, or an HTTP address."""
-        self._target = _without_login(target)
+        self._target, self._given = _without_login(target), target.rstrip("/")
         try:
-            self._store = _open(target.rstrip("/"))
+            self._store = _open(self._given, TIMEOUT_S)
         except (BaseError, ValueError) as error:
             raise BadInput(f"cannot upload to {self._target}: {_first_line(error)}") from None
 
@@ -83,17 +84,26 @@ class Uploader:
             raise SliceStoreAway(f"{self._target} took the file {info.hash}, but gives other bytes back")
 
     def _is_whole(self, info: SliceInfo) -> bool:
-        digest = hashlib.sha256()
-        with self._explaining():
-            for chunk in self._store.get(info.hash).stream():
-                digest.update(chunk)
-        return digest.hexdigest() == info.hash
+        """It reads as a cluster does, so whatever serves a cluster passes."""
+        reader = SliceStore(self._target, _login(self._given), self._sign if self._is_s3 else None)
+        try:
+            asyncio.run(reader.read(info)).close()
+        except WrongFile:
+            return False
+        return True
+
+    def _sign(self, slice_hash: str) -> str:
+        assert isinstance(self._store, S3Store)
+        return obstore.sign(self._store, "GET", slice_hash, SIGNED_FOR)
 
     def _put(self, info: SliceInfo, data: bytes) -> None:
         with self._explaining():
-            self._store.put(info.hash, data, use_multipart=None if self._is_s3 else False)
+            patient = _open(self._given, TIMEOUT_S + PARALLEL_SLICES * len(data) / LEAST_BYTES_PER_S)
+            patient.put(info.hash, data, use_multipart=None if self._is_s3 else False)
         if not self.has(info):
-            raise BadInput(f"{self._target} took the file {info.hash}, but does not have it")
+            raise BadInput(
+                f"{self._target} took the file {info.hash}, but does not have it, or this key may not read"
+            )
 
     @property
     def _is_s3(self) -> bool:
@@ -107,12 +117,10 @@ class Uploader:
             raise SliceStoreAway(f"cannot upload to {self._target}: {_first_line(error)}") from None
 
 
-def _open(target: str) -> S3Store | HTTPStore:
+def _open(target: str, request_s: float) -> S3Store | HTTPStore:
+    options: ClientConfig = {"allow_http": True, "timeout": timedelta(seconds=request_s)}
     if target.startswith(("http://", "https://")):
-        options, parts = _CLIENT.copy(), urlsplit(target)
-        if parts.username is not None:
-            login = base64.b64encode(unquote_to_bytes(f"{parts.username}:{parts.password or ''}")).decode()
-            options["default_headers"] = {"Authorization": f"Basic {login}"}
+        options["default_headers"] = _login(target)
         return HTTPStore(_without_login(target), client_options=options)
     if not target.startswith("s3://"):
         raise ValueError("a store's address begins with s3://, https:// or http://")
@@ -123,7 +131,14 @@ def _open(target: str) -> S3Store | HTTPStore:
     for name, (pattern, form) in _S3_SETTINGS.items():
         if name in os.environ and not re.fullmatch(pattern, os.environ[name]):
             raise ValueError(f"{name} must be {form}, with no space or line end")
-    return S3Store.from_url(target, access_key_id=key_id, secret_access_key=key, client_options=_CLIENT)
+    return S3Store.from_url(target, access_key_id=key_id, secret_access_key=key, client_options=options)
+
+
+def _login(target: str) -> dict[str, str]:
+    if (parts := urlsplit(target)).username is None:
+        return {}
+    login = base64.b64encode(unquote_to_bytes(f"{parts.username}:{parts.password or ''}")).decode()
+    return {"Authorization": f"Basic {login}"}
 
 
 def _without_login(target: str) -> str:

@@ -7,9 +7,9 @@ import msgspec
 
 from shoal.client import refusal
 from shoal.errors import BadInput
+from shoal.system.proxies import proxy_for
 from shoal.wire.messages import Attestation
 from shoal.worker.identity import Identity
-from shoal.worker.network import proxy_for
 
 TIMEOUT = aiohttp.ClientTimeout(connect=10, sock_read=30)
 

@@ -7,11 +7,11 @@ import threading
 import time
 from collections.abc import Container, Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from copy import deepcopy
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import aiohttp
-from msgspec.structs import replace
 
 from shoal.errors import BadInput
 from shoal.system.cores import usable_cores
@@ -342,11 +342,16 @@ class Lending:
         )
 
     async def _remember(self) -> None:
+        """At rest only what has changed, so that the disk can sleep. Else it must know that it can save."""
+        saved = None
         while True:
             self._traffic.needs_saving.clear()
-            copy = replace(self._memory)
-            saving = self._writer.submit(save_memory, copy, self._terms.folder)
-            self._rest.note_saving(await asyncio.wrap_future(saving))
+            if (copy := deepcopy(self._memory)) != saved or not self._display.resting:
+                is_saved = await asyncio.wrap_future(
+                    self._writer.submit(save_memory, copy, self._terms.folder)
+                )
+                self._rest.note_saving(is_saved)
+                saved = copy if is_saved else None
             await _race(asyncio.sleep(REMEMBER_EVERY_S), self._traffic.needs_saving.wait())
 
     async def _guard_receipts(self) -> None:

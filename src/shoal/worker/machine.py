@@ -16,6 +16,7 @@ import msgspec
 from shoal.errors import BadInput
 from shoal.model.experts.expert import Slice
 from shoal.model.experts.work import HEADER
+from shoal.system.proxies import is_on_loopback, proxy_for
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.frames import CLAIM, MAX_FRAME_BYTES, PART
 from shoal.wire.messages import Directory, Offer
@@ -23,7 +24,7 @@ from shoal.worker.backend import Compute
 from shoal.worker.cpu import Paced
 from shoal.worker.downlink import Downlink
 from shoal.worker.host import NO_RESULT, SliceCache
-from shoal.worker.network import is_on_loopback, is_stranger, proxy_for
+from shoal.worker.network import is_stranger
 from shoal.worker.tunnel import Tunnel
 from shoal.worker.turns import Turns
 

@@ -1,6 +1,7 @@
 """One HTTP download of a slice, for either slice cache."""
 
 import asyncio
+import time
 from collections.abc import Callable
 from http import HTTPStatus
 
@@ -8,14 +9,35 @@ import aiohttp
 
 from shoal.errors import BadInput
 from shoal.model.slice_store import stated_extent
+from shoal.system.proxies import proxy_for
 from shoal.worker.downlink import Downlink
 from shoal.worker.host import Broken, Silent
-from shoal.worker.network import proxy_for
 
 CHUNK_BYTES = 256 << 10
 PAGE_BYTES = 256 << 10  # An answer that states no length is taken for an error page if it ends sooner.
 # `connect` covers a proxy's answer too. It leaves time for another source before the market sees a stall.
 STALL_TIMEOUT = aiohttp.ClientTimeout(connect=6, sock_read=30)
+CRAWL_BYTES_PER_S = 50_000  # A slice would take over four hours.
+FIRST_PERIOD_S = 30.0
+
+
+class _Pace:
+    """Says when a connection crawls. A new one may do better, and else it is the line that is slow.
+
+    So each gets twice as long as the last, and even a server that begins anew each time gets to the end.
+    """
+
+    def __init__(self) -> None:
+        self._period_s, self._waited_s, self._size_bytes = FIRST_PERIOD_S, 0.0, 0
+
+    def crawls(self, size_bytes: int, waited_s: float) -> bool:
+        self._waited_s += waited_s
+        self._size_bytes += size_bytes
+        if self._waited_s < self._period_s:
+            return False
+        is_slow = self._size_bytes < CRAWL_BYTES_PER_S * self._waited_s
+        self._period_s, self._waited_s, self._size_bytes = self._period_s * (1 + is_slow), 0.0, 0
+        return is_slow
 
 
 async def first_byte(session: aiohttp.ClientSession, url: str, size_bytes: int) -> None:
@@ -47,7 +69,8 @@ async def transfer(
     write: Callable[[int, bytes], None],
 ) -> None:
     """Gives `write` each chunk with its offset, in order. A server that ignores ranges begins at 0."""
-    while (offset := await _transfer_part(session, downlink, url, wanted, write)) is not None:
+    pace = _Pace()
+    while (offset := await _transfer_part(session, downlink, url, wanted, write, pace)) is not None:
         wanted = range(offset, wanted.stop)
 
 
@@ -57,8 +80,9 @@ async def _transfer_part(
     url: str,
     wanted: range,
     write: Callable[[int, bytes], None],
+    pace: _Pace,
 ) -> int | None:
-    """Returns where to go on, if the server chose to send only a part of the range."""
+    """Returns where to go on, if the server sent only a part of the range, or the connection crawls."""
     headers = {"Range": f"bytes={wanted.start}-", "Accept-Encoding": "identity"}  # It counts encoded bytes.
     offset = wanted.start
     try:
@@ -66,13 +90,17 @@ async def _transfer_part(
             response.raise_for_status()
             if response.status != HTTPStatus.PARTIAL_CONTENT:
                 offset = 0
+            asked_s = time.monotonic()
             async for chunk in response.content.iter_chunked(CHUNK_BYTES):
                 if offset + len(chunk) > wanted.stop:
                     raise BadInput(f"{url} is longer than the {wanted.stop} bytes that were granted")
                 write(offset, chunk)
                 offset += len(chunk)
+                if pace.crawls(len(chunk), time.monotonic() - asked_s) and offset < wanted.stop:
+                    return offset
                 if downlink:
                     await downlink.admit(len(chunk))
+                asked_s = time.monotonic()
     except aiohttp.ClientError as error:
         raise (Broken if offset > wanted.start else _failure(error))(str(error)) from error
     is_part = response.status == HTTPStatus.PARTIAL_CONTENT and wanted.start < offset < wanted.stop

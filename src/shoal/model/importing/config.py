@@ -1,5 +1,6 @@
 """What a checkpoint's config.json means, for the families that the forward pass can reproduce."""
 
+import sys
 from typing import Annotated, Any, ClassVar, NamedTuple
 
 import msgspec
@@ -13,7 +14,7 @@ from shoal.model.importing.settings import refuse_unread, unsupported
 from shoal.model.importing.yarn import Yarn
 from shoal.model.trunk.rope import rope_frequencies, rope_table
 
-Positive = Annotated[float, msgspec.Meta(gt=0)]
+Positive = Annotated[float, msgspec.Meta(gt=0, le=sys.float_info.max)]
 
 # What the forward pass does in every family. A config may say so.
 _IMPLIED: dict[str, Any] = {

@@ -21,6 +21,7 @@ _SINGLE_FILE = "model.safetensors"
 _INDEX_FILE = "model.safetensors.index.json"
 _SMALL_FILES = ["*.json", "*.jinja", RANKS_FILE]
 _DOWNLOADS_AT_ONCE = 4
+QUESTION_S = 30.0
 
 
 class Index(msgspec.Struct):
@@ -81,8 +82,9 @@ class HubSource(FolderSource):
         self.name = name
         with _asking(self.name):
             # Not `snapshot_download`: after an error, that returns whatever part the cache has.
-            self._commit = commit or huggingface_hub.model_info(name).sha
-            self._listed = set(huggingface_hub.list_repo_files(name, revision=self._commit))
+            # Nor `list_repo_files`, which takes no time limit.
+            info = huggingface_hub.model_info(name, revision=commit, timeout=QUESTION_S)
+            self._commit, self._listed = commit or info.sha, {file.rfilename for file in info.siblings or []}
             self.folder = self._cache("config.json").parent
             for pattern in _SMALL_FILES:
                 for file in fnmatch.filter(self._listed, pattern):

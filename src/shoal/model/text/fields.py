@@ -26,6 +26,7 @@ _NOT_PLAIN_UTF8 = {
 # Whatever their values, these leave the answer as it is.
 _IGNORED = {
     "cache_prompt",
+    "chat_id",
     "client_metadata",
     "keep_alive",
     "metadata",
@@ -36,6 +37,7 @@ _IGNORED = {
     "safety_identifier",
     "service_tier",
     "store",
+    "usage",
     "user",
 }
 

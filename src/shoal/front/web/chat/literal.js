@@ -9,7 +9,9 @@ function plainMarks(state, silent) {
   if (!"*_".includes(src[pos])) return false;
   const { length } = state.scanDelims(pos, true);
   const [before, after] = [src[pos - 1] ?? " ", src.slice(pos + length, pos + length + 4)];
-  const opens = /\s/.test(before) && /^[^\s/.\d]/.test(after);
+  const isWholeWord = /^[^\s/.*][^\s*]*\*\*([.,:;!?)"']*(\s|$))/.test(src.slice(pos + length, pos + length + 64));
+  const isInBrackets = /(^|\s)\($/.test(src.slice(Math.max(pos - 2, 0), pos));
+  const opens = /\s/.test(before) ? isWholeWord || /^[^\s/.\d]/.test(after) : isInBrackets && isWholeWord;
   const closes = /[^\s/]/.test(before) && /^([.,:;!?)"']*(\s|$)|[。，：])/.test(after) && state.delimiters.length > 0;
   if (src[pos] === "*" && length === 2 && (opens || closes)) return false;
   if (!silent) state.pending += src.slice(pos, pos + length);

@@ -7,7 +7,7 @@ export const canRemember = () => !unsaved.size;
 
 export function recall(key, storage = "localStorage") {
   try {
-    return unsaved.get(key) ?? JSON.parse(window[storage].getItem(`shoal.${key}`));
+    return unsaved.has(key) ? unsaved.get(key) : JSON.parse(window[storage].getItem(`shoal.${key}`));
   } catch {
     return null;
   }
@@ -16,6 +16,7 @@ export function recall(key, storage = "localStorage") {
 export function remember(key, value, storage = "localStorage") {
   try {
     window[storage].setItem(`shoal.${key}`, JSON.stringify(value));
+    unsaved.delete(key);
   } catch {
     unsaved.set(key, value);
   }
