@@ -217,10 +217,10 @@ def test_so_they_do_with_drafts_and_with_two_versions(simulation, told):
     assert with_faults(simulation)(4).play()["wrong"] and told[m.Answer, True]
 
 
-def carried_rig():
+def carried_rig(phones=1):
     rigs.Rig.carried = 1
     rig = rigs.Rig()
-    rig.device(delay_s=0.002), rig.phones()
+    rig.device(delay_s=0.002), rig.phones(phones)
     rig.warm_up()
     return rig
 
@@ -234,19 +234,34 @@ def test_a_wrong_sum_is_caught_by_another_carriers_terms():
 
 
 def test_rows_stay_until_a_frozen_carrier_has_heard_that_their_calls_have_ended():
-    rig = carried_rig()
+    rig = carried_rig(phones=0)
     wire, rows = rig.devices[0].wire, rig.station.dispatcher._tables.rows
     wire.carrier.pause()
-    rig.phones(4)
     reply = rig.chat()
     rig.run(0.02)
     wire.session.refuse("a test", 0.0, rig.now)
+    rig.devices[0].pause()
     reply.stop_on(rig.engine, rig.now)
     rig.run(2)
     asked = {row for _, items in wire.carrier.near._forgotten for row in memoryview(items).cast("q")[::2]}
     assert asked and rows.taken[list(asked)].all()
     wire.carrier.wake()
     rig.run_until(lambda: not rows.taken.any())
+
+
+def test_rows_that_came_before_the_first_carrier_are_shared_too(monkeypatch):
+    start, rigs.Rig.carried = CarriedStation._start_carriers, 1
+    monkeypatch.setattr(CarriedStation, "_start_carriers", lambda station: None)
+    rig = rigs.Rig()
+    first = rig.device()
+    rig.warm_up()
+    first.pause()
+    reply = rig.chat()
+    rig.run_until(lambda: rig.station.bundles)
+    start(rig.station)
+    rig.device()
+    rig.finish(reply)
+    assert not rig.rollbacks
 
 
 def test_a_retired_version_leaves_no_keys_in_a_carrier():
