@@ -10,7 +10,18 @@ import random
 
 from shoal.model.text.tokenizer import Text
 from shoal.process.role import Role, run_role
-from shoal.wire.chat_messages import GossipMessage, Load, Start, Started, Stop, ToEngine, Token, Watch
+from shoal.wire.chat_messages import (
+    FindPrefixes,
+    FoundPrefixes,
+    GossipMessage,
+    Load,
+    Start,
+    Started,
+    Stop,
+    ToEngine,
+    Token,
+    Watch,
+)
 from shoal.wire.peers import Link, serve
 
 GAP_S = float(os.environ.get("FRONT_ENGINE_GAP_S", "1.25"))
@@ -43,6 +54,8 @@ async def main(role: Role) -> None:
         elif isinstance(message, GossipMessage) and RELAYS:
             for front in fronts - {link}:
                 front.send(message)
+        elif isinstance(message, FindPrefixes):
+            link.send(FoundPrefixes(message.number, {}))
         elif isinstance(message, Watch):
             fronts.add(link)
             link.send(Load(0, ROOM, []))

@@ -1,4 +1,4 @@
-"""What engines' load reports and fronts' gossip cost among 160 engines, 160 fronts and 320 dispatchers.
+"""What load reports, gossip and prefix searches cost among 160 engines, 160 fronts and 320 dispatchers.
 
     python -m benchmarks.growth.reports
 
@@ -23,10 +23,11 @@ from benchmarks.growth import size
 from shoal.engine.engine import Engine, Incoming
 from shoal.engine.rules import TICK_S, Rules
 from shoal.front.engines.gossip import Gossip
-from shoal.front.engines.homes import PromptHashes
 from shoal.front.engines.links import Engines
+from shoal.front.engines.prefix_search import PrefixSearch
 from shoal.front.jobs.roster import Roster
 from shoal.front.traffic import Traffic
+from shoal.model.page_hashes import HASH_BYTES
 from shoal.wire import peers
 from shoal.wire.chat_messages import Load
 from shoal.wire.cluster_map import Cell, ClusterMap, cells_by_id
@@ -34,6 +35,7 @@ from shoal.wire.row_messages import Attach, CellHealth, Health
 
 HOST, SECURITY, VERSION = "127.0.0.1", peers.Security(b"token"), 64 * "0"
 WARM_S, MEASURE_S = 5.0, 20.0
+PROMPT_PAGES = 125  # 8,000 tokens, of which no engine has any. That is the dearest answer.
 COUNTS = {"chats": 200, "room": 500, "waiting": 20, "backlog_tokens": 100_000, "work_tokens": 1 << 32}
 FLOATS = [f for f in msgspec.structs.fields(Load) if f.type is float and f.name not in ("slowdown", "share")]
 
@@ -87,6 +89,7 @@ async def main() -> None:
 
     front, engines, traffic = size.processes("front")[0].name, Engines("", SECURITY), Traffic()
     telling, hearing = Gossip(front, engines), Gossip("another", engines)
+    search, searches = PrefixSearch(engines), []
     engines.follow(ClusterMap(1, 1, "", [], all_engines, [], cells, [VERSION], VERSION))
     for _ in range(5000):
         traffic.gaps.add(random.lognormvariate(0, 0.5))
@@ -101,8 +104,8 @@ async def main() -> None:
                 telling.tick(traffic.window(), monotonic())
                 telling.tell_of_jobs(msgspec.msgpack.encode(Roster(front + 9 * "0", 1 << 40).tell()))
             if tick % round(len(all_engines) / size.REQUESTS_PER_S / TICK_S) == 0:
-                hashes = PromptHashes(2000, b"", os.urandom(12), None, [os.urandom(12) for _ in range(4)])
-                telling.place(hashes, all_engines[0].name, all_engines[2].name)
+                hashes = [os.urandom(HASH_BYTES) for _ in range(PROMPT_PAGES)]
+                searches.append(asyncio.create_task(search.find(hashes)))
             holds_s.append(
                 await size.longest_hold_s(asyncio.sleep(began_s + (tick + 1) * TICK_S - monotonic()))
             )

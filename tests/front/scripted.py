@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 import json
 import math
+from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -24,13 +25,15 @@ from shoal.front.ids.sealing import Seal, Sealing
 from shoal.front.requests.admission import CONFIRMING_REVISION
 from shoal.front.server import Front
 from shoal.ledger.writer import CreditWriter
+from shoal.model import page_hashes
 from shoal.model.format import Model
 from shoal.model.text.body import Defaults
-from shoal.model.text.options import Options
+from shoal.model.text.options import PLAIN, Options
 from shoal.model.text.request import lowest_revision
 from shoal.model.text.scores import Scores
 from shoal.model.text.tokenizer import Text
 from shoal.model.toy import toy_words
+from shoal.model.trunk.kv_cache import PAGE_TOKENS
 from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.process.shared_counts import SharedCounts
 from shoal.store import identity
@@ -39,8 +42,11 @@ from shoal.store.sqlite import SqliteStore
 from shoal.system.durable import write_private
 from shoal.wire.chat_messages import (
     Failed,
+    FindPrefixes,
+    FoundPrefixes,
     GossipMessage,
     Load,
+    Match,
     Mirror,
     Queued,
     Start,
@@ -95,6 +101,9 @@ class Stream:
 
     def __post_init__(self) -> None:
         self.sent, self.digest = len(self.start.reply), self.start.digest
+        start = self.start
+        first = page_hashes.first_hash(start.version, start.account, start.prompt, PLAIN)
+        self.prefixes = page_hashes.extend([first], start.prompt, len(start.prompt) // PAGE_TOKENS)[1:]
 
     def send(self, count: int | None = None) -> None:
         start = self.start
@@ -121,6 +130,8 @@ class ScriptedEngine:
     load: dict[str, Any] = field(default_factory=dict)
     streams: dict[tuple[Link, int], Stream] = field(default_factory=dict)
     links: set[Link] = field(default_factory=set)
+    cached: set[bytes] = field(default_factory=set)  # The prefixes of all prompts that it has taken.
+    ignores_searches: bool = False
 
     async def listen(self) -> Process:
         self.server = await serve("127.0.0.1", 0, SECURITY, ToEngine, self._receive, self.links.discard)
@@ -141,6 +152,12 @@ class ScriptedEngine:
         for link in list(self.links):
             link.close()
 
+    def _found(self, question: FindPrefixes) -> FoundPrefixes:
+        chats = Counter(prefix for stream in self.streams.values() for prefix in stream.prefixes)
+        held = [[prefix for prefix in prompt if prefix in self.cached] for prompt in question.prompts]
+        matches = {place: Match(len(each), chats[each[-1]]) for place, each in enumerate(held) if each}
+        return FoundPrefixes(question.number, matches)
+
     def _receive(self, link: Link, message: ToEngine) -> None:
         if isinstance(message, Watch):
             self.links.add(link)
@@ -152,6 +169,9 @@ class ScriptedEngine:
         elif isinstance(message, GossipMessage):
             for watcher in self.links:
                 watcher.send(message)
+        elif isinstance(message, FindPrefixes):
+            if not self.ignores_searches:
+                link.send(self._found(message))
         elif isinstance(message, Mirror):
             self.streams[link, message.stream].start.mirror = message.mirror
         elif self.dies_of_chats:
@@ -166,6 +186,7 @@ class ScriptedEngine:
             started = Started(message.stream, len(message.prompt) // 2)
             link.send(Queued(message.stream, self.busy_for_s) if self.busy_for_s else started)
             stream = self.streams[link, message.stream] = Stream(self, link, message)
+            self.cached.update(stream.prefixes)
             self.started.put_nowait(stream)
             if self.automatic:
                 stream.send()

@@ -24,6 +24,7 @@ from shoal.engine.version import Version
 from shoal.engine.watchers import Watchers
 from shoal.wire.chat_messages import (
     Changes,
+    FindPrefixes,
     GossipMessage,
     Load,
     Mirror,
@@ -67,6 +68,7 @@ class Engine:
             Start: self._chats.start,
             Stop: chats.stop,
             Mirror: chats.set_mirror,
+            FindPrefixes: lambda link, question, now: link.send(chats.pages.prefixes.answer(question)),
             FirstCopy: chats.take_copy,
             NextCopy: chats.take_copy,
             Holds: lambda link, holds, now: chats.mirrors.on_holds(holds),

@@ -1,7 +1,7 @@
 """Between a front and an engine. The front dials."""
 
 import math
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 
@@ -75,6 +75,23 @@ class Stop(Message):
     """The front wants no more. The chat stops when nobody listens to it."""
 
     stream: int
+
+
+class FindPrefixes(Message):
+    """How much of each prompt does the engine have? It answers at once, with `FoundPrefixes`."""
+
+    number: int
+    prompts: list[list[bytes]]  # Each as the hashes of its prefixes, and last its chat's key if it has one.
+
+
+class Match(NamedTuple):
+    pages: int  # That are cached, or that a chat there is about to read. The key counts as one more.
+    chats: int  # How many there, running or waiting, begin with those pages.
+
+
+class FoundPrefixes(Message):
+    number: int
+    matches: dict[int, Match]  # By their prompts' places. One of no pages is left out.
 
 
 class Load(Message):
@@ -169,5 +186,5 @@ def _broken(stream: int) -> Failed:
     return Failed(stream, "grammar", is_engines_fault=True)
 
 
-ToEngine = Watch | Start | Mirror | Stop | GossipMessage
-FromEngine = Load | Changes | Queued | Started | Token | Waiting | Failed | GossipMessage
+ToEngine = Watch | Start | Mirror | Stop | FindPrefixes | GossipMessage
+FromEngine = Load | Changes | Queued | Started | Token | Waiting | Failed | FoundPrefixes | GossipMessage

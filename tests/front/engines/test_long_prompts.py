@@ -7,8 +7,7 @@ from collections import Counter
 import pytest
 
 from shoal.deploy.local import SHOAL
-from shoal.front.engines import gossip
-from shoal.front.engines.choice import EngineLoad, Wish, choose, mirror_of, rank
+from shoal.front.engines.choice import POPULAR_CHATS, EngineLoad, Wish, choose, mirror_of, rank
 from shoal.front.requests import prompts
 from shoal.model.toy import toy_words
 from shoal.wire.chat_messages import Failed, Load, Started, Waiting
@@ -221,7 +220,6 @@ async def test_documents_spread_evenly_and_their_next_turns_follow_through_any_f
     responses += [await rig.post(chat(document(seed), stream=True)) for seed in range(6, 12)]
     streams = [await rig.next_stream() for _ in responses]
     assert list(Counter(stream.engine.name for stream in streams).values()) == [4, 4, 4]
-    await asyncio.sleep(4 * gossip.GATHER_S)
     rig.script(automatic=True)
     for seed in range(12):
         more = [{"role": "assistant", "content": "yes"}, {"role": "user", "content": "why"}]
@@ -247,7 +245,8 @@ def test_a_system_prompt_that_everyone_has_spreads_over_all_engines():
     for engine in engines:
         engine.report(Load(0, 10_000, []))
     for number in range(2000):
-        engine = choose(rank(engines, b"%d" % number), Wish(4200, (), held))
+        popular = {engine.name for engine in engines if engine.chats >= POPULAR_CHATS}
+        engine = choose(rank(engines, b"%d" % number), Wish(4200, held, popular))
         engine.reserve(4200 - held.get(engine.name, 0))
         held[engine.name] = 4096
     chats = [engine.chats for engine in engines]

@@ -10,8 +10,10 @@ from shoal.wire.chat_messages import Load
 from shoal.wire.cluster_map import ClusterMap
 from tests.front.scripted import Rig, chat, until
 
+OPENING = "sea " * 70  # Over a page.
 
-def second_turn(text="hello", **more):
+
+def second_turn(text=OPENING, **more):
     body = chat(text, **more)
     body["messages"] += [{"role": "assistant", "content": "yes"}, {"role": "user", "content": "go on"}]
     return body
@@ -25,7 +27,7 @@ async def report(rig, **load):
 async def publish_after_a_turn(rig, old, new, **load):
     rig.roles[0].confirmed_at = math.inf
     rig.serve(old)
-    await rig.ask(chat())
+    await rig.ask(chat(OPENING))
     rig.serve(new, old)
     await report(rig, **{"versions": [old.version], "capacity_tokens_per_s": 1.0} | load)
 
@@ -38,7 +40,7 @@ async def test_a_conversation_stays_until_there_is_capacity_and_its_ids_keep_the
     old, new = rig.models
     await publish_after_a_turn(rig, old, new)
     assert await version_of(rig, second_turn(), "id") == old.version
-    for other in chat(), second_turn("another"), second_turn(model=new.version):
+    for other in chat(OPENING), second_turn("net " * 70), second_turn(model=new.version):
         assert await version_of(rig, other) == new.version
     assert await version_of(rig, second_turn(), "id") == old.version
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -66,7 +67,7 @@ async def test_a_waiting_job_that_names_its_version_outlasts_a_publish(rig, here
 async def test_a_line_that_goes_on_from_a_chat_gets_the_new_version(rig, here, monkeypatch):
     rig.serve(rig.models[1], rig.models[0])
     for front in rig.fronts:
-        monkeypatch.setattr(front._versions, "to_stay_on", lambda *_: rig.models[0].version)
+        monkeypatch.setattr(front._versions, "to_stay_on", AsyncMock(return_value=rig.models[0].version))
         monkeypatch.setattr(front._versions, "usable_old", lambda _: [rig.models[0].version])
     await rig.ask(chat())
     await submit(here, jsonl([line("a")]))

@@ -1,13 +1,16 @@
 """Finds the pages that a sequence need not compute: those that are known, and those that soon will be."""
 
 from bisect import bisect_left, insort
+from collections import Counter
 from operator import attrgetter
 
 from shoal.engine.kv.sequence import Sequence, SharedPage, pages_for
 from shoal.engine.rules import LEAST_AWAITED_TOKENS
+from shoal.model import page_hashes
 from shoal.model.text.sampler import Pick
 from shoal.model.trunk.forward import PAGE_TOKENS
 from shoal.model.trunk.sampling import FIRST_DIGEST
+from shoal.wire.chat_messages import FindPrefixes, FoundPrefixes, Match
 
 _tokens_of = attrgetter("tokens")
 
@@ -18,6 +21,23 @@ class Prefixes:
         self._edges: dict[bytes, set[SharedPage]] = {}  # By opening. Only their first tokens are public.
         # Who is computing the page that completes a prefix. By account, since a wait tells of that chat.
         self._readers: dict[tuple[str, bytes], Sequence] = {}
+        self._expected = Counter[bytes]()  # The prefixes of all chats' prompts, read or not, and their keys.
+
+    def expect(self, sequence: Sequence) -> None:
+        self._expected.update(sequence.sought_as)
+
+    def stop_expecting(self, sequence: Sequence) -> None:
+        page_hashes.discount(self._expected, sequence.sought_as)
+
+    def answer(self, question: FindPrefixes) -> FoundPrefixes:
+        """Pages that all accounts share are known by other hashes, so it tells only of the asking account."""
+        matches = {}
+        for place, hashes in enumerate(question.prompts):
+            for last in reversed(range(len(hashes))):
+                if hashes[last] in self._after or hashes[last] in self._expected:
+                    matches[place] = Match(last + 1, self._expected[hashes[last]])
+                    break
+        return FoundPrefixes(question.number, matches)
 
     def find(self, sequence: Sequence) -> tuple[SharedPage | None, int]:
         """The page that takes the sequence furthest beyond what it has settled, and how far that is."""

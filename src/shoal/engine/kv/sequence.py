@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from shoal.engine.token_buffer import TokenBuffer
 from shoal.engine.version import Version
+from shoal.model import page_hashes
 from shoal.model.text.options import PLAIN, Options
 from shoal.model.trunk.forward import PAGE_TOKENS
 
@@ -50,11 +51,10 @@ class Sequence:
         self.promised_pages = 0
         self.used_at = 0.0
         self.public = 0 if self.is_scored else version.public_tokens(prompt)  # All accounts share so many.
-        # Scored pages are kept apart, so that all that one finds have the scores that it needs.
-        kind = f"{version.id} {self.is_scored and (len(prompt), options.logprobs)} "
-        self.opening = hashlib.sha256(kind.encode() + array("i", prompt[: self.public]).tobytes()).digest()
-        self._prefixes = [self.opening + page.to_bytes(4) for page in range(self.public // PAGE_TOKENS)]
-        self._prefixes.append(hashlib.sha256(self.opening + account.encode()).digest())
+        public = array("i", prompt[: self.public]).tobytes()
+        self.opening = hashlib.sha256(version.id.encode() + public).digest()
+        first = page_hashes.first_hash(version.id, account, prompt, options)
+        self._hashes = page_hashes.extend([first], self.given, len(self.given) // PAGE_TOKENS)
 
     @property
     def known(self) -> int:
@@ -66,15 +66,16 @@ class Sequence:
 
         It stands for the account too, unless the whole page is public.
         """
-        prefixes = self._prefixes
-        while len(prefixes) <= page:
-            end = len(prefixes) * PAGE_TOKENS
-            tokens = array(
-                "i",
-                (self.given if end <= len(self.given) else self.token_buffer.tokens)[end - PAGE_TOKENS : end],
-            )
-            prefixes.append(hashlib.sha256(prefixes[-1] + tokens.tobytes()).digest())
-        return prefixes[page]
+        if page < self.public // PAGE_TOKENS:
+            return self.opening + page.to_bytes(4)
+        if page >= len(self._hashes):
+            page_hashes.extend(self._hashes, self.token_buffer.tokens, page)
+        return self._hashes[page]
+
+    @property
+    def sought_as(self) -> list[bytes]:
+        """What a front asks for if it has the same request."""
+        return [*self._hashes[1 : len(self.given) // PAGE_TOKENS + 1], self.key]
 
 
 def pages_for(tokens: int) -> int:

@@ -63,6 +63,7 @@ class Chats:
             link.send(Failed(request.stream, "busy", retry_after_s))
             return
         self.by_key[request.key] = chat
+        self.pages.prefixes.expect(chat.sequence)
         if not request.is_batch:
             self.interactive.add(chat)
         self._listen(chat, listener, request)
@@ -253,6 +254,7 @@ class Chats:
 
     def _end(self, chat: Chat, now: float) -> None:
         del self.by_key[chat.request.key]
+        self.pages.prefixes.stop_expecting(chat.sequence)
         self.interactive.discard(chat)
         for listener in chat.listeners:
             del self._listening[listener]

@@ -17,10 +17,10 @@ from msgspec.structs import replace
 from shoal.front import errors
 from shoal.front.charges import Meter
 from shoal.front.engines.gossip import Gossip
-from shoal.front.engines.homes import PromptHashes
 from shoal.front.engines.links import STRANDED_S, Engines, RemoteEngine
 from shoal.front.engines.losses import Losses
 from shoal.front.engines.placement import Placement
+from shoal.front.engines.prefix_search import FRESH_S, PrefixSearch, PromptHashes
 from shoal.front.ids import legacy
 from shoal.front.ids.checkpoints import ReplyProgress
 from shoal.front.traffic import Traffic
@@ -29,7 +29,7 @@ from shoal.model.text.grammar import GrammarFailed
 from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
 from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.runtime.chores import Chores
-from shoal.wire.chat_messages import Failed, Mirror, Start, Started, Token
+from shoal.wire.chat_messages import Failed, Match, Mirror, Start, Started, Token
 
 OnPiece = Callable[[str, Scored | None], None]
 
@@ -39,6 +39,7 @@ class ChatSurroundings(NamedTuple):
     gossip: Gossip
     traffic: Traffic
     chores: Chores
+    search: PrefixSearch
 
 
 class Status(enum.IntEnum):
@@ -86,7 +87,10 @@ class RemoteChat:
         self.expected_wait_s: float | None = None  # From when it is queued until it starts.
         self.on_piece: OnPiece | None = None
         self.on_change: Callable[[], None] | None = None  # Hears whenever it waits for something else.
-        self._hashes, self._around = hashes, around
+        self._around, self._prompt_tokens = around, hashes.tokens
+        self._sought = [*hashes.prefixes, start.key]  # With the key, a retry finds the chat itself.
+        self._found: dict[str, Match] = {}
+        self._asked_s = -math.inf
         self._meter, self._index = meter, index  # Of its choice.
         self._least_tokens = least_tokens  # Of the reply, that an engine must have room for.
         self._digest, self._digested = progress.digest, len(self.tokens)  # It can go on only from there.
@@ -130,16 +134,24 @@ class RemoteChat:
 
     async def _run_until(self, status: Status) -> None:
         while self.status < status:
+            if self.status is Status.UNPLACED and self._should_ask(now_s := time.monotonic()):
+                self._asked_s, self._found = now_s, await self._around.search.find(self._sought)
+                if self.status is not Status.UNPLACED:
+                    continue
             if self.status is Status.UNPLACED:
                 self._place(time.monotonic())
             self._changed = asyncio.get_running_loop().create_future()
             await self._changed
 
+    def _should_ask(self, now_s: float) -> bool:
+        has_a_page = len(self._sought) > 1
+        return has_a_page and now_s - self._asked_s > FRESH_S and self.placement.has_a_choice
+
     def _place(self, now_s: float) -> None:
         """It stays unplaced if it has to wait for an engine, and raises if that is hopeless."""
         if now_s < self._losses.rests_until_s:
             return
-        wish = self._around.gossip.wish(self._hashes)
+        wish = self._around.search.wish(self._prompt_tokens, self._sought, self._found)
         if (picked := self.placement.pick(self._length, wish)) is None:
             self._refuse_if_hopeless()
             return
@@ -155,7 +167,7 @@ class RemoteChat:
         self._stream = _Stream(engine, start.stream, start.max_tokens, len(self.tokens) - len(start.reply))
         self.status, self.placement.copies = Status.SENT, [engine.name, start.mirror]
         self._losses.on_moved(now_s)
-        self._around.gossip.place(self._hashes, engine.name, start.mirror)
+        self._around.search.note_sent(self._sought, engine.name)
         engine.start(start, wish.new_tokens(engine), self)
 
     def _refuse_if_hopeless(self) -> None:
@@ -205,7 +217,6 @@ class RemoteChat:
         if mirror := self.placement.mirror_for(stream.engine, self._length):
             copies[1] = mirror
             stream.engine.send(Mirror(stream.number, mirror))
-            self._around.gossip.place(self._hashes, stream.engine.name, mirror)
 
     # From its engine's link:
 

@@ -3,16 +3,16 @@
 Every token that an engine must read again costs the whole fleet, so a prompt goes where its prefix is.
 Where nothing is known, all fronts rank the engines alike for one conversation (rendezvous hashing).
 
-A conversation goes to the engine of its last turn, or else to that one's mirror. A new one goes to an engine
-that holds its prefix, unless that is much busier than the alternative. Otherwise a long prompt goes where the
-fewest tokens wait. A crowded engine gets only its own long conversations.
+A prompt goes to an engine with its longest prefix. A crowded one gets it only to save a long read. A popular
+prefix draws chats only until its holders are busier than others, so it comes to be held everywhere.
+Otherwise a long prompt goes where the fewest tokens wait.
 
 A slow engine gets one chat, to show its recovery, and what no quicker engine has the KV of.
 One that can't reach every layer, as after a restart, gets none while another reaches more.
 """
 
 import hashlib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, TypeVar
 
@@ -22,6 +22,7 @@ from shoal.wire.chat_messages import Load
 CROWDED_FACTOR = 1.25
 CROWDED_SLACK = 8
 LONG_PROMPT_TOKENS = 512
+POPULAR_CHATS = 4  # So many at one engine share a prefix that is worth reading at another.
 
 
 @dataclass(eq=False)
@@ -69,17 +70,17 @@ class EngineLoad:
 
 
 class Wish(NamedTuple):
-    """What is known of where a prompt has been."""
+    """Where a prompt's prefixes are."""
 
     tokens: int = 0
-    home: Sequence[str] = ()  # The engines that have its conversation, the best first.
-    held_tokens: Mapping[str, int] = {}
-    is_later_turn: bool = False
+    held_tokens: Mapping[str, int] = {}  # By engine.
+    popular: Container[str] = ()  # The engines where many chats share what is held.
 
     def new_tokens(self, engine: EngineLoad) -> int:
-        return 0 if engine.name in self.home else self.tokens - self.held_tokens.get(engine.name, 0)
+        return self.tokens - self.held_tokens.get(engine.name, 0)
 
 
+NO_WISH = Wish()
 E = TypeVar("E", bound=EngineLoad)
 
 
@@ -102,34 +103,37 @@ def choose(ranked: Sequence[E], wish: Wish, is_batch: bool = False) -> E | None:
     sharing = [engine for engine in ranked if not engine.is_spared] or ranked
     crowded = CROWDED_FACTOR * sum(chats[engine] for engine in sharing) / len(sharing) + CROWDED_SLACK
     calm = [engine for engine in with_room if chats[engine] <= crowded] or with_room
-    is_long = wish.tokens >= LONG_PROMPT_TOKENS
-    # Reading a long conversation again is worse than any crowd.
-    bearable = with_room if is_long and wish.is_later_turn else calm
-    if homes := [engine for name in wish.home for engine in bearable if engine.name == name]:
-        return min(homes, key=lambda engine: engine.is_spared)
     # A slow reply is better than waiting for memory, or than reading a long prefix again.
     if quick := [engine for engine in calm if not (engine.is_spared or engine.load.lacks_memory)]:
         worthwhile = min(map(wish.new_tokens, quick)) - LONG_PROMPT_TOKENS
         calm = [engine for engine in calm if not engine.is_spared or wish.new_tokens(engine) <= worthwhile]
-    # A popular prefix draws chats only until its holders are busier, so it comes to be held everywhere.
     most_chats = chats[calm[0]] + CROWDED_SLACK
     fair = [engine for engine in calm if chats[engine] <= most_chats]
+    fewest_tokens = min(map(wish.new_tokens, fair))
+    # Reading a long conversation again is worse than any crowd.
+    fair += [
+        engine
+        for engine in sorted(with_room, key=lambda engine: engine.is_spared)
+        if (saved := fewest_tokens - wish.new_tokens(engine)) > 0
+        and engine.name not in wish.popular
+        and (saved >= LONG_PROMPT_TOKENS or engine in calm)
+    ]
     fewest_tokens = min(map(wish.new_tokens, fair))
     holders = [engine for engine in fair if wish.new_tokens(engine) == fewest_tokens]
     if fewest_tokens < LONG_PROMPT_TOKENS:
         return holders[0]
-    # A prefix that is under half of the prompt does not pay for a longer queue.
-    contenders = holders if 2 * fewest_tokens <= wish.tokens else calm
+    # A short or popular prefix does not pay for a longer queue, unless it is half of the prompt.
+    is_own = wish.tokens - fewest_tokens >= LONG_PROMPT_TOKENS and holders[0].name not in wish.popular
+    contenders = holders if is_own or 2 * fewest_tokens <= wish.tokens else calm
     return min(contenders, key=lambda engine: engine.backlog_tokens + wish.new_tokens(engine))
 
 
-def _unfitness_to_mirror(engine: EngineLoad) -> tuple[bool, bool]:
-    return not engine.load.context, engine.load.is_slow
-
-
-def mirror_of(engine: E, ranked: Sequence[E]) -> str | None:
-    """The next engine in the order that would outlive this one's coordinator. Slow ones come last,
-    and after them those that are still loading."""
+def mirror_of(engine: E, ranked: Sequence[E], wish: Wish = NO_WISH) -> str | None:
+    """The next engine in the order that would outlive this one's coordinator. Those with more of the prompt
+    come first, slow ones last, and after them those that are still loading."""
     place = ranked.index(engine)
-    following = sorted([*ranked[place + 1 :], *ranked[:place]], key=_unfitness_to_mirror)
+    following = sorted(
+        [*ranked[place + 1 :], *ranked[:place]],
+        key=lambda other: (not other.load.context, other.load.is_slow, wish.new_tokens(other)),
+    )
     return next((other.name for other in following if other.coordinator != engine.coordinator), None)

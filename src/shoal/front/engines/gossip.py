@@ -1,4 +1,4 @@
-"""What fronts tell each other: where prompts went, what clients saw, which hung up, unsaved answers, jobs.
+"""What fronts tell each other: what clients saw, which hung up, unsaved answers, jobs.
 
 Any engine passes it on. Losing any of it costs only time, or an answer's second copy.
 """
@@ -12,16 +12,12 @@ from functools import partial
 
 import msgspec
 
-from shoal.front.engines.choice import Wish
-from shoal.front.engines.homes import Homes, Placed, PromptHashes, previous_turn
 from shoal.front.engines.links import Engines
 from shoal.front.ids.answers import Successor
 from shoal.front.ids.orphans import Orphan, Orphans
 from shoal.front.traffic import RecentTraffic
-from shoal.model.text.body import Request
 from shoal.wire.chat_messages import GossipMessage
 
-GATHER_S = 0.05  # Less than a turn takes, so the next turn finds its engine through any front.
 WINDOW_KEPT_S = 3.0
 
 
@@ -33,7 +29,6 @@ class _Handoff(msgspec.Struct, rename={"successor": "heir"}):
 
 class _News(msgspec.Struct, omit_defaults=True, rename={"handoff": "bequest"}):
     front: str
-    placed: list[Placed] = []
     window: RecentTraffic | None = None
     orphaned: Orphan | None = None
     adopted: Orphan | None = None
@@ -49,8 +44,7 @@ def coordinator_of(front: str) -> str:
 class Gossip:
     def __init__(self, front: str, engines: Engines) -> None:
         self._front, self._engines = front, engines
-        self._homes, self._orphans = Homes(), Orphans()
-        self._untold: list[Placed] = []
+        self._orphans = Orphans()
         self._windows: dict[str, tuple[float, RecentTraffic]] = {}  # Each with its expiry.
         self._handoffs: dict[bytes, asyncio.Event] = {}
         # It gets an answer, and what to call once that is safe.
@@ -61,20 +55,6 @@ class Gossip:
     @property
     def others_windows(self) -> list[RecentTraffic]:
         return [window for expiry_s, window in self._windows.values() if expiry_s > time.monotonic()]
-
-    def wish(self, hashes: PromptHashes) -> Wish:
-        home, held_tokens = self._homes.of_conversation(hashes), self._homes.held_tokens(hashes)
-        return Wish(hashes.tokens, home, held_tokens, hashes.previous_turn is not None)
-
-    def ran_last_turn(self, account: str, version: str, request: Request) -> bool:
-        return self._homes.knows(previous_turn([account, version], request))
-
-    def place(self, hashes: PromptHashes, engine: str, mirror: str | None) -> None:
-        placed = Placed(hashes.turn, hashes.prefixes, engine, mirror)
-        self._homes.note(placed, time.monotonic())
-        if not self._untold:
-            asyncio.get_running_loop().call_later(GATHER_S, self._tell_places)
-        self._untold.append(placed)
 
     def abandon(self, orphan: Orphan) -> None:
         self._orphans.add(orphan, time.monotonic())
@@ -109,16 +89,11 @@ class Gossip:
         return inherited.is_set()
 
     def tick(self, window: RecentTraffic, now_s: float) -> None:
-        self._homes.expire(now_s)
         self._orphans.expire(now_s)
         self._tell(_News(self._front, window=window))
 
     def tell_of_jobs(self, news: bytes) -> None:
         self._tell(_News(self._front, jobs=news))
-
-    def _tell_places(self) -> None:
-        placed, self._untold = self._untold, []
-        self._tell(_News(self._front, placed))
 
     def _tell(self, news: _News) -> None:
         """A handoff goes by its successor's own engine, so that no third coordinator's freeze can lose it."""
@@ -131,8 +106,6 @@ class Gossip:
         news, now_s = msgspec.msgpack.decode(data, type=_News), time.monotonic()
         if news.front == self._front:
             return
-        for placed in news.placed:
-            self._homes.note(placed, now_s)
         if news.orphaned:
             self._orphans.add(news.orphaned, now_s)
         if news.adopted:

@@ -12,6 +12,8 @@ from shoal.model.format import Model
 from shoal.wire.chat_messages import (
     Changes,
     Failed,
+    FindPrefixes,
+    FoundPrefixes,
     FromEngine,
     GossipMessage,
     Load,
@@ -32,6 +34,9 @@ log = logging.getLogger(__name__)
 STRANDED_S = 5.0  # As long as an engine waits itself, so one that can still hand its chats over is first.
 
 
+OnFound = Callable[["RemoteEngine", FoundPrefixes | None], None]  # With None, its link has ended.
+
+
 class StreamListener(Protocol):
     def on_queued(self, wait_s: float, now_s: float) -> None: ...
     def on_started(self, started: Started, now_s: float) -> None: ...
@@ -43,7 +48,9 @@ class StreamListener(Protocol):
 
 
 class RemoteEngine(EngineLoad):
-    def __init__(self, process: Process, security: Security, on_gossip: Callable[[bytes], None]) -> None:
+    def __init__(
+        self, process: Process, security: Security, on_gossip: Callable[[bytes], None], on_found: OnFound
+    ) -> None:
         super().__init__(process.name, process.coordinator)
         self.work_tokens = 0  # Since this front began to watch it.
         self.contexts: dict[str, int] = {}  # By version, also while it restarts and loads them again.
@@ -51,7 +58,7 @@ class RemoteEngine(EngineLoad):
         self.is_stranded = False  # It has for long been behind.
         self.has_long_lacked = False  # A layer of the serving version, which it might have but for a link.
         self._behind_s = self._lacking_s = math.inf  # Since when.
-        self._on_gossip = on_gossip
+        self._on_gossip, self._on_found = on_gossip, on_found
         self._is_unmapped = False
         self._numbers = itertools.count()
         self._listeners: dict[int, StreamListener] = {}
@@ -85,7 +92,7 @@ class RemoteEngine(EngineLoad):
         if self._forget(stream):
             self.send(Stop(stream))
 
-    def send(self, message: Start | Stop | Mirror | GossipMessage) -> None:
+    def send(self, message: Start | Stop | Mirror | FindPrefixes | GossipMessage) -> None:
         if self._dialer.link:
             self._dialer.link.send(message)
 
@@ -103,6 +110,7 @@ class RemoteEngine(EngineLoad):
 
     def _on_close(self, link: Link) -> None:
         self.up = False
+        self._on_found(self, None)
         if self._listeners:
             log.warning("lost engine %s; moving its %d streams", self.name, len(self._listeners))
         for stream in list(self._listeners):
@@ -120,6 +128,8 @@ class RemoteEngine(EngineLoad):
             self._on_load(message.applied_to(self.load))
         elif isinstance(message, Load):
             self._on_load(message)
+        elif isinstance(message, FoundPrefixes):
+            self._on_found(self, message)
         elif isinstance(message, GossipMessage):
             self._on_gossip(message.data)
         elif listener := self._listeners.get(message.stream):
@@ -148,6 +158,7 @@ class RemoteEngine(EngineLoad):
 class Engines:
     def __init__(self, coordinator: str, security: Security) -> None:
         self.on_gossip: Callable[[bytes], None] = lambda data: None
+        self.on_found: OnFound = lambda engine, found: None
         # By engine and version, also of those that have left the map. None until the store has said.
         self.remembered: dict[str, dict[str, int]] | None = None
         self._coordinator = coordinator
@@ -164,7 +175,7 @@ class Engines:
                 self.remembered[gone.name] = gone.contexts
         for process in cluster_map.engines:
             if process not in self._engines:
-                self._engines[process] = RemoteEngine(process, self._security, self.on_gossip)
+                self._engines[process] = RemoteEngine(process, self._security, self.on_gossip, self.on_found)
 
     def tick(self, now_s: float) -> None:
         said = [engine.load.lacking_layers for engine in self.reached]

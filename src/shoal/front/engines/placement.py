@@ -22,7 +22,13 @@ class Placement:
         copies = [engine for name in self.copies for engine in untried if engine.name == name]
         # Admission has let the request in, so even an engine that reports no room is asked.
         engine = copies[0] if copies else choose(untried, wish, self._start.is_batch) or untried[0]
-        return engine, copies[1].name if len(copies) > 1 else mirror_of(engine, untried)
+        return engine, copies[1].name if len(copies) > 1 else mirror_of(engine, untried, wish)
+
+    @property
+    def has_a_choice(self) -> bool:
+        """Of several engines, of which none is known to have the chat."""
+        untried = [engine.name for engine in self._engines.reached if engine not in self.passed]
+        return len(untried) > 1 and not any(name in untried for name in self.copies)
 
     def mirror_for(self, engine: RemoteEngine, length: int) -> str | None:
         able = self._able(length)

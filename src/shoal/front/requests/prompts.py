@@ -13,8 +13,8 @@ from shoal.cluster.library import Library
 from shoal.front import errors
 from shoal.front.accounts.shares import tenant_of
 from shoal.front.cache import Cache
-from shoal.front.engines.homes import PromptHashes, hashes_of
 from shoal.front.engines.links import Engines
+from shoal.front.engines.prefix_search import PromptHashes, hashes_of
 from shoal.front.requests.grammars import Grammars
 from shoal.model.text.body import Request
 from shoal.model.text.fields import TooLong
@@ -45,8 +45,8 @@ class Prompt(NamedTuple):
 def _prepare(request: Request, account: str, vocabulary: Vocabulary, context: int) -> Prompt:
     _refuse_hopeless(request, vocabulary, context)
     batch = resolve_batch(request, vocabulary, context)
-    owner = [account, vocabulary.model.version]
-    hashes = [hashes_of(owner, request, index, each.prompt) for index, each in enumerate(batch)]
+    version = vocabulary.model.version
+    hashes = [hashes_of(account, version, request, index, each) for index, each in enumerate(batch)]
     return Prompt(vocabulary, context, batch, hashes)
 
 
