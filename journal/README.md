@@ -64,6 +64,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [The first token and the release buffer](release-buffer.md)
 - [A paged cache, and attention over long contexts](paged-cache.md)
 - [System prompts that all accounts share](shared-prompts.md)
+- [Finding a prompt's cache](prefix-routing.md)
 - [Conversations that stay on an old version](old-versions.md)
 
 ### Speculative decoding

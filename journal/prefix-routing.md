@@ -1,0 +1,46 @@
+# Finding a prompt's cache
+
+## The problem
+
+Every token that is read again crosses the devices' uplinks again, at every layer. Three faults did that, each shown by a script against 0.3.1:
+
+- Fronts forgot a conversation ten minutes after its turn began, while engines keep it for an hour. After eleven minutes, 5 of 12 turns lost their whole cache.
+- Fronts knew a conversation only by its exact last request, and otherwise only prefixes whose lengths were powers of two. With clients that add a note to the newest question only, 30 of 48 turns missed.
+- A full engine dropped whole sequences. A chat of 716 tokens cost another all 6,766.
+
+The first two have one cause: a front guessed what an engine knows.
+
+## The options
+
+The sizes are derived, for 25,000 chats: 120 requests a second, 160 engines and 160 fronts.
+
+| Way | Who does it | Why not here |
+| --- | --- | --- |
+| The router keeps a tree of the prompts that it sent | SGLang's cache-aware policy, Ray Serve's prefix router | It is our old guess with finer steps. Each of 160 fronts needs all of it, by gossip. It misses evictions, replies' pages and mirrors, and is empty after a restart |
+| Engines announce each page that they store or drop, and the router keeps an index | vLLM's KV events, with Dynamo's or Ray's KV router | It suits one router. With 16 GB of DeepSeek-V3's KV at each engine there are 1.1 million pages, so each front holds over 100 MB and handles every event. A new link needs a snapshot |
+| The same, with the index in shards | | A request then costs a round trip too, and the shards need owners and failover |
+| Hash the conversation's opening | Our fallback | A long prompt goes where the queue is short, and a rewritten first turn has another hash |
+| **Ask every engine** (chosen) | | It costs a round trip, and 19,200 small questions a second: 120 for each engine |
+
+Asking suits Shoal because requests are few and slow: a first token takes a round trip to devices for each layer, so one more among coordinators hardly shows.
+Its cost grows with requests times engines. At ten times this size, an index in shards would be the next step.
+
+## How it works
+
+- A question has a 16-byte hash for each whole page of the prompt. They are the keys of the engine's own cache, so it keeps no second index. The chain begins with the version and the account, so an answer says nothing of another account.
+- An engine also counts the prompts that it has accepted and not yet read. Otherwise ten questions on one document would go to ten engines. A front adds what it has sent in the last 2 s, which answers in flight leave out.
+- The chat's key is asked for as one more page, so that a retry joins the running chat and does not start at its mirror.
+- All prompts of one turn of the front's loop share one question.
+- A front waits 0.5 s at most. An engine that took longer is not waited for until it answers in time, so a frozen one delays only the chats of its first half second.
+- The old rule let a conversation stay at a crowded engine, but not a system prompt, and told them apart by the exact last request. Now the answer says how many chats share the prefix, and four make it popular.
+- The mirror is the engine with the next longest prefix, so a turn may go to either copy, and no third is made.
+- After a publish, a turn stays on the old version if engines have more of it there than in the new one. That replaced the last use of the fronts' table, and its gossip is deleted.
+
+A full engine now cuts pages from the end of its least recently used sequence. It drops the sequence only if nothing of its own would be left.
+
+## What it costs
+
+- A prompt under 64 tokens is not asked for. It goes where its opening's hash points, and moves to a new version at once.
+- Engines that differ by less than a page look alike.
+- Two fronts that get the same new prefix within one round trip may send it to two engines.
+- While an old version runs, a later turn that might stay is tokenized up to three times.
