@@ -3,7 +3,7 @@
     taskset -c 0-7 python -m benchmarks.model.deepseek_trunk [--rows N]... [--context N]...
 
 It uses every core that it may. The peaks need `cc`, and AVX2 or AVX-512 with VNNI.
-The runs are in journal/cpu-trunk.md.
+AMX is held against the latter's peak. The runs are in journal/cpu-trunk.md.
 """
 
 import ctypes
@@ -34,7 +34,7 @@ LAYER_BYTES = 232_980_480
 POSITION_PRODUCTS = 128 * (576 + 1.5 * 512)  # A weight of attention has 22 bits, so it counts as 1.5.
 CHATS, ROUNDS, BATCHES = 256, 7, 8
 TARGET_ROWS, TARGET_SHARE = 32, 0.7
-PEAK_FLAGS = {"avx512": "-mavx512vnni", "avx2": "-mavx2"}
+PEAK_FLAGS = {"amx": "-mavx512vnni", "avx512": "-mavx512vnni", "avx2": "-mavx2"}
 
 
 class Peaks:

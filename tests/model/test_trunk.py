@@ -188,12 +188,26 @@ def test_more_callers_than_the_pool_has_room_for_share_its_threads():
 
 
 @pytest.mark.parametrize("build", BUILDS)
-def test_the_largest_products_do_not_overflow(build):
-    shape = random_shape(random.Random(0), layers=1, hidden=2048, vocab=16)
+@pytest.mark.parametrize("rank", [96, 512])
+def test_batches_that_fill_matrix_registers_give_the_same_bits(build, rank):
+    """Whole and partial blocks of rows, of inputs and of positions, for 32 heads at once."""
+    latent = Latent(query_rank=208, rank=rank, key_dim=128, value_dim=32)
+    sizes = {"layers": 1, "hidden": 1104, "heads": 32, "kv_heads": 1, "head_dim": 64, "qk_norm": False}
+    shape = random_shape(random.Random(0), **sizes, latent=latent, shared_intermediate=96, vocab=300)
+    weights = random_weights("matrices", shape)
+    trunks = NumpyTrunk(weights), NativeTrunk(weights, build)
+    expected, actual = (Sequence(shape, "long", 5 * 64 + 19).run(trunk).outcome(trunk) for trunk in trunks)
+    assert actual == expected
+
+
+@pytest.mark.parametrize("build", BUILDS)
+@pytest.mark.parametrize("rows", [1, 20])
+def test_the_largest_products_do_not_overflow(build, rows):
+    shape = random_shape(random.Random(0), layers=1, hidden=2048, vocab=32)
     weights = random_weights("extreme", shape)
     weights.ends.head.panels[:] = -128
     weights.ends.norm[:] = 1
-    hidden = np.zeros((1, shape.hidden), np.float32)
+    hidden = np.zeros((rows, shape.hidden), np.float32)
     hidden[:, ::64] = -1  # Rotated, every value is the peak.
     lasts = [(hidden, bytes(hidden.nbytes))]
     assert NativeTrunk(weights, build).logits(lasts).tobytes() == NumpyTrunk(weights).logits(lasts).tobytes()

@@ -69,7 +69,11 @@ typedef struct {
     bool (*sample)(const Draw *draw, size_t *token);
 } Kernels;
 
-extern const Kernels trunk_avx512, trunk_avx2, trunk_portable;
+#if defined(__x86_64__) && defined(__linux__) && (__GNUC__ >= 11 || __clang_major__ >= 12)
+#define CAN_BUILD_AMX
+#endif
+
+extern const Kernels trunk_amx, trunk_avx512, trunk_avx2, trunk_portable;
 
 SHOAL_INLINE size_t smaller(size_t a, size_t b) { return a < b ? a : b; }
 SHOAL_INLINE size_t larger(size_t a, size_t b) { return a > b ? a : b; }

@@ -5,6 +5,9 @@
 #define HEAD SIZE_MAX                  /* in place of a layer */
 
 static const Kernels *const builds[] = {
+#ifdef CAN_BUILD_AMX
+    &trunk_amx,
+#endif
 #ifdef __x86_64__
     &trunk_avx512,
     &trunk_avx2,

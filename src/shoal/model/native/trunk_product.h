@@ -105,9 +105,16 @@ KERNEL void multiply_panels(const Product *p, bool of_bytes) {
     }
 }
 
-TARGET __attribute__((noinline)) static void multiply(const Product *p) { multiply_panels(p, false); }
+TARGET __attribute__((noinline)) static void multiply_lanes(const Product *p) { multiply_panels(p, false); }
 
-TARGET __attribute__((noinline)) static void multiply_bytes(const Product *p) { multiply_panels(p, true); }
+TARGET __attribute__((noinline)) static void multiply_byte_lanes(const Product *p) { multiply_panels(p, true); }
+
+#ifdef HAS_MATRICES
+#include "trunk_matrices.h"
+#else
+#define multiply multiply_lanes
+#define multiply_bytes multiply_byte_lanes
+#endif
 
 /* Rows of 16-bit inputs, each with a scale, and where their outputs go. */
 typedef struct {
