@@ -33,6 +33,7 @@ Its cost grows with requests times engines. At ten times this size, an index in 
 - All prompts of one turn of the front's loop share one question.
 - A front waits 0.5 s at most. An engine that took longer is not waited for until it answers in time, so a frozen one delays only the chats of its first half second.
 - The old rule let a conversation stay at a crowded engine, but not a system prompt, and told them apart by the exact last request. Now the answer says how many chats share the prefix, and four make it popular.
+- My first rule kept a turn at a slow or crowded engine only if that saved 512 tokens, and knew nothing of turns. In the script with rewritten turns, 11 to 16 of 48 still missed, since the fuller engine was slow. So a later turn stays for any saving, as before.
 - The mirror is the engine with the next longest prefix, so a turn may go to either copy, and no third is made.
 - After a publish, a turn stays on the old version if engines have more of it there than in the new one. That replaced the last use of the fronts' table, and its gossip is deleted.
 

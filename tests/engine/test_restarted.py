@@ -22,7 +22,7 @@ def reported(name, covered_layers):
 
 
 @pytest.mark.parametrize("covered_layers", [0, LAYERS - 1])
-@pytest.mark.parametrize("wish", [Wish(20), Wish(2000, {"restarted": 1984})])
+@pytest.mark.parametrize("wish", [Wish(20), Wish(2000, {"restarted": 1984}, is_later_turn=True)])
 def test_a_chat_passes_over_an_engine_that_lacks_a_layer_unless_all_do(covered_layers, wish):
     restarted, well = reported("restarted", covered_layers), reported("well", LAYERS)
     assert choose([restarted, well], wish) is well

@@ -88,10 +88,13 @@ def engines_with(*chats):
         (Wish(9000, {"e1": 1024}), "e1"),
         (Wish(4000, {"e1": 3968}, {"e1"}), "e0"),
         (Wish(4000, {"e1": 3968, "e2": 3904}), "e2"),
-        (Wish(300, {"e1": 256}), "e0"),
+        (Wish(4000, {"e1": 3968, "e2": 3904}, is_later_turn=True), "e1"),
+        (Wish(4000, {"e1": 3968, "e2": 3968}, is_later_turn=True), "e2"),
+        (Wish(4000, {"e1": 3968}, {"e1"}, is_later_turn=True), "e0"),
+        (Wish(300, {"e1": 256}, is_later_turn=True), "e0"),
     ],
 )
-def test_a_crowded_engine_gets_only_what_saves_a_long_read_of_a_prefix_that_is_not_popular(wish, chosen):
+def test_a_crowded_engine_gets_only_long_prefixes_that_are_not_popular(wish, chosen):
     assert choose(engines_with(10, 200, 10), wish).name == chosen
 
 

@@ -53,9 +53,10 @@ def test_a_slow_engine_gets_one_chat_and_the_conversations_that_no_quicker_one_h
     ranked = slow, second, third, last = loads(4, per_coordinator=1)
     slow.report(Load(10, 100, [], is_slow=True))
     assert choose(ranked, Wish()) is second
-    assert choose(ranked, Wish(4000, {"e0": 3968, "e2": 3968})) is third
-    assert choose(ranked, Wish(4000, {"e0": 3968})) is slow
-    assert choose(ranked, Wish(4200, {"e0": 4096}, {"e0"})) is slow
+    assert choose(ranked, Wish(4000, {"e0": 3968, "e2": 3968}, is_later_turn=True)) is third
+    assert choose(ranked, Wish(4000, {"e0": 3968}, is_later_turn=True)) is slow
+    assert choose(ranked, Wish(4000, {"e0": 3968, "e1": 3840}, is_later_turn=True)) is slow
+    assert choose(ranked, Wish(4200, {"e0": 4096})) is slow
     assert choose(ranked, Wish(300, {"e0": 256})) is second
     assert mirror_of(last, ranked) == "e1"
     slow.report(Load(0, 100, [], is_slow=True))

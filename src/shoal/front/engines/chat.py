@@ -87,7 +87,7 @@ class RemoteChat:
         self.expected_wait_s: float | None = None  # From when it is queued until it starts.
         self.on_piece: OnPiece | None = None
         self.on_change: Callable[[], None] | None = None  # Hears whenever it waits for something else.
-        self._around, self._prompt_tokens = around, hashes.tokens
+        self._hashes, self._around = hashes, around
         self._sought = [*hashes.prefixes, start.key]  # With the key, a retry finds the chat itself.
         self._found: dict[str, Match] = {}
         self._asked_s = -math.inf
@@ -151,7 +151,7 @@ class RemoteChat:
         """It stays unplaced if it has to wait for an engine, and raises if that is hopeless."""
         if now_s < self._losses.rests_until_s:
             return
-        wish = self._around.search.wish(self._prompt_tokens, self._sought, self._found)
+        wish = self._around.search.wish(self._hashes, self._sought, self._found)
         if (picked := self.placement.pick(self._length, wish)) is None:
             self._refuse_if_hopeless()
             return

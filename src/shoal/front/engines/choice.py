@@ -3,8 +3,8 @@
 Every token that an engine must read again costs the whole fleet, so a prompt goes where its prefix is.
 Where nothing is known, all fronts rank the engines alike for one conversation (rendezvous hashing).
 
-A prompt goes to an engine with its longest prefix. A crowded one gets it only to save a long read. A popular
-prefix draws chats only until its holders are busier than others, so it comes to be held everywhere.
+A prompt goes to an engine with its longest prefix. A busy one gets it only if it is a later turn, or to save
+a long read. A popular prefix draws chats only until its holders are busier, so all come to hold it.
 Otherwise a long prompt goes where the fewest tokens wait.
 
 A slow engine gets one chat, to show its recovery, and what no quicker engine has the KV of.
@@ -75,6 +75,7 @@ class Wish(NamedTuple):
     tokens: int = 0
     held_tokens: Mapping[str, int] = {}  # By engine.
     popular: Container[str] = ()  # The engines where many chats share what is held.
+    is_later_turn: bool = False
 
     def new_tokens(self, engine: EngineLoad) -> int:
         return self.tokens - self.held_tokens.get(engine.name, 0)
@@ -103,6 +104,8 @@ def choose(ranked: Sequence[E], wish: Wish, is_batch: bool = False) -> E | None:
     sharing = [engine for engine in ranked if not engine.is_spared] or ranked
     crowded = CROWDED_FACTOR * sum(chats[engine] for engine in sharing) / len(sharing) + CROWDED_SLACK
     calm = [engine for engine in with_room if chats[engine] <= crowded] or with_room
+    # Reading a long conversation again is worse than any crowd.
+    homes = set(with_room if wish.tokens >= LONG_PROMPT_TOKENS else calm) if wish.is_later_turn else set()
     # A slow reply is better than waiting for memory, or than reading a long prefix again.
     if quick := [engine for engine in calm if not (engine.is_spared or engine.load.lacks_memory)]:
         worthwhile = min(map(wish.new_tokens, quick)) - LONG_PROMPT_TOKENS
@@ -110,13 +113,11 @@ def choose(ranked: Sequence[E], wish: Wish, is_batch: bool = False) -> E | None:
     most_chats = chats[calm[0]] + CROWDED_SLACK
     fair = [engine for engine in calm if chats[engine] <= most_chats]
     fewest_tokens = min(map(wish.new_tokens, fair))
-    # Reading a long conversation again is worse than any crowd.
     fair += [
         engine
         for engine in sorted(with_room, key=lambda engine: engine.is_spared)
-        if (saved := fewest_tokens - wish.new_tokens(engine)) > 0
-        and engine.name not in wish.popular
-        and (saved >= LONG_PROMPT_TOKENS or engine in calm)
+        if engine.name not in wish.popular
+        and fewest_tokens - wish.new_tokens(engine) >= (1 if engine in homes else LONG_PROMPT_TOKENS)
     ]
     fewest_tokens = min(map(wish.new_tokens, fair))
     holders = [engine for engine in fair if wish.new_tokens(engine) == fewest_tokens]

@@ -32,6 +32,7 @@ class PromptHashes(NamedTuple):
     tokens: int
     opening: bytes  # The same for all turns of a conversation.
     prefixes: list[bytes]  # Of its first page, its first two, and so on.
+    is_later_turn: bool
 
 
 def hashes_of(account: str, version: str, request: Request, index: int, resolved: Resolved) -> PromptHashes:
@@ -44,6 +45,7 @@ def hashes_of(account: str, version: str, request: Request, index: int, resolved
         tokens=len(tokens),
         opening=hashlib.blake2b(msgspec.json.encode(opening, enc_hook=str), digest_size=12).digest(),
         prefixes=page_hashes.extend([first], tokens, len(tokens) // PAGE_TOKENS)[1:],
+        is_later_turn="assistant" in roles,
     )
 
 
@@ -84,16 +86,16 @@ class PrefixSearch:
         self._sent.append((time.monotonic() + FRESH_S, engine, prefixes))
         self._sent_to[engine].update(prefixes)
 
-    def wish(self, tokens: int, prefixes: list[bytes], found: Mapping[str, Match]) -> Wish:
+    def wish(self, hashes: PromptHashes, prefixes: list[bytes], found: Mapping[str, Match]) -> Wish:
         self._expire(time.monotonic())
-        matches = dict(found)
+        matches, tokens = dict(found), hashes.tokens
         for engine, sent in self._sent_to.items():
             if prefixes[0] in sent:
                 match = _longest_match(prefixes, sent)
                 matches[engine] = max(match, matches.get(engine, match))
         held_tokens = {engine: min(match.pages * PAGE_TOKENS, tokens) for engine, match in matches.items()}
         popular = {engine for engine, match in matches.items() if match.chats >= POPULAR_CHATS}
-        return Wish(tokens, held_tokens, popular)
+        return Wish(tokens, held_tokens, popular, hashes.is_later_turn)
 
     def _expire(self, now_s: float) -> None:
         while self._sent and self._sent[0][0] < now_s:
