@@ -233,7 +233,7 @@ async def test_among_members_a_delete_needs_two_folders_unless_a_forced_start_ha
     for name, hub in link.hubs.items():
         hub._role = Mock(settings=Mock(store_members={each: each for each in "abc"}))
         hub._role.settings.name = name
-        hub.dial_peers(replace(FIRST_STATE, members=list(in_state)))
+        hub.dial_peers(replace(FIRST_STATE, addresses={each: each for each in in_state}))
     link.have_copied = partial(link.have_copied, among_members=True)
     with contextlib.nullcontext() if is_confirmed else pytest.raises(StoreAway):
         await delete_through(link, store, tmp_path)

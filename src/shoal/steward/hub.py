@@ -108,7 +108,7 @@ class Hub:
         leader = state.map.leader if state else ""
         addresses.pop(settings.name, None)
         # While members serve, a second machine is up. Only a forced start leaves one alone in the state.
-        is_alone = state is not None and {*state.members, *state.addresses} <= {settings.name}
+        is_alone = state is not None and state.addresses.keys() == {settings.name}
         self._fewest_copies = COPIES if len(settings.store_members) > 1 and not is_alone else 1
         for address in self._peers.keys() - addresses.values():
             self._peers.pop(address).close()
