@@ -2,9 +2,9 @@
 
     taskset -c 0-5 python -m benchmarks.engine.wide_rows --chats 250
 
-Two real engines mirror each other, each on its own core, and the real trunk's process has a third. Its backend
-moves every byte and waits for an ASSUMED time, but computes nothing, so no reply is checked. Each of the 58
-layers has a stand-in dispatcher, without TLS. Replies have a context of about 1,300, most of it shared.
+Two real engines mirror each other, each on its own core, and the real trunk's process has a third. Its
+backend moves every byte and waits for an ASSUMED time, but computes nothing, so no reply is checked. Each
+layer has a stand-in dispatcher, without TLS. Replies have a context of about 1,300, most of it shared.
 """
 
 import argparse
@@ -100,7 +100,9 @@ async def dispatch(cluster, layers):
             due = time.monotonic() + REPLY_S + random.expovariate(1 / SPREAD_S)
             answer = ExpertOutput(message.bundle, False, totals * (len(message.rows) // ROW_BYTES))
             heapq.heappush(answers, (due, next(serial), link, answer))
-            heapq.heappush(verdicts[layer], (due + CHECK_S, next(serial), link, Verdict(message.bundle, True)))
+            heapq.heappush(
+                verdicts[layer], (due + CHECK_S, next(serial), link, Verdict(message.bundle, True))
+            )
         elif type(message) is Attach:
             links[link] = layer
 
@@ -132,7 +134,9 @@ async def chat(model, cluster, options):
         links[index].send(Start(stream, random.randbytes(8), "", *asked, [], FIRST_DIGEST, mirror))
 
     dialers = [
-        peers.Dialer(HOST, each.port, SECURITY, FromEngine, partial(hear, at), lambda link: link.send(Watch()))
+        peers.Dialer(
+            HOST, each.port, SECURITY, FromEngine, partial(hear, at), lambda link: link.send(Watch())
+        )
         for at, each in enumerate(cluster.engines)
     ]
     while len(links) < len(dialers):
@@ -142,7 +146,7 @@ async def chat(model, cluster, options):
     while len(heard) < len(links):
         await asyncio.sleep(0.1)
     for number in range(len(links) * options.chats):  # Slowly, so that they spread over the layers.
-        begin(number % len(links), 1000)
+        begin(number % len(links), 60)
         await asyncio.sleep(4 / options.chats)
     await asyncio.sleep(6)
     began = time.monotonic()
@@ -156,7 +160,9 @@ def report(samples, began):
         return sum(span[-1][name] - span[0][name] for span in spans)
 
     rows, cpu_s = grown("layer_jobs_total"), grown("user") + grown("system")
-    batches, batched, loop_s = (grown(name, ["trunk"]) for name in ("batches_total", "batched_rows_total", "loop_s"))
+    batches, batched, loop_s = (
+        grown(name, ["trunk"]) for name in ("batches_total", "batched_rows_total", "loop_s")
+    )
     print(
         f"An engine: {rows / grown('at'):,.0f} rows/s, {1e6 * cpu_s / rows:.0f} µs a row,",
         f"{1e6 * grown('system') / rows:.0f} in the kernel, {cpu_s / grown('at'):.0%} busy.",
@@ -169,7 +175,10 @@ def report(samples, began):
 def main(options, folder):
     model, door = make_toy(folder / "toy"), trunk_link.Door()
     model.manifest = SimpleNamespace(**msgspec.structs.asdict(model.manifest) | {"architecture": SHAPE})
-    engines, dispatchers = free_processes("engine", narrow.ENGINES), free_processes("dispatcher", SHAPE.layers)
+    engines, dispatchers = (
+        free_processes("engine", narrow.ENGINES),
+        free_processes("dispatcher", SHAPE.layers),
+    )
     cells = [Cell(layer, (process.name,)) for layer, process in enumerate(dispatchers)]
     cluster = ClusterMap(1, 1, "", [], engines, dispatchers, cells, [model.version], model.version)
     rules = Rules(**narrow.OPEN_WINDOW, few_chats=10_000, short_prompt_tokens=2000, most_drafts=0)

@@ -14,6 +14,7 @@ from shoal.model.arithmetic import EXP_ONE, EXP_SIZE, TABLE_STEPS
 from shoal.model.experts.expert import WrongArithmetic
 from shoal.model.experts.work import read_rows
 from shoal.model.format import Architecture, Latent, SigmoidRouter
+from shoal.model.trunk import kv_cache
 from shoal.model.trunk.check import check_known_answer, random_weights
 from shoal.model.trunk.kv_cache import PAGE_TOKENS, KVCache, kv_bytes_per_token
 from shoal.model.trunk.native import BUILDS, NativeTrunk, native_sampler
@@ -360,3 +361,21 @@ def test_a_cache_refuses_what_does_not_fit():
         cache.load(PAGE_TOKENS - 1, token * 2)
     with pytest.raises(BadInput, match="do not fit"):
         cache.export(0, PAGE_TOKENS + 1)
+
+
+@pytest.mark.parametrize("build", BUILDS)
+def test_layers_may_have_unlike_caches(build, monkeypatch):
+    """Here one has a second head that no kernel reads, as an index for sparse attention would be."""
+    shape = random_shape(random.Random(1), layers=3, heads=2, kv_heads=1, context=1101)
+    weights = random_weights("unlike", shape)
+    usual = Sequence(shape, "chat", 150).run(NativeTrunk(weights, build))
+    first, second, third = kv_cache.layer_caches(shape)
+    monkeypatch.setattr(kv_cache, "layer_caches", lambda _: [first, second._replace(heads=2), third])
+    monkeypatch.setattr(kv_cache, "_layout", kv_cache._layout.__wrapped__)
+    unlike, loaded = Sequence(shape, "chat", 150).run(NativeTrunk(weights, build)), KVCache(shape, 150)
+    assert unlike.hidden.tobytes() == usual.hidden.tobytes()
+    loaded.load(0, exported := unlike.cache.export(0, 150))
+    assert len(exported) == len(usual.cache.export(0, 150)) * 4 // 3
+    for layer in range(3):
+        for part, right in zip(loaded.read(layer, 150), usual.cache.read(layer, 150), strict=True):
+            assert np.array_equal(part[:, :1], right)

@@ -29,13 +29,14 @@ typedef struct {
     Linear qkv, compress, queries, keys, values, output;
     const float *experts_norm, *experts_scale, *choice_bias;
     Linear router, gate_up, down;
+    size_t cache_offset; /* of its part of a page */
 } Layer;
 
 typedef struct {
     size_t dense_layers, expert_layers, experts, top_k, hidden, heads, kv_heads, head_dim, vocab, context;
     size_t query_rank, rank, key_dim, value_dim; /* zero without latent attention */
     size_t groups, top_groups;                   /* zero without a sigmoid router */
-    size_t draft_layers;                         /* a page has so many more, which another trunk fills */
+    size_t page_bytes;
     float norm_epsilon, attention_scale, attention_factor;
     bool qk_norm, renormalize_gates;
     size_t threads, widest; /* the most values that a row has between two projections */

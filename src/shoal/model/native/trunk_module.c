@@ -90,10 +90,6 @@ static char *viewed(PyObject *object, size_t bytes) {
     return view && (size_t)view->len >= bytes && PyBuffer_IsContiguous(view, 'C') ? view->buf : NULL;
 }
 
-static size_t page_bytes_of(const Trunk *trunk) {
-    return (depth(trunk) + trunk->draft_layers) * trunk->kv_heads * stretch_bytes(trunk);
-}
-
 /* A page is a view, or a bytearray that is never resized. Taking its buffer would cost a long context dearly. */
 static bool read_pages(const Trunk *trunk, PyObject *cache, Step *step) {
     const size_t position = step->first.position, count = whole_parts(position + step->rows, PAGE_TOKENS);
@@ -105,7 +101,7 @@ static bool read_pages(const Trunk *trunk, PyObject *cache, Step *step) {
         return trunk_refuse("a step's rows must fit its cache and the model's context");
     }
     if (!(step->addresses = PyMem_Malloc(count * sizeof(int8_t *)))) return PyErr_NoMemory();
-    const size_t page_bytes = page_bytes_of(trunk);
+    const size_t page_bytes = trunk->page_bytes;
     for (size_t i = 0; i < count; i++) {
         PyObject *page = PyList_GET_ITEM(step->pages, i);
         const bool is_own = PyByteArray_Check(page) && (size_t)PyByteArray_GET_SIZE(page) == page_bytes;
@@ -309,7 +305,7 @@ static bool find_pages(const Trunk *trunk, const Order *order, PyObject *arena, 
     int8_t *pages = find_items(arena, PAGES, 0, 0, 1);
     if (!table || !pages) return false;
     if (!(step->addresses = PyMem_Malloc(count * sizeof(int8_t *)))) return PyErr_NoMemory();
-    const size_t page_bytes = page_bytes_of(trunk);
+    const size_t page_bytes = trunk->page_bytes;
     const size_t pool_pages = (size_t)PyMemoryView_GET_BUFFER(PyTuple_GET_ITEM(arena, PAGES))->len / page_bytes;
     for (size_t i = 0; i < count; i++) {
         const size_t page = table[i];

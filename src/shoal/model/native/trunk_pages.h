@@ -14,8 +14,7 @@ typedef struct {
 
 KERNEL Stretches stretches_of(const Batch *batch, const Row *row, size_t head) {
     const Trunk *trunk = batch->trunk;
-    const size_t size = stretch_bytes(trunk), layer = (size_t)(batch->layer - trunk->layers);
-    const size_t offset = (layer * trunk->kv_heads + head) * size;
+    const size_t size = stretch_bytes(trunk), offset = batch->layer->cache_offset + head * size;
     return (Stretches){row->pages, offset, offset + size - 2 * PAGE_TOKENS * sizeof(float), row->position + 1};
 }
 

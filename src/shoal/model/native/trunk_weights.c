@@ -14,7 +14,7 @@ static Trunk read_shape(PyObject *numbers) {
         FIELD(hidden), FIELD(heads), FIELD(kv_heads), FIELD(head_dim), FIELD(vocab), FIELD(context),
         FIELD(query_rank), FIELD(rank), FIELD(key_dim), FIELD(value_dim), FIELD(groups), FIELD(top_groups),
         FIELD(norm_epsilon), FIELD(attention_scale), FIELD(attention_factor), FIELD(qk_norm),
-        FIELD(renormalize_gates), FIELD(draft_layers),
+        FIELD(renormalize_gates), FIELD(page_bytes),
     };
 #undef FIELD
 }
@@ -68,6 +68,12 @@ static void read_latent_attention(PyObject *arrays, const Trunk *t, Layer *layer
 static Layer read_layer(PyObject *arrays, const Trunk *trunk, bool is_dense, size_t swiglu_width) {
     Layer layer = {.attention_norm = read_floats(arrays, "attention_norm", trunk->hidden),
                    .experts_norm = read_floats(arrays, "experts_norm", trunk->hidden)};
+    const uint64_t *cache = read_array(arrays, "cache", "", 2 * sizeof *cache); /* its start and end */
+    if (cache && (cache[1] > trunk->page_bytes || cache[0] > cache[1] ||
+                  cache[1] - cache[0] < trunk->kv_heads * stretch_bytes(trunk))) {
+        trunk_refuse("a layer's part of a page is too small for its attention");
+    }
+    layer.cache_offset = cache ? cache[0] : 0;
     (trunk->rank ? read_latent_attention : read_grouped_attention)(arrays, trunk, &layer);
     if (!is_dense) {
         layer.router = read_linear(arrays, "router", trunk->experts, trunk->hidden);

@@ -4,6 +4,7 @@ A token takes 80 bytes a layer in a toy, 1,088 in Granite and 584 in DeepSeek-V3
 """
 
 import functools
+import itertools
 from collections.abc import Iterator
 from typing import Any, NamedTuple, TypeAlias
 
@@ -28,39 +29,71 @@ class Entries(NamedTuple):
     scales: Floats  # The key's and the value's; or the latent's and the RoPE key's.
 
 
+class LayerCache(NamedTuple):
+    """What one layer remembers of a token: for each head, so many bytes of key and value, and two scales."""
+
+    heads: int
+    key_width: int
+    value_width: int
+
+    @property
+    def stretch(self) -> np.dtype[Any]:
+        """One head's part of a page, in which both of attention's products read panels.
+
+        For the keys a panel's outputs are tokens, and for the values its inputs are. An int16 is two keys.
+        """
+        keys = "keys", "<i2", (PAGE_TOKENS // PANEL, self.key_width // 2, PANEL)
+        values = "values", "i1", (PAGE_TOKENS // 2, self.value_width, 2)
+        return np.dtype([keys, values, ("scales", "<f4", (2, PAGE_TOKENS))])
+
+
+def layer_caches(shape: Architecture) -> list[LayerCache]:
+    """The layout of pages and exports follows from these alone. The multi-token module's comes last."""
+    rank = shape.latent.rank if shape.latent else 0
+    each = LayerCache(shape.kv_heads, rank + shape.head_dim, 0 if rank else shape.head_dim)
+    return [each] * shape.cached_layers
+
+
 class _Layout(NamedTuple):
+    """Both types have a field for each run of like layers."""
+
     page: np.dtype[Any]
     token: np.dtype[Any]
+    places: list[tuple[str, int]]  # By layer: its field, and its index there.
+    offsets: list[int]  # By layer, in a page.
 
 
 @functools.cache
 def _layout(shape: Architecture) -> _Layout:
-    """A page has one stretch for each layer and head, in which both of attention's products read panels.
-
-    For the keys a panel's outputs are tokens, and for the values its inputs are. An int16 is a pair of keys.
-    """
-    heads = shape.cached_layers, shape.kv_heads
-    key_pairs = (shape.head_dim + (shape.latent.rank if shape.latent else 0)) // 2
-    value_width = 0 if shape.latent else shape.head_dim
-    stretch = [
-        ("keys", "<i2", (PAGE_TOKENS // PANEL, key_pairs, PANEL)),
-        ("values", "i1", (PAGE_TOKENS // 2, value_width, 2)),
-        ("scales", "<f4", (2, PAGE_TOKENS)),
-    ]
-    token = [
-        ("keys", "<i2", (*heads, key_pairs)),
-        ("values", "i1", (*heads, value_width)),
-        ("scales", "<f4", (*heads, 2)),
-    ]
-    return _Layout(np.dtype((stretch, heads)), np.dtype(token))
+    page, token, places, sizes = [], [], [], []
+    for number, (cache, run) in enumerate(itertools.groupby(layer_caches(shape))):
+        name, layers = str(number), len(list(run))
+        heads = layers, cache.heads
+        keys, values = (
+            ("keys", "<i2", (*heads, cache.key_width // 2)),
+            ("values", "i1", (*heads, cache.value_width)),
+        )
+        page.append((name, cache.stretch, heads))
+        token.append((name, [keys, values, ("scales", "<f4", (*heads, 2))]))
+        places += [(name, index) for index in range(layers)]
+        sizes += [cache.heads * cache.stretch.itemsize] * layers
+    return _Layout(np.dtype(page), np.dtype(token), places, [0, *itertools.accumulate(sizes)])
 
 
 def kv_bytes_per_token(shape: Architecture) -> int:
     return _layout(shape).token.itemsize
 
 
+def cache_offsets(shape: Architecture) -> list[int]:
+    """Where each layer's part of a page starts, and then the page's size."""
+    return _layout(shape).offsets
+
+
 def page_type(shape: Architecture) -> np.dtype[Any]:
-    return _layout(shape).page
+    """[layers, kv_heads] stretches, for a model whose layers are all alike."""
+    page = _layout(shape).page
+    (name,) = page.names or ()
+    return page[name]
 
 
 class KVCache:
@@ -91,31 +124,32 @@ class KVCache:
     def export(self, start: int, end: int) -> bytes:
         """One record a token, so exports can be joined and cut."""
         records = np.empty(max(end - start, 0), self._layout.token)
-        for page, at, part in self._spans(start, end):
-            records["keys"][part] = page["keys"][:, :, at // PANEL, :, at % PANEL]
-            records["values"][part] = page["values"][:, :, at // 2, :, at % 2]
-            records["scales"][part] = page["scales"].transpose(3, 0, 1, 2)[at]
+        for name in self._layout.page.names or ():
+            own = records[name]
+            for page, at, part in self._spans(name, start, end):
+                own["keys"][part] = page["keys"][:, :, at // PANEL, :, at % PANEL]
+                own["values"][part] = page["values"][:, :, at // 2, :, at % 2]
+                own["scales"][part] = page["scales"].transpose(3, 0, 1, 2)[at]
         return records.tobytes()
 
     def load(self, start: int, data: bytes | memoryview) -> None:
         if len(data) % self._layout.token.itemsize:
             raise BadInput("exported keys and values must be a whole number of tokens")
         records = np.frombuffer(data, self._layout.token)
-        self._store(slice(None), start, records["keys"], records["values"], records["scales"])
+        for name in self._layout.page.names or ():
+            own = records[name]
+            self._store(name, slice(None), start, Entries(own["keys"], own["values"], own["scales"]))
 
     def write(self, layer: int, start: int, entries: Entries) -> None:
-        keys, values, scales = entries
-        self._store(
-            slice(layer, layer + 1), start, keys[:, None].view("<i2"), values[:, None], scales[:, None]
-        )
+        (name, index), (keys, values, scales) = self._layout.places[layer], entries
+        paired = Entries(keys[:, None].view("<i2"), values[:, None], scales[:, None])
+        self._store(name, slice(index, index + 1), start, paired)
 
     def read(self, layer: int, end: int) -> Entries:
-        size = self._layout.page.itemsize // self._shape.cached_layers
-        needed = self.pages[: -(-end // PAGE_TOKENS)]
-        joined = b"".join(
-            memoryview(self._bytes_of(page))[layer * size : (layer + 1) * size] for page in needed
-        )
-        pages = np.frombuffer(joined, self._layout.page.base).reshape(len(needed), -1)
+        own, needed = slice(*self._layout.offsets[layer : layer + 2]), self.pages[: -(-end // PAGE_TOKENS)]
+        joined = b"".join(memoryview(self._bytes_of(page))[own] for page in needed)
+        stretch = self._layout.page[self._layout.places[layer][0]].base
+        pages = np.frombuffer(joined, stretch).reshape(len(needed), -1)
         by_slot: list[NDArray[Any]] = [
             np.ascontiguousarray(pages["keys"].transpose(0, 2, 4, 1, 3)).view(np.int8),
             pages["values"].transpose(0, 2, 4, 1, 3),
@@ -123,26 +157,24 @@ class KVCache:
         ]
         return Entries(*(part.reshape(len(pages) * PAGE_TOKENS, *part.shape[-2:])[:end] for part in by_slot))
 
-    def _store(
-        self, layers: slice, start: int, keys: NDArray[Any], values: NDArray[np.int8], scales: Floats
-    ) -> None:
-        for page, at, part in self._spans(start, start + len(keys)):
+    def _store(self, name: str, layers: slice, start: int, entries: Entries) -> None:
+        """Here they are [tokens, layers, kv_heads, ...], with the keys in pairs."""
+        keys, values, scales = entries
+        for page, at, part in self._spans(name, start, start + len(keys)):
             page["keys"][layers, :, at // PANEL, :, at % PANEL] = keys[part]
             page["values"][layers, :, at // 2, :, at % 2] = values[part]
             page["scales"][layers].transpose(3, 0, 1, 2)[at] = scales[part]
 
-    def _spans(self, start: int, end: int) -> Iterator[tuple[NDArray[Any], NDArray[np.intp], slice]]:
-        """Each page that the positions touch, their places in it, and which of them those are."""
+    def _spans(
+        self, name: str, start: int, end: int
+    ) -> Iterator[tuple[NDArray[Any], NDArray[np.intp], slice]]:
+        """That field of each page that the positions touch, their places in it, and which they are."""
         if not 0 <= start <= end <= self.capacity:
             raise BadInput(f"positions {start} to {end} do not fit a cache of {self.capacity}")
         for base in range(start - start % PAGE_TOKENS, end, PAGE_TOKENS):
             first, last = max(start, base), min(end, base + PAGE_TOKENS)
-            page = self._view(self.pages[base // PAGE_TOKENS])
+            page = np.ndarray((), self._layout.page, self._bytes_of(self.pages[base // PAGE_TOKENS]))[name]
             yield page, np.arange(first - base, last - base), slice(first - start, last - start)
-
-    def _view(self, page: Page) -> NDArray[Any]:
-        """[layers, kv_heads] stretches."""
-        return np.ndarray((), self._layout.page, self._bytes_of(page))
 
     def _bytes_of(self, page: Page) -> Any:
         return page

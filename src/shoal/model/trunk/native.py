@@ -9,6 +9,7 @@ import numpy as np
 from shoal.model.arithmetic import Floats
 from shoal.model.trunk.arena import Arena
 from shoal.model.trunk.attention import attention_factor
+from shoal.model.trunk.kv_cache import cache_offsets
 from shoal.model.trunk.softmax import EXP
 from shoal.model.trunk.spec import Last, Step
 from shoal.model.trunk.weights import Weights, named_tensors
@@ -31,7 +32,12 @@ class NativeTrunk:
         numbers = msgspec.structs.asdict(shape) | {"attention_factor": float(attention_factor(shape))}
         for part in (shape.latent, shape.sigmoid_router):
             numbers |= msgspec.structs.asdict(part) if part else {}
-        layers = tuple(named_tensors(layer) for layer in weights.layers)
+        offsets = cache_offsets(shape)
+        numbers["page_bytes"] = offsets[-1]
+        layers = tuple(
+            named_tensors(layer) | {"cache": np.array(offsets[at : at + 2], np.uint64)}
+            for at, layer in enumerate(weights.layers)
+        )
         self._trunk = _trunk_kernels.bind(
             numbers, layers, named_tensors(weights.ends) | {"exp": EXP}, threads
         )

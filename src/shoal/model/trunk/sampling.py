@@ -25,7 +25,9 @@ _MASK = 2**64 - 1
 
 def chain(digest: bytes, logits_row: Floats) -> bytes:
     """The digest after one more token. Unlike the token, it changes with any bit of the logits."""
-    return hashlib.sha256(digest + logits_row.tobytes()).digest()
+    chained = hashlib.sha256(digest)
+    chained.update(np.ascontiguousarray(logits_row).data)
+    return chained.digest()
 
 
 def sample_numpy(logits_row: Floats, seed: int, position: int, temperature: float, top_p: float) -> int:
