@@ -9,7 +9,6 @@
 #define SHOAL_HIGH_BITS 8
 
 #define MAX_FIELD_BITS 56
-#define FIELDS_AT_ONCE 64
 #define EACH_BYTE UINT64_C(0x0101010101010101)
 #define EACH_HALF UINT64_C(0x0000000100000001)
 #define EACH_QUARTER UINT64_C(0x0001000100010001)
@@ -68,31 +67,23 @@ SHOAL_INLINE void write_bits(BitWriter *writer, uint64_t field, unsigned bits) {
     writer->pending_bits = filled % 8;
 }
 
-/* Returns the size. The codes of eight values nearly always fit one field, and making those vectorises. */
+/* Returns the size. The codes of eight values nearly always fit one field. */
 SHOAL_INLINE size_t write_unary(const uint8_t *highs, size_t length, uint8_t *out) {
     BitWriter writer = {out, 0, 0};
-    for (size_t start = 0; start < length; start += 8 * FIELDS_AT_ONCE) {
-        const size_t count = (length - start) / 8 < FIELDS_AT_ONCE ? (length - start) / 8 : FIELDS_AT_ONCE;
-        uint64_t fields[FIELDS_AT_ONCE], zeros[FIELDS_AT_ONCE];
-        shoal_copy(fields, highs + start, 8 * count);
-        for (size_t group = 0; group < count; group++) {
-            uint64_t field = 0, so_far = 0;
-            for (unsigned i = 0; i < 8; i++) {
-                so_far += fields[group] >> 8 * i & 0xff;
-                field |= UINT64_C(1) << i << so_far % 64;
-            }
-            fields[group] = field, zeros[group] = so_far;
+    for (const uint8_t *eight = highs; eight < highs + length; eight += 8) {
+        uint64_t field = 0;
+        unsigned bits = 0;
+        for (unsigned i = 0; i < 8; i++) {
+            bits += eight[i];
+            field |= UINT64_C(1) << i << bits % 64;
         }
-        for (size_t group = 0; group < count; group++) {
-            if (zeros[group] + 8 <= MAX_FIELD_BITS) {
-                write_bits(&writer, fields[group], (unsigned)zeros[group] + 8);
-                continue;
-            }
-            for (unsigned i = 0; i < 8; i++) {
-                for (unsigned zero = 0; zero < highs[start + 8 * group + i]; zero++)
-                    write_bits(&writer, 0, 1);
-                write_bits(&writer, 1, 1);
-            }
+        if (bits + 8 <= MAX_FIELD_BITS) {
+            write_bits(&writer, field, bits + 8);
+            continue;
+        }
+        for (unsigned i = 0; i < 8; i++) {
+            for (unsigned zero = 0; zero < eight[i]; zero++) write_bits(&writer, 0, 1);
+            write_bits(&writer, 1, 1);
         }
     }
     return (size_t)(writer.next - out) + (writer.pending_bits > 0);
