@@ -69,6 +69,13 @@ def test_the_ends_of_each_width_overflow_no_lane(length, widths):
                 assert read_every_way(rng, packing.pack(vector), length)
 
 
+@pytest.mark.parametrize("bits", range(23, 31))
+def test_a_block_of_large_values_is_mixed_without_overflow(bits):
+    for value in (1 << bits) - 1, -(1 << bits):
+        vector = np.where(np.arange(16384) < 64, value, 1)
+        assert agreed(proof_numpy, "mix_totals", packing.pack(vector), len(vector)) is not BadInput
+
+
 @pytest.mark.parametrize("offset", range(0, 64, 8))
 def test_keys_may_begin_anywhere_in_a_cache_line(offset):
     rng = np.random.default_rng(offset)
@@ -90,7 +97,13 @@ def test_no_other_encoding_of_a_vector_is_read(length, monkeypatch):
     for _ in range(100):
         vector = some_vector(rng, length)
         bits, shift = packing._encoding(vector)
-        for other in (bits + 1, shift), (bits - 1, shift), (bits - 2, shift), (bits + 1, shift - 1):
+        for other in (
+            (bits + 1, shift),
+            (bits - 1, shift),
+            (bits - 2, shift),
+            (bits + 1, shift - 1),
+            (bits, shift - 1),
+        ):
             if min(other) >= 0:
                 with monkeypatch.context() as patch:
                     patch.setattr(packing, "_encoding", lambda _, other=other: other)
