@@ -147,22 +147,31 @@ async def test_clients_that_gave_up_in_line_cost_no_handshake(served, monkeypatc
 
 
 def two_hellos(trust, key=b""):
-    """The first offers no key, or this one, so that the server asks for the second."""
+    """The first offers no key, or this one, so that the server asks for the second, with just one."""
     sent = ssl.MemoryBIO()
     with contextlib.suppress(ssl.SSLWantReadError):
         trust.wrap_bio(ssl.MemoryBIO(), sent, server_hostname="a").do_handshake()
-    second, at = sent.read(), 43
+    hello = sent.read()
+    return with_keys(hello, lambda _: key), with_keys(
+        hello, lambda keys: keys[: 4 + int.from_bytes(keys[2:4])]
+    )
+
+
+def with_keys(hello, replace):
+    at = 43
     for length_bytes in 1, 2, 1:  # The session, the ciphers and the compressions.
-        at += length_bytes + int.from_bytes(second[at : at + length_bytes])
-    kept, rest = b"", second[at + 2 :]
+        at += length_bytes + int.from_bytes(hello[at : at + length_bytes])
+    kept, rest = b"", hello[at + 2 :]
     while rest:
         kind, size = struct.unpack_from(">HH", rest)
-        kept += (
-            struct.pack(">HHH", kind, 2 + len(key), len(key)) + key if kind == KEY_SHARE else rest[: 4 + size]
-        )
+        if kind == KEY_SHARE:
+            keys = replace(rest[6 : 4 + size])
+            kept += struct.pack(">HHH", kind, 2 + len(keys), len(keys)) + keys
+        else:
+            kept += rest[: 4 + size]
         rest = rest[4 + size :]
-    body = second[9:at] + len(kept).to_bytes(2) + kept
-    return second[:3] + (len(body) + 4).to_bytes(2) + b"\1" + len(body).to_bytes(3) + body, second
+    body = hello[9:at] + len(kept).to_bytes(2) + kept
+    return hello[:3] + (len(body) + 4).to_bytes(2) + b"\1" + len(body).to_bytes(3) + body
 
 
 async def test_second_hellos_that_are_lined_up_are_refused_past_an_addresss_share(served, monkeypatch):
