@@ -32,13 +32,14 @@ ROLES = {
     "store": r"-m shoal\.(\w+\.)?store_role ",
     "mongod": r"^\S*mongod ",
 }
+CARRIER = r"-m shoal\.dispatch\.carriers "  # Its dispatcher looks after it, and not the supervisor.
 BOOT_MS = 15_000  # A restarted front may stay away this long.
 STATUS_S, STOP_S = 2, 120
 PORT = 8600
 
 
-def client_ports(pid: int, port: int = PORT) -> list[int]:
-    """psutil sees no connections in another network namespace."""
+def client_ports(pid: int, port: int | None = PORT) -> list[int]:
+    """At any port, if it is None. psutil sees no connections in another network namespace."""
     files, rows = set(), []
     with contextlib.suppress(OSError):
         for link in Path(f"/proc/{pid}/fd").iterdir():
@@ -46,7 +47,7 @@ def client_ports(pid: int, port: int = PORT) -> list[int]:
                 files.add(str(link.readlink()))
         for table in Path(f"/proc/{pid}/net").glob("tcp*"):
             rows += [line.split() for line in table.read_text().splitlines()[1:]]
-    own = [row for row in rows if f"socket:[{row[9]}]" in files and row[1].endswith(f":{port:04X}")]
+    own = [row for row in rows if f"socket:[{row[9]}]" in files and port in (None, int(row[1][-4:], 16))]
     return [peer for row in own if (peer := int(row[2][-4:], 16))]
 
 
@@ -75,10 +76,17 @@ class Coordinator:
         os.killpg(self._process.pid, number)
 
     def processes(self, role: str) -> list[psutil.Process]:
+        return self._children(ROLES[role])
+
+    def busy_carriers(self) -> list[psutil.Process]:
+        """Those that have a device."""
+        return [each for each in self._children(CARRIER) if client_ports(each.pid, None)]
+
+    def _children(self, pattern: str) -> list[psutil.Process]:
         found = []
         for child in psutil.Process(self._process.pid).children(recursive=True):
             with contextlib.suppress(psutil.NoSuchProcess):
-                found += [child] * bool(re.search(ROLES[role], " ".join(child.cmdline())))
+                found += [child] * bool(re.search(pattern, " ".join(child.cmdline())))
         return found
 
     def clients_beside(self, lost: psutil.Process) -> list[int]:

@@ -25,6 +25,7 @@ LIMP_S, WHOLE_LIMP_S = 3.0, 5.0
 ENGINE_SPELLS_S, WHOLE_SPELLS_S = (0.06, 0.01), (0.02, 0.02)  # Frozen, and running.
 HANG_MS = 5_000  # Until the supervisor kills a role that stands still.
 ALONE_S = 2.0  # After a front's loss, before another fault can excuse its siblings.
+NAP_S, KILLED_S = 2.0, 4.0  # A frozen carrier wakes after the first, and is killed before the second.
 RECONNECT_MS = 8_000  # After a cut, TCP waits about as long again before it retransmits.
 
 
@@ -92,6 +93,31 @@ class Saboteur:
                 loss = FrontLoss(victim.url, now_ms(), victim.front_due, victim.clients_beside(fronts[0]))
                 self._journal.add(loss)
                 time.sleep(ALONE_S)
+
+    def harm_carriers(self) -> None:
+        """Each way in turn, at the coordinator that has the most. No draws."""
+        for what, frozen_s in ("kill", 0), ("pause", NAP_S), ("hang", KILLED_S), ("orphan", NAP_S):
+            victim, carriers = self._await_carriers()
+            struck, began = carriers if what == "orphan" else carriers[::2], now_ms()
+            print(f"{time.strftime('%X')} {what} {len(struck)} carriers: {victim.name}", flush=True)
+            _signal_all(struck, signal.SIGSTOP if frozen_s else signal.SIGKILL)
+            time.sleep(frozen_s / 2)
+            if what == "orphan":  # They wake with orders from a dispatcher that has been replaced.
+                victim.crash("dispatcher")
+            time.sleep(frozen_s / 2)
+            _signal_all(struck, signal.SIGCONT)
+            hit = {victim.url: ["dispatcher"]}
+            self._journal.add(Fault(f"{what} carriers: {victim.name}", [], began, now_ms() + 1000, hit=hit))
+            time.sleep(ALONE_S)
+
+    def _await_carriers(self) -> tuple[Coordinator, list[psutil.Process]]:
+        until = time.monotonic() + DEBT_S
+        while time.monotonic() < until:
+            found = [(each, each.busy_carriers()) for each in self._coordinators]
+            if (most := max(found, key=lambda each: len(each[1])))[1]:
+                return most
+            time.sleep(0.5)
+        raise RuntimeError("no carrier has a device")
 
     def limp_in_turn(self) -> None:
         """Each engine, so that replies leave it and come back, and then a whole coordinator. No draws."""

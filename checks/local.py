@@ -35,6 +35,7 @@ FAULTS = {
     "all+limps": ("harm", "limp", "node", "node") * 2 + ("engines",),
     "limps": ("node", "limp"),
     "nodes": ("node",),
+    "carriers": ("carrier", "node"),
     "fronts": ("front", "node"),
     "harms": ("harm",),
     "surges": ("herd", "restarts"),
@@ -61,7 +62,10 @@ class Run:
     def play(
         self, seconds: float, calm_s: float, fleet: str, faults: str, crowd: int, herd: int, jobs: bool
     ) -> None:
-        self._found_cluster(fronts=2 if "front" in FAULTS[faults] else 1)
+        turns = FAULTS[faults]
+        self._found_cluster(
+            [f"fronts={2 if 'front' in turns else 1}", *["carriers=2"] * ("carrier" in turns)]
+        )
         common = [*self._urls, "--seed", str(self._seed), "--out", str(self._out / "record")]
         models = [f"--model={model}" for model in self._models]
         lasting = [f"--seconds={seconds + calm_s + DEVICES_OUTLAST_S}", f"--lease-s={self._lease_s}"]
@@ -77,16 +81,16 @@ class Run:
         with Journal(self._out / "record" / "faults.log.gz") as journal:
             if calm_s < LEAST_CALM_S:
                 journal.add(Unsought(CALM_CHECKS))
-            self._sabotage(journal, FAULTS[faults], herd, time.monotonic() + blackout_in_s - 8)
+            self._sabotage(journal, turns, herd, time.monotonic() + blackout_in_s - 8)
             if any(recorder.wait() for recorder in recorders):
                 raise RuntimeError("a recorder failed")
             for line in (line for each in self._coordinators for line in each.deaths()):
                 journal.add(Death(line))
 
-    def _found_cluster(self, fronts: int) -> None:
+    def _found_cluster(self, counts: list[str]) -> None:
         for number, model in enumerate(self._models):
             _run([*SHOAL, "model", "toy", str(model), *self._toy, "--seed", str(2 * self._seed + number)])
-        settings = ['dir="data"', "cores=2", f"fronts={fronts}", "store_cache_gb=0.25"]
+        settings = ['dir="data"', "cores=2", *counts, "store_cache_gb=0.25"]
         settings += [f"lease_s={self._lease_s}", f"away_s={self._lease_s}", *self._settings]
         hosts = [each.host.address for each in self._coordinators]
         _run([*SHOAL, "init", str(self._site), *hosts, *(f"--set={each}" for each in settings)])
@@ -135,6 +139,8 @@ class Run:
                     saboteur.crash_engines_in_turn()
                 case "front":
                     saboteur.lose_single_fronts()
+                case "carrier":
+                    saboteur.harm_carriers()
                 case "herd":
                     surges.send_herd(herd, left_s)
                 case "restarts":
