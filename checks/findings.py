@@ -59,7 +59,7 @@ CHECKS = {
     "lies: barred": "after a wrong result or a forged claim, a connection has no lease for 50 s",
     "honest: never refused": "no right result or claim is called wrong",
     "credit: one fate": "a call has at most one fate, and only after its answer",
-    "credit: distinct pieces": "no credited piece is issued to a device again",
+    "credit: distinct pieces": "no piece is issued to a device twice, but for those of a probe",
     "credit: false claims": "a forged or stolen claim is not credited",
     "credit: declined": "a right claim is not refused because its call was declined",
     "credit: probes": "calls go unpaid as probes only for new leases, and to idle devices",

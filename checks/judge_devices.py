@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from checks import records
 from checks.findings import Findings
 from checks.records import Called, DeviceEvent, Interval, Reading, Record
+from checks.work import SUMS
 
 CREDITED = ("used", "late", "stale", "claims_credited")
 PROBES = ("probes", "claims_probes")
@@ -23,7 +24,7 @@ FIRST_PROBES, IDLE_MS = 3, 400
 class Account:
     """One device's pieces, over all its lives. Each maps to the time at which it first became so."""
 
-    issued: list[Interval] = field(default_factory=list)
+    issued: list[list[Called]] = field(default_factory=list)  # For each connection and run, in order.
     worked: dict[Interval, int] = field(default_factory=dict)
     acknowledged: dict[Interval, int] = field(default_factory=dict)
     probes: dict[Interval, int] = field(default_factory=dict)  # Acknowledged, and earning nothing.
@@ -55,6 +56,7 @@ class Conversation:
         self._withdrawn: set[int] = set()
         self._barred_until = self._called_at = 0
         self._calls: dict[int, Called] = {}
+        self._by_run: dict[str, list[Called]] = {}
         self._results: dict[int, Sent] = {}
         self._claims: dict[int, Sent] = {}
         self.owed: set[Interval] = set()
@@ -78,7 +80,9 @@ class Conversation:
                 self._on_leases(event)
             case records.Called():
                 self._calls[event.call] = event
-                self._account.issued.append(event.interval)
+                if (run := event.interval[0]) not in self._by_run:
+                    self._account.issued.append(self._by_run.setdefault(run, []))
+                self._by_run[run].append(event)
                 self._account.probes_due += (event.at - self._called_at) // IDLE_MS
                 self._called_at = event.at
             case records.Answered() if event.trick != "repeated":
@@ -178,12 +182,21 @@ def judge_devices(record: Record, skew_ms: int, out: Findings) -> None:
 
 
 def _judge_numbers(device: str, account: Account, out: Findings) -> None:
-    """A probe has the next call's numbers, and any call that earned nothing may have been one."""
-    issued = sorted(account.issued, key=lambda each: (each[:2], each in account.acknowledged))
-    for one, following in itertools.pairwise(issued):
-        if one in account.acknowledged:
-            apart = one[0] != following[0] or one[1] + one[2] <= following[1]
-            out.expect("credit: distinct pieces", apart, device, one, following)
+    """A probe has the next call's numbers. Any other call ends before the next begins."""
+
+    def is_work(call: Called) -> bool:
+        """A probe earns nothing, is no hedge, asks for proofs, and has a row for each piece."""
+        is_unlike = call.hedge or call.wants == SUMS or call.rows != call.interval[2]
+        return is_unlike or call.interval in account.acknowledged
+
+    every = itertools.chain(*account.issued)
+    by_number = sorted(every, key=lambda call: (call.interval[:2], is_work(call), call.interval))
+    for calls in by_number, *account.issued:
+        for one, following in itertools.pairwise(calls):
+            (run, first, pieces, _), after = one.interval, following.interval
+            apart = run != after[0] or first + pieces <= after[1]
+            shared = first == after[1] and one.interval != after and not is_work(one)
+            out.expect("credit: distinct pieces", apart or shared, device, one.interval, after)
 
 
 def orphaned(record: Record) -> Iterator[set[Interval]]:

@@ -22,7 +22,7 @@ from checks.judge_replies import (
 )
 from checks.judge_splits import halves
 from checks.records import Answered, Claimed, Leased, Told
-from checks.work import PROOFS, SUMS
+from checks.work import BOTH, PROOFS, SUMS
 
 WRONG = "No reply begins like this."
 
@@ -204,6 +204,27 @@ def issue_again(record, pick):
     life, index, _, sent = pick([each for each in fates(record) if each[0][each[1]].fate == "used"])
     call = next(filter(of(records.Called, interval=sent.interval), life))
     life.insert(index + 1, replace(call, at=life[index].at))
+
+
+LIKE_A_PROBE = {"wants": BOTH, "rows": 2, "hedge": False, "pieces": ()}
+
+
+def overlap(by, **changes):
+    """Follows a call that was never answered with one that begins so many pieces after it."""
+
+    def doctor(record, pick):
+        lives = [
+            (life, index)
+            for life in record.lives
+            for index, each in enumerate(life)
+            if of(records.Called)(each)
+        ]
+        life, index = pick(lives)
+        call, run = life[index], "another run"
+        one = replace(call, call=-1, interval=(run, 0, 2, 0), **LIKE_A_PROBE | changes)
+        life[index:index] = one, replace(call, call=-2, interval=(run, by, 2, 1), **LIKE_A_PROBE)
+
+    return doctor
 
 
 def revive(event):
@@ -539,6 +560,9 @@ DOCTORS = [
     ),
     ("credit: one fate", insert_after(of(Told, fate="used"), lambda event: [event])),
     ("credit: distinct pieces", issue_again),
+    ("credit: distinct pieces", insert_after(of(records.Called), lambda event: [event])),
+    ("credit: distinct pieces", overlap(1)),
+    ("credit: distinct pieces", overlap(0, rows=1)),
     ("credit: false claims", retell(lambda sent: sent.trick == "forged", "claims_credited")),
     (
         "credit: false claims",
