@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 
 from shoal.cluster import bans
+from shoal.cluster.endings import awaited
 from shoal.cluster.endings.entries import Latest, ordered
 from shoal.cluster.endings.folder import Folder
 from shoal.cluster.state import (
@@ -147,6 +148,11 @@ class Steward:
     async def _lead_when_elected(self) -> None:
         while True:
             if (epoch := self._election.epoch) is not None:
+                try:
+                    await awaited.begin(self._store, self._role.settings)
+                except StoreAway:
+                    await asyncio.sleep(TICK_S)
+                    continue
                 log.info("leading, in epoch %d", epoch)
                 await self._lead(epoch)
                 log.info("no longer leading epoch %d", epoch)

@@ -43,12 +43,18 @@ class Awaited(msgspec.Struct, frozen=True):
             "If they are gone for good, run `shoal store stop-waiting`."
         )
 
+    def with_members(self, settings: Settings) -> "Awaited":
+        """With those that this coordinator last knew. No wait that is over begins again."""
+        if not (self.withholds and (saved := read_saved(settings.dir))):
+            return self
+        return replace(self, away=self.away.union(saved.members) - self.heard)
+
     def with_folder(self, settings: Settings) -> "Awaited":
-        """Once this coordinator's entries have been applied. No wait that is over begins again."""
-        name, saved = settings.name, read_saved(settings.dir)
+        """Once this coordinator's entries have been applied."""
+        name = settings.name
         if not self.withholds or name in self.heard:
             return self
-        heard, known = self.heard | {name}, self.away.union(saved.members if saved else ())
+        heard, known = self.heard | {name}, self.with_members(settings).away
         return replace(
             self,
             away=frozenset() if is_embedded(settings) else known - heard,
@@ -80,6 +86,12 @@ def restored(backed_up: bytes | None, log_at: str) -> dict[str, bytes]:
     return {KEY: msgspec.json.encode(new)} if backed_up or log_at else {}
 
 
+async def begin(store: Store, settings: Settings) -> None:
+    """Before a leader's term, which drops from the state, and from its folder's, all that are not up yet."""
+    if (found := await identity.read(store)) and not found.beats:
+        await _change(store, lambda now: now.with_members(settings), is_noted_anyway=True)
+
+
 async def hear(store: Store, settings: Settings) -> Awaited:
     return await _change(store, lambda now: now.with_folder(settings))
 
@@ -92,7 +104,9 @@ async def give_up(store: Store) -> None:
     await _change(store, lambda now: replace(now, away=frozenset()))
 
 
-async def _change(store: Store, change: Callable[[Awaited], Awaited]) -> Awaited:
+async def _change(
+    store: Store, change: Callable[[Awaited], Awaited], is_noted_anyway: bool = False
+) -> Awaited:
     """Any number may do so at once. One that is killed is repeated."""
 
     first = await read(store, await identity.read(store))
@@ -103,7 +117,7 @@ async def _change(store: Store, change: Callable[[Awaited], Awaited]) -> Awaited
         last = change(noted if (noted := _decode(value)).store == first.store else first)
         return msgspec.json.encode(last)
 
-    if last != first and first.store:
+    if first.store and (is_noted_anyway or last != first):
         await upsert(store, KEY, changed)
     if last.reinstates and not last.withholds:
         await keys.reinstate_all(store, first.store)
