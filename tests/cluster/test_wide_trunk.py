@@ -9,9 +9,12 @@ import pytest
 
 from shoal.config.settings import Settings
 from shoal.config.trunks import shared_threads
-from shoal.model.toy import make_toy
+from shoal.model.format import Model
+from shoal.model.toy import make_toy, vary_toy
 from shoal.system.cores import core_numbers
-from tests.clusters import chat, chat_body, eventually, roles_of, signal_each
+from tests.cluster.test_damage import check_replies, library_of, spoil
+from tests.cluster.test_staging import publish
+from tests.clusters import chat, chat_body, eventually, readiness_when, reference_reply, roles_of, signal_each
 
 
 def test_the_trunk_takes_most_cores_unless_the_operator_says_otherwise(tmp_path):
@@ -90,3 +93,46 @@ async def test_chats_leave_a_frozen_trunk_for_another_coordinator(up):
         signal_each(frozen, signal.SIGCONT)
     await chats_through(cluster, lambda: None, 100)
     assert all(each.is_running() for each in frozen)
+
+
+@pytest.mark.cluster
+async def test_a_batch_that_hangs_or_fails_changes_no_reply(up):
+    modules = {"trunk": "tests.cluster.stuck_trunk"}
+    cluster = up("--workers", 2, cores=2, engines=2, shared_trunk=True, modules=modules)
+    for number, name in enumerate(["stuck", "failing"]):
+        engines, file = (
+            roles_of(cluster.coordinators[0], "engine"),
+            Path(cluster.coordinators[0]["dir"], name),
+        )
+        await chats_through(cluster, file.touch, 100 * number)
+        assert not (file.exists() or any(engine.is_running() for engine in engines))
+
+
+@pytest.mark.cluster
+async def test_it_holds_two_versions_until_the_old_one_has_retired(up, tmp_path):
+    cluster = up("--workers", 3, cores=2, engines=2, shared_trunk=True)
+    (trunk,) = roles_of(cluster.coordinators[0], "trunk")
+    old, body = arenas_of(trunk), chat_body(1)
+    vary_toy(Model.open(cluster.model_dir), new := tmp_path / "new", seed=1, changed=0.25)
+    await publish(new, cluster.url, "--stage")
+    await eventually(lambda: len(arenas_of(trunk)) == 4)
+    switch = []
+    await chats_through(cluster, lambda: switch.append(asyncio.create_task(publish(new, cluster.url))), 0)
+    await switch[0]
+    assert await chat(cluster.url, body) == reference_reply(new, body)
+    holders = trunk, *roles_of(cluster.coordinators[0], "engine")
+    await eventually(lambda: not any(arenas_of(each) & old for each in holders))
+
+
+@pytest.mark.cluster
+async def test_it_waits_for_the_repair_of_a_damaged_file(up):
+    cluster = up("--workers", 2, cores=2, engines=2, shared_trunk=True)
+    (coordinator,), manifest = cluster.coordinators, Model.open(cluster.model_dir).manifest
+    source, aside = cluster.model_dir / "files" / manifest.layers[1].hash, cluster.folder / "aside"
+    source.rename(aside)
+    spoil(library_of(coordinator) / "files" / source.name)
+    signal_each(roles_of(coordinator, "trunk"), signal.SIGKILL)
+    await eventually(lambda: "Cannot repair" in cluster.up.log.read_text())
+    await readiness_when(cluster.url, 503)
+    aside.rename(source)
+    await check_replies(cluster, 1)
