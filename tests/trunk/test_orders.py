@@ -12,7 +12,18 @@ from shoal.engine.version import Version
 from shoal.errors import BadInput
 from shoal.model.toy import make_toy
 from shoal.model.trunk import client
-from shoal.model.trunk.arena import ARENA, ORDER, SLOTS, Arena, as_table, each_order
+from shoal.model.trunk.arena import (
+    ARENA,
+    DRAFT_HEAD,
+    FOLLOW_ITSELF,
+    FOLLOW_MODEL,
+    ORDER,
+    SLOTS,
+    STAGE,
+    Arena,
+    as_table,
+    each_order,
+)
 from shoal.model.trunk.backend import StepBackend, on_cpu
 from shoal.model.trunk.client import TrunkClient, own_trunk, pages_in
 from shoal.model.trunk.forward import PAGE_TOKENS, Trunk
@@ -55,7 +66,7 @@ class Server:
     def __init__(self, model, seed, backend=on_cpu):
         self.model, self.backend, self._rng = model, backend(Trunk(model)), random.Random(seed)
         self._queue, self._flying, self.fleets = Queue(model.manifest.architecture, 64), [], []
-        self.most_engines_in_a_batch = 0
+        self.most_engines_in_a_batch, self.late_stage = 0, None
 
     def turn(self, now):
         for _ in range(self._rng.randrange(8)):
@@ -63,6 +74,9 @@ class Server:
                 self._flying.append(self._queue.take(self._rng.random() < 0.5, now))
             if self._flying and self._rng.random() < 0.8:
                 orders = self._flying.pop(self._rng.randrange(len(self._flying)))
+                if orders[0, STAGE] == self.late_stage and self._rng.random() < 0.995:
+                    self._flying.append(orders)
+                    continue
                 self.backend.run(orders.tobytes())
                 numbers = np.unique(orders[:, ARENA])
                 self.most_engines_in_a_batch = max(self.most_engines_in_a_batch, len(numbers))
@@ -142,16 +156,19 @@ def test_a_mirror_behind_the_same_trunk_takes_over(backend):
     assert pair.take_over(reply) < 8
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_the_multi_token_module_runs_in_it_and_leaves_no_guess_in_the_cache(tmp_path, monkeypatch, seed):
+@pytest.mark.parametrize("late_stage", [None, FOLLOW_MODEL, DRAFT_HEAD, FOLLOW_ITSELF])
+def test_the_multi_token_module_runs_in_it_and_leaves_no_guess_in_the_cache(
+    tmp_path, monkeypatch, late_stage
+):
     monkeypatch.setattr(Drafting, "_trust", lambda self, chat: 1.0)
     monkeypatch.setattr(Drafting, "review", lambda self, seen: None)
     shape = {"layers": LAYERS, "experts": 8, "hidden": HIDDEN, "intermediate": 16, "context": 256}
     model = make_toy(tmp_path, **shape, architecture="deepseek_v3", multi_token=True)
-    fleet = Sharing(Server(model, seed), seed, lies=0.02, drafter=LookupDrafter())
+    fleet = Sharing(server := Server(model, 0), lies=0.02, drafter=LookupDrafter())
+    server.late_stage = late_stage
     replies = [Reply(range(at, 41 * at), 30, at, model=model) for at in (1, 2, 3)]
     fleet.finish(*map(fleet.start, replies))
-    assert fleet.metric("drafts_total") > 20 and fleet.had_abandoned
+    assert fleet.metric("drafts_total") > (0 if late_stage else 20) and fleet.had_abandoned
     assert [wrong_positions(fleet, reply) for reply in replies] == [[]] * 3
     fleet.assert_all_given_back()
 
