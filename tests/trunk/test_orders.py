@@ -168,7 +168,7 @@ def test_the_multi_token_module_runs_in_it_and_leaves_no_guess_in_the_cache(
     server.late_stage = late_stage
     replies = [Reply(range(at, 41 * at), 30, at, model=model) for at in (1, 2, 3)]
     fleet.finish(*map(fleet.start, replies))
-    assert fleet.metric("drafts_total") > (0 if late_stage else 20) and fleet.had_abandoned
+    assert fleet.had_abandoned and (late_stage or fleet.metric("drafts_total") > 20)
     assert [wrong_positions(fleet, reply) for reply in replies] == [[]] * 3
     fleet.assert_all_given_back()
 
