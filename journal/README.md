@@ -119,6 +119,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [A constraint never changes a value](values-are-the-models.md)
 - [Values that are written twice](values-written-twice.md)
 - [Keeping every wanted value](every-wanted-value.md)
+- [A follow-up that adds a schema](follow-ups.md)
 - [A reply is built from the model's own answer](the-models-own-answer.md)
 - [A reply has only the model's tokens](only-the-models-tokens.md)
 

@@ -45,3 +45,4 @@ A full engine now cuts pages from the end of its least recently used sequence. I
 - Engines that differ by less than a page look alike.
 - Two fronts that get the same new prefix within one round trip may send it to two engines.
 - While an old version runs, a later turn that might stay is tokenized up to three times.
+- The questions are more bytes than the gossip was. In `benchmarks.growth.reports`, with prompts of 8,000 tokens, they take 0.37 Gbit/s in the whole cluster, or under 5 Mbit/s a coordinator, and gossip fell by 0.025. **So that benchmark now misses its aim of 0.3 Gbit/s for all reports, with 0.64.** Hashes of eight bytes would halve the questions, but need a second index at the engine.

@@ -1,6 +1,6 @@
 """Counts a real model's ordinary replies that end with 422, though their facts fit their schemas.
 
-    python -m benchmarks.model.refusals MODEL_DIR [--prompts office] [--processes 4] [--seed 0]
+    python -m benchmarks.model.refusals MODEL_DIR [--prompts office] [--processes 4] [--seed 0] [--follow-ups]
 
 It fails if 1% or more end so.
 """
@@ -17,6 +17,7 @@ from benchmarks.model.facts import load, written_value
 from benchmarks.model.final_prompts import FINAL
 from benchmarks.model.office_prompts import OFFICE
 from benchmarks.model.ordinary_prompts import SETS
+from benchmarks.model.tools import called
 from benchmarks.model.unseen_prompts import PRONE, UNSEEN
 from shoal.api.request import parse_request
 from shoal.model.text.facts import ValueRefused
@@ -32,9 +33,23 @@ MAX_TOKENS = 250
 MOST_REFUSED = 0.01
 
 
-def measure(model_dir, prompts, seed, number):
+def as_follow_up(messages, number):
+    """After a reply in plain words, or after a call of some other tool."""
+    *before, last = messages
+    greeting = [("user", "Hello, can you help me with some office work?"), ("assistant", "Of course.")]
+    request = [("assistant", "I have read it. What shall I do with it?"), ("user", "Record it, please.")]
+    greeting, request = (
+        [{"role": role, "content": said} for role, said in each] for each in (greeting, request)
+    )
+    lookup = called("", "is_on_file", {}, {"on_file": False}, "")[1:3]
+    return [[*before, *greeting, last], [*messages, *request], [*messages, *lookup]][number // 3 % 3]
+
+
+def measure(model_dir, prompts, seed, are_follow_ups, number):
     model, reference = load(model_dir)
     kind, body, facts = PROMPTS[prompts][number]
+    if are_follow_ups:
+        body = body | {"messages": as_follow_up(body["messages"], number)}
     counts = collections.Counter()
     for temperature in (0, 1):
         sampling = {"temperature": temperature, "seed": 1000 * seed + number, "max_tokens": MAX_TOKENS}
@@ -56,10 +71,13 @@ def main():
     parser.add_argument("--prompts", choices=PROMPTS, default="office")
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--follow-ups", action="store_true", help="Each prompt follows an earlier reply.")
     arguments = parser.parse_args()
     totals = collections.defaultdict(collections.Counter)
     with ProcessPoolExecutor(arguments.processes) as pool:
-        each = functools.partial(measure, arguments.model_dir, arguments.prompts, arguments.seed)
+        each = functools.partial(
+            measure, arguments.model_dir, arguments.prompts, arguments.seed, arguments.follow_ups
+        )
         for kind, counts in pool.map(each, range(len(PROMPTS[arguments.prompts]))):
             totals[kind].update(counts)
             totals["all"].update(counts)

@@ -12,6 +12,8 @@ from tests.front.scripted import until
 PAIR = {"type": "object", "properties": {key: {"type": "integer"} for key in "ab"}, "required": ["a", "b"]}
 TOOLS = {"tools": [{"type": "function", "name": "f", "parameters": PAIR}]}
 SCHEMA = {"text": {"format": {"type": "json_schema", "name": "pair", "schema": PAIR}}}
+SAID = [("user", "Add 1 and 2."), ("assistant", "Three."), ("user", "Show it.")]
+FOLLOW_UP = {"input": [{"role": role, "content": content} for role, content in SAID]}
 NAMED = {"extra_headers": {"Idempotency-Key": "one"}}
 
 
@@ -36,6 +38,8 @@ async def named_ids(rig):
         (8, TOOLS | SCHEMA, True),
         (8, TOOLS | {"tool_choice": "required"}, True),
         (9, TOOLS | SCHEMA, False),
+        (8, FOLLOW_UP, False),
+        (8, FOLLOW_UP | SCHEMA, True),
     ],
 )
 async def test_a_begun_job_is_named_just_if_it_would_fail(
@@ -45,7 +49,7 @@ async def test_a_begun_job_is_named_just_if_it_would_fail(
     await until(lambda: rig.fronts[0]._jobs.runner.roster._is_fit)
     with monkeypatch.context() as patch:
         bind_under(patch, revision)
-        id = (await here.responses.create(**job(), **fields)).id
+        id = (await here.responses.create(**job() | fields)).id
         await once(there.responses.retrieve, id, "in_progress")
     assert await named_ids(rig) == [id] * fails
     rig.script(automatic=True)

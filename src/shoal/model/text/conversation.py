@@ -7,7 +7,7 @@ import re
 
 import msgspec
 
-from shoal.model.text.body import Extras
+from shoal.model.text.body import Extras, Tools
 from shoal.model.text.chat_types import Arguments, Function, Message
 from shoal.model.text.continuing import encode_continued
 from shoal.model.text.dialect import BARE, LISTED, NUMBERED, TAGGED, XML, Dialect, dialect_of
@@ -37,6 +37,7 @@ def encode_conversation(
     is_tagged = dialect is TAGGED and TAGGED.openers[0] in template
     lists_tools = dialect in (LISTED, NUMBERED, XML) or is_tagged
     messages = with_results_in_order(messages)
+    formless = last_formless_reply(messages, extras)
     if dialect in (NUMBERED, XML):
         messages = as_template_takes(messages, text)
     elif any("tool_calls" in message for message in messages) and not _writes_calls(text, dialect):
@@ -54,6 +55,11 @@ def encode_conversation(
         messages, closing = [*messages, {"role": "system", "content": _NO_CALLS}], []
     if extras.tools and extras.tools.is_required:
         closing.append(_demand(extras.tools.callable, dialect, text))
+    may_end_with_hints = dialect is LISTED and not extras.continues
+    if formless is not None and (may_end_with_hints or not (extras.tools and extras.tools.is_required)):
+        standing = _about_schemas(_without_form(extras))
+        new = [each for each in closing if each not in standing]
+        messages, closing = _with_hints_after(messages, formless, new, text, may_end_with_hints), standing
     if tools and lists_tools:
         variables = variables | {"tools": tools}
     if tools and dialect is BARE:
@@ -74,6 +80,50 @@ def encode_conversation(
     if extras.continues:
         return encode_continued(text, messages, variables)
     return text.encode_chat(messages, **variables)
+
+
+def last_formless_reply(messages: list[Message], extras: Extras) -> int | None:
+    """The place of the last reply that did without this request's schema or required call, if it has either.
+
+    The model is told of them after that reply. So the KV up to there stays valid, also in later turns.
+    """
+    is_required = bool(extras.tools and extras.tools.is_required)
+    if extras.schema is None and not is_required:
+        return None
+    asked = next((at for at, message in enumerate(messages) if message["role"] == "user"), len(messages))
+    replies = (at for at in range(len(messages) - 2, asked, -1) if messages[at]["role"] == "assistant")
+    last = next((at for at in replies if not _has_form(messages[at], extras)), None)
+    # Granite more often botches a call that is demanded beside the user's words. See journal/follow-ups.md.
+    return None if is_required and any(each["role"] == "user" for each in messages[last:]) else last
+
+
+def _has_form(reply: Message, extras: Extras) -> bool:
+    """Whether this request might have brought it about."""
+    tools = extras.tools
+    if calls := reply.get("tool_calls"):
+        return bool(tools and all(call["function"]["name"] in tools.callable for call in calls))
+    try:
+        json.loads(reply["content"])
+    except (ValueError, RecursionError):
+        return False
+    return not (tools and tools.is_required)
+
+
+def _without_form(extras: Extras) -> Extras:
+    functions = extras.tools.functions if extras.tools else []
+    return Extras(tools=Tools(functions, [each.name for each in functions], False, True))
+
+
+def _with_hints_after(
+    messages: list[Message], reply: int, hints: list[str], text: Text, may_end_with_hints: bool
+) -> list[Message]:
+    """Before the user's next words. If only results follow, most templates have no place after those."""
+    users = [at for at, message in enumerate(messages) if message["role"] == "user"]
+    if users[-1] < reply and may_end_with_hints:
+        return [*messages, {"role": "system", "content": _paragraphs(hints, text)}]
+    at = next((at for at in users if at > reply), users[-1])
+    told = messages[at] | {"content": _paragraphs([*hints, messages[at]["content"]], text)}
+    return [*messages[:at], told, *messages[at + 1 :]]
 
 
 def _with_form_at_end(messages: list[Message], form: str, may_call: bool, text: Text) -> list[Message]:

@@ -9,7 +9,7 @@ from shoal.model.format import Model
 from shoal.model.text.body import REPLY_REVISION, Defaults, Extras, Request
 from shoal.model.text.constraints import Constraint, Shape, key_order
 from shoal.model.text.continuing import thought_of
-from shoal.model.text.conversation import encode_conversation
+from shoal.model.text.conversation import encode_conversation, last_formless_reply
 from shoal.model.text.dialect import NUMBERED, dialect_of
 from shoal.model.text.fields import MAX_BODY_BYTES, RequestError, TooLong
 from shoal.model.text.grammar import Vocabulary
@@ -144,6 +144,8 @@ def choices(batch: list[Resolved], n: int, seed: int) -> list[Resolved]:
 def revision_of_tools(request: Request) -> int:
     """The last that changed what its tools or its schema come to, with any model. 0 if it has neither."""
     extras = request.extras
+    if last_formless_reply(request.messages, extras) is not None:
+        return 9
     if extras.tools and extras.may_call:  # Earlier revisions could go on where the model ended after words.
         might_go_on = request.temperature > 0 if extras.tools.is_required else extras.schema is not None
         if might_go_on:
