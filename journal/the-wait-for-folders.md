@@ -13,6 +13,8 @@
 While those are two or more, and a coordinator may still come, files and jobs from before the rollback get 503. `reinstate --all` is noted, and carried out by the steward that ends the wait. So the manual's steps work in their old order, and end as before.
 Until the first steward has written the record, readers work it out from the state. That also closes the time in which a running front served a forced store before its own steward had met it.
 
+**A wrong guess.** I took the state to stay as it was until a steward had met the store. But a leader does not wait for that, and drops all who are not up yet. So it writes the record first. I found that by reading, and a test then showed it.
+
 **Options.**
 
 | Option | Verdict |

@@ -14,7 +14,9 @@ from shoal.cluster.endings.entries import Deleted
 from shoal.cluster.state import SAVED_NAME, STATE_KEY
 from shoal.front.accounts.keys import Account
 from shoal.steward.planner import FIRST_STATE
+from shoal.steward.service import Steward
 from shoal.store import identity
+from shoal.store.base import upsert
 from tests.store.endings.test_copies import SOON_S, no_flushes, works  # noqa: F401
 from tests.store.fakes import MemoryStore
 from tests.store.logs import endings_in
@@ -136,6 +138,21 @@ async def test_a_coordinator_that_joined_after_the_backup_is_awaited_through_a_s
     (tmp_path / "a" / SAVED_NAME).write_bytes(state_of("a"))
     await identity.set_back(restored, "again")
     await Coordinator(tmp_path, "a", restored).serve()
+    assert await withholds(restored)
+
+
+async def test_a_leader_that_is_quicker_than_its_folders_entries_makes_nobody_forgotten(tmp_path):
+    async def lead(epoch):
+        await upsert(restored, STATE_KEY, lambda _: state_of("a"))
+        raise asyncio.CancelledError
+
+    restored = await restored_copy((await cluster(tmp_path, "abc"))[0], tmp_path)
+    first, steward = Coordinator(tmp_path, "a", restored), Steward.__new__(Steward)
+    steward._store, steward._role = first.store, Mock(settings=first.settings)
+    steward._election, steward._lead = Mock(epoch=1), lead
+    with pytest.raises(asyncio.CancelledError):
+        await steward._lead_when_elected()
+    await first.serve()
     assert await withholds(restored)
 
 
