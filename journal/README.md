@@ -34,6 +34,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [Compact proofs](compact-proofs.md), and [their review](review-of-compact-proofs.md)
 - [What held compact proofs back](proofs-by-device.md)
 - [Rounded sums](rounded-sums.md)
+- [Sums rounded by halves](rounded-halves.md)
 
 ### Dispatch: sending work to devices
 
@@ -213,4 +214,5 @@ git worktree add ../trial 378b443 && cd ../trial && git apply journal/cells-by-l
 | [proofs-by-device](proofs-by-device.patch) | `5e6926d` | Asks for compact proofs only where they are quicker, and makes fewer calls | [Two tests fail under it](proofs-by-device.md#why-it-stays-out) |
 | [remainders-in-parameters](bugs/remainders-in-parameters.patch) | `13090b8` | Enforces a long `multipleOf` within the grammar | [It refused valid numbers](bugs/keywords-and-steps.md) |
 | [rounded-sums](rounded-sums.patch) | `bd87618` | Rounds sums, as compact proofs round accumulators | [It gains nothing with small GPUs](rounded-sums.md) |
+| [rounded-halves](rounded-halves.patch) | `d3e627dd` | Rounds each half of a layer's sum, and emulates its bytes | [It gained nothing on sockets](rounded-halves.md) |
 | [shared-statements](shared-statements.patch) | `3d4bc36` | Lets requests share SQLite's statements | [It saved nothing measurable](front-cost.md) |

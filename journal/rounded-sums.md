@@ -45,4 +45,4 @@ I expected a shorter gap, since a GPU uploads a rounded sum 1 ms sooner. It grew
 - A whole cluster with compact proofs leaves half of its uplinks unused, so it could not yet show the gain.
 - They need a third recipe, a new kind of call, a declared extent on every sum, and a dispatcher that keeps rounded totals until their proof comes.
 
-The next thing to try is to round each fixed half of a layer, so that a card of 7 GB has a whole part. The market would have to hand out those halves, and their quality is not measured.
+Later we [rounded each fixed half of a layer](rounded-halves.md), so that a card of 7 GB has a whole part.
