@@ -127,6 +127,14 @@ async def test_a_carrier_that_cannot_start_leaves_the_sockets_to_the_dispatcher(
     await served.ask(*await served.engine())
 
 
+async def test_so_does_a_system_that_refuses_the_shared_memory(start, monkeypatch):
+    monkeypatch.setattr(memory, "REGION_BYTES", 1 << 60)
+    served = await start(carriers=1)
+    await served.holder()
+    await served.ask(*await served.engine())
+    assert not served.crew.members
+
+
 @pytest.mark.parametrize("frame", [HEARTBEAT, frames.pack_result(7, b"", b""), bytes([frames.RESULT])])
 async def test_a_carried_stranger_is_limited_too_and_a_neighbour_still_serves(start, frame):
     served = await start(carriers=1)

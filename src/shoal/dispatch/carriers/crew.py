@@ -9,6 +9,7 @@ import asyncio
 import itertools
 import logging
 import math
+import os
 import socket
 import time
 from collections import deque
@@ -169,8 +170,7 @@ class Crew:
         while len(self.members) < count and self._map and not self._resting_pings:
             try:
                 if self._rows is None:
-                    self._rows = SharedRows()
-                    self._dispatcher.share_rows(self._rows, self._in_transit)
+                    self._rows = self._share_rows()
                 name = f"{self._name}/carrier-{next(self._numbers)}"
                 member = Member(Child(name, self._briefing, self._rows, self._on_socket))
             except OSError as error:
@@ -182,6 +182,15 @@ class Crew:
             self.members.append(member)
             self._watchers.add(watcher := asyncio.create_task(self._watch(member)))
             watcher.add_done_callback(self._watchers.discard)
+
+    def _share_rows(self) -> SharedRows:
+        rows = SharedRows()
+        try:
+            self._dispatcher.share_rows(rows, self._in_transit)
+        except OSError:
+            os.close(rows.file)
+            raise
+        return rows
 
     async def _watch(self, member: Member) -> None:
         await member.child.link.closed.wait()
