@@ -12,7 +12,7 @@ from shoal.dispatch import _kernels
 from shoal.dispatch import shared_memory as memory
 from shoal.dispatch.carriers import carrier, remote
 from shoal.dispatch.carriers import messages as m
-from shoal.model.experts.work import SUMS
+from shoal.model.experts.work import PROOFS, SUMS
 from shoal.wire import frames, messages
 from tests.promises import rig as rigs
 from tests.promises.lies import add_to_sums
@@ -271,3 +271,16 @@ def test_a_retired_version_leaves_no_keys_in_a_carrier():
     rig.run(1)
     for each in rig.station.carriers:
         assert not each.far._keys and not any(device.holdings for device in each.far._devices.values())
+
+
+def test_no_frames_pile_up_behind_a_proof_that_waits_for_its_check(told):
+    rig = carried_rig()
+    phone = rig.devices[-1]
+    for each in rig.devices[1:]:
+        each.withholds = lambda wants: wants == PROOFS
+    rig.chat()
+    rig.run_until(lambda: phone.withheld)
+    (wire, proof), before = phone.withheld[0], told[m.Frame, False]
+    for _ in range(100):
+        wire.far.on_frame(proof)
+    assert told[m.Frame, False] == before + 99 and len(wire.carrier.far._queue) <= 1

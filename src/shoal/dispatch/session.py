@@ -102,23 +102,26 @@ class Session:
     def is_holder(self) -> bool:
         return bool(self.device and self._lease_manager.holders.get(self.device))
 
-    def move(self, now: float) -> bool:
-        """Has it dial again, if others can do its work meanwhile. Returns whether that has just begun.
-
-        It is hung up on once it owes no more answers, so this is called until then.
-        """
+    def begin_move(self, now: float) -> bool:
+        """It gets no more work here, if others can do that meanwhile. Returns whether that has just begun."""
         device = self.device
-        if not (device and device.connected):
+        if not (device and device.connected) or device.is_moving:
             return False
-        if device.is_moving:
-            if not self._results.awaits(device):
-                self._credit.flush(device)
-                self.close()
-        elif all(holder.is_replaceable for holder in self._lease_manager.holders[device].values()):
+        if all(holder.is_replaceable for holder in self._lease_manager.holders[device].values()):
             device.is_moving = True
             self._lease_manager.reconcile(device, now)
-            return True
-        return False
+        return device.is_moving
+
+    def end_move(self) -> None:
+        """Once it owes no more answers it is hung up on, and so dials again."""
+        if (
+            (device := self.device)
+            and device.is_moving
+            and device.connected
+            and not self._results.awaits(device)
+        ):
+            self._credit.flush(device)
+            self.close()
 
     def on_close(self, now: float) -> None:
         if not self.closed:

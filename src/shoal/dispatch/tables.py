@@ -266,8 +266,8 @@ class Tables:
     def share(self, shared: SharedRows, row_bytes: Mapping[int, int]) -> None:
         """Copies the rows that are there already. `row_bytes` has each pool that can still make calls."""
         rows = self.rows
-        for size in row_bytes.values():
-            shared.region_of(size)  # A limit on addresses or files shows now, and not at each bundle.
+        for each in row_bytes.values():
+            shared.region_of(each)  # A limit on addresses or files shows now, and not at each bundle.
         self.shared = shared
         for slot in np.flatnonzero(rows.taken).tolist():
             if (size := row_bytes.get(rows.pool.item(slot))) and (data := rows.data[slot]) is not None:

@@ -34,11 +34,7 @@ async def main(name: str, supervisor: int, pipe: int, door: int, rows: int, ring
     def after_flush(work: Callable[[], None]) -> None:
         if link.outbox:
             link.flush()
-        try:
-            work()
-        except Exception:
-            link.close()  # Its dispatcher starts another.
-            raise
+        work()
 
     # It blocks, so that strangers can't fill its memory while the dispatcher is frozen.
     link = link_over(socket.socket(fileno=pipe), ToCarrier, blocks=True)

@@ -4,6 +4,7 @@ Replies wait for sums, so proofs are checked one call at a time, between looks a
 """
 
 import itertools
+import logging
 import time
 from collections import deque
 from collections.abc import Callable
@@ -19,6 +20,8 @@ from shoal.model.experts.proof import Checker, SliceKeys, key_shape
 from shoal.model.experts.work import PROOFS
 from shoal.wire import frames, sockets
 from shoal.wire.cluster_map import ClusterMap
+
+log = logging.getLogger(__name__)
 
 
 class Holding(NamedTuple):
@@ -36,18 +39,24 @@ class CarriedDevice:
         self.number, self.socket = number, connection
         self.holdings: dict[int, Holding] = {}  # By pool.
         self.owed: dict[int, Owed] = {}
-        self.waiting = 0  # Its frames in the carrier's queue. None may overtake those.
+        # By call: proofs that wait for their check. No other frame waits, so a stranger can't pile any up.
+        self.waiting: dict[int, bytes] = {}
         self._carrier = carrier
 
     def on_frame(self, frame: bytes) -> None:
-        owed = self.owed.get(frames.call_of_result(frame))
-        if self.waiting or (owed and owed[1].wants == PROOFS):
-            self._carrier.put_off(self, frame)
-        else:
-            self.take(frame)
+        owed = self.owed.get(call := frames.call_of_result(frame))
+        if owed and owed[1].wants == PROOFS and call not in self.waiting:
+            self.waiting[call] = frame
+            self._carrier.put_off(self)
+            return
+        while self.waiting:  # It may not overtake them.
+            self.take_oldest()
+        self._take(frame)
 
     def on_close(self) -> None:
-        self._carrier.put_off(self, None)
+        while self.waiting:
+            self.take_oldest()
+        self._carrier.on_closed(self)
 
     def pay_for_frame(self) -> bool:
         self._carrier.tell(m.Chatter(self.number))
@@ -65,7 +74,14 @@ class CarriedDevice:
         self.owed[ask.call] = holding, ask, binding
         self.socket.send(frame)
 
-    def take(self, frame: bytes) -> None:
+    def take_oldest(self) -> None:
+        try:
+            self._take(self.waiting.pop(next(iter(self.waiting))))
+        except Exception:
+            log.exception("a connection is ended, since its result could not be checked")
+            self.socket.drop()
+
+    def _take(self, frame: bytes) -> None:
         carrier = self._carrier
         if (owed := self.owed.pop(frames.call_of_result(frame), None)) is None:
             carrier.tell(m.Frame(self.number, frame))
@@ -93,32 +109,31 @@ class Carrier:
         self._checker = cache(lambda *shape: Checker(self._secrets.check, *shape))
         self._keys: dict[tuple[int, int], tuple[Checker, SliceKeys]] = {}  # By pool and slice.
         self._devices: dict[int, CarriedDevice] = {}
-        self._numbers, self._queue = itertools.count(), deque[tuple[CarriedDevice, bytes | None]]()
+        self._numbers, self._queue = itertools.count(), deque[CarriedDevice]()
 
     def on_socket(self, connection: sockets.Socket, peer: str, forwarded: str) -> CarriedDevice:
         device = CarriedDevice(self, next(self._numbers), connection)
         self._devices[device.number] = device
-        self.tell(m.Opened(device.number, peer, forwarded))
+        # A header's bad bytes come as surrogates, which no message can hold.
+        self.tell(m.Opened(device.number, peer, forwarded.encode(errors="replace").decode()))
         connection.report_to(device)
         return device
 
-    def put_off(self, device: CarriedDevice, frame: bytes | None) -> None:
-        """None is the end of its connection."""
+    def on_closed(self, device: CarriedDevice) -> None:
+        del self._devices[device.number]
+        self.tell(m.Closed(device.number))
+
+    def put_off(self, device: CarriedDevice) -> None:
         if not self._queue:
             self._soon(self._take_next)
-        self._queue.append((device, frame))
-        device.waiting += 1
+        self._queue.append(device)
 
     def _take_next(self) -> None:
-        device, frame = self._queue.popleft()
-        device.waiting -= 1
+        device = self._queue.popleft()
         if self._queue:
             self._soon(self._take_next)
-        if frame is None:
-            del self._devices[device.number]
-            self.tell(m.Closed(device.number))
-        else:
-            device.take(frame)
+        if device.waiting:
+            device.take_oldest()
 
     def obey(self, orders: list[m.ToCarrier]) -> None:
         for order in orders:

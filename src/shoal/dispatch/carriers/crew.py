@@ -144,6 +144,8 @@ class Crew:
             self._dispatcher.on_carriers(
                 most_s / (now - then), any(each.is_late for each in self.members), now
             )
+            for session in self._own:
+                session.end_move()
             if wanted and self.members and all(each.remote.pongs for each in self.members):
                 self._move_own(now)
             then = now
@@ -227,5 +229,5 @@ class Crew:
         moves, working = MOVES_A_PING, WORKING_MOVES_A_PING
         for session in self._own:
             is_holder = session.is_holder
-            if moves and (working or not is_holder) and session.move(now):
+            if moves and (working or not is_holder) and session.begin_move(now):
                 moves, working = moves - 1, working - is_holder

@@ -118,4 +118,5 @@ class Closed(Message, gc=False):
 
 
 ToCarrier = Secrets | Map | Ping | Keys | Retire | Hold | Ask | Forget | Send | Close | Taken
-FromCarrier = Pong | Opened | Frame | Answer | Chatter | Held | Closed
+SocketNews = Opened | Frame | Answer | Chatter | Held | Closed
+FromCarrier = Pong | SocketNews

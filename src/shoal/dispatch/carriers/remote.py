@@ -1,5 +1,6 @@
 """A carrier and its sockets, as their dispatcher sees them. No I/O."""
 
+import logging
 from collections import deque
 from collections.abc import Callable
 from typing import Any, Protocol
@@ -9,6 +10,8 @@ from shoal.dispatch.planning.pool import Carried, Holder
 from shoal.dispatch.shared_memory import RING_BYTES, RingReader, SharedRows
 from shoal.dispatch.tables import ITEM_BYTES
 from shoal.wire.sockets import Meter
+
+log = logging.getLogger(__name__)
 
 
 class Listener(Protocol):
@@ -118,30 +121,39 @@ class RemoteCarrier:
             self.sockets.popitem()[1].listener.on_close()
 
     def hear(self, news: list[m.FromCarrier]) -> None:
-        sockets = self.sockets
         for each in news:
             if type(each) is m.Answer:
                 if each.placed:
                     each.parts = self._ring.take(each.placed)
-                sockets[each.socket].listener.on_frame(each)
-                continue
-            match each:
-                case m.Frame(number, frame):
-                    sockets[number].listener.on_frame(frame)
-                case m.Pong(number, cpu_s):
-                    self.pongs, self.cpu_s = number, cpu_s
-                    while self._forgotten and self._forgotten[0][0] < number:
-                        self._forgotten.popleft()
-                case m.Opened(number, peer, forwarded):
-                    opened = sockets[number] = CarriedSocket(self, number)
-                    opened.listener = self._on_socket(opened, peer, forwarded)
-                    self.opened += 1
-                case m.Held(number, size_bytes) if number in sockets:
-                    sockets[number].meter.on_held(size_bytes)
-                case m.Chatter(number) if not sockets[number].meter.pay_for_frame():
-                    sockets[number].close()
-                case m.Closed(number):
-                    sockets.pop(number).listener.on_close()
+                if carried := self.sockets.get(each.socket):
+                    carried.listener.on_frame(each)
+            elif isinstance(each, m.Pong):
+                self.pongs, self.cpu_s = each.number, each.cpu_s
+                while self._forgotten and self._forgotten[0][0] < each.number:
+                    self._forgotten.popleft()
+            else:
+                try:
+                    self._hear_of_socket(each)
+                except Exception:
+                    log.exception("a connection is ended, since its news could not be handled")
+                    self.send(m.Close(each.socket, True))
         if self._ring.taken > self._told_taken + RING_BYTES // 4:
             self._told_taken = self._ring.taken
             self.send(m.Taken(self._told_taken))
+
+    def _hear_of_socket(self, news: m.SocketNews) -> None:
+        carried = self.sockets.get(news.socket)
+        match news:
+            case m.Frame(_, frame) if carried:
+                carried.listener.on_frame(frame)
+            case m.Opened(number, peer, forwarded):
+                self.opened += 1
+                carried = CarriedSocket(self, number)
+                carried.listener = self._on_socket(carried, peer, forwarded)
+                self.sockets[number] = carried
+            case m.Held(_, size_bytes) if carried:
+                carried.meter.on_held(size_bytes)
+            case m.Chatter() if carried and not carried.meter.pay_for_frame():
+                carried.close()
+            case m.Closed(number) if carried:
+                self.sockets.pop(number).listener.on_close()

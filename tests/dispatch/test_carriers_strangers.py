@@ -1,0 +1,51 @@
+"""What one stranger, or a change of plan, can do to the other devices of a real carrier."""
+
+import asyncio
+
+import pytest
+
+from tests.clusters import eventually
+from tests.dispatch.test_carriers import start as start
+from tests.dispatch.test_ticker import HERE
+
+UPGRADE = (
+    b"GET / HTTP/1.1\r\nHost: x\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+    b"Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n"
+)
+
+
+@pytest.mark.parametrize("name", [b"X-Forwarded-For", b"Forwarded", b"X-Real-IP", b"Origin"])
+@pytest.mark.parametrize(
+    "value",
+    [b"\xff\xfe", b"\xed\xa0\x80", b"", b"\0", b"[" * 9000, b"relay ab", b"::1%\xc3\xa9"],
+    ids=lambda v: repr(v[:9]),
+)
+async def test_no_header_ends_a_carrier(start, name, value):
+    served = await start(carriers=1)
+    holder, [member] = await served.holder(), served.crew.members
+    reader, writer = await asyncio.open_connection(HERE, served._port)
+    writer.write(UPGRADE + name + b": " + value + b"\r\n\r\n")
+    await asyncio.wait([asyncio.ensure_future(reader.read(100))], timeout=1)
+    writer.close()
+    pings = member.remote.pings
+    await eventually(lambda: member.remote.pongs > pings or holder.closed.is_set())
+    assert served.crew.members == [member] and not holder.closed.is_set()
+    await served.ask(*await served.engine())
+
+
+async def test_a_device_that_was_to_move_works_again_if_carriers_are_no_longer_wanted(start, monkeypatch):
+    served = await start(devices_a_carrier=100)
+    for _ in range(8):
+        await served.holder()
+    await served.engine(holders=8)
+    devices = served.dispatcher._lease_manager.devices.values()
+    wanted = [1]
+    monkeypatch.setattr(
+        served.crew,
+        "_wanted",
+        lambda *_, **__: int(not any(each.is_moving for each in devices)) and wanted[0],
+    )
+    await eventually(lambda: any(each.is_moving for each in devices))
+    wanted[0] = 0
+    async with asyncio.timeout(5):
+        await eventually(lambda: not any(each.is_moving for each in devices))
