@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import signal
+import sys
 
 import psutil
 import pytest
@@ -52,6 +53,8 @@ async def test_a_killed_or_frozen_carrier_or_dispatcher_costs_only_time(up):
             each.resume()
             await go_on()
         orphans = carriers_of(coordinator)
+        if sys.platform == "linux":
+            with_devices(coordinator)[0].suspend()
         dispatcher.kill()
         await eventually(lambda: not set(orphans) & set(carriers_of(coordinator)))
         await go_on()

@@ -18,15 +18,18 @@ from shoal.dispatch import shared_memory as memory
 from shoal.dispatch.carriers import child, crew
 from shoal.dispatch.carriers import messages as m
 from shoal.dispatch.carriers.crew import Crew, spare_cores
+from shoal.dispatch.planning.calls import REPLY
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import pack_items
 from shoal.model.experts import work
 from shoal.process import handover
 from shoal.wire import frames, sockets
 from shoal.wire.cluster_map import Cell, ClusterMap, Process
+from shoal.wire.row_messages import Priority, Rows
 from tests.clusters import eventually
-from tests.dispatch.test_ticker import HEARTBEAT, HERE, NAT, Served
+from tests.dispatch.test_ticker import HEARTBEAT, HERE, NAT, Served, count_calls, random_row
 from tests.promises.station import SECRET
+from tests.promises.toys import toy
 
 
 def cluster_of(primaries, here):
@@ -115,6 +118,21 @@ async def test_a_working_device_moves_to_a_carrier_when_others_can_stand_in(star
     while not first.closed.is_set():
         await served.ask(link, heard)
     assert not first.refusal and spread(served) == [4, 4]
+
+
+async def test_no_device_is_blamed_for_the_calls_that_die_with_its_carrier(start):
+    served = await start(carriers=1)
+    holder, (link, heard), held = await served.holder(), await served.engine(), []
+    blamed = count_calls(served.dispatcher._planner.probation, "on_unanswered")
+    served.dispatcher._timeouts.is_over = lambda *_: False
+    await served.ask(link, heard)
+    holder.host.compute = lambda *call: held.append(call)
+    link.send(Rows(99, toy().version, 0, Priority.REPLY, False, random_row(random.Random(1))))
+    owed = served.dispatcher._planner.caller.owed
+    await eventually(lambda: any(call.purpose is REPLY for calls in owed.values() for call in calls.values()))
+    served.crew.members[0].child.process.kill()
+    await eventually(lambda: not any(owed.values()))
+    assert not blamed
 
 
 async def test_a_carrier_that_cannot_start_leaves_the_sockets_to_the_dispatcher(start, monkeypatch):

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import signal
 import socket
 import sys
 from collections.abc import Callable
@@ -16,10 +17,12 @@ from shoal.dispatch.carriers.pipe import link_over
 from shoal.ingress.sites import Sites
 from shoal.process import handover
 from shoal.process.logs import start_logging
+from shoal.system import libc
 from shoal.system.cores import unpin
 from shoal.system.renewal import renew_forever
 from shoal.wire import sockets
 
+PR_SET_PDEATHSIG = 1
 GC_THRESHOLDS = 100_000, 10, 100
 
 
@@ -48,6 +51,8 @@ async def main(name: str, supervisor: int, pipe: int, door: int, rows: int, ring
 
 
 if __name__ == "__main__":
+    if sys.platform == "linux":  # One that hangs would not see its pipe close.
+        libc.call("prctl", PR_SET_PDEATHSIG, signal.SIGKILL)
     _kernels.use_huge_pages()
     gc.freeze()
     gc.set_threshold(*GC_THRESHOLDS)

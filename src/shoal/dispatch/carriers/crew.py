@@ -131,7 +131,7 @@ class Crew:
             await asyncio.sleep(PING_S)
             now, most_s = clock.now(), 0.0
             self._own = {session: None for session in self._own if not session.closed}
-            self._dying = [child for child in self._dying if child.process.poll() is None]
+            self._reap()
             self._resting_pings, wanted = max(self._resting_pings - 1, 0), self._wanted(now)
             self._start_up_to(wanted)
             for at, member in enumerate(self.members.copy()):
@@ -218,8 +218,15 @@ class Crew:
                 )
             if not member.remote.pongs:
                 self._resting_pings = RESTING_PINGS
+            if fault:
+                self._dispatcher.on_carriers(0.0, True, clock.now())
             member.child.kill()
             self._dying.append(member.child)
+
+    def _reap(self) -> None:
+        for child in [child for child in self._dying if child.process.poll() is not None]:
+            log.info("%s has ended with status %d", child.name, child.process.returncode)
+            self._dying.remove(child)
 
     def _in_transit(self) -> bytes:
         return b"".join([member.remote.in_transit() for member in self.members])

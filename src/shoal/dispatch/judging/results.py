@@ -196,7 +196,8 @@ class Results:
         self._planner.probation.on_unanswered(call.holder.device, now)
 
     def _withdraw(self, call: Call, now: float) -> None:
-        if call.purpose is not PROBE:
+        is_excused = call.holder.carried and self.sent_at(call) <= self._timeouts.stalled_until
+        if call.purpose is not PROBE and not is_excused:
             self._planner.probation.on_unanswered(call.holder.device, now)
         self._caller.withdraw(call)
         self._planner.pass_on(call, now)
