@@ -11,9 +11,7 @@ from pathlib import Path
 import pymongo
 import pytest
 
-from shoal.cluster.endings import awaited
 from shoal.cluster.endings.entries import Deleted, TermsEnded
-from shoal.cluster.state import STATE_KEY
 from shoal.cluster.stores import secret_tag
 from shoal.config.ports import reserve_ports
 from shoal.config.settings import load_settings
@@ -28,7 +26,6 @@ from shoal.store.mongo import MongoStore
 from shoal.store.replicas.mongod import find_mongod
 from shoal.store.sqlite import SqliteStore
 from shoal.system.durable import write_private
-from tests.store.endings.test_awaited import state_of
 from tests.store.fakes import MemoryStore
 from tests.store.logs import endings_in
 from tests.store.test_backup import lone_coordinator, put, shoal_store
@@ -175,7 +172,6 @@ class TestUnderStoreUri:
             await identity.raise_format(store, secret_tag(load_settings(options[-1])))
             for name in *names, "file/kept":
                 await store.put_if_absent(name, b"private")
-            await store.put_if_absent(STATE_KEY, state_of("cd"))
             await back_up(store, tmp_path / "backup", "credit/", "credit/head")
             for name in names:
                 await endings_in(store).add(Deleted(name, b"", "no parts"), 10**10)
@@ -183,7 +179,6 @@ class TestUnderStoreUri:
                 await asyncio.to_thread(shoal_store, "restore", "--replace", tmp_path / "backup", *options)
             )
             assert [key for key, _ in await store.scan("file/")] == ["file/kept"]
-            assert not (await awaited.hear(store, load_settings(options[-1]))).lacks_log
 
     async def test_a_damaged_head_of_the_log_of_endings_is_replaced(self, tmp_path, server):
         async with closing(MongoStore(own_database(tmp_path, server, "head")[0])) as store:

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from shoal.cluster.endings.entries import COPIES, Entry
+from shoal.cluster.endings.entries import Entry
 from shoal.cluster.endings.writer import COPY_TIMEOUT_S
 from shoal.cluster.state import (
     Answer,
@@ -30,6 +30,7 @@ from shoal.steward.copier import Copier
 from shoal.wire.peers import Link, serve
 
 METRICS_KEPT_S = 3.0
+COPIES = 2  # Of a user's act, before it is confirmed. So any one folder may be lost.
 
 
 class Hub:

@@ -159,23 +159,22 @@ async def test_such_a_job_never_ends_and_goes_only_by_a_sweep(rig, here, monkeyp
         assert (await here.responses.cancel(id)).id == id
 
 
-async def test_what_a_folder_that_is_away_may_have_deleted_is_withheld(rig, here, monkeypatch):
+async def test_what_a_folder_that_is_away_may_have_deleted_is_withheld(rig, here):
     file = await here.files.create(file=jsonl([line("a")]), purpose="batch")
-    id = (await here.responses.create(**job())).id
+    id = (await here.responses.create(**job(), **NAMED)).id
     await upsert(
         rig.store, STATE_KEY, lambda _: msgspec.msgpack.encode(replace(FIRST_STATE, members=["a", "b"]))
     )
-    await upsert(rig.store, identity.KEY, lambda _: identity.encode(identity.successor("forced")))
-    rig.fronts[0]._jobs.storage._withheld.clear()
-    for fetch, its in (
-        (here.files.content, file.id),
-        (here.files.retrieve, file.id),
-        (here.responses.retrieve, id),
+    by_a_slow_clock = identity.StoreIdentity("forced", begun=1)
+    await upsert(rig.store, identity.KEY, lambda _: identity.encode(by_a_slow_clock))
+    rig.fronts[0]._jobs.storage._withholds.clear()
+    for fetch in (
+        lambda: here.files.content(file.id),
+        lambda: here.responses.retrieve(id),
+        lambda: here.responses.create(**job(), **NAMED),
     ):
         with pytest.raises(openai.InternalServerError, match="may know of a delete"):
-            await fetch(its)
-    set_clocks(rig, monkeypatch, 2)
-    assert await here.files.content((await here.files.create(file=jsonl([line("b")]), purpose="batch")).id)
+            await fetch()
     await awaited.give_up(rig.store)
-    rig.fronts[0]._jobs.storage._withheld.clear()
+    rig.fronts[0]._jobs.storage._withholds.clear()
     assert (await here.files.content(file.id)).content == jsonl([line("a")])

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from shoal.cli.store import accounts as commands
 from shoal.cluster.endings import awaited
 from shoal.cluster.endings.entries import Deleted
+from shoal.cluster.endings.folder import Folder
 from shoal.cluster.state import SAVED_NAME, STATE_KEY
 from shoal.front.accounts.keys import Account
 from shoal.steward.planner import FIRST_STATE
@@ -97,38 +98,23 @@ async def test_a_steward_that_is_killed_as_it_ends_the_wait_still_reinstates(tmp
         assert await works(left, good) and not await works(left, revoked)
 
 
-@pytest.mark.parametrize(
-    ("names", "heard", "emptied", "second_copy", "is_withheld"),
-    [
-        ("a", "", "", "a lost log", True),
-        ("a", "a", "a", "a lost log", False),
-        ("ab", "a", "", "a lost log", True),
-        ("ab", "a", "", "a read log", False),
-        ("ab", "b", "", "a read log", True),
-        ("ab", "a", "a", "a read log", True),
-        ("ab", "ab", "ab", "a lost log", False),
-        ("abc", "ab", "", "a lost log", True),
-        ("abc", "a", "", "a folder", True),
-        ("abc", "ab", "", "a folder", False),
-        ("abc", "ab", "b", "a folder", True),
-        ("abc", "axy", "", "a folder", True),
-    ],
-)
-async def test_it_waits_while_both_copies_of_an_act_may_be_unheard(
-    tmp_path, names, heard, emptied, second_copy, is_withheld
-):
+async def test_an_old_copy_of_a_folder_does_not_end_the_wait(tmp_path, forced):
+    store, *_ = forced
+    shutil.rmtree(Folder((old := Coordinator(tmp_path, "a", store)).settings.dir).path)
+    await old.serve()
+    assert await withholds(store)
+
+
+@pytest.mark.parametrize(("names", "heard"), [("a", "a"), ("ab", "ba"), ("abc", "axybc")])
+@pytest.mark.parametrize("are_empty", [False, True])
+async def test_it_waits_for_every_coordinator_whatever_its_folder(tmp_path, names, heard, are_empty):
     restored = await restored_copy((await cluster(tmp_path, names))[0], tmp_path)
-    if second_copy == "a read log":
-        await restored.put_if_absent(awaited.KEY, awaited.restored(None, "a")[awaited.KEY])
-    for name in emptied:
-        shutil.rmtree(tmp_path / name)
     for name in heard:
-        settings = Coordinator(tmp_path, name, restored).settings
-        if second_copy == "a folder":
-            settings = Mock(dir=settings.dir, store_members=dict.fromkeys(names))
-            settings.name = name
-        await awaited.hear(restored, settings)
-    assert await withholds(restored) == is_withheld
+        assert await withholds(restored)
+        if are_empty:
+            shutil.rmtree(tmp_path / name, ignore_errors=True)
+        await Coordinator(tmp_path, name, restored).serve()
+    assert not await withholds(restored)
 
 
 async def test_a_coordinator_that_joined_after_the_backup_is_awaited_through_a_second_rollback(tmp_path):

@@ -23,13 +23,13 @@ def reinstate(accounts: tuple[str, ...], everyone: bool, config: Settings) -> No
     """Let the suspended keys of ACCOUNTS work again. With none, list the suspended ones.
 
     A key that this coordinator knows to be revoked or rotated is not suspended, but ended.
-    With --all, it takes effect once enough coordinators' folders have met the store.
+    With --all, it takes effect once all coordinators' folders have met the store.
     """
     with_store(config, lambda store: effects.repeat_keys(config.dir, store))
     names = with_store(config, _lately_suspended) if everyone else accounts
     if names and everyone and with_store(config, partial(_wait_of, config)).withholds:
         with_store(config, awaited.reinstate_when_over)
-        click.echo(f"Reinstated {' '.join(names)}. Their keys work once enough coordinators have started.")
+        click.echo(f"Reinstated {' '.join(names)}. Their keys work once all coordinators have started.")
     elif names:
         with_store(config, lambda store: keys.reinstate(store, names))
         click.echo(f"Reinstated {' '.join(names)}. Their keys work within 5 s.")

@@ -12,7 +12,7 @@ from shoal.cli.store.accounts import tell_of_suspended_keys
 from shoal.cli.store.backups import tell_of_lost_writes
 from shoal.cli.store.common import VOIDS, backup_argument, config_option, run, with_store, yes_option
 from shoal.cluster import admin_keys, legacy, trials
-from shoal.cluster.endings import awaited, effects
+from shoal.cluster.endings import effects
 from shoal.cluster.library import Library
 from shoal.cluster.state import STATE_KEY, published_since, read_saved, shares_a_host, without_hosts
 from shoal.cluster.stores import (
@@ -124,16 +124,6 @@ def _check_replaceable(file: Path, config: Settings, trial: bool) -> None:
     _check_own(file, config)
 
 
-def _has_whole_log(ousted: identity.StoreIdentity | None, file: Path, config: Settings) -> bool:
-    """Whether the store that is in the way has gone on from the backup's, and has lost nothing."""
-    own = backup.read(file, identity.KEY)
-    if not (own and ousted and ousted.has_had(identity.decode(own).id)):
-        return False
-    if ousted.doubted or ousted.is_trial or ousted.format != FORMAT:
-        return False
-    return not with_store(config, lambda store: awaited.read(store, ousted), guarded=False).withholds
-
-
 @click.command()
 @backup_argument
 @config_option
@@ -167,14 +157,8 @@ def restore(file: Path, config: Settings, trial: bool, replaces: bool, yes: bool
         click.confirm("Restore?", abort=True)
     trials.note_restore(config.dir, trial)
     ousted = run(replacing.present_identity(config))
-    reads_log = bool(config.store_uri) and is_in_the_way and _has_whole_log(ousted, file, config)
 
     def later() -> dict[str, bytes]:
-        return published() | awaited.restored(
-            backup.read(file, awaited.KEY), config.name if reads_log else ""
-        )
-
-    def published() -> dict[str, bytes]:
         read = partial(backup.read, file)
         since = partial(published_since, read(STATE_KEY), saved := read_saved(config.dir), backed_up=read)
         if seen and backup.is_of(file, seen):

@@ -1,7 +1,7 @@
 """The folders that a store which went back has yet to hear from.
 
-Each confirmed act has two copies. While two are unheard, any key, file or job from before may have been
-ended, so it is withheld. That lasts until enough folders have met the store, or the operator gives them up.
+Any of them may be the last to know that a key, a file or a job was ended, since no folder can tell that it is
+an old copy. So those are withheld until all have met the store, or the operator gives them up.
 """
 
 from collections.abc import Callable
@@ -9,7 +9,6 @@ from collections.abc import Callable
 import msgspec
 from msgspec.structs import replace
 
-from shoal.cluster.endings.entries import COPIES
 from shoal.cluster.state import STATE_KEY, State, read_saved
 from shoal.cluster.stores import is_embedded
 from shoal.config.settings import Settings
@@ -21,25 +20,20 @@ KEY = "endings/awaited"
 
 
 class Awaited(msgspec.Struct, frozen=True):
-    store: str  # Its identity. Empty as a restore leaves it.
+    store: str  # Its identity.
     away: frozenset[str] = frozenset()  # Coordinators.
     heard: frozenset[str] = frozenset()
-    emptied: int = 0  # How many of those came without their folders.
-    lacks_log: bool = True  # The last store's log may have held a second copy, and is unheard.
-    log_at: str = ""  # The coordinator into whose folder a restore has read that log.
     reinstates: bool = False  # The operator wants all keys back once the wait is over.
 
     @property
     def withholds(self) -> bool:
-        return bool(self.away) and (
-            not self.heard or len(self.away) + self.emptied + self.lacks_log >= COPIES
-        )
+        return bool(self.away)
 
     @property
     def advice(self) -> str:
         return (
             f"The folders of {', '.join(sorted(self.away))} may know of later deletes and revocations. "
-            "So older files and jobs get 503, and `reinstate --all` waits, until those coordinators start. "
+            "So files and jobs get 503, and `reinstate --all` waits, until those coordinators start. "
             "If they are gone for good, run `shoal store stop-waiting`."
         )
 
@@ -51,17 +45,11 @@ class Awaited(msgspec.Struct, frozen=True):
 
     def with_folder(self, settings: Settings) -> "Awaited":
         """Once this coordinator's entries have been applied."""
-        name = settings.name
-        if not self.withholds or name in self.heard:
+        if not self.withholds:
             return self
-        heard, known = self.heard | {name}, self.with_members(settings).away
-        return replace(
-            self,
-            away=frozenset() if is_embedded(settings) else known - heard,
-            heard=heard,
-            emptied=self.emptied + (name in known and not identity.Witness(settings.dir).read()),
-            lacks_log=self.lacks_log and name != self.log_at and len(settings.store_members) < COPIES,
-        )
+        heard = self.heard | {settings.name}
+        away = frozenset() if is_embedded(settings) else self.with_members(settings).away - heard
+        return replace(self, away=away, heard=heard)
 
 
 async def read(store: Store, found: StoreIdentity | None) -> Awaited:
@@ -75,15 +63,7 @@ async def read(store: Store, found: StoreIdentity | None) -> Awaited:
         return Awaited("")
     state = await store.get(STATE_KEY)
     members = msgspec.msgpack.decode(state.value, type=State).members if state else []
-    away = frozenset(members).union(noted.away if noted.withholds else ())
-    return Awaited(found.id, away, log_at="" if noted.store else noted.log_at)
-
-
-def restored(backed_up: bytes | None, log_at: str) -> dict[str, bytes]:
-    """The record that takes the place of a backup's."""
-    noted = _decode(backed_up or b"")
-    new = Awaited("", noted.away if noted.withholds else frozenset(), log_at=log_at)
-    return {KEY: msgspec.json.encode(new)} if backed_up or log_at else {}
+    return Awaited(found.id, noted.away.union(members))
 
 
 async def begin(store: Store, settings: Settings) -> None:

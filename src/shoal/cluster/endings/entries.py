@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from shoal.cluster.bans import Bans, ListName, is_id
 
-COPIES = 2  # Of an act, before it is confirmed. So any one may be lost.
 SPARE_S = 30 * 86_400  # An entry outlives its use by this, so that a clock that is ahead drops none.
 PAGE_ENTRIES = 16  # Each append rewrites the head, so that is kept small.
 FIRST_STAMP = 1 << 32  # Lower ones are for what needs no order, or was ended before there was a log.
