@@ -19,7 +19,7 @@ First turns, and conversations that had the form throughout, keep their tokens. 
 
 Greedy replies to the prompts of `benchmarks.model.refusals`, made into follow-ups as its `--follow-ups` does, with 120 tokens at most. Each cell is valid replies, then right facts.
 
-The place was chosen on the first 70 `office` prompts, after a reply in words:
+The place was chosen on the first 70 `office` prompts, after a reply in words, which were slightly different ones:
 
 | Hint | 24 schemas, 37 facts | 46 required calls, 74 facts |
 | --- | --- | --- |

@@ -39,6 +39,25 @@ Its cost grows with requests times engines. At ten times this size, an index in 
 
 A full engine now cuts pages from the end of its least recently used sequence. It drops the sequence only if nothing of its own would be left.
 
+## Figures
+
+The three scripts, on toy models:
+
+| | 0.3.1 | Now |
+| --- | --- | --- |
+| Turns that missed after eleven minutes | 5 of 12 | 0 |
+| Rewritten turns that missed | 30 of 48 | 0, in two runs |
+| Tokens kept of 6,766, after a chat of 716 | 0 | 6,208 |
+
+`real-chat-rewritten-small.toml`, shrunk to a sixth of its devices and chats, for 55 s without its outage, on six cores of a crowded machine. Both sides evict from the end, so this is the search by itself:
+
+| Run | Tokens read again, old and new | p99 gap, s | The emulator's p99 lateness, ms |
+| --- | --- | --- | --- |
+| One after the other | 2,781 and 123 | 0.12 and 0.50 | 5 and 11 |
+| Both at once, starved of CPU | 793 and 648 | 2.6 and 1.8 | 167 and 96 |
+
+The times say nothing at that lateness, and what the search adds to a first token is not measured. Nobody traced the 648. Starved engines may have answered late, or handed chats to their mirrors.
+
 ## What it costs
 
 - A prompt under 64 tokens is not asked for. It goes where its opening's hash points, and moves to a new version at once.
