@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import random
+import signal
 from dataclasses import replace
 from pathlib import Path
 
@@ -122,15 +123,15 @@ async def test_a_working_device_moves_to_a_carrier_when_others_can_stand_in(star
 
 async def test_no_device_is_blamed_for_the_calls_that_die_with_its_carrier(start):
     served = await start(carriers=1)
-    holder, (link, heard), held = await served.holder(), await served.engine(), []
+    await served.holder()
+    (link, _), process = await served.engine(), served.crew.members[0].child.process
+    process.send_signal(signal.SIGSTOP)
+    await eventually(lambda: served.crew.members[0].is_late)
     blamed = count_calls(served.dispatcher._planner.probation, "on_unanswered")
-    served.dispatcher._timeouts.is_over = lambda *_: False
-    await served.ask(link, heard)
-    holder.host.compute = lambda *call: held.append(call)
     link.send(Rows(99, toy().version, 0, Priority.REPLY, False, random_row(random.Random(1))))
     owed = served.dispatcher._planner.caller.owed
     await eventually(lambda: any(call.purpose is REPLY for calls in owed.values() for call in calls.values()))
-    served.crew.members[0].child.process.kill()
+    process.kill()
     await eventually(lambda: not any(owed.values()))
     assert not blamed
 
