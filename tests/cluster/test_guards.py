@@ -20,7 +20,7 @@ from tests.clusters import TIMEOUT_S, eventually
 pytestmark = pytest.mark.cluster
 
 ADMIN = r"/v1/(accounts|bans|devices|offenders|volunteer-terms|job-pause).*|/publish/.*"
-USERS = r"/v1/(chat/completions|completions|(responses|files|batches|models).*)"
+USERS = r"/v1/(chat/completions|completions|(messages|responses|files|batches|models).*)"
 LISTS = r"(GET|HEAD) /v1/(files|batches)"  # Without keys, only their ids keep these private.
 PEERS = r"/keys.*"
 # A device's own signature guards its attestation and its key, and the rest is public.

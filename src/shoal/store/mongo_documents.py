@@ -35,6 +35,9 @@ async def add_guards(records: AsyncCollection[Document], some: list[tuple[str, R
         )
         for key, record in some
     ]
+    if records.database.name == "config":  # MongoDB allows no transaction there. Each write is safe alone.
+        await records.bulk_write(writes)
+        return
     async with records.database.client.start_session() as session:
         await session.with_transaction(lambda _: records.bulk_write(writes, session=session))
 
