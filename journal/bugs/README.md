@@ -528,3 +528,4 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [More tests that failed by chance](more-tests-that-failed-by-chance.md)
 - [The black-box judge excused too much](the-judge-excused-too-much.md)
 - [The judge took a probe for the next call](the-judge-took-a-probe-for-a-call.md)
+- [One stranger could end, fill or stall a carrier](strangers-against-a-carrier.md)

@@ -23,6 +23,10 @@ from shoal.wire.cluster_map import ClusterMap
 
 log = logging.getLogger(__name__)
 
+# A socket's frames that answer no call, from one ping to the next. The dispatcher limits them too, but one
+# read can bring a million before its word comes back.
+MOST_UNASKED_A_PING = 2048
+
 
 class Holding(NamedTuple):
     codec: CallCodec
@@ -41,7 +45,7 @@ class CarriedDevice:
         self.owed: dict[int, Owed] = {}
         # By call: proofs that wait for their check. No other frame waits, so a stranger can't pile any up.
         self.waiting: dict[int, bytes] = {}
-        self._carrier = carrier
+        self._carrier, self._unasked, self._ping = carrier, 0, 0
 
     def on_frame(self, frame: bytes) -> None:
         owed = self.owed.get(call := frames.call_of_result(frame))
@@ -60,7 +64,7 @@ class CarriedDevice:
 
     def pay_for_frame(self) -> bool:
         self._carrier.tell(m.Chatter(self.number))
-        return True
+        return self._may_go_on()
 
     def on_held(self, size_bytes: int) -> None:
         self._carrier.tell(m.Held(self.number, size_bytes))
@@ -81,10 +85,18 @@ class CarriedDevice:
             log.exception("a connection is ended, since its result could not be checked")
             self.socket.drop()
 
+    def _may_go_on(self) -> bool:
+        if self._ping != self._carrier.ping:
+            self._unasked, self._ping = 0, self._carrier.ping
+        self._unasked += 1
+        return self._unasked < MOST_UNASKED_A_PING
+
     def _take(self, frame: bytes) -> None:
         carrier = self._carrier
         if (owed := self.owed.pop(frames.call_of_result(frame), None)) is None:
             carrier.tell(m.Frame(self.number, frame))
+            if not self._may_go_on():
+                self.socket.close()
             return
         holding, ask, binding = owed
         work = write_work(*holding.layout, ask.wants, ask.items) if ask.wants & PROOFS else b""
@@ -103,7 +115,7 @@ class Carrier:
     ) -> None:
         """`soon` calls back once what was told has left, and the sockets have been looked at."""
         self.map: ClusterMap | None = None
-        self.ring = RingWriter(ring_file)
+        self.ring, self.ping = RingWriter(ring_file), 0
         self.tell, self._soon = tell, soon
         self._region = cache(lambda region: memoryview(map_region(rows_file, region)))
         self._checker = cache(lambda *shape: Checker(self._secrets.check, *shape))
@@ -147,6 +159,7 @@ class Carrier:
                 case m.Taken(position):
                     self.ring.taken = position
                 case m.Ping(number):
+                    self.ping = number
                     self.tell(m.Pong(number, time.process_time()))
                 case m.Hold() if device := self._devices.get(order.socket):
                     device.holdings[order.pool] = self._holding(order)
