@@ -17,6 +17,8 @@ from shoal.model.trunk.arena import (
     DRAFT_HEAD,
     FOLLOW_ITSELF,
     FOLLOW_MODEL,
+    HEAD,
+    LOGITS_ROWS,
     ORDER,
     SLOTS,
     STAGE,
@@ -228,6 +230,7 @@ def test_free_pages_give_their_memory_back(monkeypatch):
     [
         {"arena": 1},
         {"stage": 1000},
+        {"stage": HEAD, "logits": LOGITS_ROWS - 1},
         {"first": SLOTS},
         {"slot": SLOTS - 1},
         {"slot": -1},

@@ -15,7 +15,7 @@ def bind(
     /,
 ) -> object: ...
 def advance(build: int, trunk: object, steps: Sequence[Step], /) -> list[bytes]: ...
-def run_layers(
+def run_orders(
     build: int,
     trunk: object,
     embedding: memoryview,

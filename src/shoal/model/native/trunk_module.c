@@ -47,6 +47,7 @@ typedef struct {
     int8_t **addresses; /* of their bytes */
     size_t layer, rows, out_bytes, order;
     Row first;
+    char *logits; /* where a head's order wants them */
 } Step;
 
 static void release_steps(Step *steps, size_t count) {
@@ -277,7 +278,8 @@ typedef struct {
     uint32_t first, slot, rows, position, logits, urgency;
 } Order;
 
-enum { TOKENS, TABLES, HIDDEN, EXPERT_OUTPUT, ROUTED, PAGES, ARENA_PARTS };
+enum { TOKENS, TABLES, HIDDEN, EXPERT_OUTPUT, ROUTED, PAGES, LOGITS, ARENA_PARTS };
+enum { HEAD_STAGE = -1 };
 
 /* The address of the first of so many items, each of that size, in a part of the arena. */
 static void *find_items(PyObject *arena, int part, size_t first, size_t count, size_t size) {
@@ -323,24 +325,45 @@ static bool read_order(const Trunk *trunk, PyObject *embedding, PyObject *arenas
         return trunk_refuse("an order's arena must be attached");
     }
     const size_t slot = order->slot, rows = order->rows, size = trunk->hidden * sizeof(float);
-    if ((size_t)order->stage >= trunk->expert_layers || !rows || order->position + rows > trunk->context) {
+    const bool is_head = order->stage == HEAD_STAGE;
+    if (order->stage >= (int64_t)trunk->expert_layers || !rows || order->position + rows > trunk->context) {
         return trunk_refuse("an order needs a layer of the model, and rows that fit its context");
     }
     step->pages = Py_NewRef(arena);
-    step->layer = (size_t)order->stage;
+    step->layer = is_head ? HEAD : (size_t)order->stage;
     step->rows = rows;
-    step->out_bytes = row_bytes(trunk);
+    step->out_bytes = is_head ? trunk->vocab * sizeof(float) : row_bytes(trunk);
     step->first.position = order->position;
     step->first.hidden = find_items(arena, HIDDEN, slot, rows, size);
-    step->first.out = find_items(arena, ROUTED, slot, rows, step->out_bytes);
     step->first.mixed = step->layer ? find_items(arena, EXPERT_OUTPUT, slot, rows, size) : NULL;
+    if (is_head) return (step->logits = find_items(arena, LOGITS, order->logits, rows, step->out_bytes)) && !PyErr_Occurred();
+    step->first.out = find_items(arena, ROUTED, slot, rows, step->out_bytes);
     const uint32_t *tokens = step->layer ? NULL : find_items(arena, TOKENS, slot, rows, sizeof *tokens);
     return !PyErr_Occurred() && (!tokens || embed(trunk, embedding, tokens, step)) &&
            find_pages(trunk, order, arena, step);
 }
 
+/* The kernels write a batch's logits one after another, so those are copied to their arenas afterwards. */
+static bool run_ordered_steps(const Kernels *kernels, const Trunk *trunk, Step *steps, size_t count) {
+    size_t bytes = 0;
+    for (Step *step = steps; step < steps + count; step++) bytes += step->logits ? step->rows * step->out_bytes : 0;
+    char *logits = PyMem_Malloc(bytes), *next = logits;
+    if (!logits) return PyErr_NoMemory();
+    for (Step *step = steps; step < steps + count; step++) {
+        if (!step->logits) continue;
+        step->first.out = next;
+        next += step->rows * step->out_bytes;
+    }
+    const bool is_done = run_steps(kernels, trunk, steps, count);
+    for (Step *step = steps; is_done && step < steps + count; step++) {
+        if (step->logits) memcpy(step->logits, step->first.out, step->rows * step->out_bytes);
+    }
+    PyMem_Free(logits);
+    return is_done;
+}
+
 /* (build, trunk, embedding, arenas, orders) */
-static PyObject *run_layers(PyObject *module, PyObject *const *args, Py_ssize_t given) {
+static PyObject *run_orders(PyObject *module, PyObject *const *args, Py_ssize_t given) {
     if (!expect_arguments(given, 5)) return NULL;
     const Kernels *kernels = find_build(args[0]);
     const Trunk *trunk = kernels ? PyCapsule_GetPointer(args[1], TRUNK_CAPSULE) : NULL;
@@ -356,9 +379,9 @@ static PyObject *run_layers(PyObject *module, PyObject *const *args, Py_ssize_t 
     for (size_t i = 0; is_sound && i < orders; i++) {
         Order order;
         memcpy(&order, PyBytes_AS_STRING(args[4]) + i * sizeof order, sizeof order);
-        if (order.stage >= 0) is_sound = read_order(trunk, args[2], args[3], &order, &steps[count++]);
+        if (order.stage >= HEAD_STAGE) is_sound = read_order(trunk, args[2], args[3], &order, &steps[count++]);
     }
-    is_sound = is_sound && run_steps(kernels, trunk, steps, count);
+    is_sound = is_sound && run_ordered_steps(kernels, trunk, steps, count);
     release_steps(steps, count);
     return is_sound ? PyLong_FromSize_t(orders - count) : NULL;
 }
@@ -403,7 +426,7 @@ static PyMethodDef methods[] = {
     {"bind", trunk_bind, METH_VARARGS, NULL},
     {"advance", (PyCFunction)(void (*)(void))advance, METH_FASTCALL, NULL},
     {"logits", (PyCFunction)(void (*)(void))logits, METH_FASTCALL, NULL},
-    {"run_layers", (PyCFunction)(void (*)(void))run_layers, METH_FASTCALL, NULL},
+    {"run_orders", (PyCFunction)(void (*)(void))run_orders, METH_FASTCALL, NULL},
     {"sample", sample, METH_VARARGS, NULL},
     {NULL},
 };

@@ -57,7 +57,9 @@ class StepBackend:
 
     def run(self, orders: bytes) -> None:
         self._advance([order for order in each_order(orders) if order.stage >= 0])
-        self._run_ends(orders)
+        if heads := [order for order in each_order(orders) if order.stage == HEAD]:
+            self._score(heads, self._trunk.logits)
+        self._run_module(orders)
 
     def _advance(self, orders: list[Order]) -> None:
         steps = []
@@ -70,17 +72,13 @@ class StepBackend:
         for order, rows in zip(orders, self._trunk.advance(steps) if steps else (), strict=True):
             self._put_routed(order, rows)
 
-    def _run_ends(self, orders: bytes) -> None:
-        """The stages that come after the last layer."""
+    def _run_module(self, orders: bytes) -> None:
         by_stage = defaultdict[int, list[Order]](list)
         for order in each_order(orders):
-            if order.stage < 0:
+            if order.stage < HEAD:
                 by_stage[order.stage].append(order)
         module = self._trunk.multi_token
         for stage, some in by_stage.items():
-            if stage == HEAD:
-                self._score(some, self._trunk.logits)
-                continue
             assert module
             if stage == DRAFT_HEAD:
                 self._score(some, module.logits)
@@ -135,11 +133,11 @@ def _plain_page(number: int, arena: Arena, page: int) -> memoryview:
 
 
 class NativeBackend(StepBackend):
-    """The C kernels read layers' orders themselves, so those cost no Python."""
+    """The C kernels read the orders of layers and the head themselves, so those cost no Python."""
 
     def __init__(self, trunk: Trunk, kernels: NativeTrunk, threads: int) -> None:
         super().__init__(trunk, threads)
-        self._run_layers = kernels.run_layers
+        self._run_orders = kernels.run_orders
         self._views: dict[int, tuple[memoryview, ...]] = {}
 
     def attach(self, number: int, arena: Arena) -> None:
@@ -151,8 +149,8 @@ class NativeBackend(StepBackend):
         del self._views[number]
 
     def run(self, orders: bytes) -> None:
-        if self._run_layers(self._views, orders):
-            self._run_ends(orders)
+        if self._run_orders(self._views, orders):
+            self._run_module(orders)
 
 
 def on_cpu(trunk: Trunk, threads: int = 1) -> Backend:

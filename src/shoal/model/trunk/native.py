@@ -43,9 +43,9 @@ class NativeTrunk:
         )
         self._build = BUILDS[build]
         self._vocab = shape.vocab
-        # Takes arenas' views by their numbers, and orders. Returns how many it left, as being of no layer.
-        self.run_layers = functools.partial(
-            _trunk_kernels.run_layers, self._build, self._trunk, weights.ends.embedding.data
+        # Takes arenas' views by number, and orders. Returns how many it left: the multi-token module's.
+        self.run_orders = functools.partial(
+            _trunk_kernels.run_orders, self._build, self._trunk, weights.ends.embedding.data
         )
 
     def advance(self, steps: Sequence[Step]) -> list[bytes]:
@@ -57,7 +57,15 @@ class NativeTrunk:
 
 
 def views_of(arena: Arena) -> tuple[memoryview, ...]:
-    parts = arena.tokens, arena.tables, arena.hidden, arena.expert_output, arena.routed, arena.pages
+    parts = (
+        arena.tokens,
+        arena.tables,
+        arena.hidden,
+        arena.expert_output,
+        arena.routed,
+        arena.pages,
+        arena.logits,
+    )
     return tuple(part.data for part in parts)
 
 
