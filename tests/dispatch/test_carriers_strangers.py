@@ -66,19 +66,16 @@ async def test_a_flood_ends_at_the_carrier_before_its_dispatcher_has_heard_of_it
     )
 
 
-async def test_a_device_that_was_to_move_works_again_if_carriers_are_no_longer_wanted(start, monkeypatch):
+async def test_a_device_that_began_to_move_is_hung_up_on_though_no_carrier_is_wanted(start, monkeypatch):
     served = await start(devices_a_carrier=100)
     for _ in range(8):
         await served.holder()
     await served.engine(holders=8)
-    devices = served.dispatcher._lease_manager.devices.values()
-    wanted = [1]
-    monkeypatch.setattr(
-        served.crew,
-        "_wanted",
-        lambda *_, **__: int(not any(each.is_moving for each in devices)) and wanted[0],
-    )
-    await eventually(lambda: any(each.is_moving for each in devices))
-    wanted[0] = 0
-    async with asyncio.timeout(5):
-        await eventually(lambda: not any(each.is_moving for each in devices))
+    devices, moving = served.dispatcher._lease_manager.devices.values(), []
+
+    def wanted_until_one_moves(*_, **__):
+        moving.extend(each for each in devices if each.is_moving)
+        return int(not moving)
+
+    monkeypatch.setattr(served.crew, "_wanted", wanted_until_one_moves)
+    await eventually(lambda: moving and not any(each.connected for each in moving))
