@@ -146,7 +146,8 @@ class CarriedWire(Wire):
 
     def _leave(self, frame):
         if frame[0] == frames.CALL:
-            call, *_, work = frames.unpack_call(frame)
+            call, *_, leases, work = frames.unpack_call(frame)
+            assert sorted(frames.unpack_lease_ids(leases)) == self._calls[call][0], "it names other leases"
             assert work == self.works[call], "a row was overwritten before its carrier had read it"
         if self.open:
             self.rig.after(self.device.delay_s, self.device.act, self.device.receive, self, frame)
@@ -247,6 +248,17 @@ def test_rows_stay_until_a_frozen_carrier_has_heard_that_their_calls_have_ended(
     assert asked and rows.taken[list(asked)].all()
     wire.carrier.wake()
     rig.run_until(lambda: not rows.taken.any())
+
+
+def test_the_answer_to_an_earlier_ping_frees_no_rows():
+    near = carried_rig().station.carriers[0].near
+    near.ping()
+    near.keep(b"items")
+    near.ping()
+    near.hear([m.Pong(near.pings - 1, 0.0)])
+    assert near.in_transit() == b"items"
+    near.hear([m.Pong(near.pings, 0.0)])
+    assert not near.in_transit()
 
 
 def test_rows_that_came_before_the_first_carrier_are_shared_too(monkeypatch):
