@@ -102,7 +102,7 @@ class Saboteur:
             print(f"{time.strftime('%X')} {what} {len(struck)} carriers: {victim.name}", flush=True)
             _signal_all(struck, signal.SIGSTOP if frozen_s else signal.SIGKILL)
             time.sleep(frozen_s / 2)
-            if what == "orphan":  # They wake with orders from a dispatcher that has been replaced.
+            if what == "orphan":
                 victim.crash("dispatcher")
             time.sleep(frozen_s / 2)
             _signal_all(struck, signal.SIGCONT)

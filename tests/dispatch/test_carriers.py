@@ -121,12 +121,17 @@ async def test_a_working_device_moves_to_a_carrier_when_others_can_stand_in(star
     assert not first.refusal and spread(served) == [4, 4]
 
 
-async def test_no_device_is_blamed_for_the_calls_that_die_with_its_carrier(start):
+@pytest.mark.parametrize("was_late", [True, False])
+async def test_no_device_is_blamed_for_the_calls_that_die_with_its_carrier(start, monkeypatch, was_late):
     served = await start(carriers=1)
     await served.holder()
     (link, _), process = await served.engine(), served.crew.members[0].child.process
     process.send_signal(signal.SIGSTOP)
-    await eventually(lambda: served.crew.members[0].is_late)
+    if was_late:
+        await eventually(lambda: served.crew.members[0].is_late)
+    else:
+        monkeypatch.setattr(crew, "LATE_PINGS", 10**6)
+        served.dispatcher._timeouts.is_over = lambda *_: False
     blamed = count_calls(served.dispatcher._planner.probation, "on_unanswered")
     link.send(Rows(99, toy().version, 0, Priority.REPLY, False, random_row(random.Random(1))))
     owed = served.dispatcher._planner.caller.owed
