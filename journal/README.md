@@ -84,6 +84,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [FP8, YaRN, Qwen3-Coder and Kimi K2](more-models.md)
 - [A CPU trunk near the processor's limit](cpu-trunk.md)
 - [One trunk for all engines](shared-trunk.md)
+- [An emulated card, and whether batches should mix layers](emulated-card.md)
 - [The trunk on a GPU, built without a card](gpu-trunk.md)
 - [Coordinators that keep no slices](slice-store.md)
 - [Serving the whole model](whole-model.md)

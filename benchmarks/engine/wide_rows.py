@@ -3,8 +3,8 @@
     taskset -c 0-5 python -m benchmarks.engine.wide_rows --chats 250
 
 Two real engines mirror each other, each on its own core, and the real trunk's process has a third. Its
-backend moves every byte and waits for an ASSUMED time, but computes nothing, so no reply is checked. Each
-layer has a stand-in dispatcher, without TLS. Replies have a context of about 1,300, most of it shared.
+backend is the emulated card, with the ASSUMED times of whole-server.toml. Each layer has a stand-in
+dispatcher without TLS, so no reply is checked. Replies have a context of about 1,300, most of it shared.
 """
 
 import argparse
@@ -17,7 +17,6 @@ import os
 import random
 import sys
 import tempfile
-import threading
 import time
 from functools import partial
 from pathlib import Path
@@ -28,13 +27,16 @@ import numpy as np
 import uvloop
 
 from benchmarks.engine import rows as narrow
+from benchmarks.engine.mixed_layers import CARD
 from benchmarks.engine.rows import HOST, SECURITY, free_processes, run
 from shoal.deploy.local import plan_cluster
 from shoal.engine.rules import Rules
+from shoal.lab.card.backend import EmulatedCard
+from shoal.lab.card.figures import CPU, LATE
+from shoal.lab.card.hashed import HashedTrunk
 from shoal.model.experts.packing import pack
 from shoal.model.toy import make_toy
 from shoal.model.toy_trunk import DEEPSEEK_V3 as SHAPE
-from shoal.model.trunk.arena import HEAD, each_order
 from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.model.trunk.spec import routed_type
 from shoal.process import supervisor, trunk_link
@@ -46,47 +48,22 @@ from shoal.wire.cluster_map import Cell, ClusterMap
 from shoal.wire.row_messages import Attach, CellHealth, ExpertOutput, Health, Rows, ToDispatcher, Verdict
 
 PREFIX_TOKENS, REPLY_S, SPREAD_S, CHECK_S = 1280, 0.02, 0.005, 0.4
-BATCH_S, ROW_S = 145e-6, 3e-6
 ROW_BYTES = routed_type(SHAPE).itemsize
 
 
-class Mover:
-    most_pages, most_rows = None, 256
-
-    def __init__(self, model, settings):
-        rng = np.random.default_rng(0)
-        self._logits, self._row = rng.normal(0, 3, 2 * SHAPE.vocab).astype("f4"), rng.bytes(ROW_BYTES)
-        self._arenas, self._card, self._busy_s = {}, threading.Lock(), 0.0
-        self.attach, self.detach = self._arenas.__setitem__, self._arenas.pop
-
-    def busy_s(self):
-        return self._busy_s
-
-    def run(self, orders):
-        rows = 0
-        for order in each_order(orders):
-            arena, slots = self._arenas[order.arena], slice(order.slot, order.slot + order.rows)
-            arena.expert_output[slots].tobytes()
-            if order.stage == HEAD:
-                at = random.randrange(SHAPE.vocab)
-                arena.logits[order.logits : order.logits + order.rows] = self._logits[at : at + SHAPE.vocab]
-            else:
-                arena.routed[slots] = np.frombuffer(self._row, np.uint8)
-            rows += order.rows
-        with self._card:
-            time.sleep(BATCH_S + ROW_S * rows)
-            self._busy_s += ROW_S * rows
-
-
-async def trunk(model, cluster, settings, counters):
+async def trunk(model, cluster, settings, counters, slowdown):
     pin_to(core_numbers()[narrow.ENGINES])
+    card = EmulatedCard(
+        HashedTrunk(SHAPE, [], 0), msgspec.structs.replace(CARD, slowdown=slowdown, cache_gb=129)
+    )
     gc.freeze()
     readers, library = [], SimpleNamespace(model=lambda version: model)
     role = SimpleNamespace(settings=settings, library=library, map=cluster, report_metrics=readers.append)
-    serving = asyncio.create_task(serve_trunk(role, Mover))
+    serving = asyncio.create_task(serve_trunk(role, lambda *_: card))
     while not serving.done():
         await asyncio.sleep(1)
-        counters.put(("trunk", readers[0]() | {"at": time.monotonic(), "loop_s": time.thread_time()}))
+        clocks = {"at": time.monotonic(), "loop_s": time.thread_time(), "cpu_s": time.process_time()}
+        counters.put(("trunk", readers[0]() | card.totals | clocks))
     serving.result()
 
 
@@ -163,12 +140,15 @@ def report(samples, began):
     batches, batched, loop_s = (
         grown(name, ["trunk"]) for name in ("batches_total", "batched_rows_total", "loop_s")
     )
+    trunk_s, card_s, late_s = (grown(name, ["trunk"]) for name in ("cpu_s", CPU, LATE))
     print(
         f"An engine: {rows / grown('at'):,.0f} rows/s, {1e6 * cpu_s / rows:.0f} µs a row,",
         f"{1e6 * grown('system') / rows:.0f} in the kernel, {cpu_s / grown('at'):.0%} busy.",
         f"A layer: {1e3 * grown('layer_away_seconds_total') / rows:.1f} ms away,",
         f"{1e3 * grown('layer_inside_seconds_total') / rows:.1f} in the engine and the trunk.",
-        f"The trunk's loop: {1e6 * loop_s / batches:.0f} µs a batch of {batched / batches:.1f} rows",
+        f"The trunk's loop: {1e6 * loop_s / batches:.0f} µs a batch of {batched / batches:.1f} rows.",
+        f"Its process: {1e6 * (trunk_s - card_s) / batched:.0f} µs a row, besides the emulated card's",
+        f"{1e6 * card_s / batched:.0f}, which is {1e6 * late_s / batches:.0f} µs late on its ASSUMED times",
     )
 
 
@@ -194,7 +174,7 @@ def main(options, folder):
     for index in range(narrow.ENGINES):
         start(narrow.engine, model, cluster, index, settings, rules, counters)
     os.environ[trunk_link.VARIABLE] = str(door.of_trunk.fileno())
-    start(trunk, model, cluster, settings, counters)
+    start(trunk, model, cluster, settings, counters, options.slowdown)
     print("engines and trunk:", *(process.pid for process in processes), flush=True)
     os.sched_setaffinity(0, others)
     for at in range(len(others)):
@@ -212,6 +192,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--chats", type=int, default=250, help="at each engine")
     parser.add_argument("--seconds", type=float, default=12)
+    parser.add_argument("--slowdown", type=float, default=1.0, help="of the card")
     parser.add_argument("--top-p", type=float, default=1.0)
     with tempfile.TemporaryDirectory() as name:
         main(parser.parse_args(), Path(name))

@@ -37,6 +37,15 @@ def other(tmp_path):
 
 
 @pytest.mark.cluster
+def test_an_emulated_card_is_audited_and_counted_apart(tmp_path):
+    run("shoal", "bench", TINY.with_name("card-tiny.toml"), "--out", tmp_path / "out", "--dir", tmp_path)
+    report = json.loads((tmp_path / "out/report.json").read_text())
+    assert report["tokens_checked"] and report["card_times_assumed"]["batch_us"] == 80
+    assert report["card_cpu_us_per_row"] > 0 and report["card_busy_share"] > 0
+    assert report["server_parts_us"]["trunk"] < report["cpu_us_per_row"]["trunk"]
+
+
+@pytest.mark.cluster
 def test_a_scenario_runs_against_another_releases_coordinators(tmp_path, other):
     run("shoal", "bench", TINY, "--release", other, "--out", tmp_path / "out", "--dir", tmp_path)
     report, log = (

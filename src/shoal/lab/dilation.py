@@ -8,7 +8,7 @@ from shoal.errors import BadInput
 from shoal.lab.scenario import Scenario
 
 RATES = ("_mbit", "_gbit")
-TIMES = ("_s", "_ms", "_s_range")
+TIMES = ("_s", "_ms", "_us", "_ns", "_s_range")
 
 
 def dilate(scenario: Scenario, factor: float, duration_s: float | None = None) -> dict[str, Any]:

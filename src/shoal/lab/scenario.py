@@ -74,7 +74,7 @@ class ModelShape(StrictTable, frozen=True, kw_only=True):
     hot_experts: Share
     hot_share: Share
     hot_layout: Literal["scattered", "adjacent"] = "scattered"
-    architecture: Literal["plain", "deepseek_v3", "deepseek_v3_trunk"] = "plain"
+    architecture: Literal["plain", "deepseek_v3", "deepseek_v3_cache", "deepseek_v3_trunk"] = "plain"
     arithmetic: Literal[1, 2] = 2
     folded: bool = False
     full_hidden: Width
@@ -172,6 +172,19 @@ class Drafts(StrictTable, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if (self.acceptance is None) == (self.fit is None):
             raise ValueError("give either `acceptance` or `fit`")
+
+
+class Card(StrictTable, frozen=True, kw_only=True):
+    """An emulated GPU for each coordinator's trunk. Its times are assumed."""
+
+    batch_us: NotNegative
+    layer_us: NotNegative
+    row_us: NotNegative
+    position_ns: NotNegative
+    bus_gbit: Positive
+    cache_gb: Positive
+    slowdown: Positive = 1.0
+    acceptance: Share = 0.0
 
 
 class BaseEvent(StrictTable, frozen=True, kw_only=True, tag_field="do"):
@@ -300,6 +313,7 @@ class Scenario(StrictTable, frozen=True, kw_only=True):
     # An emulated drafter gave up to 1.6 times the tokens, and under a tenth with CPU short. Its acceptance is
     # assumed, so the main figures are without it. Add it to study drafts (journal/drafts-under-load.md).
     drafts: Drafts | None = None
+    card: Card | None = None
     events: list[Event] = []
     expect: Expect = Expect()
 
@@ -310,6 +324,8 @@ class Scenario(StrictTable, frozen=True, kw_only=True):
                 raise ValueError(f"two of `{key}` have the `name` {max(names, key=names.count)!r}")
         if self.batch and self.batch.at_s >= self.duration_s:
             raise ValueError("`at_s` is not before `duration_s` - at `$.batch`")
+        if self.card and (self.drafts or self.model.architecture != "deepseek_v3_cache"):
+            raise ValueError('`card` needs the `architecture` "deepseek_v3_cache", and makes its own drafts')
         for number, event in enumerate(self.events):
             if problem := self._problem_with(event):
                 raise ValueError(f"{problem} - at `$.events[{number}]`")
@@ -319,6 +335,8 @@ class Scenario(StrictTable, frozen=True, kw_only=True):
             return "`at_s` is after `duration_s`"
         if isinstance(event, Publish) and self.model.folded:
             return "a `folded` model has only one version"
+        if isinstance(event, Publish) and self.card:
+            return "an emulated `card` holds only one version"
         if isinstance(event, CoordinatorEvent) and event.which not in ("leader", *range(self.coordinators)):
             return f"`which` is {event.which}, but `coordinators` is {self.coordinators}"
         if isinstance(event, DeviceEvent) and not any(
@@ -363,10 +381,11 @@ def _read(path: Path, depth_left: int) -> dict[str, Any]:
 
 
 def _extend(base: dict[str, Any], changes: dict[str, Any]) -> dict[str, Any]:
-    """`model` changes key by key, as do `devices` and `chats` of the same name; all else is replaced."""
+    """`model` and `card` change key by key, as do `devices` and `chats` of one name. All else is replaced."""
     tables = base | changes
-    if isinstance(base.get("model"), dict) and isinstance(changes.get("model"), dict):
-        tables["model"] = base["model"] | changes["model"]
+    for key in ("model", "card"):
+        if isinstance(base.get(key), dict) and isinstance(changes.get(key), dict):
+            tables[key] = base[key] | changes[key]
     for key in ("devices", "chats"):
         if _are_named(base.get(key)) and _are_named(changes.get(key)):
             by_name: dict[str, dict[str, Any]] = {}

@@ -64,7 +64,7 @@ def make_toy(
     hot_share: float = 0.4,
     hot_layout: Literal["scattered", "adjacent"] = "scattered",
     context: int = 8192,
-    architecture: Literal["plain", "deepseek_v3", "deepseek_v3_trunk"] = "plain",
+    architecture: Literal["plain", "deepseek_v3", "deepseek_v3_cache", "deepseek_v3_trunk"] = "plain",
     with_slices: bool = True,
     arithmetic: int = 1,  # So that a seed gives the version that it always gave.
     multi_token: bool = False,
@@ -78,11 +78,14 @@ def make_toy(
     shape = _architecture(layers, experts, top_k, hidden, intermediate, context)
     if architecture == "deepseek_v3":
         shape = _like_deepseek(shape)
+    elif architecture == "deepseek_v3_cache":
+        shape = _with_deepseeks_cache(shape)
     elif architecture == "deepseek_v3_trunk":
         shape = _with_deepseeks_trunk(shape)
     elif architecture != "plain":
         raise BadInput(
-            f"architecture must be 'plain', 'deepseek_v3' or 'deepseek_v3_trunk', not {architecture!r}"
+            "architecture must be 'plain', 'deepseek_v3', 'deepseek_v3_cache' or 'deepseek_v3_trunk', "
+            f"not {architecture!r}"
         )
     shape = msgspec.structs.replace(shape, draft_layers=int(multi_token))
     skew = _Skew(float(hot_experts), float(hot_share), hot_layout)
@@ -233,6 +236,19 @@ def _with_deepseeks_trunk(shape: Architecture) -> Architecture:
         dense_intermediate=DEEPSEEK_V3.dense_intermediate,
         shared_intermediate=DEEPSEEK_V3.shared_intermediate,
         latent=DEEPSEEK_V3.latent,
+    )
+
+
+def _with_deepseeks_cache(shape: Architecture) -> Architecture:
+    """All that leaves its trunk has the true size: the KV and the logits. The weights are few."""
+    whole = _with_deepseeks_trunk(shape)
+    assert whole.latent
+    return msgspec.structs.replace(
+        whole,
+        heads=shape.heads,
+        dense_intermediate=2 * _HEAD_DIM,
+        shared_intermediate=0,
+        latent=msgspec.structs.replace(whole.latent, query_rank=2 * _HEAD_DIM),
     )
 
 

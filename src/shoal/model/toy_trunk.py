@@ -37,8 +37,8 @@ ROUTER_GAIN = 0.5  # Low, so that every chosen expert has a gate that matters.
 
 _ATTENTION_GAIN = 1.25
 _CHOICE_BIAS_RMS = 0.01
-_HEAD_GAIN = 1.5
-_NEVER = -1000  # The bias of tokens that are not words. No temperature up to 2 overcomes it.
+HEAD_GAIN = 1.5
+NEVER = -1000  # The bias of tokens that are not words. No temperature up to 2 overcomes it.
 
 
 def toy_layer(label: str, shape: Architecture, index: int, floor: int) -> Layer:
@@ -53,8 +53,8 @@ def toy_draft_layer(label: str, shape: Architecture, floor: int) -> DraftLayer:
 
 
 def toy_ends(label: str, shape: Architecture) -> Ends:
-    head = random_linear(f"{label} head", shape.vocab, shape.hidden, _HEAD_GAIN)
-    head.bias[len(toy_words()) :] = _NEVER
+    head = random_linear(f"{label} head", shape.vocab, shape.hidden, HEAD_GAIN)
+    head.bias[len(toy_words()) :] = NEVER
     return Ends(
         embedding=float_noise(f"{label} embedding", shape.vocab, shape.hidden),
         rope=rope_table(shape.context, rope_frequencies(shape.head_dim, 10_000.0)),

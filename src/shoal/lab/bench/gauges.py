@@ -13,6 +13,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from shoal.lab.bench.journal import Counters, Gauge, Journal
 from shoal.lab.bench.layer_time import COUNTERS
 from shoal.lab.bench.observer import POLL_S, TIMEOUT_S
+from shoal.lab.card import figures
 from shoal.lab.clock import Clock
 from shoal.lab.load.timing import WINDOW_S
 from shoal.lab.trust import trusted
@@ -39,7 +40,7 @@ def note_metrics(text: str, at_s: float, journal: Journal) -> None:
     for sample in (sample for family in text_string_to_metric_families(text) for sample in family.samples):
         if sample.name in (MEDIAN, P99, DRAFTS, KEPT) and sample.value:
             journal.add(Gauge(at_s, sample.labels["process"], sample.name, sample.value))
-        elif (name := sample.name.removeprefix("shoal_")) in COUNTERS:
+        elif (name := sample.name.removeprefix("shoal_")) in COUNTERS or name in figures.COUNTERS:
             by_process[sample.labels["process"]][name] = sample.value
     for process, totals in by_process.items():
         journal.add(Counters(at_s, process, totals))

@@ -28,7 +28,7 @@ Totals = dict[str, float]
 def layer_fields(
     readings: Sequence[Counters], emulated: EmulatedCalls | None, duration_s: float
 ) -> dict[str, Any]:
-    grown, whole = _growth(readings, duration_s)
+    grown, whole = growth(readings, duration_s)
     if not (emulated and grown.keys() >= COUNTERS and all(grown[count] for count in MEANS.values())):
         return dict.fromkeys([*FIELDS, "layer_parts_ms"])
     away, in_engine, at_dispatcher, queued, _, tick = _means_ms(grown)
@@ -56,7 +56,7 @@ def _means_ms(totals: Totals) -> list[float]:
     return [1000 * totals[seconds] / totals[count] for seconds, count in MEANS.items()]
 
 
-def _growth(readings: Sequence[Counters], duration_s: float) -> tuple[Totals, Totals]:
+def growth(readings: Sequence[Counters], duration_s: float) -> tuple[Totals, Totals]:
     """Of each counter over all processes, in the timed part and in all. A restarted one counts from 0."""
     grown: Totals = defaultdict(float)
     whole: Totals = defaultdict(float)

@@ -13,10 +13,11 @@ from shoal.lab import recovery
 from shoal.lab.bench.faults import Fault, excuses, seen_faults
 from shoal.lab.bench.gauges import gauge_fields
 from shoal.lab.bench.journal import Counters, Gauge, Sighting, Usage, only, read_journals
-from shoal.lab.bench.layer_time import layer_fields
+from shoal.lab.bench.layer_time import growth, layer_fields
 from shoal.lab.bench.records import ClientsRecord, LedgerRecord, load_records
 from shoal.lab.bench.usage import usage_fields
 from shoal.lab.bound import bound_tokens_per_s
+from shoal.lab.card.figures import card_fields
 from shoal.lab.fleet.records import read_records
 from shoal.lab.fleet.summary import Serving, summarize
 from shoal.lab.load import timing
@@ -50,6 +51,7 @@ def merge(scenario: Scenario, folders: Sequence[Path]) -> Merged:
     usage = usage_fields(scenario, only(Usage, entries), fleet["pieces_used"])
     series = fleet.pop("series") | usage.pop("series")
     layer = layer_fields(only(Counters, entries), fleet.pop("sum_calls"), duration_s)
+    grown, _ = growth(only(Counters, entries), duration_s)
     timed_faults = [fault for fault in faults if fault.do != "copy_disk"]
     before = [each.settled for each in only(Sighting, entries) if each.at_s < -scenario.ramp_s]
     requests = timing.request_fields(timings, duration_s)
@@ -73,6 +75,7 @@ def merge(scenario: Scenario, folders: Sequence[Path]) -> Merged:
         **fleet,
         **recovery.rollout_fields(scenario, _served_at_s(only(Sighting, entries), [*clients[0].slices][-1])),
         **usage,
+        **card_fields(scenario, grown, usage["cpu_us_per_row"], fleet["rows_per_s"]),
         "faults": [f"{do} c{each.coordinator} at {each.from_s:.0f} s" for do, each in timed_faults],
         **timing.failover_fields(timings, gaps, [fault.absence for fault in timed_faults]),
         "settled_before_ramp": before[-1] if before else None,

@@ -38,6 +38,7 @@ def make_versions(scenario: Scenario, folder: Path) -> list[Path]:
         hot_layout=shape.hot_layout,
         architecture=shape.architecture,
         arithmetic=shape.arithmetic,
+        multi_token=bool(scenario.card and scenario.card.acceptance),
         encode_slice=folded.encode_folded if shape.folded else None,
     )
     for number, event in enumerate(publish_events(scenario), 1):

@@ -15,6 +15,7 @@ import msgspec
 from shoal.config.secrets import Secrets
 from shoal.config.settings import Settings
 from shoal.errors import BadInput
+from shoal.lab import card
 from shoal.lab.bench.models import largest_slice_bytes, publish_events, slices_by_version
 from shoal.lab.bench.observer import POLL_S, read_ledger
 from shoal.lab.bench.pool import ProcessPool, open_pool
@@ -92,6 +93,8 @@ def common_settings(scenario: Scenario, release: Release, folder: Path) -> dict[
         drafts = folder / "drafts.json"
         drafts.write_bytes(msgspec.json.encode(scenario.drafts))
         settings["drafter"], modules["engine"] = str(drafts), release.guest("emulated_drafts")
+    if scenario.card:
+        settings["shared_trunk"], modules["trunk"] = True, card.__name__
     return settings | {"modules": modules}
 
 
@@ -184,7 +187,8 @@ class Clients:
         fitting = int(AUDIT_MEMORY_SHARE * usable_memory_bytes() / each_bytes)
         processes = max(1, min(usable_cores(), len(batches) // AUDIT_BATCH, fitting))
         with open_pool(processes) as pool:
-            audits = (pool.run(audit, run.versions, each, usable_cores() // processes) for each in batches)
+            how = usable_cores() // processes, run.scenario.card
+            audits = (pool.run(audit, run.versions, each, *how) for each in batches)
             findings = combine(await asyncio.gather(*audits))
         slices = slices_by_version(run.versions)
         record = ClientsRecord(

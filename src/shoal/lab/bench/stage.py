@@ -9,12 +9,15 @@ import subprocess
 from collections.abc import AsyncIterator, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 
+import msgspec
+
 from shoal.config.settings import Settings
 from shoal.deploy.local import LocalCoordinator
 from shoal.lab.bench.journal import Healed, Journal, Struck
 from shoal.lab.bench.observer import POLL_S, newest_status
 from shoal.lab.bench.release import Release
 from shoal.lab.bench.switchboard import Switchboard
+from shoal.lab.card.figures import VARIABLE
 from shoal.lab.clock import Clock
 from shoal.lab.scenario import CoordinatorEvent, KillCoordinator, PauseCoordinator, Scenario, SlowCoordinator
 
@@ -63,6 +66,8 @@ class Stage:
         for coordinator in self.coordinators.values():
             coordinator.log = out / f"{coordinator.settings.name}.log"
             coordinator.command[:0] = release.prefix
+            if scenario.card:
+                coordinator.command[:0] = "env", f"{VARIABLE}={msgspec.json.encode(scenario.card).decode()}"
         self.switchboard = Switchboard(self.coordinators)
         self._scenario, self._plan, self._journal = scenario, plan, Journal(out)
 

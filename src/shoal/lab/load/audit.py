@@ -8,8 +8,10 @@ from pathlib import Path
 import msgspec
 
 from shoal.api.request import parse_request
+from shoal.lab.card.hashed import HashedReference
 from shoal.lab.folded import compute_sums, read_slice
 from shoal.lab.load.records import Conversation, Findings, Stream, Turn
+from shoal.lab.scenario import Card
 from shoal.model.format import Model
 from shoal.model.reference import Reference
 from shoal.model.text.request import Request
@@ -21,9 +23,14 @@ MAX_EXAMPLES = 10
 MOST_NUMPY_BYTES, MOST_NUMPY_WIDTH = 1 << 28, 1024
 
 
-def audit(versions: Sequence[Path], conversations: Sequence[Conversation], threads: int = 1) -> Findings:
+def audit(
+    versions: Sequence[Path],
+    conversations: Sequence[Conversation],
+    threads: int = 1,
+    card: Card | None = None,
+) -> Findings:
     """A reference keeps the sequence that it saw last, so a conversation's earlier turns cost nothing."""
-    references = _load_references(tuple(versions), threads)
+    references = _load_references(tuple(versions), threads, card)
     return combine(
         [
             _audit_turn(references, parse_request(msgspec.json.encode(each.body(number)), "chat"), turn)
@@ -47,11 +54,13 @@ def trunk_bytes(model: Model) -> int:
 
 
 @functools.lru_cache(maxsize=1)
-def _load_references(versions: tuple[Path, ...], threads: int) -> dict[str, Reference]:
-    return {model.version: _load_reference(model, threads) for model in map(Model.open, versions)}
+def _load_references(versions: tuple[Path, ...], threads: int, card: Card | None) -> dict[str, Reference]:
+    return {model.version: _load_reference(model, threads, card) for model in map(Model.open, versions)}
 
 
-def _load_reference(model: Model, threads: int) -> Reference:
+def _load_reference(model: Model, threads: int, card: Card | None) -> Reference:
+    if card:
+        return HashedReference(model, card.acceptance)
     if trunk_bytes(model) <= MOST_NUMPY_BYTES and model.manifest.architecture.hidden <= MOST_NUMPY_WIDTH:
         return Reference(model, compute=compute_sums, read_slice=read_slice)
     return Reference(model, functools.partial(fastest_kernels, threads=threads), compute_sums, read_slice)

@@ -207,11 +207,14 @@ static PyObject *use_path(PyObject *Py_UNUSED(module), PyObject *name) {
     return PyErr_Format(bad_input, "this processor has no path %R", name);
 }
 
+PyObject *run_card(PyObject *module, PyObject *args); /* In card.c. */
+
 static PyMethodDef METHODS[] = {
     {"hold", hold, METH_VARARGS, NULL},       {"compute", compute, METH_VARARGS, NULL},
     {"compact", compact, METH_VARARGS, NULL}, {"begin_proof", begin_proof, METH_VARARGS, NULL},
     {"advance", advance, METH_O, NULL},       {"paths", paths, METH_NOARGS, NULL},
-    {"use_path", use_path, METH_O, NULL},     {0},
+    {"use_path", use_path, METH_O, NULL},     {"run_card", run_card, METH_VARARGS, NULL},
+    {0},
 };
 
 static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "_kernels", .m_size = -1, .m_methods = METHODS};

@@ -11,8 +11,8 @@ from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats
 from shoal.model.trunk.gpu.device import Device
 from shoal.model.trunk.gpu.pages import SPARE_SLOT, PagePool, StampedPage
-from shoal.model.trunk.gpu.program import MAX_ROWS, Program, filled_up
-from shoal.model.trunk.gpu.shapes import check_shape
+from shoal.model.trunk.gpu.program import Program, filled_up
+from shoal.model.trunk.gpu.shapes import MAX_ROWS, check_shape
 from shoal.model.trunk.kv_cache import PAGE_TOKENS, page_type
 from shoal.model.trunk.spec import Last, Step, check_step, depths_of, read_expert_output, routed_type
 from shoal.model.trunk.weights import PANEL, Weights

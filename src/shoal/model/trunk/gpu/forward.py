@@ -13,7 +13,7 @@ from shoal.model.trunk.gpu.backend import GpuTrunk
 from shoal.model.trunk.gpu.device import open_device
 from shoal.model.trunk.gpu.known_rows import CheckedTrunk
 from shoal.model.trunk.gpu.pages import StampedCache
-from shoal.model.trunk.gpu.program import MAX_ROWS
+from shoal.model.trunk.gpu.shapes import MAX_ROWS
 from shoal.model.trunk.spec import Kernels
 from shoal.model.trunk.weights import Weights
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from shoal.model.experts.expert import WrongArithmetic
 from shoal.model.trunk.gpu.pages import StampedCache
-from shoal.model.trunk.gpu.program import BATCH_SIZES
+from shoal.model.trunk.gpu.shapes import BATCH_SIZES
 from shoal.model.trunk.kv_cache import PAGE_TOKENS, KVCache
 from shoal.model.trunk.noise import float_noise
 from shoal.model.trunk.spec import Hidden, Kernels, Last, Step

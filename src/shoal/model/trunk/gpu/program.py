@@ -16,13 +16,12 @@ from shoal.model.trunk.attention import LATENT_NORM_EPSILON, attention_factor
 from shoal.model.trunk.gpu import attention, kernels
 from shoal.model.trunk.gpu.device import Device, Staged
 from shoal.model.trunk.gpu.pages import PagePool
+from shoal.model.trunk.gpu.shapes import BATCH_SIZES, MAX_ROWS, MIN_ROWS
 from shoal.model.trunk.kv_cache import PAGE_TOKENS
 from shoal.model.trunk.softmax import EXP
 from shoal.model.trunk.spec import depths_of
 from shoal.model.trunk.weights import Weights, named_tensors
 
-BATCH_SIZES = 16, 32, 64, 128, 192, 256  # Rows are filled up to one of these, so a layer has few graphs.
-MIN_ROWS, MAX_ROWS = BATCH_SIZES[0], BATCH_SIZES[-1]
 MAX_PAGES = 2**14  # That a batch's rows see, added up. DeepSeek-V3's scores for them take 537 MB.
 
 Tensors = dict[str, Tensor]  # By their names in the model's files.

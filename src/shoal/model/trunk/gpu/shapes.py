@@ -2,13 +2,23 @@
 
 from shoal.errors import BadInput
 from shoal.model.format import Architecture
+from shoal.model.trunk.kv_cache import PAGE_TOKENS, layer_caches
 
 # A weight of attention, up to 2^22, is three digits from -102 to 101 in this base. In base 256, a digit's
 # products with the latents would overflow 32 bits before the end of DeepSeek-V3's context.
 WEIGHT_BASE = 204
 MAX_CONTEXT = (2**31 - 1) // (128 * WEIGHT_BASE // 2)
 
+BATCH_SIZES = 16, 32, 64, 128, 192, 256  # Rows are filled up to one of these, so a layer has few graphs.
+MIN_ROWS, MAX_ROWS = BATCH_SIZES[0], BATCH_SIZES[-1]
+
 _BLOCK_WIDTHS = 32, 64, 128, 256, 512
+
+
+def pages_that_fit(shape: Architecture, size_bytes: int) -> int:
+    """There is always room for one whole context. Beside its keys, a position has two scales and two sums."""
+    page_bytes = PAGE_TOKENS * sum(cache.key_width + 16 for cache in layer_caches(shape))
+    return max(size_bytes // page_bytes, -(-shape.context // PAGE_TOKENS))
 
 
 def check_shape(shape: Architecture) -> None:
