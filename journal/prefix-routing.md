@@ -27,11 +27,11 @@ Its cost grows with requests times engines. At ten times this size, an index in 
 
 ## How it works
 
-- A question has a 16-byte hash for each whole page of the prompt. They are the keys of the engine's own cache, so it keeps no second index. The chain begins with the version and the account, so an answer says nothing of another account.
+- Each whole page of the prompt has a hash, as in the engine's own cache. A question has [short tags of some](#the-questions-bytes). The chain begins with the version and the account, so an answer says nothing of another account.
 - An engine also counts the prompts that it has accepted and not yet read. Otherwise ten questions on one document would go to ten engines. A front adds what it has sent in the last 2 s, which answers in flight leave out.
 - The chat's key is asked for as one more page, so that a retry joins the running chat and does not start at its mirror.
 - All prompts of one turn of the front's loop share one question.
-- A front waits 0.5 s at most. An engine that took longer is not waited for until it answers in time, so a frozen one delays only the chats of its first half second.
+- A front waits 0.5 s at most. An engine that took longer is not waited for until it has caught up, so a frozen one delays only the chats of its first half second.
 - The old rule let a conversation stay at a crowded engine, but not a system prompt, and told them apart by the exact last request. Now the answer says how many chats share the prefix, and four make it popular.
 - My first rule kept a turn at a slow or crowded engine only if that saved 512 tokens, and knew nothing of turns. In the script with rewritten turns, 11 to 16 of 48 still missed, since the fuller engine was slow. So a later turn stays for any saving, as before.
 - The mirror is the engine with the next longest prefix, so a turn may go to either copy, and no third is made.
@@ -64,4 +64,29 @@ The times say nothing at that lateness, and what the search adds to a first toke
 - Engines that differ by less than a page look alike.
 - Two fronts that get the same new prefix within one round trip may send it to two engines.
 - While an old version runs, a later turn that might stay is tokenized up to three times.
-- The questions are more bytes than the gossip was. In `benchmarks.growth.reports`, with prompts of 8,000 tokens, they take 0.37 Gbit/s in the whole cluster, or under 5 Mbit/s a coordinator, and gossip fell by 0.025. **So that benchmark now misses its aim of 0.3 Gbit/s for all reports, with 0.64.** Hashes of eight bytes would halve the questions, but need a second index at the engine.
+- Engines that differ by less than a quarter of what they would read may look alike too. See below.
+
+## The questions' bytes
+
+At first a question had all 16-byte hashes. In `benchmarks.growth.reports`, with prompts of 8,000 tokens, questions took 0.373 Gbit/s in the whole cluster. All reports then took 0.64, against an aim of 0.3. The others leave about 200 bytes for a question.
+
+| Way | Bytes for 125 pages | Why not |
+| --- | --- | --- |
+| All hashes | 2,250 | |
+| All, cut to five bytes | 625 | It still grows with the prompt |
+| The first page to all, and the rest to those that have it | 16, or 2,250 | It would pass the benchmark, but all engines have a popular system prompt |
+| Nine whole hashes | 162 | Steps of two: a turn might read twice what it must |
+| One byte a page, looked up by a sliding window | 141 | After a system prompt with 200 conversations, half of all answers claim a page too many, and so hide that it is popular |
+| **24 tags of five bytes** (chosen) | 136 | |
+
+The steps are one page near the prompt's end, and grow geometrically towards its start. So a usual turn is matched exactly, and the error is a share of what is read anyway: under 25% for 125 pages, and under 45% for 2,560.
+The first page goes as its whole hash, and the engine's index of tags is keyed by that too. So tags can collide only within one account and opening, and a collision costs only time.
+
+Questions now take 0.026 Gbit/s, and all reports 0.297. That is within the aim, but leaves no room.
+
+## Two ways to blame a sound engine
+
+- A front that stood still for half a second ran its timer before it read the answers. It took every engine for late, and so placed these prompts and the next ones blindly. The wait now has two halves, and the second begins when the first has ended.
+- An engine that woke stayed late, since its answers to old questions were ignored. The next turn that it had went elsewhere. Now it has caught up when it answers the newest question. An engine that is always later than 0.5 s thus delays a chat that comes after a lull.
+
+Either may be behind the 648 tokens above. That was not measured.

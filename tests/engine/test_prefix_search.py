@@ -20,7 +20,7 @@ class Asker(list):
 def match(fleet, prompt, account="ann", version=None):
     first = page_hashes.first_hash(version or toy().version, account, prompt, PLAIN)
     hashes = page_hashes.extend([first], prompt, len(prompt) // PAGE_TOKENS)[1:]
-    fleet.engine.handle(asker := Asker(), FindPrefixes(7, [hashes]), fleet.now)
+    fleet.engine.handle(asker := Asker(), FindPrefixes(7, [page_hashes.pack_tags(hashes)]), fleet.now)
     return asker[0].matches.get(0)
 
 
@@ -38,7 +38,8 @@ def test_it_follows_a_prompt_from_the_queue_until_its_last_page_is_gone():
     again = fleet.finish(fleet.start(Reply(PROMPT, 2, 9, account="ann")))
     assert 0 <= again.cached_tokens - pages * PAGE_TOKENS <= PAGE_TOKENS
     fleet.pass_time(2 * Rules().idle_kept_s)
-    assert match(fleet, PROMPT) is None and not fleet.engine._chats.pages.prefixes._expected
+    prefixes = fleet.engine._chats.pages.prefixes
+    assert match(fleet, PROMPT) is None and not (prefixes._expected or prefixes._tags)
 
 
 def test_it_tells_nothing_of_another_account_or_version():

@@ -103,7 +103,8 @@ class Stream:
         self.sent, self.digest = len(self.start.reply), self.start.digest
         start = self.start
         first = page_hashes.first_hash(start.version, start.account, start.prompt, PLAIN)
-        self.prefixes = page_hashes.extend([first], start.prompt, len(start.prompt) // PAGE_TOKENS)[1:]
+        hashes = page_hashes.extend([first], start.prompt, len(start.prompt) // PAGE_TOKENS)[1:]
+        self.prefixes = [page_hashes.tag(hashes[0], each) for each in hashes]
 
     def send(self, count: int | None = None) -> None:
         start = self.start
@@ -154,7 +155,8 @@ class ScriptedEngine:
 
     def _found(self, question: FindPrefixes) -> FoundPrefixes:
         chats = Counter(prefix for stream in self.streams.values() for prefix in stream.prefixes)
-        held = [[prefix for prefix in prompt if prefix in self.cached] for prompt in question.prompts]
+        prompts = map(page_hashes.unpack_tags, question.prompts)
+        held = [[prefix for prefix in prompt if prefix in self.cached] for prompt in prompts]
         matches = {place: Match(len(each), chats[each[-1]]) for place, each in enumerate(held) if each}
         return FoundPrefixes(question.number, matches)
 

@@ -8,7 +8,7 @@ from collections import Counter
 from shoal.model.text.options import Options
 from shoal.model.trunk.kv_cache import PAGE_TOKENS
 
-HASH_BYTES = 16
+HASH_BYTES, TAG_BYTES = 16, 5
 
 
 def first_hash(version: str, account: str, prompt: list[int], options: Options) -> bytes:
@@ -26,6 +26,21 @@ def extend(hashes: list[bytes], tokens: list[int], pages: int) -> list[bytes]:
         page = array("i", tokens[end - PAGE_TOKENS : end]).tobytes()
         hashes.append(hashlib.sha256(hashes[-1] + page).digest()[:HASH_BYTES])
     return hashes
+
+
+def tag(first_page: bytes, prefix: bytes) -> bytes:
+    """What a search knows a prefix by. Two may have the same, but only if their first pages' hashes are."""
+    return first_page + prefix[:TAG_BYTES]
+
+
+def pack_tags(prefixes: list[bytes]) -> bytes:
+    """Of one prompt's prefixes, which begin with its first page."""
+    return prefixes[0] + b"".join(prefix[:TAG_BYTES] for prefix in prefixes)
+
+
+def unpack_tags(data: bytes) -> list[bytes]:
+    first_page = data[:HASH_BYTES]
+    return [first_page + data[at : at + TAG_BYTES] for at in range(HASH_BYTES, len(data), TAG_BYTES)]
 
 
 def discount(counts: Counter[bytes], hashes: list[bytes]) -> None:

@@ -81,11 +81,15 @@ class FindPrefixes(Message):
     """How much of each prompt does the engine have? It answers at once, with `FoundPrefixes`."""
 
     number: int
-    prompts: list[list[bytes]]  # Each as the hashes of its prefixes, and last its chat's key if it has one.
+    prompts: list[
+        bytes
+    ]  # Each as the tags of some of its prefixes, and last of its chat's key if it has one.
 
 
 class Match(NamedTuple):
-    pages: int  # That are cached, or that a chat there is about to read. The key counts as one more.
+    # That are cached, or that a chat there is about to read. The key counts as one more. An engine counts
+    # only the tags that it was asked for.
+    pages: int
     chats: int  # How many there, running or waiting, begin with those pages.
 
 

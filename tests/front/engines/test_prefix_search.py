@@ -3,13 +3,15 @@
 import asyncio
 import math
 import random
+import time
+from unittest.mock import Mock
 
 import pytest
 
 from shoal.front.engines import prefix_search
 from shoal.front.engines.choice import EngineLoad, Wish, choose, mirror_of
 from shoal.model.toy import toy_words
-from shoal.wire.chat_messages import Load
+from shoal.wire.chat_messages import FoundPrefixes, Load, Match
 from tests.front.scripted import Rig, chat, until
 
 
@@ -72,6 +74,47 @@ async def test_an_engine_that_is_lost_is_not_waited_for(rig: Rig, monkeypatch):
     await until(lambda: rig.fronts[0]._search._open)
     rig.engines[0].die()
     assert await asyncio.wait_for(asking, 30) is not rig.engines[0]
+
+
+async def asked(search):
+    """A search that has just sent its question."""
+    finding = asyncio.create_task(search.find([bytes(16)]))
+    for _ in range(2):
+        await asyncio.sleep(0)
+    return finding
+
+
+async def test_a_front_that_stood_still_reads_the_answers_that_came_meanwhile(monkeypatch):
+    monkeypatch.setattr(prefix_search, "PATIENCE_S", 0.1)
+    engines = Mock(reached=[engine := Mock()])
+    finding = await asked(prefix_search.PrefixSearch(engines))
+    asyncio.get_running_loop().call_later(0.11, engines.on_found, engine, FoundPrefixes(0, {0: Match(1, 0)}))
+    time.sleep(0.2)
+    assert await finding == {engine.name: (1, 0)}
+
+
+async def test_an_engine_that_has_woken_is_waited_for_again(monkeypatch):
+    monkeypatch.setattr(prefix_search, "PATIENCE_S", 0.01)
+    engines = Mock(reached=[engine := Mock()])
+    search = prefix_search.PrefixSearch(engines)
+    assert await (await asked(search)) == {}
+    engines.on_found(engine, FoundPrefixes(0, {}))
+    monkeypatch.setattr(prefix_search, "PATIENCE_S", 3600)
+    finding = await asked(search)
+    await asyncio.sleep(0.01)
+    engines.on_found(engine, FoundPrefixes(1, {0: Match(1, 0)}))
+    assert await finding == {engine.name: (1, 0)}
+
+
+@pytest.mark.parametrize(
+    ("pages", "most_error"), [(1, 0), (2, 0), (24, 0), (25, 0.1), (126, 0.25), (2560, 0.45)]
+)
+def test_few_tags_tell_about_how_much_an_engine_would_read(pages, most_error):
+    asked = prefix_search.asked_pages(pages)
+    assert len(asked) <= prefix_search.MOST_TAGS and asked[0] == 1
+    for held in range(1, pages + 1):
+        found = max(each for each in asked if each <= held)
+        assert held - found <= most_error * (pages - held)
 
 
 def engines_with(*chats):

@@ -21,7 +21,8 @@ class Prefixes:
         self._edges: dict[bytes, set[SharedPage]] = {}  # By opening. Only their first tokens are public.
         # Who is computing the page that completes a prefix. By account, since a wait tells of that chat.
         self._readers: dict[tuple[str, bytes], Sequence] = {}
-        self._expected = Counter[bytes]()  # The prefixes of all chats' prompts, read or not, and their keys.
+        self._tags = Counter[bytes]()  # Of the pages that others may use.
+        self._expected = Counter[bytes]()  # The tags of all chats' prompts, read or not, and of their keys.
 
     def expect(self, sequence: Sequence) -> None:
         self._expected.update(sequence.sought_as)
@@ -30,12 +31,12 @@ class Prefixes:
         page_hashes.discount(self._expected, sequence.sought_as)
 
     def answer(self, question: FindPrefixes) -> FoundPrefixes:
-        """Pages that all accounts share are known by other hashes, so it tells only of the asking account."""
+        """It tells only of the asking account."""
         matches = {}
-        for place, hashes in enumerate(question.prompts):
-            for last in reversed(range(len(hashes))):
-                if hashes[last] in self._after or hashes[last] in self._expected:
-                    matches[place] = Match(last + 1, self._expected[hashes[last]])
+        for place, tags in enumerate(map(page_hashes.unpack_tags, question.prompts)):
+            for last in reversed(range(len(tags))):
+                if tags[last] in self._tags or tags[last] in self._expected:
+                    matches[place] = Match(last + 1, self._expected[tags[last]])
                     break
         return FoundPrefixes(question.number, matches)
 
@@ -92,6 +93,8 @@ class Prefixes:
                 picks, first = sequence.token_buffer.picks, sequence.token_buffer.prompt_tokens
                 page.scores = [picks[at - first].scores if at >= first else b"" for at in range(start, end)]
             insort(self._after.setdefault(page.prefix, []), page, key=_tokens_of)
+            page.tag = sequence.tag(index)
+            self._tags[page.tag] += 1
             if start < sequence.public <= end and sequence.public % PAGE_TOKENS:
                 page.opening = sequence.opening
                 self._edges.setdefault(page.opening, set()).add(page)
@@ -102,6 +105,7 @@ class Prefixes:
             if not self._edges[page.opening]:
                 del self._edges[page.opening]
         if page.tokens:
+            page_hashes.discount(self._tags, [page.tag])
             pages = self._after[page.prefix]
             del pages[pages.index(page, bisect_left(pages, page.tokens, key=_tokens_of))]
             if not pages:

@@ -14,11 +14,12 @@ from shoal.model.trunk.forward import PAGE_TOKENS
 class SharedPage:
     """A page, with what it holds for good and who holds it. Only the sequence that made it writes to it."""
 
-    __slots__ = ("holders", "number", "opening", "prefix", "runners", "scores", "tokens")
+    __slots__ = ("holders", "number", "opening", "prefix", "runners", "scores", "tag", "tokens")
 
     def __init__(self, number: int) -> None:
         self.number = number  # In its version's pool.
         self.prefix = b""  # The hash of all that comes before it.
+        self.tag = b""  # What fronts ask for that by.
         self.opening = b""  # The hash of the public tokens, if those end within it.
         self.tokens: list[int] = []  # Those whose KV others may use.
         self.scores: list[bytes] = []  # One for each of those, if its sequence scores its prompt.
@@ -72,10 +73,16 @@ class Sequence:
             page_hashes.extend(self._hashes, self.token_buffer.tokens, page)
         return self._hashes[page]
 
+    def tag(self, page: int) -> bytes:
+        """Of all before that page. It stands for the account, even if the page is public."""
+        hashes = page_hashes.extend(self._hashes, self.token_buffer.tokens, page)
+        return page_hashes.tag(hashes[1], hashes[page]) if page else b""
+
     @property
     def sought_as(self) -> list[bytes]:
-        """What a front asks for if it has the same request."""
-        return [*self._hashes[1 : len(self.given) // PAGE_TOKENS + 1], self.key]
+        """What a front may ask for if it has the same request."""
+        prefixes = self._hashes[1 : len(self.given) // PAGE_TOKENS + 1]
+        return [page_hashes.tag(prefixes[0], each) for each in (*prefixes, self.key)] if prefixes else []
 
 
 def pages_for(tokens: int) -> int:

@@ -25,6 +25,7 @@ from shoal.wire.chat_messages import FindPrefixes, FoundPrefixes, Match
 
 OPENING_LENGTH = 1024  # Of a plain prompt, in characters or tokens.
 PATIENCE_S = 0.5  # An engine that takes longer is not waited for until it has caught up.
+MOST_TAGS = 24  # For one prompt, since every engine gets them.
 FRESH_S = 2.0  # For so long an answer is used, together with what this front has sent since.
 
 
@@ -49,6 +50,12 @@ def hashes_of(account: str, version: str, request: Request, index: int, resolved
     )
 
 
+def asked_pages(pages: int) -> list[int]:
+    """The lengths of the prefixes to ask for. The less one leaves to read, the finer the steps."""
+    left = {max(step, round((pages - 1) ** (step / (MOST_TAGS - 1)))) for step in range(1, MOST_TAGS)}
+    return sorted(pages - each for each in left | {0} if each < pages)
+
+
 @dataclass(slots=True)
 class _Search:
     """For all prompts that came in one turn of the loop."""
@@ -66,6 +73,7 @@ class PrefixSearch:
         self._next: _Search | None = None
         self._open: dict[int, _Search] = {}
         self._late: set[str] = set()
+        self._last_asked = -1
         # The prompts that this front has just sent, since answers to earlier questions leave them out.
         self._sent: deque[tuple[float, str, list[bytes]]] = deque()
         self._sent_to = defaultdict[str, Counter[bytes]](Counter)
@@ -73,14 +81,17 @@ class PrefixSearch:
 
     async def find(self, prefixes: list[bytes]) -> dict[str, Match]:
         """By engine. Those that have none of it are left out."""
+        if not prefixes:
+            return {}
         if self._next is None:
             self._next = _Search(FindPrefixes(next(self._numbers), []))
             asyncio.get_running_loop().call_soon(self._ask, self._next)
         search, matches = self._next, dict[str, Match]()
-        search.question.prompts.append(prefixes)
+        asked = asked_pages(len(prefixes))
+        search.question.prompts.append(page_hashes.pack_tags([prefixes[pages - 1] for pages in asked]))
         search.matches.append(matches)
         await search.done.wait()
-        return matches
+        return {engine: Match(asked[tags - 1], chats) for engine, (tags, chats) in matches.items()}
 
     def note_sent(self, prefixes: list[bytes], engine: str) -> None:
         self._sent.append((time.monotonic() + FRESH_S, engine, prefixes))
@@ -105,12 +116,15 @@ class PrefixSearch:
                 del self._sent_to[engine]
 
     def _ask(self, search: _Search) -> None:
-        self._next, self._open[search.question.number] = None, search
+        number = self._last_asked = search.question.number
+        self._next, self._open[number] = None, search
         for engine in self._engines.reached:
             engine.send(search.question)
             if engine.name not in self._late:
                 search.awaited.add(engine)
-        asyncio.get_running_loop().call_later(PATIENCE_S, self._give_up, search.question.number)
+        # In two halves, so that a front that has stood still reads the answers first, and blames no engine.
+        later = asyncio.get_running_loop().call_later
+        later(PATIENCE_S / 2, later, PATIENCE_S / 2, self._give_up, number)
         if not search.awaited:
             search.done.set()
 
@@ -129,6 +143,8 @@ class PrefixSearch:
             for place, match in found.matches.items():
                 search.matches[place][engine.name] = match
             _strike_off(search, engine)
+        elif found.number == self._last_asked:
+            self._late.discard(engine.name)
 
     def _excuse(self, engine: RemoteEngine) -> None:
         for search in self._open.values():
