@@ -11,6 +11,7 @@ import subprocess
 import sys
 import time
 import urllib.request
+from collections import Counter
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any
@@ -33,6 +34,8 @@ ROLES = {
     "mongod": r"^\S*mongod ",
 }
 CARRIER = r"-m shoal\.dispatch\.carriers "  # Its dispatcher looks after it, and not the supervisor.
+TRUNK = r"-m shoal\.trunk "  # Most runs have none.
+TRUNK_ENDED = "ConnectionError: the trunk's process has ended"
 BOOT_MS = 15_000  # A restarted front may stay away this long.
 STATUS_S, STOP_S = 2, 120
 PORT = 8600
@@ -49,6 +52,23 @@ def client_ports(pid: int, port: int | None = PORT) -> list[int]:
             rows += [line.split() for line in table.read_text().splitlines()[1:]]
     own = [row for row in rows if f"socket:[{row[9]}]" in files and port in (None, int(row[1][-4:], 16))]
     return [peer for row in own if (peer := int(row[2][-4:], 16))]
+
+
+def deaths_in(log: str) -> list[str]:
+    """An engine ends with its trunk. That is left out, once for each engine and each of the trunk's ends."""
+    lines = [line for line in log.splitlines() if "Traceback" in line or "starting it again" in line]
+    trunks_ends = sum("/trunk-0 exited" in line for line in lines)
+    deaths, excused, ending = [], Counter[str](), set[str]()
+    for line in lines:
+        engine = "".join(re.findall(r"/(engine-\d+)", line)[:1])
+        if engine and TRUNK_ENDED in line and excused[engine] < trunks_ends:
+            excused[engine] += 1
+            ending.add(engine)
+        elif engine not in ending or "exited with status 1;" not in line:
+            deaths.append(line)
+        if "starting it again" in line:
+            ending.discard(engine)
+    return deaths
 
 
 class Coordinator:
@@ -77,6 +97,9 @@ class Coordinator:
 
     def processes(self, role: str) -> list[psutil.Process]:
         return self._children(ROLES[role])
+
+    def trunks(self) -> list[psutil.Process]:
+        return self._children(TRUNK)
 
     def busy_carriers(self) -> list[psutil.Process]:
         """Those that have a device."""
@@ -123,8 +146,7 @@ class Coordinator:
         draft.replace(self.config)
 
     def deaths(self) -> list[str]:
-        lines = (self.folder / "log").read_text(errors="replace").splitlines()
-        return [line for line in lines if "Traceback" in line or "starting it again" in line]
+        return deaths_in((self.folder / "log").read_text(errors="replace"))
 
     def status(self) -> dict[str, Any]:
         """Empty if it gives none."""

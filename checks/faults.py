@@ -1,6 +1,7 @@
 """Faults of whole coordinators: kills, lost disks, pauses, limps, crashes and cuts."""
 
 import contextlib
+import itertools
 import random
 import shutil
 import signal
@@ -26,6 +27,7 @@ ENGINE_SPELLS_S, WHOLE_SPELLS_S = (0.06, 0.01), (0.02, 0.02)  # Frozen, and runn
 HANG_MS = 5_000  # Until the supervisor kills a role that stands still.
 ALONE_S = 2.0  # After a front's loss, before another fault can excuse its siblings.
 NAP_S, KILLED_S = 2.0, 4.0  # A frozen carrier wakes after the first, and is killed before the second.
+TRUNK_ORDERS_S = 0.3  # For engines to give a frozen trunk some.
 RECONNECT_MS = 8_000  # After a cut, TCP waits about as long again before it retransmits.
 
 
@@ -36,7 +38,7 @@ class Saboteur:
         self._coordinators, self._load, self._journal = coordinators, load, journal
         self._rng = random.Random(seed)
         self._deck: list[str] = []
-        self._limps = 0
+        self._limps, self._in_turn = 0, itertools.cycle(coordinators)
         self._faults: dict[str, Callable[[Coordinator, float], list[Coordinator]]] = {
             "kill, disk kept": partial(self._kill, disk="kept"),
             "kill, old disk": partial(self._kill, disk="old"),
@@ -118,6 +120,34 @@ class Saboteur:
                 return most
             time.sleep(0.5)
         raise RuntimeError("no carrier has a device")
+
+    def harm_trunks(self) -> None:
+        """Each way in turn, each at the next coordinator that has one. No draws."""
+        ways = ("kill", 0), ("pause", NAP_S), ("hang", HANG_MS / 1000 + NAP_S), ("orphan", NAP_S)
+        for what, frozen_s in ways:
+            victim, trunk = self._await_trunk()
+            began = now_ms()
+            print(f"{time.strftime('%X')} {what} the trunk: {victim.name}", flush=True)
+            _signal_all(trunk, signal.SIGSTOP if frozen_s else signal.SIGKILL)
+            if what == "orphan":  # It wakes with orders from engines that have been replaced.
+                time.sleep(TRUNK_ORDERS_S)
+                victim.crash("engine")
+            time.sleep(frozen_s)
+            _signal_all(trunk, signal.SIGCONT)
+            hit = {victim.url: ["engine"]}
+            self._journal.add(
+                Fault(f"{what} the trunk: {victim.name}", [], began, now_ms() + 1000, True, hit)
+            )
+            time.sleep(ALONE_S)
+
+    def _await_trunk(self) -> tuple[Coordinator, list[psutil.Process]]:
+        until = time.monotonic() + DEBT_S
+        while time.monotonic() < until:
+            victim = next(self._in_turn)
+            if trunk := victim.trunks():
+                return victim, trunk
+            time.sleep(0.5)
+        raise RuntimeError("no coordinator has a trunk")
 
     def limp_in_turn(self) -> None:
         """Each engine, so that replies leave it and come back, and then a whole coordinator. No draws."""

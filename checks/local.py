@@ -36,6 +36,7 @@ FAULTS = {
     "limps": ("node", "limp"),
     "nodes": ("node",),
     "carriers": ("carrier", "node"),
+    "trunks": ("trunk", "node"),
     "fronts": ("front", "node"),
     "harms": ("harm",),
     "surges": ("herd", "restarts"),
@@ -63,9 +64,8 @@ class Run:
         self, seconds: float, calm_s: float, fleet: str, faults: str, crowd: int, herd: int, jobs: bool
     ) -> None:
         turns = FAULTS[faults]
-        self._found_cluster(
-            [f"fronts={2 if 'front' in turns else 1}", *["carriers=2"] * ("carrier" in turns)]
-        )
+        counts = [f"fronts={2 if 'front' in turns else 1}", *["carriers=2"] * ("carrier" in turns)]
+        self._found_cluster(counts + ["engines=2", "shared_trunk=true"] * ("trunk" in turns))
         common = [*self._urls, "--seed", str(self._seed), "--out", str(self._out / "record")]
         models = [f"--model={model}" for model in self._models]
         lasting = [f"--seconds={seconds + calm_s + DEVICES_OUTLAST_S}", f"--lease-s={self._lease_s}"]
@@ -141,6 +141,8 @@ class Run:
                     saboteur.lose_single_fronts()
                 case "carrier":
                     saboteur.harm_carriers()
+                case "trunk":
+                    saboteur.harm_trunks()
                 case "herd":
                     surges.send_herd(herd, left_s)
                 case "restarts":
