@@ -17,6 +17,7 @@ from shoal.front.accounts import quotas
 from shoal.front.accounts.keys import Account
 from shoal.front.engines.chat import RemoteChat
 from shoal.front.errors import ApiError
+from shoal.front.ids.records import Records
 from shoal.front.ids.sealing import Seal
 from shoal.front.requests import admission, events, prompts, replies, senders
 from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
@@ -105,16 +106,22 @@ async def test_only_the_choices_that_run_have_a_chat(rig, monkeypatch, stream):
 
 
 async def test_attempts_that_end_together_seal_and_save_their_answer_once(rig, monkeypatch):
-    sealed, close = [], Seal.close
+    sealed, close, bound, bind = [], Seal.close, [], Records.bind
 
     def note(seal, plain, purpose):
         sealed.append(purpose)
         return close(seal, plain, purpose)
 
+    async def note_binding(*arguments):
+        bound.append(record := await bind(*arguments))
+        return record
+
     monkeypatch.setattr(Seal, "close", note)
+    monkeypatch.setattr(Records, "bind", note_binding)
     rig.script(automatic=False)
     attempts = [asyncio.create_task(rig.ask(chat(), "same")) for _ in range(5)]
     streams = [await rig.next_stream() for _ in attempts]
+    await until(lambda: len(bound) == 5)
     rig.store.away = True  # So that the first is still unsaved when the last ends.
     for each in streams:
         each.send()
