@@ -50,6 +50,8 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [Where a device's right work is counted](standing.md)
 - [Narrow slices on slow phones](narrow-slices.md)
 - [The cost of a row at real width](rows-at-real-width.md)
+- [Checks in narrow lanes](narrow-lanes.md)
+- [Rows in an engine's frames, and a faster OpenSSL](engine-frames.md)
 - [A row's bookkeeping in small kernels](row-kernels.md)
 - [Where a layer's time goes, and what shortened it](a-layers-time.md)
 - [Several cores for a layer: cells by load, and a split by role](several-cores-a-layer.md)

@@ -34,7 +34,18 @@ Both ends of one link in one process, with TLS, in µs for a row of 7.2 kB and i
 
 No change to the copies gained more than the noise, so none was kept. Fuller frames can save at most 20 µs a row here, and OpenSSL saves as much.
 
-HOLD
+## Holding answers
+
+A dispatcher already holds a reply's answer for its engine's others, but only while [the network is crowded](platoons.md). We made it always do so, for up to 2 ms. A lone chat has no others, so it never waits.
+These are turns of `real-bytes-small.toml`, cut to 40 chats for 10 s, with two engines, on four cores of a crowded machine. Every answer and credit was right.
+
+| Three seeds | An engine's µs a row | A dispatcher's | ms a layer |
+| --- | --- | --- | --- |
+| **As it is** | 485, 446, 427 | 527, 490, 465 | 33.3, 26.2, 24.7 |
+| Holding for 2 ms | 488, 415, 420 | 588, 506, 518 | 30.6, 26.3, 27.2 |
+
+The engine's gain is within the noise, and the dispatcher paid more in each pair, so it was not kept. It has not run on a quiet machine, or with eight engines.
+A busy engine fills its frames by itself. A real model's trunk has one engine on each machine, and costs milliseconds a row.
 
 ## Getting the faster OpenSSL
 
@@ -51,4 +62,5 @@ Python's `ssl` and aiofastnet use the OpenSSL that the interpreter links. AES-25
 It costs two things, which the manual states: `apt` no longer updates that OpenSSL, and it ignores the system's settings. The service names the system's certificate authorities itself.
 A link from the environment's `ssl/certs` to those would have served commands too, but an update of the package could then write into `/etc`.
 
-One test failed on that Python. It built a second hello from the client's first, and from OpenSSL 3.5 that offers two keys, where a second hello may have only one.
+About 1,660 tests ran on that Python, from an install by git URL or path. Two failed only there, and both were the tests' own faults.
+One switched the store off while ids were still being bound, and now waits for them. The other built a second hello from the client's first, and from OpenSSL 3.5 that offers two keys, where a second hello may have only one.

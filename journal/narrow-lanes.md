@@ -52,6 +52,13 @@ Values above 31 bits, vectors under 128 values, Arm and MSVC keep the plain code
 
 The first five were not timed one by one. Portable C is unchanged, within 4%. At toy width (64 by 32), a call of 32 compact proofs went from 253 to 109, and adding two sums from 1.24 to 1.35.
 
+In a cluster, with only this module exchanged. These are turns of `real-bytes-small.toml`, cut to 40 chats for 10 s, with two engines, on four cores of a crowded machine. Every answer and credit was right.
+
+| Three seeds | A dispatcher's µs a row | ms a layer | Tokens a second |
+| --- | --- | --- | --- |
+| Before | 710, 632, 642 | 39.3, 32.6, 33.2 | 393, 485, 481 |
+| After | 527, 490, 465 | 33.3, 26.2, 24.7 | 468, 599, 637 |
+
 ## Fetching keys
 
 | | A compact proof, 64 of 32 | 64 of 256 | An exact proof |

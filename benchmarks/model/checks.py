@@ -5,6 +5,7 @@
 The experts are folded, so that a layer's results are quick to make. Their keys are as large as any.
 """
 
+import statistics
 import sys
 import time
 from collections.abc import Callable
@@ -77,19 +78,19 @@ def make_actions() -> dict[str, Callable[[], list[object]]]:
     }
 
 
-def least_us(action: Callable[[], list[object]]) -> float:
+def median_us(action: Callable[[], list[object]]) -> float:
     times_s = []
     for _ in range(9):
         began = time.thread_time()
         assert all(action())
         times_s.append(time.thread_time() - began)
-    return min(times_s) / PIECES * 1e6
+    return statistics.median(times_s) / PIECES * 1e6
 
 
 def main(paths: list[str]) -> None:
     print(f"{'us for':36}" + "".join(f"{path:>12}" for path in paths))
     for name, action in make_actions().items():
-        times_us = [kernels.use_path(path) or least_us(action) for path in paths]
+        times_us = [kernels.use_path(path) or median_us(action) for path in paths]
         print(f"{name:36}" + "".join(f"{each:12.1f}" for each in times_us))
 
 
