@@ -163,6 +163,7 @@ def figures(player):
         "work_per_s": (replied + read) * player.layers // seconds,
         "batch_per_s": batch * player.layers // seconds,
         "gap_p50_s": np.median(gaps[ends > 0]),
+        "gap_p999_s": np.quantile(gaps[ends > 0], 0.999),
         "gap_p99_s": [np.quantile(window, 0.99) for window in windows if len(window)],
         "first_p50_p99_s": np.quantile(firsts[True] or [0], [0.5, 0.99]),
         "first_long_p99_s": np.quantile(firsts[False] or [0], 0.99),

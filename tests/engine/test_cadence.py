@@ -153,3 +153,16 @@ def test_a_stall_does_not_slow_later_replies():
     rig.finish(struck)
     rig.finish(after := rig.chat(max_tokens=200, seed=3))
     assert np.ptp(after.heard_at) < 1.2 * np.ptp(before.heard_at)
+
+
+def test_a_slowing_that_late_tokens_have_answered_does_not_lengthen_the_gap_again():
+    cadence = cadence_after([DECODE_S] * 100, [0.5] * 100)
+    while release_at(cadence, 7.0, 7.0) - 7.0 < 1.25 * DECODE_S:
+        cadence.add_gap(SimpleNamespace(timing=Timing(0.0)), False, 1.0)
+        cadence.review(0)
+    answered_s = release_at(cadence, 7.0, 7.0) - 7.0
+    for _ in range(1024):
+        cadence.decodes.add(1.2 * DECODE_S, 0)
+    for _ in range(40):
+        cadence.review(0)
+        assert release_at(cadence, 7.0, 7.0) - 7.0 <= answered_s

@@ -253,14 +253,16 @@ def test_chats_leave_nothing_for_the_garbage_collector():
 
 
 def test_chains_are_not_split_and_joined_in_turn_by_the_load_of_their_own_bundles():
-    def splits(load, load_when_split):
-        bundles_load = load_when_split if drafting.splits_chains else load
-        drafting.review(Conditions(6.0, 1.0, 1.0, 0.0, 0.0, bundles_load))
-        return drafting.splits_chains
+    def shares(load, load_when_split):
+        for _ in range(16):
+            bundles_load = load + drafting.split_share * (load_when_split - load)
+            drafting.review(Conditions(6.0, 1.0, 1.0, 0.0, 0.0, bundles_load))
+            yield drafting.split_share
 
     drafting = Drafting(Rules(), None, [])
-    assert not any(splits(0.65, 0.9) for _ in range(4))
-    assert all(splits(0.35, 0.6) for _ in range(4))
+    assert list(shares(0.65, 0.9))[-4:] == pytest.approx([0.25] * 4, abs=0.01)
+    assert min(shares(0.25, 0.45)) == 1
+    assert max(shares(0.8, 1.0)) == 0
 
 
 @pytest.mark.parametrize(("chats", "load", "drafts"), [(100, 0.1, 6), (100, 0.5, 2), (2, 0.5, 6)])

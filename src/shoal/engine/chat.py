@@ -91,6 +91,7 @@ class Timing(msgspec.Struct, gc=False):
     usual_decode_s: float = 0.0  # The engine's, at that time.
     last_gap_s: float = 0.0  # Its last decode, divided by that decode's burst.
     mean_burst: float = 1.0
+    lead_rank: float = 0.0  # The share of replies that had a shorter lead, as its present decode began.
 
 
 class Chat:

@@ -59,11 +59,11 @@ class Rules:
     longest_first_delay_s: float = 1.0  # Whatever the fleet did lately. Later tokens may wait twice that.
     checked_quantile: float = 0.995
     buffer_decodes: float = 32.0  # The most that a reply's buffer holds, beyond the time of a check.
-    pace_memory: float = 0.9  # What is left of the pace after each review,
+    pace_memory: float = 0.95  # What is left of the pace after each review,
     pace_range: float = 1.3  # though it stays within this factor of what was last measured.
     least_stretch: float = 0.03  # By this share, tokens leave more slowly than they are made.
-    late_share: float = 0.007  # While more gaps than this are late, the stretch grows
-    stretch_gain: float = 0.2  # by this times the excess, in each review,
+    late_share: float = 0.0055  # While more gaps than this are late, the stretch grows
+    stretch_gain: float = 0.3  # by this times the excess, in each review,
     most_stretch: float = 0.4  # up to this.
     stretch_credit: float = 0.05
     stretch_memory: float = 0.99
@@ -77,11 +77,13 @@ class Rules:
     most_drafts: int = 6
     least_bar: float = 0.05  # The chance that a whole chain is right, on an idle fleet.
     loaded_bar: float = 0.36  # Less likely drafts yield only what they cost, and make bursts longer.
-    bar_loads: tuple[float, float] = 0.2, 0.45  # Between these, the least bar grows to that.
+    full_bar: float = 0.6  # A wrong draft then takes a prompt's row.
+    bar_loads: tuple[float, ...] = 0.2, 0.45, 0.75, 1.0  # The least bar grows to the one, and to the other.
+    favoured_ranks: tuple[float, float] = 0.1, 0.6  # By its lead, a reply is favoured wholly, and not at all.
+    favoured_power: float = 2.0  # Its bar is then the others' to this power.
     split_trunk_share: float = 1 / 100  # With so light a trunk, each draft has its own bundle,
-    split_load: float = 0.75  # while dispatchers' load and the engine's are below this,
-    split_slowdown: float = 2.5  # and a pass takes under so many times an idle one.
-    split_growth: float = 1.7  # It begins only with room for that load to grow by this factor.
+    split_slowdown: float = 2.5  # while a pass takes under so many times an idle one.
+    split_loads: tuple[float, float] = 0.45, 0.8  # Of dispatchers or the engine: for all replies, and none.
     computing_share: float = 1 / 8  # Once the trunk's batch takes this share of the devices' time,
     computing_chats: int = 2  # there are drafts only with so few chats.
 

@@ -81,7 +81,7 @@ _OF_ENGINES = {
     "drafts_total": "Guessed tokens that this engine has sent along with real ones.",
     "drafts_kept_total": "Guessed tokens that were right, and so saved a pass.",
     "drafts_a_pass": "How many guessed tokens the fleet's spare capacity allows with each real one.",
-    "draft_bar": "The least chance of being right at which a guessed token is sent.",
+    "draft_bar": "The least chance of being right that a guess needs, unless its reply is favoured.",
     "stride_seconds": "Median time of a reply's pass through all the layers, lately.",
     "stride_lateness": "By what share this engine's passes are slower than the median of other engines.",
     "release_delay_seconds": "The longest that a token is held, so that a stream's pace is even.",

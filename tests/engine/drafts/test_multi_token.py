@@ -35,7 +35,7 @@ def offers(monkeypatch):
     monkeypatch.setattr(Drafting, "cut", noting_cut)
     monkeypatch.setattr(Drafting, "_trust", lambda self, chat: 1.0)
     monkeypatch.setattr(
-        Drafting, "review", lambda self, seen: setattr(self, "splits_chains", not self.splits_chains)
+        Drafting, "review", lambda self, seen: setattr(self, "split_share", 1 - self.split_share)
     )
     return seen
 

@@ -5,8 +5,8 @@ share of what is left below that ceiling. So work with a higher ceiling pushes t
 
     Replies        have no ceiling.
     Short prompts  may make work queue.
-    Long prompts   start below drafts, and pass them as they wait. So only a burst is spread out.
-    Drafts         shorten as the fleet fills, down to none.
+    Drafts         shorten as those two fill the fleet, down to none. One that is kept costs no row.
+    Long prompts   fill more of it as they wait. So only a burst is spread out.
     Batch work     stays low while anybody chats.
 """
 
@@ -91,7 +91,7 @@ class Budget:
         self.fleet, self._was_free = fleet, False
         elapsed_s = max(elapsed_s, self._rules.prefill_budget_s)
         self._note_replies(usage, elapsed_s)
-        self._allow_drafts(max(fleet.load, usage.busy), elapsed_s)
+        self._allow_drafts(max(fleet.load * self._urgent_share(), usage.busy), elapsed_s)
         if fleet.unit_s and fleet.tokens_per_s:
             self._allow_tokens(self._spare(usage, others, elapsed_s), elapsed_s)
         else:
@@ -167,6 +167,12 @@ class Budget:
             tokens_per_s = min(tokens_per_s, most_share * fleet.tokens_per_s)
             allowance.tokens_per_s = max(tokens_per_s, floors_per_s[kind])
             allowance.most_flying_tokens = allowance.tokens_per_s * flight_s
+
+    def _urgent_share(self) -> float:
+        """Of what it has lately spent: that of replies and short prompts."""
+        short_per_s, long_per_s, batch_per_s = (self.allowances[kind].spent_per_s for kind in Kind)
+        later_per_s = long_per_s + batch_per_s
+        return 1 - later_per_s / (self._replies_per_s + short_per_s + later_per_s + 1)
 
     def _allow_drafts(self, load: float, elapsed_s: float) -> None:
         """They fade and never switch off at once, since every reader would then wait for a whole pass."""

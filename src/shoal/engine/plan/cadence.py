@@ -4,6 +4,9 @@ A first token waits as long as nearly any check takes. Later ones leave at one s
 than they are made, so a buffer builds up through the reply, and hides slow spells. The pace slows further
 only while too many tokens are late. A decode is one pass of a reply, and a burst the tokens that it yields.
 
+A reply's lead is how long its reader could go on if no more tokens were sampled. The shortest leads set the
+p99 gap, so drafting favours those. Only a lead's rank counts, which needs no tuning to a depth or a load.
+
 Once a reply's last token is checked, the buffer has nothing left to hide, and empties quickly.
 """
 
@@ -57,7 +60,9 @@ class Cadence:
         self.mean_burst = 1.0
         self._rules = rules
         self._bursts = 0
-        self._steady_decode_s = 0.0
+        self._leads_s = deque([0.0], maxlen=MOST_SAMPLES)
+        self._sorted_leads_s = [0.0]
+        self._made_gap_s = 0.0  # Between the samplings of a reply's tokens, on average.
         self._stretch = 0.0  # Of the pace. Below 0, it is credit from a time when no token was late.
         self._gaps = self._late_gaps = 0
 
@@ -91,12 +96,18 @@ class Cadence:
         # Tokens that need not wait for a check are not held for the buffer's sake.
         buffer_s = rules.buffer_decodes * self.decode_s if lag_s else 0.0
         self.delay_s = min(lag_s + buffer_s, 2 * rules.longest_first_delay_s)
-        # The buffer hides a short spell, so the pace follows only a long or a large change.
-        steady_s = (
-            mean_s + rules.pace_memory * (self._steady_decode_s - mean_s) if self._steady_decode_s else mean_s
-        )
-        self._steady_decode_s = min(max(steady_s, mean_s / rules.pace_range), mean_s * rules.pace_range)
+        self._follow(mean_s / self.mean_burst)
         self._review_stretch()
+        self._sorted_leads_s = sorted(self._leads_s)
+
+    def _follow(self, gap_s: float) -> None:
+        """The buffer hides a short spell, so the pace follows only a long or a large change."""
+        rules, last_s = self._rules, self._made_gap_s or gap_s
+        steady_s = gap_s + rules.pace_memory * (last_s - gap_s)
+        self._made_gap_s = min(max(steady_s, gap_s / rules.pace_range), gap_s * rules.pace_range)
+        # Late tokens have already stretched the pace for this slowing, which must not count twice.
+        if self._stretch > 0 and self._made_gap_s > last_s:
+            self._stretch = max((1 + self._stretch) * last_s / self._made_gap_s - 1, 0.0)
 
     def _review_stretch(self) -> None:
         """Where over 1% of gaps are late, a slower pace has the shorter p99. One stall moves it little."""
@@ -108,7 +119,7 @@ class Cadence:
 
     def release_at(self, chat: Chat, is_complete: bool) -> float:
         """When its next token should leave. `is_complete`: all of its tokens are checked."""
-        rules, token_buffer = self._rules, chat.token_buffer
+        rules = self._rules
         if not rules.paced:
             return -math.inf
         last_at = chat.timing.released_at
@@ -119,6 +130,18 @@ class Cadence:
         soonest = -math.inf if last_at == math.inf else last_at + usual_gap_s / haste
         if is_complete:
             return soonest
+        return max(soonest, self._paced_at(chat))
+
+    def rank_lead(self, chat: Chat, now: float) -> float:
+        """The share of recent decodes that began with a shorter lead. It is below 1."""
+        token_buffer, lead_s = chat.token_buffer, 0.0
+        if held := token_buffer.sampled - token_buffer.released:
+            lead_s = max(self._paced_at(chat) - now, 0.0) + held * self._pace_s(chat)
+        self._leads_s.append(lead_s)
+        return bisect_left(self._sorted_leads_s, lead_s) / (len(self._sorted_leads_s) + 1)
+
+    def _paced_at(self, chat: Chat) -> float:
+        rules, token_buffer, last_at = self._rules, chat.token_buffer, chat.timing.released_at
         burstiness = min(chat.timing.mean_burst - 1, 1)
         burst_s = burstiness * min(self.decode_s, rules.longest_decode_s)
         if last_at == math.inf:
@@ -126,11 +149,11 @@ class Cadence:
         else:
             delay_s = self.delay_s + rules.burst_decodes * burst_s
         sampled_at = token_buffer.sampled_at[token_buffer.released - token_buffer.prompt_tokens]
-        return max(soonest, min(sampled_at + delay_s, last_at + self._pace_s(chat)))
+        return min(sampled_at + delay_s, last_at + self._pace_s(chat))
 
     def _pace_s(self, chat: Chat) -> float:
         """A chat's drafts are taken to do as well as the others', unless its record is clearly different."""
         rules, own_gain = self._rules, chat.timing.mean_burst - 1
         gain = min(max(self.mean_burst - 1, own_gain / rules.pace_range), own_gain * rules.pace_range)
         stretch = rules.least_stretch + max(self._stretch, 0.0) + min(gain, 1) * rules.burst_stretch
-        return self._steady_decode_s * (1 + stretch) / (1 + gain)
+        return self._made_gap_s * (1 + stretch) * self.mean_burst / (1 + gain)

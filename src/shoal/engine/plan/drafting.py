@@ -2,7 +2,8 @@
 
 Rows slow every pass by about the share of it that is spent in queues, whatever is scarce. So a draft pays if
 its chance exceeds that share of what a row yields now. The bar is higher still if a draft slows its own pass
-by more, or the fleet is loaded. The budget limits how many drafts a pass has, however sure they are.
+by more, or the fleet is loaded. It is lower for a reply with a short lead.
+The budget limits how many drafts a pass has, however sure they are.
 
 A drafter whose guesses turn out worse than it says is believed less. Guesses that come late follow as a
 bundle of their own.
@@ -56,7 +57,7 @@ class Conditions(NamedTuple):
 class Drafting:
     def __init__(self, rules: Rules, drafter: Drafter | None, chats: Sized) -> None:
         self.bar = rules.least_bar
-        self.splits_chains = False
+        self.split_share = 0.0  # Of replies, from the shortest lead on: each of their drafts is a bundle.
         self.drafts = self.kept_drafts = 0
         self._rules, self._drafter, self._chats = rules, drafter, chats
         self._record = GuessRecord()
@@ -72,15 +73,14 @@ class Drafting:
         rules, self._drafts_a_pass = self._rules, seen.drafts_a_pass
         queueing = (1 - 1 / seen.of_idle) * seen.burst / (1 + self._slowing.mean_x)
         load = seen.fleet_load if len(self._chats) > rules.few_chats else 0.0
-        least_bar = float(np.interp(load, rules.bar_loads, (rules.least_bar, rules.loaded_bar)))
+        bars = rules.least_bar, rules.loaded_bar, rules.loaded_bar, rules.full_bar
+        least_bar = float(np.interp(load, rules.bar_loads, bars))
         self.bar = max(least_bar, queueing, self._slowing.value) if seen.drafts_a_pass else math.inf
         # Where a pass is mostly computing, other chats fill its batches better than guesses, and for free.
         self._most_chats = rules.computing_chats if seen.batch_share > rules.computing_share else math.inf
         # A chain in one bundle waits for its slowest row at every layer, even if its first draft is wrong.
-        is_light = seen.row_share < rules.split_trunk_share
-        split_load = seen.bundles_load if self.splits_chains else seen.bundles_load * rules.split_growth
-        has_room = split_load < rules.split_load and seen.of_idle < rules.split_slowdown
-        self.splits_chains = is_light and has_room
+        may_split = seen.row_share < rules.split_trunk_share and seen.of_idle < rules.split_slowdown
+        self.split_share = may_split * float(np.interp(seen.bundles_load, rules.split_loads, (1, 0)))
 
     def add_decode(self, chat: Chat, of_usual: float) -> None:
         self._slowing.add(chat.drafts.count, min(of_usual, self._rules.most_drafts + 1))
@@ -111,7 +111,7 @@ class Drafting:
         most = _most_drafts(chat)
         chat.drafts.record.fade(CHAT_MEMORY)
         self._record.fade(ENGINE_MEMORY)
-        bar = self.bar / self._trust(chat)
+        bar = self._bar(chat) / self._trust(chat)
         if chat.drafts.guesser and most > 0 and bar <= 1:
             try:
                 if not module.guess(chat, most, bar, offer, now):
@@ -122,12 +122,12 @@ class Drafting:
 
     def cut(self, chat: Chat, guesses: Sequence[Guess]) -> list[Guess]:
         """The start of the chain that is likely enough, by the drafter's chances and by its record."""
-        trust = self._trust(chat)
+        trust, bar = self._trust(chat), self._bar(chat)
         chain: list[Guess] = []
         all_right = 1.0
         for token, chance in guesses[: _most_drafts(chat)]:
             all_right *= trust * chance
-            if not (0 <= token < chat.version.shape.vocab and 0 < chance <= 1 and all_right >= self.bar):
+            if not (0 <= token < chat.version.shape.vocab and 0 < chance <= 1 and all_right >= bar):
                 break
             chain.append(Guess(int(token), chance))
         self.drafts += len(chain)
@@ -139,6 +139,13 @@ class Drafting:
         for record in chat.drafts.record, self._record:
             record.kept += kept
             record.expected += chance
+
+    def _bar(self, chat: Chat) -> float:
+        rules, (low, high) = self._rules, self._rules.favoured_ranks
+        favour = min(max((high - chat.timing.lead_rank) / (high - low), 0.0), 1.0)
+        return max(
+            math.pow(self.bar, 1 + favour * (rules.favoured_power - 1)), rules.least_bar, self._slowing.value
+        )
 
     def _trust(self, chat: Chat) -> float:
         return chat.drafts.record.trust(self._record.trust(1.0, DOUBT), DOUBT)

@@ -151,6 +151,7 @@ class Passes:
         chat.timing.decode_start = now, token_buffer.sampled
         chat.timing.usual_decode_s = self._cadence.decode_s
         if self._drafting.is_wanted:
+            chat.timing.lead_rank = self._cadence.rank_lead(chat, now)
             self._drafting.ask(
                 chat, partial(self._take_guesses, chat, token_buffer.sampled), self._module, now
             )
@@ -175,7 +176,7 @@ class Passes:
 
     def _start_chain(self, chat: Chat) -> None:
         token_buffer = chat.token_buffer
-        if chat.drafts.chances and self._drafting.splits_chains:
+        if chat.drafts.chances and chat.timing.lead_rank < self._drafting.split_share:
             for end in range(max(token_buffer.sampled, chat.fed + 1), token_buffer.drafted):
                 self._start_pass(chat, end)
         self._start_pass(chat, token_buffer.drafted)

@@ -4,7 +4,7 @@ Five times a second, `review` turns the dispatchers' reports into one budget. It
 
     1. Replies        A running chat's next token never waits. Admission only limits how many chats run.
     2. Short prompts  Admission starts their prefill at the budget's pace.
-    3. Drafts, and long prompts, which pass them as they wait.
+    3. Drafts that are sure enough, and then long prompts.
     4. Batch work     Its prefill and each of its tokens take what is still spare.
 
 A pass that has started is never held back again. `schedule` batches those whose experts have answered.
