@@ -44,8 +44,8 @@ class Rules:
     long_of_replies: float = 0.5  # However full it is, long prompts get so many tokens for each of a reply,
     lasting_of_replies: float = 3.0  # or so many once their queue lasts, unless the devices are full,
     batch_of_replies: float = 0.02  # and batch work so many.
-    flight_units: float = 5.0  # A prompt's time in flight at each layer,
-    check_units: float = 25.0  # and after the last, until the slowest of its many checks is in.
+    flight_units: float = 10.0  # A prompt's time in flight at each layer,
+    check_units: float = 60.0  # and after the last, until the slowest of its many checks is in.
 
     # Waiting for others.
     unheard_s: float = 2.0  # A front that only stalled is soon back, so its chats outlast its link.
