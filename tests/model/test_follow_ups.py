@@ -4,6 +4,9 @@ import json
 
 import pytest
 
+from shoal.api.request import parse_request
+from shoal.model.text.conversation import last_formless_reply
+from shoal.model.text.fields import MAX_DEPTH
 from shoal.model.text.request import lowest_revision
 from tests.model.test_tools import LISTS, TAGS, TURNS, prepare
 from tests.promises.toys import toy
@@ -74,3 +77,14 @@ def test_a_form_that_every_turn_has_stays_in_the_system_message(template, fields
     first, _ = prompt_of(template, ASKED, fields)
     second, revision = prompt_of(template, ASKED + reply, fields)
     assert keeps_document(first, second) and revision == 8
+
+
+@pytest.mark.parametrize(("depth", "has_form"), [(MAX_DEPTH, True), (MAX_DEPTH + 1, False)])
+def test_how_deep_a_reply_may_be_does_not_depend_on_the_stack(depth, has_form):
+    """Or a front, the reference and another Python could each make another prompt of it."""
+    reply = [
+        {"role": "assistant", "content": "[" * depth + "]" * depth},
+        {"role": "user", "content": "again"},
+    ]
+    extras = parse_request(json.dumps({"messages": ASKED} | SCHEMA).encode(), "chat").extras
+    assert (last_formless_reply(ASKED + reply, extras) is None) == has_form

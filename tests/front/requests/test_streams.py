@@ -57,6 +57,7 @@ def test_a_slow_engine_gets_one_chat_and_the_conversations_that_no_quicker_one_h
     assert choose(ranked, Wish(4000, {"e0": 3968}, is_later_turn=True)) is slow
     assert choose(ranked, Wish(4000, {"e0": 3968, "e1": 3840}, is_later_turn=True)) is slow
     assert choose(ranked, Wish(4200, {"e0": 4096})) is slow
+    assert choose(ranked, Wish(4200, {"e0": 4096}, {"e0"})) is slow
     assert choose(ranked, Wish(300, {"e0": 256})) is second
     assert mirror_of(last, ranked) == "e1"
     slow.report(Load(0, 100, [], is_slow=True))

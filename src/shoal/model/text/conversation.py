@@ -11,7 +11,7 @@ from shoal.model.text.body import Extras, Tools
 from shoal.model.text.chat_types import Arguments, Function, Message
 from shoal.model.text.continuing import encode_continued
 from shoal.model.text.dialect import BARE, LISTED, NUMBERED, TAGGED, XML, Dialect, dialect_of
-from shoal.model.text.fields import Json, RequestError
+from shoal.model.text.fields import Json, RequestError, is_too_deep
 from shoal.model.text.limits import Fields, outline
 from shoal.model.text.results import with_numbered_ids, with_results_in_order
 from shoal.model.text.tokenizer import Shielded, Text
@@ -106,7 +106,8 @@ def _has_form(reply: Message, extras: Extras) -> bool:
         json.loads(reply["content"])
     except (ValueError, RecursionError):
         return False
-    return not (tools and tools.is_required)
+    # Where the parser gives up depends on the stack, and no prompt may.
+    return not (tools and tools.is_required) and not is_too_deep(reply["content"].encode())
 
 
 def _without_form(extras: Extras) -> Extras:

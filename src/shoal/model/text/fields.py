@@ -101,13 +101,15 @@ def decode_body(body: bytes) -> Json:
         raise RequestError(f"the body is not a JSON object: {cause}") from None
     except RecursionError:
         raise RequestError(_TOO_DEEP) from None
-    if body.count(b"[") + body.count(b"{") > MAX_DEPTH and _is_too_deep(body):
+    if is_too_deep(body):
         raise RequestError(_TOO_DEEP)
     return given
 
 
-def _is_too_deep(body: bytes) -> bool:
+def is_too_deep(body: bytes) -> bool:
     """Of valid JSON. It reads the bytes, since a walk over half a million lists would hold up a front."""
+    if body.count(b"[") + body.count(b"{") <= MAX_DEPTH:
+        return False
     import numpy as np  # Not in a parser's process: on many cores, its buffers alone pass that one's limit.
 
     marks = np.frombuffer(body.replace(b"\\\\", b"").replace(b'\\"', b""), np.uint8)
