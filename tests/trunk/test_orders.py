@@ -1,6 +1,7 @@
 """Real engines before one trunk, which leaves their orders out for long, and runs them in any order."""
 
 import random
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -250,3 +251,10 @@ def test_the_kernels_refuse_an_order_that_does_not_fit(change):
     trunk.backend.run(ORDER.pack(*right))
     with pytest.raises(BadInput):
         trunk.backend.run(ORDER.pack(*right) + ORDER.pack(*right._replace(**change)))
+
+
+def test_a_core_dump_leaves_an_arena_out():
+    """It would take memory for every page of the file, and write users' chats to a disk."""
+    with client.arena_in_file(toy().manifest.architecture, 1 << 20) as (arena, _):
+        own = Path("/proc/self/smaps").read_text().partition(f"{arena.tokens.ctypes.data:x}-")[2]
+    assert "dd" in own.partition("VmFlags:")[2].splitlines()[0].split()

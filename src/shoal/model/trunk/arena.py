@@ -72,6 +72,8 @@ class Arena:
         self._is_file = file >= 0
         flags = mmap.MAP_SHARED if self._is_file else mmap.MAP_PRIVATE | _NO_RESERVE
         self._memory = mmap.mmap(file, starts[-1], flags)
+        if sys.platform == "linux":  # A core dump would take memory for every page of a file.
+            self._memory.madvise(mmap.MADV_DONTDUMP)
         arrays: list[NDArray[Any]] = [
             np.ndarray(size, kind, self._memory, start)
             for (kind, *size), start in zip(parts, starts)  # noqa: B905
