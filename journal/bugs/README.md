@@ -330,6 +330,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A worker passed its volunteer's limits](a-worker-passed-its-volunteers-limits.md)
 - [Small faults of the join page, and an alert that could not fire](small-faults-of-the-join-page-and-an-alert.md)
 - [A worker's service lost its time zone and its card](a-service-lost-its-time-zone-and-card.md)
+- [A worker crashed without a console](a-worker-crashed-without-a-console.md)
 - [A service made a new identity](service-made-a-new-identity.md)
 - [A tunnelled tab never tried its relay](a-tunnelled-tab-never-tried-its-relay.md)
 - [The pages showed stale or unhelpful words](stale-words-on-the-pages.md)

@@ -2,6 +2,9 @@
 
 import gc
 import importlib
+import os
+import sys
+from pathlib import Path
 from typing import Any
 
 import click
@@ -101,4 +104,7 @@ def main() -> None:
 def run() -> None:
     """As a program. A short command would spend a quarter of its time on looking for garbage in libraries."""
     gc.disable()
+    for name in ("stdout", "stderr"):
+        if getattr(sys, name) is None:  # As under `pythonw`.
+            setattr(sys, name, Path(os.devnull).open("w", errors="replace"))  # noqa: SIM115
     main(prog_name="shoal")
