@@ -234,6 +234,14 @@ async def test_a_wrong_known_answer_keeps_it_from_volunteering(phone, script, mo
     await shows(await join(phone, script.url), "#failure", "failed the known-answer test")
 
 
+async def test_a_wrong_answer_to_the_last_known_call_does_too(phone, script, monkeypatch):
+    known = pages._known_call()
+    *others, last = known["others"]
+    others.append(last | {"sums": last["sums"][:-1] + b"?"})
+    monkeypatch.setattr(pages, "_known_call", lambda: known | {"others": others})
+    await shows(await join(phone, script.url), "#failure", "failed the known-answer test")
+
+
 async def test_an_identity_moves_between_the_page_and_the_command(phone, script, tmp_path):
     def identity(*words, folder):
         return subprocess.check_output([*SHOAL, "identity", *words, "--dir", tmp_path / folder], text=True)

@@ -49,7 +49,7 @@ def test_the_cpu_stands_in_while_the_gpu_fails():
     expert.self_test(compute)
     gpu.reset_mock()
     expert.self_test(compute)
-    assert gpu.call_count == 1
+    assert gpu.call_count == len(expert.known_calls())
 
 
 def test_an_install_without_kernels_says_so(monkeypatch, caplog):

@@ -9,6 +9,7 @@ from aiohttp.typedefs import Handler
 from shoal.front.http import json_response
 from shoal.model.experts import expert
 from shoal.model.experts.compact import KNOWN_BINDING, compact
+from shoal.model.experts.known_calls import known_calls
 from shoal.version import __version__
 
 WEB = Path(__file__).with_name("web")
@@ -40,10 +41,14 @@ def _file(path: Path) -> Handler:
 
 
 @cache
-def _known_call() -> dict[str, bytes]:
+def _known_call() -> dict[str, object]:
     """The known-answer test, which a browser must pass before it volunteers."""
     expert.self_test()
-    (held,), work = expert.known_call()
+    first, *others = (_with_answers(held, work) for (held,), work in known_calls())
+    return {**first, "others": others}
+
+
+def _with_answers(held: expert.Slice, work: bytes) -> dict[str, bytes]:
     arrays = held.gate_up, held.gate_up_scales, held.down, held.down_scales, held.sigmoid
     file = expert.encode_slice(held.layer, held.first_expert, *arrays, rounded=held.rounded)
     sums, proofs = expert.compute((held,), work)

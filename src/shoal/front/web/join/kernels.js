@@ -20,7 +20,8 @@ export class Kernels {
     const binary = await response.arrayBuffer();
     if (!globalThis.WebAssembly?.validate(binary)) throw new Error("This browser lacks WebAssembly SIMD.");
     const kernels = new Kernels((await WebAssembly.instantiate(binary)).instance.exports);
-    kernels.#testAgainst(await getJson("/web/known-call.json"));
+    const known = await getJson("/web/known-call.json");
+    for (const call of [known, ...known.others]) kernels.#testAgainst(call);
     return kernels;
   }
 
