@@ -6,7 +6,7 @@ from shoal.engine.drafts.lookup import LookupDrafter
 from shoal.engine.plan.drafting import Drafting
 from shoal.engine.version import Version
 from shoal.model.toy import make_toy
-from shoal.model.trunk.arena import HEAD
+from shoal.model.trunk.arena import HEAD, ORDER, each_order
 from shoal.model.trunk.backend import on_cpu
 from tests.engine.drafters import Oracle
 from tests.engine.fleet import Pair
@@ -102,3 +102,22 @@ def test_chats_that_stop_move_and_go_on_in_little_memory_stay_exact(
         assert not (
             fleet.trunk.slots.taken or fleet.trunk.logits_rows.taken or fleet.metric("kv_promised_bytes")
         )
+
+
+def test_no_pass_overtakes_an_abandoned_order_that_writes_its_positions(monkeypatch):
+    """An order that rests on a lie is held back for longer than the pass that replaces it takes."""
+    fleet, held = Sharing(server := Server(toy(), 0), lies=0.2, lie=1 << 20), []
+    add = server._queue.add
+    monkeypatch.setattr(
+        server._queue, "add", lambda orders: held.extend((fleet.now, each) for each in each_order(orders))
+    )
+    reply = fleet.start(Reply(range(20), 30))
+    while not reply.done:
+        fleet.turn()
+        for since, order in held.copy():
+            if fleet.now - since > (0.05 if fleet.trunk.open[order.first].live else 1):
+                held.remove((since, order))
+                add(ORDER.pack(*order))
+        assert fleet.now < 600
+    reply.assert_exact()
+    assert fleet.had_abandoned
