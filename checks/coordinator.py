@@ -35,7 +35,7 @@ ROLES = {
 }
 CARRIER = r"-m shoal\.dispatch\.carriers "  # Its dispatcher looks after it, and not the supervisor.
 TRUNK = r"-m shoal\.trunk "  # Most runs have none.
-TRUNK_ENDED = "ConnectionError: the trunk's process has ended"
+TRUNK_ENDED = "TrunkEnded: the trunk's process has ended"
 BOOT_MS = 15_000  # A restarted front may stay away this long.
 STATUS_S, STOP_S = 2, 120
 PORT = 8600

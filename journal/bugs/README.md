@@ -530,3 +530,5 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The black-box judge excused too much](the-judge-excused-too-much.md)
 - [The judge took a probe for the next call](the-judge-took-a-probe-for-a-call.md)
 - [One stranger could end, fill or stall a carrier](strangers-against-a-carrier.md)
+- [A wide version that could not load ended all engines](a-wide-version-ended-all-engines.md)
+- [A prompt depended on the depth of the stack](a-prompt-depended-on-the-stack.md)

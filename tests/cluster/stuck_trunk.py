@@ -1,5 +1,9 @@
-"""The trunk. A batch hangs, or fails, once the data folder has a file named `stuck` or `failing`."""
+"""The trunk. A batch hangs, or fails, once the data folder has a file named `stuck` or `failing`.
 
+No version loads while it has one named `unloadable`, to which each try adds a byte.
+"""
+
+import os
 import time
 
 from shoal.process import role as roles
@@ -7,6 +11,9 @@ from shoal.trunk import service
 
 
 def open_backend(model, settings):
+    if (unloadable := settings.dir / "unloadable").exists():
+        os.truncate(unloadable, unloadable.stat().st_size + 1)
+        raise MemoryError
     backend = service.open_backend(model, settings)
     run = backend.run
 

@@ -125,6 +125,22 @@ async def test_it_holds_two_versions_until_the_old_one_has_retired(up, tmp_path)
 
 
 @pytest.mark.cluster
+async def test_a_wide_version_that_it_cannot_load_takes_no_engine_from_a_narrow_one(up, tmp_path):
+    cluster = up("--workers", 3, cores=2, engines=2, modules={"trunk": "tests.cluster.stuck_trunk"})
+    coordinator, wide = cluster.coordinators[0], tmp_path / "wide"
+    make_toy(wide, layers=1, experts=4, hidden=3328, intermediate=16, architecture="deepseek_v3_trunk")
+    (tries := Path(coordinator["dir"], "unloadable")).touch()
+    engines, switch = roles_of(coordinator, "engine"), asyncio.create_task(publish(wide, cluster.url))
+    await eventually(lambda: tries.stat().st_size > 1)
+    assert all(engine.is_running() for engine in engines)
+    assert await chat(cluster.url, chat_body(1)) == cluster.expected(chat_body(1))
+    tries.unlink()
+    await switch
+    body = chat_body(1, max_tokens=2)
+    assert await chat(cluster.url, body) == reference_reply(wide, body)
+
+
+@pytest.mark.cluster
 async def test_it_waits_for_the_repair_of_a_damaged_file(up):
     cluster = up("--workers", 2, cores=2, engines=2, shared_trunk=True)
     (coordinator,), manifest = cluster.coordinators, Model.open(cluster.model_dir).manifest

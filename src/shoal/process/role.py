@@ -141,7 +141,7 @@ class Role:
         self._versions.add_follower(callback)
 
     def load_versions(self, load: Callable[[str], Awaitable[object]]) -> None:
-        """Awaits `load` for each version that enters the map, and again while it raises Damaged.
+        """Awaits `load` for each version that enters the map, and again after Damaged or TrunkEnded.
 
         Until then this process counts as unable to run that version. Afterwards the map comes again.
         """

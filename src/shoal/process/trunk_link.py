@@ -21,6 +21,11 @@ ANSWER = struct.Struct("=IIdd")
 _MOST_HELLO_BYTES = 1024
 
 
+class TrunkEnded(ConnectionError):
+    def __init__(self) -> None:
+        super().__init__("the trunk's process has ended")
+
+
 class Hello(msgspec.Struct):
     version: str
     pages: int  # Of its arena.

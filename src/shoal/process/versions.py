@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 
 from shoal.cluster.library import Library
 from shoal.model.format import Damaged
+from shoal.process.trunk_link import TrunkEnded
 from shoal.wire.cluster_map import ClusterMap
 
 log = logging.getLogger(__name__)
@@ -70,6 +71,8 @@ class Versions:
             await self._loads[index](version)
         except Damaged as damage:
             self._report(damage)
+        except TrunkEnded as error:  # This version may be the cause, so the others go on.
+            log.error("%s before it had loaded version %s; trying again", error, version)
         else:
             self._loaded.add((index, version))
             self._deliver()  # It may have retired meanwhile.

@@ -14,7 +14,7 @@ from shoal.engine.version import Version
 from shoal.model.format import Damaged, Model
 from shoal.model.trunk.arena import FIELDS, ROWS, URGENCY
 from shoal.model.trunk.client import TrunkClient, arena_in_file
-from shoal.process.trunk_link import ANSWER, Hello, Welcome, say_hello
+from shoal.process.trunk_link import ANSWER, Hello, TrunkEnded, Welcome, say_hello
 
 
 class SharedRunner(asyncio.Protocol):
@@ -35,7 +35,7 @@ class SharedRunner(asyncio.Protocol):
         return self._silent_ticks > SILENT_TRUNK_TICKS
 
     async def open(self, model: Model, kv_bytes: int) -> TrunkClient:
-        """Waits until the trunk has loaded the model. Raises Damaged."""
+        """Waits until the trunk has loaded the model. Raises Damaged, or TrunkEnded."""
         shape = model.manifest.architecture
         with arena_in_file(shape, kv_bytes) as (arena, file):
             line = await asyncio.to_thread(say_hello, Hello(model.version, len(arena.pages)), file)
@@ -64,7 +64,7 @@ class SharedRunner(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         """The states of all its passes are gone. A new arena also keeps a frozen trunk from doing harm."""
-        error = ConnectionError("the trunk's process has ended")
+        error = TrunkEnded()
         if not self._welcome.done():
             self._welcome.set_exception(error)
         elif self._is_wanted:
