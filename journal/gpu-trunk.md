@@ -60,3 +60,7 @@ Four cards would need a row every 12 µs each. This backend can't reach that on 
 
 Both have one remedy: several engines write rows straight into shared, pinned slots, and the card's owner only plans batches, with two in flight.
 Admission should then promise the card's memory too. Sizes of blocks are guesses, and `attend` gives a lone row only 16 programs, however long its context.
+
+## For the shared trunk
+
+The backend now takes [orders](shared-trunk.md) from all engines, with two batches in flight.

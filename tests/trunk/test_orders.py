@@ -46,6 +46,13 @@ class Copying(StepBackend):
         super().__init__(trunk)
         self._copies = {}
 
+    def _cache(self, order):
+        arena, cache = self._arenas[order.arena], super()._cache(order)
+        if order.stage >= 0:
+            numbers = arena.tables[order.first, : len(cache.pages)].tolist()
+            cache.pages = [self._page(order.arena, arena, page) for page in numbers]
+        return cache
+
     def _page(self, number, arena, page):
         stamp, copy = self._copies.get((number, page), (0, None))
         if stamp != arena.stamps[page]:
@@ -58,10 +65,7 @@ class Copying(StepBackend):
         for order in each_order(orders):
             super().run(ORDER.pack(*order))
             if order.stage >= 0:
-                own, host = (
-                    self._cache(order, self._page),
-                    self._cache(order, lambda _, at, page: at.pages[page]),
-                )
+                own, host = self._cache(order), super()._cache(order)
                 host.load(order.position, own.export(order.position, order.position + order.rows))
 
 

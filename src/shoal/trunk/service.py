@@ -36,7 +36,7 @@ OpenBackend = Callable[[Model, Settings], Backend]
 def open_backend(model: Model, settings: Settings) -> Backend:
     threads = shared_threads(settings)
     if is_on_gpu(settings, model.manifest):
-        from shoal.model.trunk.gpu.forward import on_gpu  # It needs the `gpu-trunk` extra.
+        from shoal.model.trunk.gpu.backend import on_gpu  # It needs the `gpu-trunk` extra.
 
         return on_gpu(model, threads, settings.gpu_cache_bytes)
     return on_cpu(Trunk(model, threads), threads)

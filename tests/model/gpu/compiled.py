@@ -15,10 +15,12 @@ import triton.language as tl
 from triton.backends.compiler import GPUTarget
 
 from shoal.model.toy_trunk import DEEPSEEK_V3
-from shoal.model.trunk.gpu.backend import GpuTrunk
+from shoal.model.trunk.arena import STAGES_AT_END
 from shoal.model.trunk.gpu.device import Device
-from shoal.model.trunk.gpu.program import BATCH_SIZES
-from shoal.model.trunk.weights import PANEL, Linear, Weights, build_ends, build_layer
+from shoal.model.trunk.gpu.pages import PageCopies
+from shoal.model.trunk.gpu.program import Program
+from shoal.model.trunk.gpu.shapes import BATCH_SIZES
+from shoal.model.trunk.weights import PANEL, Linear, Weights, build_draft_layer, build_ends, build_layer
 
 
 class Unwritten:
@@ -66,12 +68,16 @@ def describe(compiled) -> dict:
 def compile_all(shape) -> list:
     driver = Mock(get_current_device=lambda: 0, get_current_target=lambda: GPUTarget("cuda", 90, 32))
     triton.runtime.driver.set_active(driver)
-    shape, compiler = msgspec.structs.replace(shape, layers=2, dense_layers=1), Compiler()
+    shape, compiler = msgspec.structs.replace(shape, layers=2, dense_layers=1, draft_layers=1), Compiler()
     layers = [build_layer(Unwritten(), shape, index) for index in range(shape.depth)]
-    program = GpuTrunk(compiler, Weights(shape, layers, build_ends(Unwritten(), shape)), 0).program
+    weights, module = (
+        Weights(shape, layers, build_ends(Unwritten(), shape)),
+        build_draft_layer(Unwritten(), shape),
+    )
+    program = Program(compiler, weights, module, PageCopies(compiler, shape, 1))
     for rows in BATCH_SIZES:
-        for layer in range(shape.layers + 1):
-            program.compute(layer, rows)
+        for stage in range(-STAGES_AT_END, shape.layers):
+            program.compute(stage, rows)
     return [*compiler.kernels.values(), careless.warmup(torch.float32, grid=(1,))]
 
 

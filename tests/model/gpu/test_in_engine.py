@@ -12,8 +12,7 @@ from shoal.model.experts.expert import WrongArithmetic
 from shoal.model.toy import make_toy
 from shoal.model.trunk.arena import Arena
 from shoal.model.trunk.client import TrunkClient, pages_in
-from shoal.model.trunk.gpu.forward import GpuBackend
-from shoal.model.trunk.gpu.known_rows import CheckedTrunk
+from shoal.model.trunk.gpu.backend import GpuBackend
 from shoal.model.trunk.softmax import EXP
 from shoal.trunk.service import open_backend
 from tests.engine.fleet import Fleet, Pair
@@ -28,8 +27,8 @@ def settings(tmp_path):
 @pytest.fixture
 def model(tmp_path, monkeypatch):
     monkeypatch.setattr("shoal.model.toy._HEAD_DIM", 32)
-    smallest_batch = partialmethod(CheckedTrunk.check_known_answers, [1])
-    monkeypatch.setattr(CheckedTrunk, "check_known_answers", smallest_batch)
+    smallest_batch = partialmethod(GpuBackend.check_known_answers, [1])
+    monkeypatch.setattr(GpuBackend, "check_known_answers", smallest_batch)
     shape = {"layers": 1, "experts": 8, "hidden": HIDDEN, "context": 256}
     return make_toy(tmp_path, **shape, architecture="deepseek_v3", multi_token=True)
 

@@ -22,7 +22,8 @@ def test_every_kernel_compiles_for_hopper_to_exact_instructions(tmp_path):
     command = [sys.executable, Path(__file__).with_name("compiled.py")]
     *kernels, careless = json.loads(subprocess.check_output(command, env=environment))
 
-    names = {"add_experts", "quantize", "project", "route", "remember", "score", "attend"}
+    names = {"add_experts", "quantize", "project", "route", "remember", "score", "weigh", "attend"}
+    names |= {"recall", "keep", "normalize"}
     assert {kernel["name"] for kernel in kernels} == names
     assert [(kernel["name"], inexact(kernel)) for kernel in kernels if inexact(kernel)] == []
     assert max(kernel["shared_bytes"] for kernel in kernels) <= HOPPER_SHARED_BYTES

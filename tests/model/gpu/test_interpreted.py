@@ -1,5 +1,8 @@
 """The GPU trunk in Triton's interpreter, against NumPy."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -9,30 +12,44 @@ from shoal.errors import BadInput
 from shoal.model.experts.expert import WrongArithmetic
 from shoal.model.format import SigmoidRouter
 from shoal.model.toy_trunk import DEEPSEEK_V3
+from shoal.model.trunk.arena import FOLLOW_MODEL, ORDER
+from shoal.model.trunk.backend import StepBackend
 from shoal.model.trunk.check import random_weights
-from shoal.model.trunk.gpu.backend import GpuTrunk
+from shoal.model.trunk.forward import BareTrunk
+from shoal.model.trunk.gpu.backend import GpuBackend
 from shoal.model.trunk.gpu.device import Device
-from shoal.model.trunk.gpu.known_rows import CheckedTrunk
+from shoal.model.trunk.gpu.known_rows import KnownRows
 from shoal.model.trunk.gpu.shapes import check_shape
-from shoal.model.trunk.noise import float_noise
 from shoal.model.trunk.spec import NumpyTrunk
-from tests.model.gpu.cases import CASES, SMALL, chat, differences, passes, unchecked_sums
+from tests.model.gpu.cases import (
+    CASES,
+    SMALL,
+    chat,
+    client_of,
+    differences,
+    orders_for,
+    passes,
+    random_trunk,
+    take_slots,
+    unchecked_sums,
+)
 
-PLAIN = replace(SMALL, layers=1, dense_layers=0, shared_intermediate=0, context=128)
+PLAIN = replace(SMALL, layers=1, dense_layers=0, draft_layers=0, shared_intermediate=0, context=128)
 
 
-def both(weights, cache_bytes=1 << 22):
-    return GpuTrunk(Device(), weights, cache_bytes), NumpyTrunk(weights)
+def both(trunk, cache_bytes=1 << 22, device=None):
+    trunk = trunk if isinstance(trunk, BareTrunk) else BareTrunk(trunk, None, NumpyTrunk)
+    return GpuBackend(device or Device(), trunk, KnownRows(trunk), cache_bytes), StepBackend(trunk)
 
 
-def step(position=0, layer=0, expert_output=None):
-    return chat(PLAIN, "step", 0, 1), float_noise("step", 1, PLAIN.hidden), position, layer, expert_output
+def one_row(trunk, shape):
+    return passes(trunk, shape, "row", [(chat(trunk, shape, "row", 0, 1), 0, 1)])
 
 
 @pytest.mark.parametrize("case", CASES)
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 def test_it_gives_numpys_bits(case):
-    assert differences(case, *both(random_weights("gpu", SMALL)), SMALL) == []
+    assert differences(case, *both(random_trunk("gpu", SMALL)), SMALL) == []
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
@@ -47,25 +64,72 @@ def test_tied_experts_and_other_recipes():
     assert differences(unchecked_sums, *both(weights), shape) == []
 
 
-@pytest.mark.parametrize(("cache_bytes", "uploads"), [(0, 8), (1 << 22, 4)])
+@pytest.mark.parametrize(("cache_bytes", "uploads"), [(0, 16 + 2), (1 << 22, 8 + 1)])
 def test_pages_are_uploaded_again_only_if_the_gpu_is_full(cache_bytes, uploads):
     def two_tokens(trunk, shape):
-        caches = [chat(shape, label, 70, 2) for label in "ab"]
+        caches = [chat(trunk, shape, label, 70, 2) for label in "abcd"]
         first = passes(trunk, shape, "first", [(cache, 70, 1) for cache in caches])
         return first | passes(trunk, shape, "second", [(cache, 71, 1) for cache in caches])
 
     gpu, numpy = both(random_weights("gpu", PLAIN), cache_bytes)
     assert differences(two_tokens, gpu, numpy, PLAIN) == []
-    assert gpu.pool.uploads == uploads
+    assert gpu.pages.uploads == uploads  # With those of the known rows that had a turn.
 
 
 def test_a_full_gpu_drops_no_page_of_the_batch_at_hand():
     def turns(trunk, shape):
-        a, b, c = (chat(shape, label, 9, 2) for label in "abc")
-        first = passes(trunk, shape, "first", [(a, 9, 1), (b, 9, 1)])
-        return first | passes(trunk, shape, "second", [(a, 10, 1), (c, 9, 1)])
+        old, new = ([chat(trunk, shape, label, 9, 2) for label in labels] for labels in ("abcde", "fghi"))
+        first = passes(trunk, shape, "first", [(cache, 9, 1) for cache in old])
+        return first | passes(trunk, shape, "second", [(cache, 9, 1) for cache in (old[0], *new, old[1])])
 
     assert differences(turns, *both(random_weights("gpu", PLAIN), 0), PLAIN) == []
+
+
+def test_an_order_that_fits_no_batch_is_split():
+    def prompt(trunk, shape):
+        return passes(trunk, shape, "split", [(chat(trunk, shape, "split", 55, 20), 55, 20)])
+
+    gpu, numpy = both(random_weights("gpu", PLAIN))
+    gpu.most_rows = 12
+    assert differences(prompt, gpu, numpy, PLAIN) == []
+
+
+def test_a_dropped_page_is_not_uploaded_while_its_kv_is_on_the_way_back():
+    """Two batches are in flight. The first one's results are held up, and the second needs a page."""
+    started, may_end = threading.Event(), threading.Event()
+
+    class Slow(Device):
+        def start(self, key, work):
+            work()
+            is_first = not started.is_set()
+            started.set()
+            return may_end.wait if is_first else lambda: None
+
+    gpu, _ = both(random_weights("gpu", PLAIN), device=Slow())
+    trunk = client_of(gpu, PLAIN)
+    caches = [chat(trunk, PLAIN, label, 9, 1) for label in "ab"]
+    first, second = take_slots(trunk, PLAIN, "two", [(cache, 9, 1) for cache in caches])
+    with ThreadPoolExecutor(2) as threads:
+        held = threads.submit(gpu.run, orders_for(trunk, 0, [first]))
+        held.add_done_callback(lambda _: started.set())
+        started.wait()
+        had_first, upload = [], gpu.pages.upload
+        gpu.pages.upload = lambda *page: (had_first.append(trunk.arena.routed[first[0]].any()), upload(*page))
+        waiting = threads.submit(gpu.run, orders_for(trunk, 0, [second]))
+        with pytest.raises(TimeoutError):
+            try:
+                waiting.result(0.5)
+            finally:
+                may_end.set()
+        held.result(), waiting.result()
+    assert had_first == [True]
+
+
+def test_a_state_stays_on_the_gpu_between_layers():
+    shape = replace(PLAIN, layers=2)
+    trunk = client_of(both(random_weights("gpu", shape))[0], shape)
+    one_row(trunk, shape)
+    assert trunk.arena.routed[0].any() and not trunk.arena.hidden[0].any()
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
@@ -78,13 +142,11 @@ def test_a_projections_sum_may_pass_32_bits():
     assert differences(unchecked_sums, *both(weights), shape) == []
 
 
-@pytest.mark.parametrize(
-    "bad", [{"position": 64}, {"position": -1}, {"layer": 1}, {"expert_output": b"1234"}]
-)
-def test_a_bad_step_is_refused(bad):
+@pytest.mark.parametrize(("stage", "position"), [(0, 128), (0, -1), (1, 0), (FOLLOW_MODEL, 0)])
+def test_a_bad_order_is_refused(stage, position):
     gpu, _ = both(random_weights("gpu", PLAIN))
     with pytest.raises(BadInput):
-        gpu.advance([step(**bad)])
+        gpu.run(ORDER.pack(client_of(gpu, PLAIN).number, stage, 0, 0, 1, position, 0, 0))
 
 
 @pytest.mark.parametrize(
@@ -104,28 +166,34 @@ def test_a_shape_that_it_cannot_take_is_refused_by_name(change, name):
         check_shape(replace(DEEPSEEK_V3, **change))
 
 
-@pytest.mark.parametrize("part", ["layer", "head"])
+@pytest.mark.parametrize("part", ["layer", "head", "module"])
 def test_one_wrong_bit_in_a_weight_fails_the_test_at_the_start(part):
-    weights, damaged = random_weights("gpu", PLAIN), random_weights("gpu", PLAIN)
-    linear = damaged.ends.head if part == "head" else damaged.layers[0].attention.output
+    shape = replace(PLAIN, draft_layers=int(part == "module"))
+    right, damaged = random_trunk("gpu", shape), random_trunk("gpu", shape)
+    _, (layer,), ends = damaged.weights
+    linear = (
+        damaged.module.from_state
+        if damaged.module
+        else ends.head
+        if part == "head"
+        else layer.attention.output
+    )
     linear.panels[0, 0, 0, 0] ^= 1
-    checked = CheckedTrunk(both(damaged)[0], NumpyTrunk(weights), weights)
     with pytest.raises(WrongArithmetic):
-        checked.check_known_answers([16])
+        GpuBackend(Device(), damaged, KnownRows(right), 0).check_known_answers([16])
 
 
 def test_the_benchmark_times_both_sides():
-    gpu, _ = both(random_weights("gpu", SMALL))
-    times = time_layer(gpu, Device(), SMALL, rows=16, context=8, repeats=1)
-    assert len(times) == 3 and min(times.values()) > 0
+    gpu, _ = both(random_weights("gpu", shape := replace(SMALL, draft_layers=0)))
+    times = time_layer(gpu, Device(), shape, rows=16, context=8, repeats=1)
+    assert len(times) == 4 and min(times.values()) > 0
 
 
 def test_a_gpu_that_goes_wrong_later_never_answers_again():
-    weights = random_weights("gpu", PLAIN)
-    gpu, numpy = both(weights)
-    checked = CheckedTrunk(gpu, numpy, weights)
-    assert checked.advance([step()]) == numpy.advance([step()])
+    gpu, numpy = both(random_weights("gpu", PLAIN))
+    assert differences(one_row, gpu, numpy, PLAIN) == []
     for _ in ("damaged", "mended"):
-        gpu.pool.keys[:, :, :32] ^= 1
+        gpu.pages.keys[:, :, :32] ^= 1
         with pytest.raises(WrongArithmetic):
-            checked.advance([step()])
+            one_row(trunk := client_of(gpu, PLAIN), PLAIN)
+        assert not trunk.arena.routed[0].any()

@@ -11,7 +11,7 @@ from shoal.lab.card.hashed import HashedTrunk
 from shoal.lab.card.times import Times
 from shoal.lab.scenario import Card
 from shoal.model.trunk.arena import SLOTS, STAGE, Arena, as_table, each_order
-from shoal.model.trunk.gpu.held_pages import HeldPages, page_keys
+from shoal.model.trunk.gpu.held_pages import HeldPages
 from shoal.model.trunk.gpu.shapes import MAX_ROWS, pages_that_fit
 
 
@@ -26,17 +26,18 @@ class EmulatedCard:
         tables = trunk.values, trunk.picks.view(np.uint8), trunk.logits, trunk.bias
         self._trunk = *sizes, trunk.easy_below, trunk.scale, *(table.data for table in tables)
         self._times, self._held = Times(shape, card), HeldPages(self.most_pages)
-        self._arenas: dict[int, Arena] = {}
         self._views: dict[int, tuple[memoryview, ...]] = {}
         self._lock, self._free_at, self._busy_s = threading.Lock(), 0.0, 0.0
 
     def attach(self, number: int, arena: Arena) -> None:
         rows = arena.tokens, arena.tables, arena.hidden, arena.expert_output, arena.routed
         parts = *rows, arena.pages, arena.logits, np.zeros((SLOTS, 2), np.uint64)
-        self._arenas[number], self._views[number] = arena, tuple(part.data for part in parts)
+        self._views[number] = tuple(part.data for part in parts)
+        self._held.attach(number, arena)
 
     def detach(self, number: int) -> None:
-        del self._arenas[number], self._views[number]
+        del self._views[number]
+        self._held.detach(number)
 
     def busy_s(self) -> float:
         return self._busy_s
@@ -60,5 +61,4 @@ class EmulatedCard:
 
     def _upload(self, first_orders: bytes) -> int:
         """A pass's pages are looked for once, at its start."""
-        keys = (key for order in each_order(first_orders) for key in page_keys(self._arenas, order))
-        return sum(self._held.find(key)[1] for key in keys)
+        return len(self._held.find([*each_order(first_orders)])[1]) if first_orders else 0

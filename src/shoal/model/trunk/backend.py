@@ -9,7 +9,7 @@ import numpy as np
 
 from shoal.model.arithmetic import Floats
 from shoal.model.trunk.arena import DRAFT_HEAD, FOLLOW_MODEL, HEAD, Arena, Order, each_order
-from shoal.model.trunk.forward import Trunk
+from shoal.model.trunk.forward import BareTrunk
 from shoal.model.trunk.kv_cache import PAGE_TOKENS, KVCache
 from shoal.model.trunk.multi_token import DraftStep
 from shoal.model.trunk.native import NativeTrunk, views_of
@@ -37,12 +37,12 @@ class Backend(Protocol):
 
 
 class StepBackend:
-    """For any `Trunk`: it makes a step of each order."""
+    """For any trunk: it makes a step of each order."""
 
     most_pages: int | None = None
     most_rows = 64
 
-    def __init__(self, trunk: Trunk, threads: int = 1) -> None:
+    def __init__(self, trunk: BareTrunk, threads: int = 1) -> None:
         self._trunk, self._threads = trunk, threads
         self._arenas: dict[int, Arena] = {}
 
@@ -67,7 +67,7 @@ class StepBackend:
             hidden, expert_output = self._inputs(order)
             if not order.stage:
                 hidden[:] = self._trunk.embed(self._tokens(order))
-            cache = self._cache(order, self._page)
+            cache = self._cache(order)
             steps.append((cache, hidden, order.position, order.stage, expert_output if order.stage else None))
         for order, rows in zip(orders, self._trunk.advance(steps) if steps else (), strict=True):
             self._put_routed(order, rows)
@@ -96,9 +96,7 @@ class StepBackend:
         self, orders: list[Order], follow: Callable[[list[DraftStep]], list[tuple[Floats, bytes]]]
     ) -> None:
         steps = [
-            DraftStep(
-                self._cache(order, _plain_page), order.position, *self._inputs(order), self._tokens(order)
-            )
+            DraftStep(self._cache(order), order.position, *self._inputs(order), self._tokens(order))
             for order in orders
         ]
         for order, step, (hidden, rows) in zip(orders, steps, follow(steps), strict=True):
@@ -117,25 +115,17 @@ class StepBackend:
         routed = np.frombuffer(rows, np.uint8).reshape(order.rows, -1)
         self._arenas[order.arena].routed[order.slot : order.slot + order.rows] = routed
 
-    def _cache(self, order: Order, page_of: Callable[[int, Arena, int], Any]) -> KVCache:
+    def _cache(self, order: Order) -> KVCache:
         arena, cache = self._arenas[order.arena], self._trunk.new_cache()
         numbers = arena.tables[order.first, : -(-(order.position + order.rows) // PAGE_TOKENS)]
-        cache.pages = [page_of(order.arena, arena, page) for page in numbers.tolist()]
+        cache.pages = list[Any](arena.pages[page].data for page in numbers.tolist())
         return cache
-
-    def _page(self, number: int, arena: Arena, page: int) -> Any:
-        """As the trunk's layers take it."""
-        return _plain_page(number, arena, page)
-
-
-def _plain_page(number: int, arena: Arena, page: int) -> memoryview:
-    return memoryview(arena.pages[page])
 
 
 class NativeBackend(StepBackend):
     """The C kernels read the orders of layers and the head themselves, so those cost no Python."""
 
-    def __init__(self, trunk: Trunk, kernels: NativeTrunk, threads: int) -> None:
+    def __init__(self, trunk: BareTrunk, kernels: NativeTrunk, threads: int) -> None:
         super().__init__(trunk, threads)
         self._run_orders = kernels.run_orders
         self._views: dict[int, tuple[memoryview, ...]] = {}
@@ -153,6 +143,6 @@ class NativeBackend(StepBackend):
             self._run_module(orders)
 
 
-def on_cpu(trunk: Trunk, threads: int = 1) -> Backend:
+def on_cpu(trunk: BareTrunk, threads: int = 1) -> Backend:
     kernels = trunk.kernels
     return NativeBackend(trunk, kernels, threads) if isinstance(kernels, NativeTrunk) else StepBackend(trunk)

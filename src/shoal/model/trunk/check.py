@@ -71,11 +71,11 @@ def _answer(
 
 def random_weights(label: str, shape: Architecture) -> Weights:
     """Unlike a toy's, its norms, biases and tables are random too, so a mistake in any of them shows."""
-    layers = [build_layer(_Noise(f"{label} {index}"), shape, index) for index in range(shape.depth)]
-    return Weights(shape, layers, build_ends(_Noise(label), shape))
+    layers = [build_layer(Noise(f"{label} {index}"), shape, index) for index in range(shape.depth)]
+    return Weights(shape, layers, build_ends(Noise(label), shape))
 
 
-class _Noise:
+class Noise:
     def __init__(self, label: str) -> None:
         self._label = label
 

@@ -7,14 +7,15 @@ from shoal.model.arithmetic import Floats
 from shoal.model.format import Model
 from shoal.model.trunk.check import check_known_answer
 from shoal.model.trunk.kv_cache import PAGE_TOKENS, KVCache, Page, kv_bytes_per_token
-from shoal.model.trunk.multi_token import MultiToken
+from shoal.model.trunk.multi_token import MultiToken, Opener
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
 from shoal.model.trunk.sampling import sample
-from shoal.model.trunk.spec import Hidden, Kernels, Last, NumpyTrunk, Step
-from shoal.model.trunk.weights import Weights, load_draft_layer
+from shoal.model.trunk.spec import Hidden, Last, NumpyTrunk, Step
+from shoal.model.trunk.weights import DraftLayer, Weights, load_draft_layer
 
 __all__ = [
     "PAGE_TOKENS",
+    "BareTrunk",
     "Hidden",
     "KVCache",
     "Last",
@@ -36,33 +37,21 @@ def fastest_kernels(weights: Weights, threads: int = 1) -> NativeTrunk | NumpyTr
     return NativeTrunk(weights, BEST_BUILD, threads) if BEST_BUILD else NumpyTrunk(weights)
 
 
-class Trunk:
+class BareTrunk:
     """A row's bits depend on its own sequence alone, never on how rows are grouped into steps and calls."""
 
-    _cache_type = KVCache
-
-    def __init__(self, model: Model, threads: int = 1) -> None:
-        self_test()
-        weights = Weights.load(model, threads)
+    def __init__(self, weights: Weights, module: DraftLayer | None, kernels: Opener) -> None:
+        self.weights, self.module = weights, module
         self._shape = weights.architecture
         self._embedding = weights.ends.embedding
-        self.kernels = self._open(weights, threads)
-        self.multi_token = self._open_module(model, weights, threads)
+        self.kernels = kernels(weights)
+        self.multi_token = MultiToken(weights, module, kernels) if module else None
         self.new_page = self.new_cache().new_page
         self.kv_bytes_per_token = kv_bytes_per_token(self._shape)
         self.page_bytes = PAGE_TOKENS * self.kv_bytes_per_token
 
-    def _open(self, weights: Weights, threads: int) -> Kernels:
-        return fastest_kernels(weights, threads)
-
-    def _open_module(self, model: Model, weights: Weights, threads: int) -> MultiToken | None:
-        if not model.manifest.draft_layers:
-            return None
-        module = load_draft_layer(model.path(model.manifest.draft_layers[0].hash), self._shape)
-        return MultiToken(weights, module, lambda each: fastest_kernels(each, threads))
-
     def new_cache(self, tokens: int = 0) -> KVCache:
-        return self._cache_type(self._shape, tokens)
+        return KVCache(self._shape, tokens)
 
     def copy_page(self, page: Page) -> Page:
         return page.copy()
@@ -89,3 +78,13 @@ class Trunk:
         In a model without experts that is None, and all rows count.
         """
         return self.kernels.logits(lasts)
+
+
+class Trunk(BareTrunk):
+    """A model's, with the fastest kernels."""
+
+    def __init__(self, model: Model, threads: int = 1) -> None:
+        self_test()
+        weights, files = Weights.load(model, threads), model.manifest.draft_layers
+        module = load_draft_layer(model.path(files[0].hash), weights.architecture) if files else None
+        super().__init__(weights, module, functools.partial(fastest_kernels, threads=threads))

@@ -16,6 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from shoal.model.arithmetic import Floats
+from shoal.model.trunk import primitives
 from shoal.model.trunk.kv_cache import KVCache
 from shoal.model.trunk.layerwise import single_layer
 from shoal.model.trunk.spec import Hidden, Kernels, add_experts
@@ -41,14 +42,13 @@ class Joiner:
         def as_head(norm: Floats, linear: Linear) -> Kernels:
             return kernels(single_layer(shape, module.layer, weights.ends._replace(norm=norm, head=linear)))
 
-        self._embedding, self._epsilon = weights.ends.embedding, np.float32(shape.norm_epsilon)
+        self._embedding, self._epsilon = weights.ends.embedding, shape.norm_epsilon
         self._of_token = as_head(module.token_norm, module.from_token).logits
         self._of_state = as_head(module.state_norm, module.from_state).logits
 
-    def __call__(self, hidden: Hidden, norm: Floats, tokens: Sequence[int]) -> Hidden:
-        """`hidden` is a last layer's output, and `norm` makes states of it."""
-        squares = np.einsum("ij,ij->i", hidden, hidden)[:, None] / np.float32(hidden.shape[1])
-        states, nothing = hidden / np.sqrt(squares + self._epsilon) * norm, bytes(hidden.nbytes)
+    def __call__(self, hidden: Hidden, weight: Floats, tokens: Sequence[int]) -> Hidden:
+        """`hidden` is a last layer's output, and a norm with `weight` makes states of it."""
+        states, nothing = primitives.norm(hidden, weight, self._epsilon), bytes(hidden.nbytes)
         embedded = self._embedding.take(tokens, axis=0)
         return self._of_token([(embedded, nothing)]) + self._of_state([(states, nothing)])
 

@@ -2,7 +2,8 @@
 
 One layer's cache is `keys`, [slots, PAGE, RANK + ROPE], with `scales` and `sums`, [slots, 2, PAGE]: the
 latents', then the RoPE keys'. A row's pages are in the slots `table[starts[row]:]`, and `scores` has
-[HEADS, PAGE] for each entry of that table. Exact weights need the best score first, so there are two passes.
+[HEADS, PAGE] for each entry of that table, and `digits` [3, HEADS, PAGE]. Exact weights need the best score
+first, and several programs multiply by each weight. So there are three passes: `score`, `weigh` and `attend`.
 """
 
 import triton
@@ -17,7 +18,7 @@ from shoal.model.trunk.gpu.shapes import WEIGHT_BASE
 from shoal.model.trunk.kv_cache import PAGE_TOKENS
 
 PAGE = constexpr(PAGE_TOKENS)
-SPLITS = constexpr(4)  # So many programs share out a row's pages, to score them.
+SPLITS = constexpr(4)  # So many programs share out a row's pages, to score and weigh them.
 BASE = constexpr(WEIGHT_BASE)
 BELOW_ONE = constexpr(1 - 2.0**-ATTENTION_BITS)
 LAST_LEVEL = constexpr(EXP_SIZE - 1.0)
@@ -120,17 +121,61 @@ def _last_digit(number: tensor) -> tuple[tensor, tensor]:
 
 
 @triton.jit
+def _weights_factor(largest_scales: tensor, row: tensor, position: tensor) -> tensor:
+    had_pages = tl.minimum(tl.arange(0, SPLITS), position // PAGE)
+    return tl.div_rn(BELOW_ONE, tl.max(tl.load(largest_scales + row * SPLITS + had_pages)))
+
+
+@triton.jit
+def weigh(
+    count: tensor,
+    positions: tensor,
+    starts: tensor,
+    table: tensor,
+    scales: tensor,
+    scores: tensor,
+    best_scores: tensor,
+    largest_scales: tensor,
+    exp: tensor,
+    digits: tensor,
+    totals: tensor,
+    HEADS: constexpr,
+    BLOCK: constexpr,
+) -> None:
+    """Turns scores into weights. Its programs are those of `score`."""
+    split, row = tl.program_id(1), tl.program_id(2)
+    if row >= tl.load(count) or split * PAGE > tl.load(positions + row):
+        return
+    head, token = tl.program_id(0) * BLOCK + tl.arange(0, BLOCK)[:, None], tl.arange(0, PAGE)[None, :]
+    position, start, vector = tl.load(positions + row), tl.load(starts + row), row * HEADS + head
+    had_pages = tl.minimum(tl.arange(0, SPLITS), position // PAGE)[None, :]
+    best = tl.max(tl.load(best_scores + vector * SPLITS + had_pages), axis=1)[:, None]
+    f, total = _weights_factor(largest_scales, row, position), tl.zeros((BLOCK,), tl.int64)
+    for page in range(split, position // PAGE + 1, SPLITS):
+        slot = tl.load(table + start + page).to(tl.int64)
+        levels = (best - tl.load(scores + ((start + page) * HEADS + head) * PAGE + token)) * TABLE_STEPS
+        weights = tl.load(exp + rint(tl.where(levels < LAST_LEVEL, levels, LAST_LEVEL)))
+        total += tl.sum(rint(weights), axis=1)
+        latent_scale = tl.load(scales + slot * 2 * PAGE + token, page * PAGE + token <= position, 0.0)
+        rest, low = _last_digit(rint(weights * (latent_scale * f)))
+        high, middle = _last_digit(rest)
+        lowest = digits + ((start + page) * 3 * HEADS + head) * PAGE + token
+        tl.store(lowest, low)
+        tl.store(lowest + HEADS * PAGE, middle)
+        tl.store(lowest + 2 * HEADS * PAGE, high.to(tl.int8))
+    tl.store(totals + vector * SPLITS + split, total[:, None])
+
+
+@triton.jit
 def attend(
     count: tensor,
     positions: tensor,
     starts: tensor,
     table: tensor,
     keys: tensor,
-    scales: tensor,
-    scores: tensor,
-    best_scores: tensor,
     largest_scales: tensor,
-    exp: tensor,
+    digits: tensor,
+    totals: tensor,
     target: tensor,
     HEADS: constexpr,
     RANK: constexpr,
@@ -145,24 +190,17 @@ def attend(
     head = tl.program_id(0) * BLOCK + tl.arange(0, BLOCK)[:, None]
     value = tl.program_id(1) * VALUES + tl.arange(0, VALUES)[None, :]
     position, start, vector = tl.load(positions + row), tl.load(starts + row), row * HEADS + head
-    split = tl.minimum(tl.arange(0, SPLITS), position // PAGE)  # Those that had a page.
-    best = tl.max(tl.load(best_scores + vector * SPLITS + split[None, :]), axis=1)[:, None]
-    f = tl.div_rn(BELOW_ONE, tl.max(tl.load(largest_scales + row * SPLITS + split)))
-    total = tl.zeros((BLOCK,), tl.int64)
     lows = tl.zeros((BLOCK, VALUES), tl.int32)
     middles, highs = lows, lows
     for page in range(position // PAGE + 1):
         slot = tl.load(table + start + page).to(tl.int64)
-        levels = best - tl.load(scores + ((start + page) * HEADS + head) * PAGE + token[None, :])
-        levels *= TABLE_STEPS
-        weights = tl.load(exp + rint(tl.where(levels < LAST_LEVEL, levels, LAST_LEVEL)))
-        total += tl.sum(rint(weights), axis=1)
-        latent_scale = tl.load(scales + slot * 2 * PAGE + token, page * PAGE + token <= position, 0.0)
-        rest, low = _last_digit(rint(weights * (latent_scale * f)[None, :]))
-        high, middle = _last_digit(rest)
         latents = tl.load(keys + (slot * PAGE + token[:, None]) * (RANK + ROPE) + value)
-        lows = tl.dot(low, latents, lows, out_dtype=tl.int32)
-        middles = tl.dot(middle, latents, middles, out_dtype=tl.int32)
-        highs = tl.dot(high.to(tl.int8), latents, highs, out_dtype=tl.int32)
+        lowest = digits + ((start + page) * 3 * HEADS + head) * PAGE + token[None, :]
+        lows = tl.dot(tl.load(lowest), latents, lows, out_dtype=tl.int32)
+        middles = tl.dot(tl.load(lowest + HEADS * PAGE), latents, middles, out_dtype=tl.int32)
+        highs = tl.dot(tl.load(lowest + 2 * HEADS * PAGE), latents, highs, out_dtype=tl.int32)
+    split = tl.arange(0, SPLITS)[None, :]
+    total = tl.sum(tl.load(totals + vector * SPLITS + split, split <= position // PAGE, 0), axis=1)
+    divisor = _weights_factor(largest_scales, row, position) * total.to(tl.float32)
     weighted = ((highs.to(tl.int64) * BASE + middles) * BASE + lows).to(tl.float32)
-    tl.store(target + vector * RANK + value, weighted * tl.div_rn(1.0, f * total.to(tl.float32))[:, None])
+    tl.store(target + vector * RANK + value, weighted * tl.div_rn(1.0, divisor)[:, None])

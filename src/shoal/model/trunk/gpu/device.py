@@ -1,7 +1,7 @@
 """All that differs between a GPU and Triton's interpreter."""
 
 from collections.abc import Callable, Hashable
-from typing import Any
+from typing import Any, cast
 
 import torch
 import triton
@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from shoal.errors import BadInput
 
+LANES = 2  # So many batches may be in flight. The GPU takes them one after the other.
 # Else the compiler would fuse multiplications with additions, and flush subnormals to zero.
 EXACT_OPTIONS = {"enable_fp_fusion": False, "enable_reflect_ftz": False}
 
@@ -29,9 +30,10 @@ class Device:
     ) -> None:
         kernel[grid](*tensors, **constants, **EXACT_OPTIONS)
 
-    def run(self, key: Hashable, work: Callable[[], None]) -> None:
-        """Returns when it is done. All work under one key must make the same copies and launches."""
+    def start(self, key: Hashable, work: Callable[[], object]) -> Callable[[], None]:
+        """Returns what waits for it. All work under one key must make the same copies and launches."""
         work()
+        return lambda: None
 
 
 class Gpu(Device):
@@ -42,7 +44,7 @@ class Gpu(Device):
             raise BadInput("the GPU trunk needs an NVIDIA GPU, and PyTorch finds none")
         self._graphs: dict[Hashable, torch.cuda.CUDAGraph] = {}
 
-    def run(self, key: Hashable, work: Callable[[], None]) -> None:
+    def start(self, key: Hashable, work: Callable[[], object]) -> Callable[[], None]:
         if key in self._graphs:
             self._graphs[key].replay()
         else:
@@ -53,7 +55,9 @@ class Gpu(Device):
                 work()
                 graph.capture_end()
             self._graphs[key] = graph
-        torch.cuda.current_stream().synchronize()
+        done = torch.cuda.Event(blocking=True)
+        done.record()
+        return cast(Callable[[], None], done.synchronize)
 
 
 def open_device() -> Device:
@@ -61,15 +65,15 @@ def open_device() -> Device:
 
 
 class Staged:
-    """An array on the GPU, with a twin in the host's pinned memory."""
+    """An array on the GPU, with a twin in the host's pinned memory for each lane."""
 
     def __init__(self, device: Device, dtype: torch.dtype, *size: int) -> None:
         self.gpu = device.zeros(dtype, *size)
-        self._pinned = torch.zeros(size, dtype=dtype, pin_memory=self.gpu.is_cuda)
-        self.host: NDArray[Any] = self._pinned.numpy()
+        self._pinned = torch.zeros((LANES, *size), dtype=dtype, pin_memory=self.gpu.is_cuda)
+        self.host: list[NDArray[Any]] = list(self._pinned.numpy())
 
-    def send(self, count: int | None = None) -> None:
-        self.gpu[:count].copy_(self._pinned[:count], non_blocking=True)
+    def send(self, lane: int, count: int | None = None) -> None:
+        self.gpu[:count].copy_(self._pinned[lane, :count], non_blocking=True)
 
-    def fetch(self, count: int) -> None:
-        self._pinned[:count].copy_(self.gpu[:count], non_blocking=True)
+    def fetch(self, lane: int, count: int) -> None:
+        self._pinned[lane, :count].copy_(self.gpu[:count], non_blocking=True)

@@ -14,6 +14,44 @@ NEVER = constexpr(float("-inf"))
 
 
 @triton.jit
+def _state(addresses: tensor, PADDED: constexpr) -> tensor:
+    address = tl.load(addresses + tl.program_id(0)).to(tl.pointer_type(tl.float32))
+    return address + tl.arange(0, PADDED)
+
+
+@triton.jit
+def recall(addresses: tensor, hidden: tensor, WIDTH: constexpr, PADDED: constexpr) -> None:
+    """Fetches one row's state from its slot."""
+    at = tl.arange(0, PADDED)
+    tl.store(
+        hidden + tl.program_id(0) * WIDTH + at, tl.load(_state(addresses, PADDED), at < WIDTH), at < WIDTH
+    )
+
+
+@triton.jit
+def keep(addresses: tensor, hidden: tensor, checksums: tensor, WIDTH: constexpr, PADDED: constexpr) -> None:
+    """Puts it back. The host sees only the sum of its bits."""
+    at = tl.arange(0, PADDED)
+    state = tl.load(hidden + tl.program_id(0) * WIDTH + at, at < WIDTH, 0.0)
+    tl.store(_state(addresses, PADDED), state, at < WIDTH)
+    tl.store(checksums + tl.program_id(0), tl.sum(tl.cast(state, tl.int32, bitcast=True).to(tl.int64)))
+
+
+@triton.jit
+def normalize(
+    hidden: tensor, weight: tensor, EPSILON: constexpr, WIDTH: constexpr, PADDED: constexpr
+) -> None:
+    """One row, in place."""
+    at = tl.arange(0, PADDED)[None, :]
+    places, is_real = hidden + tl.program_id(0) * WIDTH + at, at < WIDTH
+    tl.store(
+        places,
+        norm(tl.load(places, is_real, 0.0), tl.load(weight + at, is_real, 0.0), WIDTH, EPSILON),
+        is_real,
+    )
+
+
+@triton.jit
 def add_experts(
     hidden: tensor, expert_output: tensor, scales: tensor, WIDTH: constexpr, BLOCK: constexpr
 ) -> None:

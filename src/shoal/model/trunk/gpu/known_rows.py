@@ -1,93 +1,77 @@
-"""Holds a GPU to the CPU's bits, on the model's own weights. No proof would catch a wrong trunk."""
+"""Rows that the CPU has computed on the model's own weights. No proof would catch a wrong trunk."""
 
 import itertools
-from collections.abc import Sequence
 
 import numpy as np
 
-from shoal.model.experts.expert import WrongArithmetic
-from shoal.model.trunk.gpu.pages import StampedCache
-from shoal.model.trunk.gpu.shapes import BATCH_SIZES
-from shoal.model.trunk.kv_cache import PAGE_TOKENS, KVCache
-from shoal.model.trunk.noise import float_noise
-from shoal.model.trunk.spec import Hidden, Kernels, Last, Step
-from shoal.model.trunk.weights import Weights
+from shoal.model.trunk.arena import DRAFT_HEAD, FOLLOW_ITSELF, FOLLOW_MODEL, HEAD, ORDER, Arena, Order
+from shoal.model.trunk.backend import on_cpu
+from shoal.model.trunk.client import PagePool, PooledCache
+from shoal.model.trunk.forward import BareTrunk
+from shoal.model.trunk.gpu.program import depths_at
+from shoal.model.trunk.kv_cache import PAGE_TOKENS
+from shoal.model.trunk.noise import float_noise, shuffled
 
 KNOWN_ROWS = 8  # They end a short chat, on both sides of a page's end. One row misses some wrong weights.
+KNOWN_ARENA, KNOWN_PAGES = -1, 4  # The module's own rows are another chat, since they rewrite its KV.
 
 
-class CheckedTrunk:
-    """Each call takes a known row through each of its layers, behind the others, and compares it.
-
-    After one wrong row, every call raises WrongArithmetic.
-    """
-
-    def __init__(self, gpu: Kernels, cpu: Kernels, weights: Weights) -> None:
-        self._gpu, self._shape = gpu, weights.architecture
-        self._turns = [itertools.count() for _ in range(self._shape.layers + 1)]
-        self._has_failed = False
-        tokens = min(PAGE_TOKENS + KNOWN_ROWS // 2, self._shape.context)
-        self._positions, known = range(tokens)[-KNOWN_ROWS:], slice(-KNOWN_ROWS, None)
-        hidden, cache = float_noise("known rows", tokens, self._shape.hidden), KVCache(self._shape, tokens)
-        self._hidden = [hidden[known].copy()]  # Before each layer, and before the head.
-        self._expert_output: list[Hidden] = []  # From each layer's experts.
-        self._routed: list[list[bytes]] = []
-        expert_output = None
-        for layer, routing in enumerate(each.routing for each in weights.layers if each.routing):
-            (routed,) = cpu.advance(
-                [(cache, hidden, 0, layer, None if expert_output is None else expert_output.tobytes())]
-            )
+class KnownRows:
+    def __init__(self, trunk: BareTrunk) -> None:
+        self._shape = shape = trunk.weights.architecture
+        self.arena = arena = Arena(shape, KNOWN_PAGES)
+        self.stages = [
+            *range(shape.layers),
+            HEAD,
+            *[FOLLOW_MODEL, DRAFT_HEAD, FOLLOW_ITSELF] * shape.draft_layers,
+        ]
+        self.slots = self._tokens = tokens = min(PAGE_TOKENS + KNOWN_ROWS // 2, shape.context)
+        self._cpu, self._pool = on_cpu(trunk), PagePool(arena)
+        self._cpu.attach(0, arena)
+        arena.tables[:2, : (tokens - 1) // PAGE_TOKENS + 1] = [
+            [self._pool.take() for _ in range(0, tokens, PAGE_TOKENS)] for _ in range(2)
+        ]
+        arena.tokens[:tokens] = np.resize(shuffled("known rows", shape.vocab), tokens)
+        layers = [*trunk.weights.layers, *([trunk.module.layer] if trunk.module else [])]
+        scales = [abs(layer.routing.experts_scale).max() or 1 for layer in layers if layer.routing]
+        self._turns = {}
+        for stage in self.stages:
+            before = stage - 1 if stage >= 0 else shape.layers - (stage in (HEAD, FOLLOW_MODEL))
             # As large as the hidden state, so that neither drowns the other.
-            expert_output = float_noise(f"known {layer}", *hidden.shape) / (
-                abs(routing.experts_scale).max() or 1
-            )
-            self._routed.append(list(map(bytes, np.frombuffer(routed, np.uint8).reshape(tokens, -1)[known])))
-            self._hidden.append(hidden[known].copy())
-            self._expert_output.append(expert_output[known].copy())
-        self._logits = cpu.logits([(hidden, self._expert_output[-1].tobytes())])
-        self._entries = cache.export(0, tokens)
-        self._cache = StampedCache(self._shape, tokens)
-        self._cache.load(0, self._entries)
+            expert_output = float_noise(f"known {stage}", tokens, shape.hidden) / scales[before]
+            arena.expert_output[:tokens] = expert_output.view(np.uint8)
+            self._turns[stage] = itertools.cycle(self._compute(stage))
+        del self._cpu  # With it go the host's weights.
 
-    def check_known_answers(self, sizes: Sequence[int] = BATCH_SIZES) -> None:
-        """Every layer, and every size of batch. It leaves all kernels compiled."""
-        layers = self._shape.layers
-        self._advance([], [layer for layer in range(layers) for _ in self._positions])
-        for size in sizes:
-            self._advance([], [*{0, layers - 1}] * size)
-            self._score([], size)
-        self._expect(self._cache.export(0, self._positions.stop) == self._entries)
+    def next_row(self, stage: int) -> tuple[Order, bytes]:
+        """With what `Lane.result` must give for it."""
+        return next(self._turns[stage])
 
-    def advance(self, steps: Sequence[Step]) -> list[bytes]:
-        return self._advance(steps, list({step[3] for step in steps} & set(range(self._shape.layers))))
+    def _compute(self, stage: int) -> list[tuple[Order, bytes]]:
+        """The known rows' inputs are kept in slots of their own."""
+        arena, first, known = self.arena, int(stage == FOLLOW_ITSELF), []
+        positions = range(self._tokens)[-KNOWN_ROWS:]
+        if positions.start and depths_at(self._shape, stage):
+            self._cpu.run(ORDER.pack(0, stage, first, 0, positions.start, 0, 0, 0))
+        for part in (arena.tokens, arena.hidden, arena.expert_output):
+            part[self.slots : self.slots + len(positions)] = part[positions.start : positions.stop]
+        if stage >= 0:  # One reading of the weights serves them all.
+            self._cpu.run(ORDER.pack(0, stage, first, positions.start, len(positions), positions.start, 0, 0))
+        for slot, position in enumerate(positions, self.slots):
+            if stage < 0:
+                self._cpu.run(ORDER.pack(0, stage, first, position, 1, position, 0, 0))
+            order = Order(KNOWN_ARENA, stage, first, slot, 1, position, 0, 0)
+            known.append((order, self._result(order)))
+        self.slots += len(positions)
+        return known
 
-    def logits(self, lasts: Sequence[Last]) -> Hidden:
-        return self._score(lasts, 1)
-
-    def _advance(self, steps: Sequence[Step], layers: list[int]) -> list[bytes]:
-        rows = [self._next_row(layer) for layer in layers]
-        known = list(map(self._step, layers, rows))
-        routed = self._gpu.advance([*steps, *known])
-        for row, (_, hidden, _, layer, _), result in zip(rows, known, routed[len(steps) :], strict=True):
-            self._expect(result == self._routed[layer][row])
-            self._expect(hidden.tobytes() == self._hidden[layer + 1][row].tobytes())
-        return routed[: len(steps)]
-
-    def _score(self, lasts: Sequence[Last], count: int) -> Hidden:
-        rows = [self._next_row(self._shape.layers) for _ in range(count)]
-        logits = self._gpu.logits([*lasts, (self._hidden[-1][rows], self._expert_output[-1][rows].tobytes())])
-        self._expect(logits[-count:].tobytes() == self._logits[rows].tobytes())
-        return logits[:-count]
-
-    def _next_row(self, layer: int) -> int:
-        return next(self._turns[layer]) % len(self._positions)
-
-    def _step(self, layer: int, row: int) -> Step:
-        expert_output = self._expert_output[layer - 1][row].tobytes() if layer else None
-        return self._cache, self._hidden[layer][[row]], self._positions[row], layer, expert_output
-
-    def _expect(self, is_right: bool) -> None:
-        if not is_right:
-            self._has_failed = True
-        if self._has_failed:
-            raise WrongArithmetic("the GPU trunk got a known row wrong")
+    def _result(self, order: Order) -> bytes:
+        arena, at, depths = self.arena, order.position, depths_at(self._shape, order.stage)
+        if not depths:
+            return arena.logits[:1].tobytes()
+        cache = PooledCache(self._shape, arena, self._pool)
+        cache.pages.extend(arena.tables[order.first, : at // PAGE_TOKENS + 1])
+        parts = [arena.routed[at], arena.hidden[at].view(np.int32).sum(dtype=np.int64)]
+        for keys, _, scales in (cache.read(depth, at + 1) for depth in depths):
+            parts += keys[at], scales[at]
+        return b"".join(part.tobytes() for part in parts)

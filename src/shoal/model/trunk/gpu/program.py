@@ -9,20 +9,23 @@ from typing import Any, Literal, NamedTuple
 
 import torch
 from numpy.typing import NDArray
-from torch import Tensor, float32, int8, int32
+from torch import Tensor, float32, int8, int32, int64
 from triton import cdiv, next_power_of_2
 
+from shoal.model.format import Architecture
+from shoal.model.trunk.arena import DRAFT_HEAD, FOLLOW_ITSELF, FOLLOW_MODEL, HEAD
 from shoal.model.trunk.attention import LATENT_NORM_EPSILON, attention_factor
 from shoal.model.trunk.gpu import attention, kernels
 from shoal.model.trunk.gpu.device import Device, Staged
-from shoal.model.trunk.gpu.pages import PagePool
+from shoal.model.trunk.gpu.pages import PageCopies
 from shoal.model.trunk.gpu.shapes import BATCH_SIZES, MAX_ROWS, MIN_ROWS
 from shoal.model.trunk.kv_cache import PAGE_TOKENS
 from shoal.model.trunk.softmax import EXP
 from shoal.model.trunk.spec import depths_of
-from shoal.model.trunk.weights import Weights, named_tensors
+from shoal.model.trunk.weights import DraftLayer, Weights, named_tensors
 
-MAX_PAGES = 2**14  # That a batch's rows see, added up. DeepSeek-V3's scores for them take 537 MB.
+KNOWN_ROOM = 2 * MAX_ROWS  # In the table, for known rows.
+MAX_PAGES = 2**14  # That a batch's other rows see, added up. DeepSeek-V3's scores and weights take 940 MB.
 
 Tensors = dict[str, Tensor]  # By their names in the model's files.
 
@@ -46,16 +49,17 @@ class Returned(NamedTuple):
 class Program:
     """It allocates everything at the start, so graphs stay valid."""
 
-    def __init__(self, device: Device, weights: Weights, pool: PagePool) -> None:
+    def __init__(self, device: Device, weights: Weights, module: DraftLayer | None, pool: PageCopies) -> None:
         shape = weights.architecture
         assert shape.latent and shape.sigmoid_router
         self._shape, self._latent, self._router = shape, shape.latent, shape.sigmoid_router
         self._launch, self._pool = device.launch, pool
         self._layers = [_upload(device, named_tensors(layer)) for layer in weights.layers]
+        self._layers += [_upload(device, named_tensors(module))] if module else []
         ends = named_tensors(weights.ends) | {"exp": EXP}
         del ends["embedding"]
         self._ends = _upload(device, ends)
-        self.max_pages = min(MAX_PAGES, pool.capacity)
+        self.max_pages = min(MAX_PAGES, MAX_ROWS * cdiv(shape.context, PAGE_TOKENS))
 
         def staged(dtype: torch.dtype, *size: int) -> Staged:
             return Staged(device, dtype, MAX_ROWS, *size)
@@ -67,7 +71,13 @@ class Program:
             return device.zeros(dtype, MAX_ROWS * width)
 
         self.positions, self.starts = staged(int32), staged(int32)
-        self.count, self.table = Staged(device, int32, 1), Staged(device, int32, self.max_pages + 1)
+        self.count, self.table = (
+            Staged(device, int32, 1),
+            Staged(device, int32, self.max_pages + KNOWN_ROOM + 1),
+        )
+        self.sources, self.targets = staged(int64), staged(int64)  # The addresses of the rows' states.
+        self.spare, self.checksums = device.zeros(float32, shape.hidden), staged(int64)
+        self.embedded = staged(float32, shape.hidden)
         self.hidden, self.expert_output = staged(float32, shape.hidden), staged(float32, shape.hidden)
         self.entries = [(returned(shape.latent.rank), returned(shape.head_dim)) for _ in depths_of(shape, 0)]
         self.routed, self.logits = returned(shape.hidden), staged(float32, shape.vocab)
@@ -81,33 +91,44 @@ class Program:
             scratch(int8, 2 * shape.heads * shape.head_dim), scratch(float32, shape.heads)
         )
         self._scores = (
-            device.zeros(float32, len(self.table.host), shape.heads, PAGE_TOKENS),
+            device.zeros(float32, len(self.table.gpu), shape.heads, PAGE_TOKENS),
             scratch(float32, shape.heads * attention.SPLITS.value),
             scratch(float32, attention.SPLITS.value),
         )
+        self._weighed = (
+            device.zeros(int8, len(self.table.gpu), 3, shape.heads, PAGE_TOKENS),
+            scratch(int64, shape.heads * attention.SPLITS.value),
+        )
 
-    def step(self, layer: int, rows: int) -> None:
-        """From the host's arrays, through the GPU, and back."""
-        for sent in (self.count, self.positions, self.starts, self.hidden, self.expert_output):
-            sent.send(rows)
-        self.table.send()
-        for result in self.compute(layer, rows):
-            result.fetch(rows)
+    def step(self, stage: int, rows: int, lane: int) -> None:
+        """From a lane's arrays, through the GPU, and back."""
+        sent = [self.count, self.positions, self.starts, self.sources, self.targets]
+        sent += [self.hidden] * (stage in (0, DRAFT_HEAD, FOLLOW_ITSELF)) + [self.expert_output] * bool(stage)
+        for each in sent + [self.embedded] * (stage in (FOLLOW_MODEL, FOLLOW_ITSELF)):
+            each.send(lane, rows)
+        self.table.send(lane)
+        for result in self.compute(stage, rows):
+            result.fetch(lane, rows)
 
-    def compute(self, layer: int, rows: int) -> list[Staged]:
-        """Returns where the results are. The head counts as the layer after the last."""
-        shape = self._shape
-        if layer:
-            scales = self._layers[shape.dense_layers + layer - 1]["experts_scale"]
-            tensors, block = (self.hidden.gpu, self.expert_output.gpu, scales), 32 * MIN_ROWS
-            grid = (rows * shape.hidden // block,)
+    def compute(self, stage: int, rows: int) -> list[Staged]:
+        """Returns where the results are."""
+        shape, hidden, is_modules_own = self._shape, self.hidden.gpu, stage in (DRAFT_HEAD, FOLLOW_ITSELF)
+        if stage and not is_modules_own:
+            self._by_row(kernels.recall, rows, self.sources.gpu, hidden)
+        if stage:
+            before = shape.dense_layers + stage - 1 if stage > 0 else shape.depth - 1 + is_modules_own
+            tensors = hidden, self.expert_output.gpu, self._layers[before]["experts_scale"]
+            grid = (rows * shape.hidden // (block := 32 * MIN_ROWS),)
             self._launch(kernels.add_experts, grid, *tensors, WIDTH=shape.hidden, BLOCK=block)
-        if layer == shape.layers:
-            self._normalize(rows, self._ends["norm"])
+        last_norm = self._layers[-1]["head_norm"] if is_modules_own else self._ends["norm"]
+        if stage in (HEAD, DRAFT_HEAD):
+            self._normalize(rows, last_norm)
             self._project(rows, self._ends, "head", target=self.logits.gpu)
             return [self.logits]
-        results = [self.hidden, *self.routed, self.picks, self.gates]
-        for depth, (latents, keys) in zip(depths_of(shape, layer), self.entries, strict=False):
+        if stage < 0:
+            self._join(rows, last_norm)
+        results = [self.checksums, *self.routed, self.picks, self.gates] + [self.hidden] * (stage < 0)
+        for depth, (latents, keys) in zip(depths_at(shape, stage), self.entries, strict=False):
             weights = self._layers[depth]
             self._attention(rows, depth, latents.gpu, keys.gpu)
             results += [*latents, *keys]
@@ -118,7 +139,23 @@ class Program:
                 self._project(rows, weights, "gate_up")
                 self._quantize(rows, self._outputs, width, "swiglu", self._ends["sigmoid"], stride=2 * width)
                 self._project(rows, weights, "down", target=self.hidden.gpu, adds=True)
+        self._by_row(kernels.keep, rows, self.targets.gpu, hidden, self.checksums.gpu)
         return results
+
+    def _join(self, rows: int, last_norm: Tensor) -> None:
+        """As multi_token.py's `Joiner`."""
+        module, hidden = self._layers[-1], self.hidden.gpu
+        self._by_row(kernels.normalize, rows, hidden, last_norm, EPSILON=self._shape.norm_epsilon)
+        self._normalize(rows, module["state_norm"])
+        self._project(rows, module, "from_state", target=hidden)
+        self._normalize(rows, module["token_norm"], of=self.embedded)
+        self._project(rows, module, "from_token", target=hidden, adds=True)
+
+    def _by_row(self, kernel: Any, rows: int, *tensors: Tensor, **constants: float) -> None:
+        width = self._shape.hidden
+        self._launch(
+            kernel, (rows,), *tensors, WIDTH=width, PADDED=next_power_of_2(width), num_warps=8, **constants
+        )
 
     def _attention(self, rows: int, depth: int, latents: Quantized, keys: Quantized) -> None:
         weights, outputs, angles = self._layers[depth], self._outputs, self._ends["rope"]
@@ -156,8 +193,11 @@ class Program:
         factors = {"MOVED_FACTOR": shape.attention_scale, "TURNED_FACTOR": float(attention_factor(shape))}
         grid = shape.heads // block, attention.SPLITS.value, rows
         launch(attention.score, grid, *cache, sums, *self._inputs, *self._turned, *self._scores, **factors)
-        grid = shape.heads // block, rank // values, rows
-        launch(attention.attend, grid, *cache, *self._scores, self._ends["exp"], self._outputs, VALUES=values)
+        *listed, keys, scales = cache
+        tensors = *listed, scales, *self._scores, self._ends["exp"], *self._weighed
+        self._launch(attention.weigh, grid, *tensors, HEADS=shape.heads, BLOCK=block)
+        tensors = *listed, keys, self._scores[-1], *self._weighed, self._outputs
+        launch(attention.attend, (shape.heads // block, rank // values, rows), *tensors, VALUES=values)
 
     def _route(self, rows: int, weights: Tensors) -> None:
         shape, groups = self._shape, self._router.groups
@@ -179,9 +219,18 @@ class Program:
             num_warps=1,
         )
 
-    def _normalize(self, rows: int, weight: Tensor, bits: int = 16, into: Quantized | None = None) -> None:
+    def _normalize(
+        self,
+        rows: int,
+        weight: Tensor,
+        bits: int = 16,
+        into: Quantized | None = None,
+        of: Staged | None = None,
+    ) -> None:
         width, epsilon = self._shape.hidden, self._shape.norm_epsilon
-        self._quantize(rows, self.hidden.gpu, width, "norm", weight, epsilon=epsilon, bits=bits, into=into)
+        self._quantize(
+            rows, (of or self.hidden).gpu, width, "norm", weight, epsilon=epsilon, bits=bits, into=into
+        )
 
     def _quantize(
         self,
@@ -240,6 +289,13 @@ class Program:
             TERMS=math.gcd(inputs, 128),
             num_stages=4,
         )
+
+
+def depths_at(shape: Architecture, stage: int) -> range:
+    """Which layers' KV a stage writes."""
+    if stage >= 0:
+        return depths_of(shape, stage)
+    return range(shape.depth, shape.depth + (stage in (FOLLOW_MODEL, FOLLOW_ITSELF)))
 
 
 def filled_up(rows: int) -> int:
