@@ -5,6 +5,7 @@ import pytest
 
 from shoal.errors import BadInput
 from shoal.lab import _kernels, folded
+from shoal.lab.scenario import FOLDED_WIDTHS
 from shoal.model.experts import compact_numpy, expert, expert_numpy
 from shoal.model.experts.compact import compact
 from shoal.model.experts.proof import Checker
@@ -12,7 +13,7 @@ from shoal.model.experts.work import BOTH, PROOFS, SUMS, Row, Work, encode_work
 from shoal.model.toy import make_toy
 
 BINDING = bytes(range(76))
-REAL, ODD, TINY = (7168, 2048), (224, 96), (32, 256)
+REAL, ODD, TINY, WIDEST = (7168, 2048), (224, 96), (32, 256), (FOLDED_WIDTHS[-1], 256)
 
 
 @pytest.fixture(params=_kernels.paths(), autouse=True)
@@ -22,7 +23,7 @@ def path(request):
     _kernels.use_path(_kernels.paths()[-1])
 
 
-@pytest.fixture(scope="module", params=[REAL, ODD, TINY], ids=str)
+@pytest.fixture(scope="module", params=[REAL, ODD, TINY, WIDEST], ids=str)
 def pair(request, tmp_path_factory):
     """A layer's two slices, folded and dense."""
     hidden, intermediate = request.param
@@ -69,6 +70,22 @@ def test_compact_proofs(pair, rows):
     assert made == compact(dense, work, proofs, BINDING) == folded.compact(slices, work, proofs, BINDING)
     assert (proof.size_bytes, proof.advance()) == (len(made), made)
     assert (steps > 1) == (rows > 1 and slices[0].intermediate != ODD[1])
+
+
+@pytest.mark.parametrize("lit", [0, 1, 2, 3, 5, 8])
+@pytest.mark.parametrize("gate", [1e-5, 1e-3, 0.1])
+def test_nearly_empty_rows(pair, lit, gate):
+    """Their remainders crowd into a few counts, whose unary codes are long."""
+    slices, dense = pair
+    values = np.zeros(slices[0].hidden, np.int8)
+    values[:lit] = 1
+    work = encode_work(Work(-30, BOTH, [Row(0.25, values, [(0, gate), (2, gate)])] * 3))
+    sums, proofs = folded.compute(slices, work)
+    assert (sums, proofs) == expert.compute(dense, work)
+    proof = folded.CompactProof(slices, work, BINDING)
+    while not (made := proof.advance()):
+        pass
+    assert made == compact(dense, work, proofs, BINDING)
 
 
 def test_malformed_proofs_stay_as_they_are(pair):

@@ -80,7 +80,7 @@ def test_a_release_needs_its_source_and_its_kernels(tmp_path):
     ("change", "complaint"),
     [
         ("[model]\nhidden = 240\nfull_hidden = 240", "multiple of 32"),
-        ("[model]\nhidden = 8192\nfull_hidden = 8192", "below 8192"),
+        ("[model]\nhidden = 8160\nfull_hidden = 8160", "below 8160"),
         ("[model]\nintermediate = 128", "must equal `full_intermediate`"),
         ("events = [{ at_s = 1, do = 'publish', seed = 1 }]", "only one version"),
     ],

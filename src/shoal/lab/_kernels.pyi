@@ -1,7 +1,16 @@
+import numpy as np
+from numpy.typing import NDArray
+
 from shoal.model.experts.slices import Slice
 
 def hold(
-    rounded: bool, first_expert: int, experts: int, hidden: int, intermediate: int, /, *arrays: bytes
+    rounded: bool,
+    first_expert: int,
+    experts: int,
+    hidden: int,
+    intermediate: int,
+    /,
+    *arrays: bytes | NDArray[np.uint8],
 ) -> object: ...
 def compute(slices: tuple[Slice, ...], work: bytes, with_proofs: bool, /) -> tuple[bytes, bytes]: ...
 def compact(slices: tuple[Slice, ...], work: bytes, proofs: bytes, binding: bytes, /) -> bytes: ...

@@ -9,6 +9,7 @@ Engines and dispatchers never see weights, and run unchanged.
 """
 
 import math
+import mmap
 from collections.abc import Iterable, Iterator
 from functools import cache, lru_cache, partial
 
@@ -31,7 +32,7 @@ from shoal.model.experts.slices import (
 )
 from shoal.model.format import Architecture
 
-RANK, TILE_LINES = 32, 16  # As in native/folded.h.
+RANK, TILE_LINES, BASIS_ZERO = 32, 16, 128  # As in native/folded.h.
 WEIGHT_RMS = 33  # Of Gaussian weights, where a line's largest is 127.
 
 Bytes = NDArray[np.int8]
@@ -44,8 +45,12 @@ def _basis(lines: int) -> Bytes:
 
 
 @cache
-def _tiled_basis(lines: int) -> bytes:
-    return _basis(lines).reshape(-1, TILE_LINES, RANK // 2, 2).transpose(0, 2, 1, 3).tobytes()
+def _tiled_basis(lines: int) -> NDArray[np.uint8]:
+    """It starts on a cache line, as a new mapping does."""
+    tiled = np.frombuffer(mmap.mmap(-1, lines * RANK), np.uint8)
+    tiles = _basis(lines).reshape(-1, TILE_LINES, RANK // 4, 4).transpose(0, 2, 1, 3)
+    tiled[:] = tiles.ravel().astype(np.int16) + BASIS_ZERO
+    return tiled
 
 
 def _unfold(signs: Bytes, lines: int) -> Bytes:

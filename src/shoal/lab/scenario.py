@@ -16,7 +16,7 @@ Z_95 = 1.6448536269514722  # the 95th percentile of the standard normal distribu
 MAX_EXTENDS_DEPTH = 8
 MATRICES_PER_EXPERT = 3
 BYTES_PER_MBIT = 1e6 / 8
-FOLDED_WIDTHS = range(32, 8192, 32)
+FOLDED_WIDTHS = range(32, 8160, 32)
 
 # Upper bounds also refuse infinity and NaN, which TOML can spell.
 Positive = Annotated[float, msgspec.Meta(gt=0, le=1e9)]
@@ -88,7 +88,7 @@ class ModelShape(StrictTable, frozen=True, kw_only=True):
             if getattr(self, key) > getattr(self, f"full_{key}"):
                 raise ValueError(f"`full_{key}` is less than `{key}`")
             if self.folded and getattr(self, key) not in FOLDED_WIDTHS:
-                raise ValueError(f"with `folded`, `{key}` must be a multiple of 32, below 8192")
+                raise ValueError(f"with `folded`, `{key}` must be a multiple of 32, below 8160")
             if self.folded and getattr(self, key) != getattr(self, f"full_{key}"):
                 raise ValueError(f"with `folded`, `{key}` must equal `full_{key}`")
 

@@ -6,12 +6,13 @@
 
 #define RANK 32
 #define TILE_LINES 16
+#define BASIS_ZERO 128
 
-/* A slice whose `gate_up` and `down` hold only signs. A basis is [lines / TILE_LINES, RANK / 2, TILE_LINES,
- * 2]. */
+/* A slice whose `gate_up` and `down` hold only signs. A basis is [lines / TILE_LINES, RANK / 4, TILE_LINES,
+ * 4], raised by BASIS_ZERO. */
 typedef struct {
     ShoalHolder holder;
-    const int8_t *gate_up_basis, *down_basis;
+    const uint8_t *gate_up_basis, *down_basis;
 } FoldedHolder;
 
 /* Where a call's packed vectors go. Each pointer moves past what is written. `proofs` may be NULL. */
@@ -19,7 +20,7 @@ typedef struct {
     uint8_t *sums, *proofs;
 } FoldedResult;
 
-SHOAL_INLINE size_t folded_scratch_bytes(const ShoalCall *call) { return 3 * shoal_call_room_bytes(call); }
+SHOAL_INLINE size_t folded_scratch_bytes(const ShoalCall *call) { return 4 * shoal_call_room_bytes(call); }
 
 /* The kernels for one set of instructions. They take calls whose pieces were read. */
 typedef struct {

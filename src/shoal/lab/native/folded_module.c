@@ -15,6 +15,7 @@ static const FoldedPath *const PATHS[] = {&folded_path_portable, &folded_path_av
 
 static size_t usable_paths(void) {
     if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("bmi2")) return 1;
+    if (!__builtin_cpu_supports("avx512vbmi") || !__builtin_cpu_supports("avx512vbmi2")) return 2;
     return __builtin_cpu_supports("avx512vnni") && __builtin_cpu_supports("avx512ifma") ? 3 : 2;
 }
 
@@ -29,7 +30,7 @@ static size_t usable_paths(void) { return 1; }
 static bool has_sha_extensions(void) { return false; }
 #endif
 
-#define MAX_FOLDED_WIDTH (255 * RANK)
+#define MAX_FOLDED_WIDTH (254 * RANK) /* so that a folded number fits two signed bytes */
 
 static const char HELD[] = "folded slice", PROOF[] = "folded proof";
 static const FoldedPath *path;

@@ -9,9 +9,9 @@
 #include "folded_leaves.h"
 
 /* A level's tables are blocks of so many Fields. Its `high` coordinates say which block. */
-#define BLOCK_BITS 5
-#define BLOCK ((size_t)1 << BLOCK_BITS)
-#define LOW_BITS (BLOCK_BITS + LANE_BITS)
+#define FIELDS_BITS 5
+#define BLOCK ((size_t)1 << FIELDS_BITS)
+#define LOW_BITS (FIELDS_BITS + LANE_BITS)
 #define SMALL_LEVELS (LOW_BITS + 1) /* their tables are at most one block */
 #define LEAST_WIDTH 512             /* two blocks of the widest lanes */
 #define STEP_FIELDS 4096            /* a step ends once its rounds have read so many of each table */
@@ -20,12 +20,13 @@
 typedef enum { GROWING_TREE, PROVING_LEVELS, DONE } Stage;
 
 typedef struct {
-    Prover prover; /* without its `places`, or the leaves in its `tree` */
+    Prover prover; /* without its `places` or `counts`, or the leaves in its `tree` */
     Stage stage;
     size_t level, round;
     Field claim, points[MAX_DEPTH];
     Leaves *leaves;   /* of each piece, and of those that pad them */
     uint16_t *places; /* of each piece, then a row of zeros, and one of ones */
+    int32_t *counts;  /* those of a shift lie from 2^shift on */
     ColumnWeights *column_weights;
     Term *terms;
     size_t values_bytes;
@@ -42,7 +43,7 @@ static uintptr_t lay_out_progress(Progress *g, uintptr_t next) {
     const size_t packed_values = s->pieces * s->width + 2 * s->longest + SHIFTS * SHOAL_WIDTH_STEP;
     p->proof = shoal_carve(
         &next, 1 + packed_values * PACKED_VALUE_BYTES + messages_bytes(s) + s->width * ELEMENT_BYTES);
-    p->counts = shoal_carve(&next, 2 * s->longest * sizeof *p->counts);
+    g->counts = shoal_carve(&next, 2 * s->longest * sizeof *g->counts);
     p->vector = shoal_carve(&next, shoal_room_bytes(s->longest));
     p->room = shoal_carve(&next, shoal_room_bytes(s->longest));
     p->shifts = shoal_carve(&next, s->pieces);
@@ -61,19 +62,33 @@ SHOAL_INLINE Progress *progress_in(const ShoalMemory *memory) {
 }
 
 /* Computes a piece, writes its rounded values, and keeps and counts their remainders. */
-TARGET static void write_piece(Prover *p, const ShoalPiece *piece, uint16_t *restrict places) {
+TARGET static void write_piece(Progress *g, const ShoalPiece *piece, uint16_t *restrict places) {
+    Prover *p = &g->prover;
     const size_t width = p->statement.width;
     const unsigned shift = piece->rounding_shift;
     const int32_t step = 1 << shift;
-    int64_t *restrict vector = p->vector, *restrict counts = p->counts + step;
+    int32_t *restrict vector = (int32_t *)p->vector, *restrict counts = g->counts + step;
     multiply_gate_up(piece, vector);
     for (size_t i = 0; i < width; i++) {
-        const int64_t raised = vector[i] + step / 2;
+        const int32_t raised = vector[i] + step / 2;
         places[i] = (uint16_t)(raised & (step - 1));
         vector[i] = raised >> shift;
     }
+#pragma GCC unroll 8
     for (size_t i = 0; i < width; i++) counts[places[i]]++;
-    write_vector(p, width);
+    p->next = pack_ints(vector, width, p->room, p->next);
+}
+
+TARGET static void write_int_counts(Progress *g) {
+    Prover *p = &g->prover;
+    int32_t *restrict vector = (int32_t *)p->vector;
+    for (size_t shift = 0, step = 1; shift < SHIFTS; shift++, step *= 2) {
+        if (!p->statement.totals[shift]) continue;
+        const int32_t mean = (int32_t)(p->statement.totals[shift] >> shift);
+        shoal_fill(vector, 0, SHOAL_WIDTH_STEP * sizeof *vector);
+        for (size_t i = 0; i < step; i++) vector[i] = g->counts[step + i] - mean;
+        p->next = pack_ints(vector, table_length(shift), p->room, p->next);
+    }
 }
 
 TARGET static size_t begin_proof(const ShoalCall *call, ShoalBytes binding, ShoalMemory *memory) {
@@ -89,11 +104,11 @@ TARGET static size_t begin_proof(const ShoalCall *call, ShoalBytes binding, Shoa
     Prover *p = &g->prover;
     p->proof[0] = COMPACT_MAGIC;
     p->next = p->proof + 1;
-    shoal_fill(p->counts, 0, 2 * s->longest * sizeof *p->counts);
+    shoal_fill(g->counts, 0, 2 * s->longest * sizeof *g->counts);
     for (size_t piece = 0; piece < s->pieces; piece++)
-        write_piece(p, &call->pieces[piece], places_of(g, piece));
+        write_piece(g, &call->pieces[piece], places_of(g, piece));
     g->values_bytes = (size_t)(p->next - p->proof) - 1;
-    write_counts(p);
+    write_int_counts(g);
     return (size_t)(p->next - p->proof) + messages_bytes(s) + s->width * ELEMENT_BYTES;
 }
 
@@ -147,7 +162,7 @@ TARGET static void say_round(Progress *g, Field constant, Field square, Field *c
 TARGET static void weigh_blocks(Field *table, size_t fields, const Field *low_point, Field common) {
     Field weights[BLOCK];
     Factor factors[BLOCK];
-    fill_weights(times(common, weights_of_lanes(low_point + BLOCK_BITS)), low_point, BLOCK_BITS, weights);
+    fill_weights(times(common, weights_of_lanes(low_point + FIELDS_BITS)), low_point, FIELDS_BITS, weights);
     for (size_t i = 0; i < BLOCK; i++) factors[i] = factor_of(weights[i]);
     for (size_t i = 0; i < fields; i++) table[i] = plus_times(element(0, 0), &factors[i % BLOCK], table[i]);
 }
@@ -233,12 +248,12 @@ TARGET static void prove_leaves(Progress *g, Field *point) {
 /* The rounds that are left once each table is one block, and the level's last message. */
 TARGET static void finish_level(Prover *p, Field *left, Field *right, Field *low_point, Field *next) {
     unweigh_block(left, low_point);
-    prove_rounds(p, left, right, low_point, BLOCK_BITS, weights_of_lanes(low_point + BLOCK_BITS));
+    prove_rounds(p, left, right, low_point, FIELDS_BITS, weights_of_lanes(low_point + FIELDS_BITS));
     Field lefts[LANES], rights[LANES];
     for (size_t lane = 0; lane < LANES; lane++)
         lefts[lane] = single(*left, lane), rights[lane] = single(*right, lane);
     const uint64_t only_first[LANES] = {1};
-    prove_rounds(p, lefts, rights, low_point + BLOCK_BITS, LANE_BITS,
+    prove_rounds(p, lefts, rights, low_point + FIELDS_BITS, LANE_BITS,
                  (Field){load_lanes(only_first), in_all_lanes(0)});
     *next = say(p, *lefts, *rights);
 }
