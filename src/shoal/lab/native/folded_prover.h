@@ -24,6 +24,8 @@ typedef struct {
     Stage stage;
     size_t level, round;
     Field claim, points[MAX_DEPTH];
+    Field first_constant; /* of a level's first round */
+    Field scale;          /* which the left table lacks */
     Leaves *leaves;   /* of each piece, and of those that pad them */
     uint16_t *places; /* of each piece, then a row of zeros, and one of ones */
     int32_t *counts;  /* those of a shift lie from 2^shift on */
@@ -131,12 +133,13 @@ TARGET static void grow_tree(Progress *g, const ShoalCall *call) {
     multiply_up(p->tree, half * fields);
 }
 
-/* The claim for a level follows from the last message of the one before. */
+/* A level's claim and first constant follow from the last message of the one before. */
 TARGET static void begin_level(Progress *g, size_t level) {
     uint64_t said[4];
     shoal_copy(said, g->prover.next - MESSAGE_BYTES, sizeof said);
     const Field at = g->points[g->prover.statement.depth - level];
-    g->claim = between(element(said[0], said[2]), element(said[1], said[3]), at);
+    g->first_constant = element(said[0], said[2]), g->scale = element(1, 0);
+    g->claim = between(g->first_constant, element(said[1], said[3]), at);
     g->level = level, g->round = 0;
 }
 
@@ -159,22 +162,26 @@ TARGET static void say_round(Progress *g, Field constant, Field square, Field *c
     g->round++;
 }
 
-TARGET static void weigh_blocks(Field *table, size_t fields, const Field *low_point, Field common) {
+TARGET static void fill_factors(Factor *factors, const Field *low_point, Field common) {
     Field weights[BLOCK];
-    Factor factors[BLOCK];
     fill_weights(times(common, weights_of_lanes(low_point + FIELDS_BITS)), low_point, FIELDS_BITS, weights);
     for (size_t i = 0; i < BLOCK; i++) factors[i] = factor_of(weights[i]);
+}
+
+TARGET static void weigh_blocks(Field *table, size_t fields, const Field *low_point, Field common) {
+    Factor factors[BLOCK];
+    fill_factors(factors, low_point, common);
     for (size_t i = 0; i < fields; i++) table[i] = plus_times(element(0, 0), &factors[i % BLOCK], table[i]);
 }
 
 /* An index's weight times that of its complement is the same for all indexes, so one division does. */
-TARGET static void unweigh_block(Field *block, const Field *low_point) {
+TARGET static void unweigh_block(Field *block, const Field *low_point, Field scale) {
     Field mirrored[LOW_BITS], product = element(1, 0);
     for (size_t i = 0; i < LOW_BITS; i++) {
         mirrored[i] = minus(element(1, 0), low_point[i]);
         product = times(product, times(low_point[i], mirrored[i]));
     }
-    weigh_blocks(block, BLOCK, mirrored, inverse(product));
+    weigh_blocks(block, BLOCK, mirrored, times(scale, inverse(product)));
 }
 
 TARGET static void bind(Field *table, size_t half, Field at) {
@@ -183,11 +190,34 @@ TARGET static void bind(Field *table, size_t half, Field at) {
         table[i] = plus_times(table[i], &factor, loose_minus(table[half + i], table[i]));
 }
 
+/* Binds the first of `high` coordinates, and gives the left table the weights of the low ones. Its entries
+ * become w (low + c rise) / c = (w / c) low + w rise, and the round needs that last product anyway. */
+TARGET static void prove_first_round(Progress *g, Field *left, Field *right, Field *point, size_t high) {
+    const size_t half = BLOCK << (high - 1);
+    Field *weights = g->prover.weights, square = element(0, 0);
+    Factor factors[BLOCK];
+    fill_weights(element(1, 0), point + 1, high - 1, weights);
+    fill_factors(factors, point + high, element(1, 0));
+    for (size_t start = 0; start < half; start += BLOCK, weights++) {
+        Total rises = {0};
+        for (size_t i = start; i < start + BLOCK; i++) {
+            const Field rise = loose_minus(left[half + i], left[i]);
+            left[half + i] = plus_times(element(0, 0), &factors[i - start], rise);
+            rises = accumulate(rises, left[half + i], loose_minus(right[half + i], right[i]));
+        }
+        square = plus(square, times(*weights, value_of(rises)));
+    }
+    say_round(g, g->first_constant, sum_of_lanes(square), point);
+    fill_factors(factors, point + high, inverse(g->scale = *point));
+    for (size_t i = 0; i < half; i++) left[i] = plus_times(left[half + i], &factors[i % BLOCK], left[i]);
+    bind(right, half, *point);
+}
+
 /* Binds the first of `high` coordinates. The left table already has the weights of the low ones. */
 TARGET static void prove_high_round(Progress *g, Field *left, Field *right, Field *point, size_t high) {
     const size_t half = BLOCK << (high - 1);
     Field *weights = g->prover.weights, constant = element(0, 0), square = constant;
-    fill_weights(element(1, 0), point + 1, high - 1, weights);
+    fill_weights(g->scale, point + 1, high - 1, weights);
     for (size_t start = 0; start < half; start += BLOCK, weights++) {
         Total products = {0}, rises = {0};
         for (size_t i = start; i < start + BLOCK; i++) {
@@ -246,8 +276,9 @@ TARGET static void prove_leaves(Progress *g, Field *point) {
 }
 
 /* The rounds that are left once each table is one block, and the level's last message. */
-TARGET static void finish_level(Prover *p, Field *left, Field *right, Field *low_point, Field *next) {
-    unweigh_block(left, low_point);
+TARGET static void finish_level(Progress *g, Field *left, Field *right, Field *low_point, Field *next) {
+    Prover *p = &g->prover;
+    unweigh_block(left, low_point, g->scale);
     prove_rounds(p, left, right, low_point, FIELDS_BITS, weights_of_lanes(low_point + FIELDS_BITS));
     Field lefts[LANES], rights[LANES];
     for (size_t lane = 0; lane < LANES; lane++)
@@ -268,12 +299,14 @@ TARGET static size_t prove_round(Progress *g) {
     Field *point = g->points + p->statement.depth - g->level;
     if (round < first_round) {
         prove_leaves(g, point);
+    } else if (!round) {
+        prove_first_round(g, left, right, point, high);
     } else {
         if (round == first_round) weigh_blocks(left, fields, point + high, element(1, 0));
         prove_high_round(g, left, right, point + round, high - round);
     }
     if (g->round == high) {
-        finish_level(p, left, right, point + high, point - 1);
+        finish_level(g, left, right, point + high, point - 1);
         begin_level(g, g->level + 1);
     }
     return BLOCK << (high - round);
