@@ -56,7 +56,7 @@ The test allows twice that row, and asks each mistake to exceed three times.
 
 - After a prefix hit, the module's KV at the position where two chats part is for the other chat's next token. That is one entry, and only drafts can suffer.
 - Its experts get no prompt's rows, so the market gives them more devices than they need.
-- A guess ignores a request's penalties and constraints, and its chance ignores the module's own confidence. Both need real weights to tune.
+- A guess ignores a request's penalties and constraints. That needs real weights to tune. Its chance is now [learnt](scheduling-by-lead.md#the-modules-confidence).
 
 ## On a cluster
 

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from shoal.engine.drafter import Guesser
+from shoal.engine.drafter import Guess, Guesser
 from shoal.engine.kv.sequence import Sequence, pages_for
 from shoal.engine.link import Link
 from shoal.engine.version import Version
@@ -70,7 +70,7 @@ class Status(enum.Enum):
 
 
 class DraftState:
-    __slots__ = ("allowance", "chances", "count", "guesser", "is_open", "record")
+    __slots__ = ("allowance", "chances", "count", "guesser", "is_open", "last_chain", "record")
 
     def __init__(self) -> None:
         self.is_open = False  # The drafter has been told of the chat.
@@ -79,6 +79,8 @@ class DraftState:
         self.allowance = 0.0  # For the present decode. Its fraction is carried to the next.
         self.count = 0  # How many that decode has.
         self.record = GuessRecord()
+        # The multi-token module's: where it began, its guesses, and their grades.
+        self.last_chain: tuple[int, list[Guess], list[int]] = 0, [], []
 
 
 class Timing(msgspec.Struct, gc=False):

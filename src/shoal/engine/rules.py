@@ -137,7 +137,8 @@ CHAT_MEMORY, ENGINE_MEMORY = 0.98, 0.998  # What is left of a record after one o
 MATCH_TOKENS = (2, 3, 4, 6, 9, 14)  # The lengths that lookup looks for.
 EVEN_ODDS_TOKENS = 3.0  # A match of this length goes on in the same way half of the time.
 SAME_WORD_CHANCE = 0.9  # Of a token that only finishes spelling what the small model has already guessed.
-# Of a multi-token module's first, second and third guess. Cited, not measured (journal/multi-token.md).
+# Of a multi-token module's first, second and third guess, until it has a record (journal/multi-token.md).
 MODULE_CHANCES = 0.85, 0.7, 0.36
+RIVAL_LOGITS, RIVAL_GRADES = 2.5, 5  # A token is a guess's rival unless its logit is so much lower.
 DRAFTED_CHATS = 32  # Each has a cache in the small model,
 WINDOW_TOKENS = 2048  # which reads only so much of its end.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from shoal.engine.drafts.confidence import Confidence
 from shoal.engine.drafts.lookup import LookupDrafter
 from shoal.engine.plan.drafting import Drafting
 from shoal.model.reference import run_experts
@@ -33,6 +34,7 @@ def offers(monkeypatch):
         return cut(self, chat, guesses)
 
     monkeypatch.setattr(Drafting, "cut", noting_cut)
+    monkeypatch.setattr(Confidence, "learn", lambda *_: None)
     monkeypatch.setattr(Drafting, "_trust", lambda self, chat: 1.0)
     monkeypatch.setattr(
         Drafting, "review", lambda self, seen: setattr(self, "split_share", 1 - self.split_share)
@@ -81,6 +83,25 @@ def test_its_chains_are_the_modules_own_and_some_are_kept(model, offers):
     assert max(len(chain) for _, chain in offers) == 3 and fleet.metric("drafts_kept_total")
     for tokens, chain in offers[::4]:
         assert chain == in_one_go(model, tokens, len(chain))[1]
+
+
+def test_each_chain_is_held_against_the_tokens_that_it_guessed_at(model, offers, monkeypatch):
+    learnt = []
+    monkeypatch.setattr(Confidence, "learn", lambda _, guesses, __, tokens: learnt.append((guesses, tokens)))
+    fleet = fleet_of(model)
+    reply = fleet.finish(fleet.start(Reply(range(100), 100, model=model)))
+    judged = [([guess.token for guess in guesses], tokens[0]) for guesses, tokens in learnt if guesses]
+    offered = [(chain, (reply.prompt + reply.tokens)[len(tokens)]) for tokens, chain in offers[:-2]]
+    assert len(offered) > 30 and all(each in judged for each in offered)
+
+
+def test_a_poor_module_soon_claims_less(model, monkeypatch):
+    chains, cut = [], Drafting.cut
+    monkeypatch.setattr(Drafting, "_trust", lambda self, chat: 1.0)
+    monkeypatch.setattr(Drafting, "cut", lambda *given: chains.append(given[2]) or cut(*given))
+    fleet = fleet_of(model)
+    fleet.finish(fleet.start(Reply(range(20), 200, model=model)))
+    assert chains[0][0].chance == 0.85 and max(chain[0].chance for chain in chains[-5:]) < 0.8
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -7,11 +7,11 @@ Only a guess needs its experts, for one round trip. The real token does not wait
 beside it, and follows it. A chain that is unfinished when that token has come through is dropped.
 """
 
-import math
 from collections.abc import Callable
 
 from shoal.engine.chat import Chat, Lead, Pass
 from shoal.engine.drafter import Guess, Offer
+from shoal.engine.drafts.confidence import Confidence, grade
 from shoal.engine.remote.bundles import Bundles
 from shoal.engine.remote.routes import Routes
 from shoal.engine.rules import MODULE_CHANCES
@@ -26,22 +26,38 @@ class Chain(Pass, kw_only=True):
     Its `start` is its lead's `end`, which is the position that its attention writes.
     """
 
-    length: int
+    most: int
+    bar: float
     offer: Offer
+    confidence: Confidence
     guesses: list[Guess]
+    grades: list[int]
 
     def guess(self, logits: Floats) -> Pick:
         """With the draw that the model's own logits will get, a good guess is right at any temperature."""
         request = self.chat.request
         token = sample(logits, request.seed, self.start + 1, request.temperature, request.top_p)
-        self.guesses.append(Guess(token, MODULE_CHANCES[len(self.guesses)]))
+        self.grades.append(grade(logits, token))
+        self.guesses.append(Guess(token, self.confidence.chances(len(self.guesses))[self.grades[-1]]))
         return Pick(token, b"")
+
+    def is_worth_more(self) -> bool:
+        """Each further guess holds up those before it by a round trip, and must be able to repay that too."""
+        if len(self.guesses) >= min(self.most, len(MODULE_CHANCES)):
+            return False
+        all_right = tokens = 1.0
+        for guess in self.guesses:
+            all_right *= guess.chance
+            tokens += all_right
+        at_best = all_right * max(self.confidence.chances(len(self.guesses)))
+        return at_best >= max(self.bar, tokens / self.version.layers)
 
 
 class ModuleDrafter:
     def __init__(self, routes: Routes, bundles: Bundles, on_ready: Callable[[Pass], None]) -> None:
         self.leads: dict[Chat, Lead] = {}  # From each one's newest sampled token.
         self._chains: dict[Chat, Chain] = {}
+        self._confidence = Confidence()
         self._routes, self._bundles, self._on_ready = routes, bundles, on_ready
 
     def guess(self, chat: Chat, most: int, bar: float, offer: Offer, now: float) -> bool:
@@ -50,19 +66,26 @@ class ModuleDrafter:
         if lead is None or not self._routes.is_covered(version.layers):
             return False
         self.drop(chat)
-        if length := chain_length(most, bar, version.layers):
-            place = chat, version, lead.end, lead.end + 1, 1
-            chain = self._chains[chat] = Chain(
-                *place,
-                is_reply=True,
-                scored=1,
-                weight=3,
-                layer=version.layers + 1,
-                lead=lead,
-                length=length,
-                offer=offer,
-                guesses=[],
-            )
+        (position, guesses, grades), token_buffer = chat.drafts.last_chain, chat.token_buffer
+        self._confidence.learn(guesses, grades, token_buffer.tokens[position : token_buffer.sampled])
+        place = chat, version, lead.end, lead.end + 1, 1
+        chain = Chain(
+            *place,
+            is_reply=True,
+            scored=1,
+            weight=3,
+            layer=version.layers + 1,
+            lead=lead,
+            most=most,
+            bar=bar,
+            offer=offer,
+            confidence=self._confidence,
+            guesses=[],
+            grades=[],
+        )
+        chat.drafts.last_chain = lead.end + 1, chain.guesses, chain.grades
+        if chain.is_worth_more():
+            self._chains[chat] = chain
             self.commit(chain, now)
         return True
 
@@ -74,7 +97,7 @@ class ModuleDrafter:
             chain.picks, chain.answered_at = None, now
             chain.start, chain.end = chain.lead.end, chain.lead.end + 1
             self._bundles.ask(chain, chain.version.layers, chain.lead.row, now)
-        elif len(chain.guesses) < chain.length and chain.start < chain.chat.sequence.cache.capacity:
+        elif chain.is_worth_more() and chain.start < chain.chat.sequence.cache.capacity:
             self._on_ready(chain)
         else:
             chain.offer(chain.guesses)
@@ -85,14 +108,3 @@ class ModuleDrafter:
         if chain := self._chains.pop(chat, None):
             chain.abandon()
             self._bundles.cancel(chain)
-
-
-def chain_length(most: int, bar: float, layers: int) -> int:
-    """Each further guess holds up those before it by a round trip, and must be worth that too."""
-    tokens = 1.0
-    for length in range(1, min(most, len(MODULE_CHANCES)) + 1):
-        all_right = math.prod(MODULE_CHANCES[:length])
-        if all_right < max(bar, tokens / layers):
-            return length - 1
-        tokens += all_right
-    return min(most, len(MODULE_CHANCES))
