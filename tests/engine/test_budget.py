@@ -25,6 +25,7 @@ class Engines:
         self.budgets = [Budget(RULES) for _ in range(count)]
         self.replies, self.capacity = replies, true_share * CAPACITY
         self.fleet = FleetUnits(LAYERS, 3 * ROW_S, ROW_S, CAPACITY)
+        self.chats = 1  # At each engine, while there are replies.
         self.loads, self._now, self._bundles = [], 0.0, 0
         self.run(2)
 
@@ -48,7 +49,7 @@ class Engines:
         return got
 
     def _review(self, work):
-        fleet, count, chats = self.fleet, len(self.budgets), int(self.replies > 0)
+        fleet, count, chats = self.fleet, len(self.budgets), self.chats * (self.replies > 0)
         fullness = fleet.fullness + (min(min(work, 1) * self.capacity / CAPACITY, 1) - fleet.fullness) / 3
         self.fleet = fleet._replace(
             fullness=fullness, backlog_s=max(fleet.backlog_s + (work - 1) * REVIEW_S, 0)
@@ -98,6 +99,33 @@ def test_where_no_gauge_shows_what_prompts_cost_they_start_gently_and_heed_the_r
     engines = Engines(replies=0.005, slowing=10)
     engines.run(5, long=ALL)
     assert engines.loads[-1] > 0.07 and max(engines.loads) < 0.15
+
+
+def test_a_sudden_crowds_long_prompts_wait_for_the_readers_sake_but_not_for_ever():
+    def slowdown_and_work(chats_by_second):
+        engines = Engines(slowing=1.0)
+        engines.chats = 20
+        engines.run(20)
+        for engines.chats in chats_by_second:
+            engines.run(1, long=ALL)
+        slowdown = engines.budgets[0].slowdown
+        engines.run(60, long=ALL)
+        return slowdown, sum(engines.loads[-50:]) / 50
+
+    sudden, sudden_work = slowdown_and_work([60] * 5)
+    gradual, _ = slowdown_and_work([24, 28, 32, 36, 40])
+    assert sudden < 1.35 and gradual > 1.5 and sudden_work > 0.95
+
+
+@pytest.mark.parametrize("replies", [0, 0.2])
+def test_a_crowd_that_finds_hardly_anybody_reading_is_not_held(replies):
+    def work(chats):
+        engines = Engines(replies, slowing=1.0)
+        engines.chats, engines.replies = chats, 0.2
+        engines.run(5, long=ALL)
+        return engines.loads[-1]
+
+    assert work(60) == pytest.approx(work(1))
 
 
 def test_prompts_are_not_blamed_for_long_where_frames_queue_whatever_they_do():

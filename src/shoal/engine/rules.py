@@ -47,6 +47,12 @@ class Rules:
     flight_units: float = 10.0  # A prompt's time in flight at each layer,
     check_units: float = 60.0  # and after the last, until the slowest of its many checks is in.
 
+    # A crowd.
+    crowd_growth: float = 2.0  # It is one when an engine's chats grow by this factor, and by a few more,
+    crowd_arrival_s: float = 3.0  # within about so long.
+    crowd_slowing: float = 0.2  # Long prompts may then slow replies by this share
+    crowd_memory_s: float = 20.0  # of their mean over so long. That holds for twice as long.
+
     # Waiting for others.
     unheard_s: float = 2.0  # A front that only stalled is soon back, so its chats outlast its link.
     stranded_s: float = 5.0  # For a layer that another engine reaches. Then its chats are given up.

@@ -18,6 +18,7 @@ from typing import NamedTuple
 import numpy as np
 
 from shoal.engine.chat import Kind
+from shoal.engine.plan.crowd import Crowd
 from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.rules import FELT_S, PAUSE_DECODES, Rules
 from shoal.wire.chat_messages import Load
@@ -77,6 +78,7 @@ class Budget:
         self._replies_per_s = 0.0
         self._is_beside_replies = False  # At any engine.
         self._drafts_load = 0.0
+        self._crowd = Crowd(rules)
 
     @property
     def is_holding(self) -> bool:
@@ -120,7 +122,9 @@ class Budget:
         self._held_s = min(max(held_s, 0.0), rules.long_waits_s[-1])
         # Dispatchers can't see devices that share cores with each other or the trunk. Only replies show that.
         slowdowns = [each for each in (self.slowdown, *(other.of_idle for other in others)) if each]
-        load = max(self.fleet.load, fmean(slowdowns or [0.0]) / rules.full_slowdown)
+        slowdown = fmean(slowdowns or [0.0])
+        load = max(self.fleet.load, slowdown / rules.full_slowdown)
+        self._crowd.review(usage.chats, usage.replies, slowdown, elapsed_s)
         self._is_beside_replies = bool(slowdowns)
         long_ceiling, sharers = rules.long_ceilings[-1], 1 + holding
         if self._is_beside_replies:
@@ -133,7 +137,7 @@ class Budget:
             batch_spare = min(batch_spare, rules.batch_growth * batch_spare)
         return {
             Kind.SHORT: (rules.short_ceiling - load) / sharers,
-            Kind.LONG: min(long_ceiling - load, 1.0) / sharers,
+            Kind.LONG: min(long_ceiling - max(load, self._crowd.load), 1.0) / sharers,
             Kind.BATCH: batch_spare / self.engines,
         }
 
