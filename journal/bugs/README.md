@@ -42,6 +42,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Beside a response format, a call with its arguments first got 422](arguments-first-failed-beside-a-format.md)
 - [Forced openings hid what the model would have written](forced-openings-hid-the-models-words.md)
 - [A model that had ended was made to answer](a-finished-model-was-made-to-answer.md)
+- [Anthropic's tool runners got 400](tool-runners-asked-for-a-thread.md)
 - [The last check of a value held up an engine](the-last-check-held-up-an-engine.md)
 - [The words around a call were glued together](words-around-a-call-were-glued.md)
 - [A constant gained a key](a-constant-gained-a-key.md)

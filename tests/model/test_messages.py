@@ -94,6 +94,10 @@ def resolved_by(toy, template, request):
             },
         ),
         (
+            {"messages": [turn("user", [result("1", [{"type": "tool_reference", "tool_name": "depth"}])])]},
+            {"messages": [turn("tool", "You can call the tool depth.", tool_call_id="1")]},
+        ),
+        (
             {"tools": [TOOL | CACHED, {"type": "web_search_20250305", "name": "web_search"}]},
             {"tools": [FUNCTION]},
         ),

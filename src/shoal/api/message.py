@@ -32,6 +32,8 @@ def error_object(error: Json) -> Json:
     usual = "api_error" if fields["status"] >= 500 else "invalid_request_error"
     message = "prompt is too long. " * (fields["code"] == TooLong.code) + fields["message"]
     own = {"type": _ERROR_TYPES.get(fields["status"], usual), "message": message}
+    if fields["param"] == "thread":  # The SDKs' tool runners then send the whole conversation.
+        own["details"] = {"error_code": "thread_unsupported_request"}
     return {"type": "error", "error": fields | own}
 
 

@@ -50,6 +50,16 @@ class _Result(msgspec.Struct, tag="tool_result"):
     is_error: bool | None = None
 
 
+class _Reference(msgspec.Struct, tag="tool_reference"):
+    """What an agent's search for tools has found. The model sees every tool anyway, even a deferred one."""
+
+    tool_name: str
+
+    @property
+    def text(self) -> str:
+        return f"You can call the tool {self.tool_name}."
+
+
 class _Turn(msgspec.Struct):
     role: Literal["system", "user", "assistant"]
     content: str | list[Json]
@@ -84,12 +94,12 @@ class _ThinkingWish(msgspec.Struct):
     budget_tokens: BudgetTokens | None = None
 
 
-_Block = _Text | _Thinking | _Use | _Result
+_Block = _Text | _Thinking | _Use | _Result | _Reference
 _BLOCKS: dict[str, dict[str, type[_Block]]] = {
     "system": {"text": _Text},
     "user": {"text": _Text, "tool_result": _Result},
     "assistant": {"text": _Text, "thinking": _Thinking, "tool_use": _Use},
-    "tool": {"text": _Text},
+    "tool": {"text": _Text, "tool_reference": _Reference},
 }
 
 
@@ -184,7 +194,7 @@ def _blocks(content: str | list[Json], role: str, param: str) -> list[_Block]:
 
 
 def _texts(blocks: list[_Block]) -> list[str]:
-    return [block.text for block in blocks if isinstance(block, _Text)]
+    return [block.text for block in blocks if isinstance(block, _Text | _Reference)]
 
 
 def _result(result: _Result) -> Json:

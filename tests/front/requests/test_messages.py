@@ -36,6 +36,13 @@ async def test_a_message_is_its_chat_and_its_prompt_is_counted(rig, key):
     assert rig.started.qsize() == 2
 
 
+@pytest.mark.parametrize("stream", [False, True])
+async def test_the_tool_runner_goes_on_without_a_thread(rig, key, stream):
+    async with sdk(rig, api_key=key) as client:
+        ran = await client.beta.messages.tool_runner(**HELLO, tools=[], stream=stream).until_done()
+        assert ran.content[0].text == (await client.messages.create(**HELLO)).content[0].text
+
+
 async def test_a_retry_at_another_front_gets_the_same_message_and_other_content_is_refused(rig, key):
     named = chat() | {"extra_headers": {"Idempotency-Key": "a"}}
     async with sdk(rig, api_key=key) as first, sdk(rig, 1, auth_token=key) as second:
