@@ -121,6 +121,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [Grammars in processes that can be lost](grammar-processes.md)
 - [The default length, and a budget for thinking](lengths-and-thinking.md)
 - [A constraint that leaves valid calls alone](valid-calls.md)
+- [A tool that is not strict gets its call as written](calls-as-written.md)
 - [A constraint never changes a value](values-are-the-models.md)
 - [Values that are written twice](values-written-twice.md)
 - [Keeping every wanted value](every-wanted-value.md)

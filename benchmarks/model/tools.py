@@ -30,7 +30,7 @@ def tool(name, description, required, /, **properties):
     parameters = {"type": "object", "properties": properties, "required": required.split()}
     return {
         "type": "function",
-        "function": {"name": name, "description": description, "parameters": parameters},
+        "function": {"name": name, "description": description, "parameters": parameters, "strict": True},
     }
 
 

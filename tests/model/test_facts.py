@@ -159,7 +159,7 @@ def test_a_number_in_quotes_keeps_its_sign(monkeypatch):
 
 
 def calling(dialect, **tools):
-    shapes = {name: Shape(schema, False) for name, schema in tools.items()}
+    shapes = {name: Shape(schema, True) for name, schema in tools.items()}
     markup = Markup(openers=dialect.openers, style=dialect.style, calls_anywhere=True)
     return Options(grammar=Constraint(None, shapes, True, [], dialect, markup).pack())
 

@@ -19,9 +19,9 @@ from tests.model.test_fp8 import store_as
 ARGUMENTS = {"s": '"a"\n7', "n": 65}
 
 
-def body(most):
+def body(most, strict=True):
     parameters = {"properties": {"s": {"type": "string"}, "n": {"type": "integer", "maximum": most}}}
-    tools = [{"type": "function", "function": {"name": "f", "parameters": parameters}}]
+    tools = [{"type": "function", "function": {"name": "f", "parameters": parameters, "strict": strict}}]
     sampling = {"seed": 1, "temperature": 0, "max_tokens": 200}
     return {"model": "any", "messages": [{"role": "user", "content": "Go."}], "tools": tools, **sampling}
 
@@ -73,6 +73,8 @@ def test_its_call_is_streamed_as_the_reference_gives_it(tmp_path, make, layout, 
         whole = completions.create(**body(99))
         with pytest.raises(openai.UnprocessableEntityError, match="'n' in its call of 'f'"):
             completions.create(**body(50))
+        (unchecked,) = completions.create(**body(50, strict=False)).choices[0].message.tool_calls
+    assert unchecked.function.arguments == json.dumps(ARGUMENTS)
     pieces = [call.function.arguments for each in chunks for call in each.choices[0].delta.tool_calls or []]
     assert (
         "".join(pieces) == whole.choices[0].message.tool_calls[0].function.arguments == json.dumps(ARGUMENTS)

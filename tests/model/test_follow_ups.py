@@ -76,7 +76,7 @@ def test_others_are_then_told_of_a_schema_in_the_last_question():
 def test_a_form_that_every_turn_has_stays_in_the_system_message(template, fields, reply):
     first, _ = prompt_of(template, ASKED, fields)
     second, revision = prompt_of(template, ASKED + reply, fields)
-    assert keeps_document(first, second) and revision == 8
+    assert keeps_document(first, second) and revision == (9 if "tools" in fields else 8)
 
 
 @pytest.mark.parametrize(("depth", "has_form"), [(MAX_DEPTH, True), (MAX_DEPTH + 1, False)])

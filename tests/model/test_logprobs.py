@@ -69,7 +69,9 @@ def test_a_chat_lists_just_the_tokens_of_its_content(toy, body, text, content):
     vocabulary, request, resolved = prepare(toy, THINKS, body | {"logprobs": True}, stop_tokens=[0])
     listed = logprobs(request, answer_to(vocabulary, resolved, [*spelled(text), 0]), "content")
     assert [each["bytes"] for each in listed] == [[byte] for byte in content.encode()]
-    assert lowest_revision(request, vocabulary.text) == (8 if {"tools", *JSON} & set(body) else 2)
+    assert lowest_revision(request, vocabulary.text) == (
+        9 if "tools" in body else 8 if JSON.keys() & body else 2
+    )
 
 
 def test_an_answer_keeps_the_list_of_the_revision_that_made_it(toy):

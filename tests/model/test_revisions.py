@@ -19,12 +19,12 @@ JSON = {"response_format": {"type": "json_object"}}
         (TOOLS | JSON | {"temperature": 0}, 9),
         (TOOLS | {"tool_choice": "required"}, 9),
         (TOOLS | {"tool_choice": {"type": "function", "function": {"name": "pay"}}}, 9),
-        (TOOLS | JSON | {"tool_choice": "required", "temperature": 0}, 8),
+        (TOOLS | JSON | {"tool_choice": "required", "temperature": 0}, 9),
         (TOOLS | JSON | {"tool_choice": "none"}, 8),
-        (TOOLS, 8),
+        (TOOLS, 9),
         (JSON, 8),
     ],
 )
-def test_only_a_reply_that_could_go_on_after_its_end_is_bound_anew(fields, revision):
+def test_only_a_reply_that_may_call_a_tool_is_bound_anew(fields, revision):
     body = json.dumps({"messages": [{"role": "user", "content": "Hi"}]} | fields).encode()
     assert lowest_revision(parse_request(body, "chat"), reference(toy()).text) == revision

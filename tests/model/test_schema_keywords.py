@@ -9,6 +9,8 @@ import jsonschema
 import pytest
 
 from shoal.errors import BadInput
+from shoal.model.text.chat_types import Function
+from shoal.model.text.constraints import Shape
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.parsing.schemas import Keywords
 from shoal.model.toy import make_toy
@@ -46,7 +48,7 @@ def test_other_dialects_are_honoured(vocabulary, schema, good, bad):
 
 def test_the_root_is_never_null(vocabulary):
     schema = {"type": "object", "nullable": True}
-    assert not allows(vocabulary, grammar_of(schema, False), "null")
+    assert not allows(vocabulary, grammar_of(Shape.of(Function("f", None, schema, True)).schema), "null")
     with pytest.raises(BadInput, match="nullable"):
         vocabulary.check(grammar_of(schema))
 

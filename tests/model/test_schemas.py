@@ -293,7 +293,7 @@ def test_hundreds_of_optional_keys_come_in_any_order(vocabulary, count):
 def test_only_a_strict_schema_with_very_many_required_keys_fixes_their_order(vocabulary):
     keys = [f"p{at}" for at in range(70)]
     texts = [json.dumps(dict.fromkeys(each, 1)) for each in (keys, keys[::-1], keys[1:], keys[:-1])]
-    for is_strict, expected in [(True, [True, False, False, False]), (False, [True, True, False, False])]:
+    for is_strict, expected in [(True, [True, False, False, False]), (False, [True] * 4)]:
         grammar = grammar_of({"required": keys}, is_strict)
         assert [allows(vocabulary, grammar, text) for text in texts] == expected
 
@@ -308,12 +308,12 @@ def test_only_a_strict_schema_with_very_many_required_keys_fixes_their_order(voc
     ],
     ids=str,
 )
-def test_what_cannot_be_enforced_is_refused_if_strict_and_else_passed_over_alone(vocabulary, odd):
+def test_what_cannot_be_enforced_is_refused_only_if_strict(vocabulary, odd):
     schema = {"properties": {"a": {"maxLength": 3} | odd, "b": INT64}, "required": ["b"]}
     with pytest.raises(BadInput, match="not supported"):
         vocabulary.check(grammar_of(schema))
     texts = ['{"b": 1, "a": "a 1"}', '{"b": 1, "a": "a 12"}', '{"a": "a 1"}']
-    assert [allows(vocabulary, grammar_of(schema, False), text) for text in texts] == [True, False, False]
+    assert all(allows(vocabulary, grammar_of(schema, False), text) for text in texts)
 
 
 @pytest.mark.parametrize("seed", range(10))

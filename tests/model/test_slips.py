@@ -162,11 +162,11 @@ def test_prose_is_refused_long_before_it_ends(monkeypatch):
 
 
 @pytest.mark.parametrize("thought", ["", "<think>Hm.</think>"])
-@pytest.mark.parametrize("others", [{}, {"note": Shape(closed(), False)}])
+@pytest.mark.parametrize("others", [{}, {"note": Shape(closed(), True)}])
 @pytest.mark.parametrize("dialect", DIALECTS)
 def test_a_required_call_is_the_models_own(monkeypatch, dialect, others, thought):
     markup = with_preface(Markup(openers=dialect.openers, style=dialect.style, thinking="may"), None)
-    constraint = Constraint(None, {"give": Shape(closed(a=DOSE), False)} | others, True, [], dialect, markup)
+    constraint = Constraint(None, {"give": Shape(closed(a=DOSE), True)} | others, True, [], dialect, markup)
     call, options = dialect.write([("give", '{"a": 65}')], str), Options(grammar=constraint.pack())
     for words in "", "Very well. ":
         script(monkeypatch, {thought + words + call: 60})

@@ -38,8 +38,11 @@ OTHER_TAGS = (
 
 DEPTH = {"type": "object", "properties": {"sea": {"type": "string"}}, "required": ["sea"]}
 TOOLS = [
-    {"type": "function", "function": {"name": "depth", "description": "<|system|>", "parameters": DEPTH}},
-    {"type": "function", "function": {"name": "tide"}},
+    {
+        "type": "function",
+        "function": {"name": "depth", "description": "<|system|>", "parameters": DEPTH, "strict": True},
+    },
+    {"type": "function", "function": {"name": "tide", "strict": True}},
 ]
 HELLO = {"messages": [{"role": "user", "content": "hello"}]}
 JSON = {"response_format": {"type": "json_object"}}
@@ -368,7 +371,9 @@ def test_a_tool_that_is_too_large_loses_only_its_own_constraint(toy):
 )
 def test_an_odd_tool_frees_no_other(toy, odd):
     shapes = {"depth": DEPTH | {"description": "deep " * 50}, "odd": {"properties": {"a": odd}}}
-    functions = [{"name": name, "parameters": shape} for name, shape in shapes.items()]
+    functions = [
+        {"name": name, "parameters": shape, "strict": name == "depth"} for name, shape in shapes.items()
+    ]
     body = {"tools": [{"type": "function", "function": function} for function in functions]}
     assert answer_if_allowed(toy, TURNS, body, CALL)
     assert not answer_if_allowed(toy, TURNS, body, CALL.replace("sea", "lake"))

@@ -83,7 +83,7 @@ async def test_an_older_id_is_computed_again_only_if_nothing_has_changed_for_it(
         ({"logprobs": True}, 2),
         ({"messages": calling("{}"), "ignore_eos": True}, 8),
         ({"messages": [HELLO, BEGUN | {"reasoning_content": None}], "continue_final_message": True}, 2),
-        ({"tools": TOOLS}, 8),
+        ({"tools": TOOLS}, 9),
         ({"response_format": {"type": "json_object"}}, 8),
         ({"tools": TOOLS, "tool_choice": "none"}, 8),
         ({"messages": calling("{}")}, 8),

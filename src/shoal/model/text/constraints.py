@@ -1,4 +1,4 @@
-"""What a reply is held to: its schema and its tools' parameters. `parsing` makes a grammar of it."""
+"""What a reply is held to: its schema, and its strict tools' parameters. `parsing` makes a grammar of it."""
 
 from collections.abc import Iterable
 from typing import Any
@@ -17,7 +17,7 @@ _NO_PARAMETERS: Json = {"additionalProperties": False}
 
 class Shape(msgspec.Struct, frozen=True, array_like=True):
     schema: Json
-    is_strict: bool  # Only then is it refused for what can't be enforced.
+    is_strict: bool  # Otherwise it is a tool's, which takes any object as its arguments.
 
     @classmethod
     def of(cls, function: Function) -> "Shape":
@@ -25,6 +25,13 @@ class Shape(msgspec.Struct, frozen=True, array_like=True):
         given = function.parameters or _NO_PARAMETERS
         schema = {key: value for key, value in given.items() if key not in ("nullable", "x-nullable")}
         return cls(schema | {"type": "object"}, bool(function.strict))
+
+    @property
+    def enforced(self) -> "Shape":
+        return self if self.is_strict else _ANY_OBJECT
+
+
+_ANY_OBJECT = Shape({"type": "object"}, True)
 
 
 class Constraint(msgspec.Struct, frozen=True):

@@ -11,6 +11,7 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from shoal.model.text.constraints import Constraint
+from shoal.model.text.envelope import doubt_about
 from shoal.model.text.grammar import Allowed, Vocabulary
 from shoal.model.text.limits import Fields, ValueRefused
 from shoal.model.text.markup import END_THINK, Splitter
@@ -41,6 +42,7 @@ class _Tokens(Reading):
         super().__init__(constraint.markup, constraint.content is not None)
         self.tokens: list[int] = []
         self.valid_values = 0  # So many of its whole values have passed their last check.
+        self.valid_envelopes = 0
         self._decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
 
     def feed_bytes(self, spelling: bytes) -> None:
@@ -113,6 +115,11 @@ class Facts:
                 Validity(shape, tool, self._vocabulary.means_values).check(text, self._has_long_steps)
                 self._valid.add((tool, text))
             reading.valid_values += 1
+        for envelope in reading.splitter.envelopes[reading.valid_envelopes :]:
+            tool, text = values[reading.valid_envelopes]
+            if doubt := doubt_about(envelope, text, self._shapes[tool].schema):
+                raise ValueRefused(doubt)
+            reading.valid_envelopes += 1
         if is_end and self._constraint.requires_call and not values:
             raise ValueRefused(_NO_ANSWER if is_in_thought else _NO_REQUIRED_CALL)
         if is_end and self._constraint.content and not values:
@@ -137,6 +144,8 @@ class Facts:
         if not self._shapes:
             return ValueRefused(_UNWANTED_CALL if b">" in spelling else _NO_TEXT)
         if splitter.unnamed_arguments is not None:
+            if not (reading.cursor.container or any(self._shapes[each].is_strict for each in tools)):
+                return ValueRefused(_NO_CALL)
             if len(tools) > 1:
                 return ValueRefused(_NO_TOOLS_ARGUMENTS)
             tool: str | None = tools[0]
@@ -145,7 +154,8 @@ class Facts:
         if tool is None or tool not in self._shapes:
             return ValueRefused(_NO_CALL)
         may_end_number = not taken and self._vocabulary.may_end_number(allowed)
-        return _refusal(Fields(self._shapes[tool].schema, tool), reading, spelling[taken:], may_end_number)
+        fields = Fields(self._shapes[tool].enforced.schema, tool)
+        return _refusal(fields, reading, spelling[taken:], may_end_number)
 
     def _check_words(self, reading: Reading, is_end: bool) -> None:
         """No call, and no rest of one, may pass for content."""

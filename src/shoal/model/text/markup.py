@@ -6,6 +6,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from shoal.model.text.envelope import ARGUMENTS, CLOSING, PLAIN_MEMBER, Envelope
 from shoal.model.text.parameters import FUNCTION, OTHER_KEYS, Kinds, ParameterReader
 
 THINK, END_THINK = "<think>", "</think>"
@@ -14,7 +15,7 @@ KIMI_CALL, KIMI_ARGUMENTS = "<|tool_call_begin|>", "<|tool_call_argument_begin|>
 
 CallStyle = Literal["json", "fenced", "bare", "numbered", "xml"]
 
-# The grammar leaves a model no other way to begin a call.
+# The grammar leaves a model no other way to begin a call, but for JSON, which is read as an `Envelope`.
 _CALL_HEADS = {
     "json": re.compile(r'\{\s*"name"\s*:\s*"([^"]+)"\s*,\s*"arguments"\s*:(?=[\s{])'),
     "fenced": re.compile(rf"{SEPARATOR}\s*([^\s`]+)\s*```json"),
@@ -22,9 +23,8 @@ _CALL_HEADS = {
     "numbered": re.compile(rf"functions\.([^\s<]+):[0-9]+\s*{re.escape(KIMI_ARGUMENTS)}"),
     "xml": re.compile(f"{FUNCTION}([^>]+)>"),
 }
-# In JSON, the arguments may come first. In answers of before revision 6, they may then come again.
-_EARLY_ARGUMENTS = re.compile(r'\{\s*"arguments"\s*:\s*(?=\{)')
-_LATE_NAME = re.compile(r'\s*,\s*"name"\s*:\s*"([^"]+)"\s*(?:(\})|,\s*"arguments"\s*:(?=[\s{]))')
+_ENVELOPE = re.compile(r"\{")
+_ENVELOPE_OF_6 = re.compile(r'\{(?=\s*"arguments"\s*:\s*\{)')  # Any other call was found by its head.
 XML_TAG = re.compile(r"</?\w+>")  # Words may name such an opener.
 # After an opener, for the grammar too: what shows that it was only named, and an empty list of calls.
 NO_CALL = r"[ \t\r\n]*([^ \t\r\n{\[<]|<\/)"
@@ -78,11 +78,13 @@ class Splitter:
         self.calls = 0
         self.content_spans: list[range] = []  # Where in the text the content so far stands.
         self.parameters: ParameterReader | None = None  # Of the last call, in the style "xml".
+        self.envelopes: list[Envelope] = []  # The closed ones, in the style "json". One for each call.
+        self._envelope: Envelope | None = None
         self._fed = 0
         self._markup, self._is_verbatim = markup, is_verbatim
         self._has_thought, self._gap = False, ""
         self._held = ""
-        self._early = ""  # The arguments of a call that has no name yet.
+        self._early = ""  # Arguments that can't be streamed: their call has no name yet, or has had some.
         self._is_over = self._is_cut = False
         # White space after a mark is dropped.
         self._trims = markup.thinking == "begun" and not markup.is_mid_thought
@@ -100,8 +102,13 @@ class Splitter:
 
     @property
     def unnamed_arguments(self) -> str | None:
-        """So far, if they are being written before their call's name."""
-        return self._early if self._state in (Splitter._early_arguments, Splitter._late_name) else None
+        """So far, if they are being written before their call's name, or once more."""
+        if self._state == Splitter._early_arguments:
+            return self._early
+        envelope = self._envelope
+        return (
+            envelope.arguments[-1] if envelope and envelope.arguments and not envelope.is_streamed else None
+        )
 
     @property
     def is_thinking(self) -> bool:
@@ -126,7 +133,7 @@ class Splitter:
             Splitter._arguments,
             Splitter._parameters,
             Splitter._early_arguments,
-            Splitter._late_name,
+            Splitter._members,
         )
 
     def feed(self, text: str) -> list[TextPart]:
@@ -205,22 +212,28 @@ class Splitter:
             self._held, self._state = self._held[end.end() :], Splitter._content
             self._trims = not (self.content_spans or self._is_verbatim)
             return
-        head, early = _CALL_HEADS[self._markup.style].search(self._held), _EARLY_ARGUMENTS.search(self._held)
-        if early and not (head and head.start() < early.start()):
-            self._held, self._state, self._early = self._held[early.end() :], Splitter._early_arguments, ""
+        markup = self._markup
+        head = _CALL_HEADS[markup.style].search(self._held)
+        opening = (_ENVELOPE_OF_6 if markup.as_of else _ENVELOPE).search(self._held)
+        if opening and markup.style == "json" and not (head and head.start() < opening.start()):
+            self._held, self._state, self._envelope = (
+                self._held[opening.end() :],
+                Splitter._members,
+                Envelope(),
+            )
         elif head:
-            yield self._begin_call(head)
+            yield self._begin_call(head[1], head.end())
 
-    def _begin_call(self, head: re.Match[str]) -> TextPart:
-        self._held, self._state, self._trims = self._held[head.end() :], Splitter._arguments, True
+    def _begin_call(self, name: str, start: int) -> TextPart:
+        self._held, self._state, self._trims = self._held[start:], Splitter._arguments, True
         if self._markup.style == "xml":
-            kinds = self._markup.parameters.get(head[1], {OTHER_KEYS: ("string",)})
+            kinds = self._markup.parameters.get(name, {OTHER_KEYS: ("string",)})
             self._state, self.parameters = Splitter._parameters, ParameterReader(kinds)
         self.calls += 1
-        return TextPart("call", head[1])
+        return TextPart("call", name)
 
     def _arguments(self) -> Iterator[TextPart]:
-        yield TextPart("arguments", self._take_object(Splitter._before_call))
+        yield TextPart("arguments", self._take_object())
 
     def _parameters(self) -> Iterator[TextPart]:
         assert self.parameters
@@ -229,20 +242,40 @@ class Splitter:
             self._state = Splitter._before_call
         yield TextPart("arguments", arguments)
 
+    def _members(self) -> Iterator[TextPart]:
+        envelope = self._envelope
+        assert envelope
+        if key := ARGUMENTS.match(self._held):
+            has_had_some = envelope.filled and self._markup.as_of != 5  # Then a second try counted.
+            if envelope.name and not (envelope.is_streamed or has_had_some):
+                envelope.is_streamed = True
+                yield self._begin_call(envelope.name, key.end())
+            elif (value := self._held[key.end() :].lstrip()).startswith("{"):
+                self._held, self._state, self._early = value, Splitter._early_arguments, ""
+        elif member := PLAIN_MEMBER.match(self._held):
+            self._take(member.end())
+            if member[1] == '"name"':
+                envelope.name = member[2][1:-1]
+            else:
+                envelope.stray_keys.append(member[1][1:-1])
+        elif closing := CLOSING.match(self._held):
+            self._held, self._state, self._envelope = self._held[closing.end() :], Splitter._before_call, None
+            if envelope.name and envelope.arguments and not envelope.is_streamed:
+                self._held = (envelope.filled or envelope.arguments)[0] + self._held
+                yield self._begin_call(envelope.name, 0)
+            self.envelopes += [envelope] * (len(self.envelopes) < self.calls)
+
     def _early_arguments(self) -> Iterator[TextPart]:
-        self._early += self._take_object(Splitter._late_name)
+        assert self._envelope
+        self._early += self._take_object()
+        if self._state == Splitter._members:
+            self._envelope.arguments.append(self._early)
         yield from ()
 
-    def _late_name(self) -> Iterator[TextPart]:
-        if tail := _LATE_NAME.match(self._held):
-            yield self._begin_call(tail)
-            if tail[2]:
-                self._held = self._early + self._held
-
-    def _take_object(self, then: _State) -> str:
+    def _take_object(self) -> str:
         end = next((at + 1 for at, character in enumerate(self._held) if self._closes(character)), None)
         if end:
-            self._state = then
+            self._state = Splitter._members if self._envelope else Splitter._before_call
         return self._take(end or len(self._held))
 
     def _closes(self, character: str) -> bool:

@@ -144,12 +144,8 @@ def choices(batch: list[Resolved], n: int, seed: int) -> list[Resolved]:
 def revision_of_tools(request: Request) -> int:
     """The last that changed what its tools or its schema come to, with any model. 0 if it has neither."""
     extras = request.extras
-    if last_formless_reply(request.messages, extras) is not None:
+    if extras.may_call or last_formless_reply(request.messages, extras) is not None:
         return 9
-    if extras.tools and extras.may_call:  # Earlier revisions could go on where the model ended after words.
-        might_go_on = request.temperature > 0 if extras.tools.is_required else extras.schema is not None
-        if might_go_on:
-            return 9
     has_tools = request.offers_tools or request.has_used_tools or "tool_choice" in request.given
     return _REVISION_OF_GRAMMARS if has_tools or extras.schema is not None else 0
 
@@ -251,7 +247,9 @@ def _markup(request: Request, prompt: list[int], text: Text) -> Markup:
     typed = _shapes(request.extras)[1] if tools and dialect.style == "xml" else {}
     budget = Rules()
     return Markup(
-        parameters={name: parameter_kinds(shape.schema, budget) for name, shape in typed.items()},
+        parameters={
+            name: parameter_kinds(shape.schema, budget, shape.is_strict) for name, shape in typed.items()
+        },
         may_draft_calls=tools is not None and text.can_think,
         drops_cut_mark=text.can_think,
         is_mid_thought=bool(thought and thought.answer is None and thought.text.strip()),

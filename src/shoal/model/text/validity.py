@@ -44,8 +44,8 @@ class Validity(Fields):
     """For one text. An object is read as a tuple of its members, since it may repeat a key."""
 
     def __init__(self, shape: Shape, tool: str, refuses_repeats: bool) -> None:
-        super().__init__(shape.schema, tool)
-        self._refuses_repeats = refuses_repeats
+        super().__init__(shape.enforced.schema, tool)
+        self._is_strict, self._refuses_repeats = shape.is_strict, refuses_repeats and shape.is_strict
         self._known: dict[tuple[int, ...], list[Case]] = {}
         self._numbers: dict[int, tuple[Range, Fraction | None]] = {}
         self._is_needed = False  # Otherwise the grammar has seen to all but repeats.
@@ -59,11 +59,13 @@ class Validity(Fields):
             parse_int=self._number, parse_float=self._number, object_pairs_hook=self._members
         )
         try:
-            miss = self._miss(reader.raw_decode(text.lstrip())[0], [self.root], [], False)
+            value, _ = reader.raw_decode(text.lstrip())
+            miss = self._miss(value, [self.root], [], False) if self._is_strict else None
         except json.JSONDecodeError:
             miss = _Miss([], "valid JSON")
         except (TooIntricate, RecursionError):
-            miss = _Miss([], "simple enough to check") if self._is_needed or self._has_repeat else None
+            is_in_doubt = self._is_strict and (self._is_needed or self._has_repeat)
+            miss = _Miss([], "simple enough to check") if is_in_doubt else None
         if miss:
             raise self.refusal(*miss)
 

@@ -1,11 +1,11 @@
 """An object's members in any order. The parameter of its rules has a bit for each key that was written."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import reduce
 from typing import NamedTuple
 
 from shoal.model.text.constraints import TRACKED_KEYS
-from shoal.model.text.parsing.rules import Rules
+from shoal.model.text.parsing.rules import Rules, Unsupported
 
 
 class Members(NamedTuple):
@@ -27,10 +27,8 @@ class Punctuation(NamedTuple):
 class ObjectRule:
     """Keys for which no bit is left may repeat."""
 
-    def __init__(
-        self, rules: Rules, members: Members, forgo: Callable[[str], None], marks: Punctuation
-    ) -> None:
-        self._rules, self._members, self._forgo, self._marks = rules, members, forgo, marks
+    def __init__(self, rules: Rules, members: Members, marks: Punctuation) -> None:
+        self._rules, self._members, self._marks = rules, members, marks
         self._member, self._after, self._after_spare = (rules.new_name() for _ in range(3))
         self._steps: list[str] = []
         self._used_bits = 0
@@ -80,11 +78,7 @@ class ObjectRule:
             for at, key in enumerate(key for key in order if key in required):
                 self._step(required[key], f"{self._after}::incr({progress})", [f"eq({progress}, {at})"])
             return [f"eq({progress}, {len(required)})"]
-        self._forgo("an object has too many required keys outside of one 'required' list")
-        members, left = list(required.values()), TRACKED_KEYS - self._used_bits
-        for member in members[left:]:
-            self._step(member, f"{self._after}::incr({progress})", [])
-        return [*self._track(members[:left], self._after, []), f"ge({progress}, {len(members) - left})"]
+        raise Unsupported("an object has too many required keys outside of one 'required' list")
 
     def _add_spare(self, has_required: list[str], has_room: list[str]) -> list[str] | None:
         """Returns the conditions under which a key is left, or None if there never is one."""

@@ -14,7 +14,7 @@ from shoal.model.text.parameters import (
     no_string,
 )
 from shoal.model.text.parsing.objects import Punctuation
-from shoal.model.text.parsing.rules import Rules, TooIntricate, exactly
+from shoal.model.text.parsing.rules import Rules, TooIntricate, Unsupported, exactly
 from shoal.model.text.parsing.schemas import Case, Document, Keywords, Schema, constants, kind_of, kinds
 from shoal.model.text.parsing.strings import Strings
 from shoal.model.text.parsing.values import MAX_KEYS, Values, counts
@@ -23,8 +23,11 @@ _ANY = tuple(kinds([]))
 _END = exactly(END_PARAMETER)
 
 
-def parameter_kinds(schema: Json, budget: Rules) -> Kinds:
-    """Both the grammar and the reader go by these, so they agree even on a schema that is passed over."""
+def parameter_kinds(schema: Json, budget: Rules, is_strict: bool = True) -> Kinds:
+    """Both the grammar and the reader go by these, so they agree even on a schema that is passed over.
+
+    If the tool is not strict, a key that takes no string takes any type, so that any text is a value.
+    """
     document = Document(schema, False, budget)
 
     def of_key(case: Case, key: str) -> Iterator[str]:
@@ -45,7 +48,8 @@ def parameter_kinds(schema: Json, budget: Rules) -> Kinds:
         for key in keys:
             listing = [case for case in cases if any(key in each.properties for each in case)]
             met = {kind for case in listing or cases for kind in of_key(case, key)}
-            found[key] = tuple(kind for kind in _ANY if kind in met) or _ANY
+            is_typed = met and (is_strict or "string" in met)
+            found[key] = tuple(kind for kind in _ANY if kind in met) if is_typed else _ANY
         return found
     except TooIntricate:
         return {OTHER_KEYS: _ANY}
@@ -77,8 +81,7 @@ class Parameters(Values):
     def _value(self, name: str | None, schemas: Sequence[Schema]) -> str | None:
         """With its closing tag."""
         if name and OTHER_KEYS in name:
-            self._document.forgo(f"this model can't write a parameter with '{OTHER_KEYS}' in its name")
-            return None
+            raise Unsupported(f"this model can't write a parameter with '{OTHER_KEYS}' in its name")
         read_as, cases = self._kinds_of(name), self._document.cases(schemas)
         ways = [
             way

@@ -3,15 +3,17 @@
 import contextlib
 import functools
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-import msgspec
 from llguidance import LLMatcher, LLTokenizer
 from msgspec.structs import replace
 
 from shoal.model.text.constraints import Constraint, Shape
+from shoal.model.text.envelope import STRAY_KEY
 from shoal.model.text.markup import END_THINK, NO_CALL, NO_CALLS, THINK, XML_TAG
+from shoal.model.text.parameters import OTHER_KEYS
 from shoal.model.text.parsing.parameters import Parameters
 from shoal.model.text.parsing.rules import LIMITS, Rules, TooIntricate, Unsupported, exactly
 from shoal.model.text.parsing.schemas import Document
@@ -20,7 +22,7 @@ from shoal.model.text.parsing.values import LOOSE_PUNCTUATION, PUNCTUATION, Valu
 
 _UNSPACED = re.compile(r'<[^>]+>|"[^"]*"|`+\w*|[\w.:/-]+|\S')  # A mark, a string, a fence or a name.
 _FENCE = r"/```(json|JSON)? ?\r?\n/"
-_ANY_OBJECT = Shape({"type": "object"}, is_strict=False)
+_STRAY_VALUE = Shape({"type": ["string", "number", "boolean", "null"]}, True)  # A larger may hold arguments.
 
 
 class Matchers(NamedTuple):
@@ -30,38 +32,15 @@ class Matchers(NamedTuple):
 
 
 def compile_reply(constraint: Constraint, tokens: LLTokenizer) -> Matchers:
-    """Raises `Unsupported`, but never for the sake of a tool that is not strict."""
-    tools = constraint.tools
-    lenient = sorted(
-        (name for name in tools if not tools[name].is_strict), key=lambda name: _size(tools[name])
-    )
-
-    def without(freed: list[str]) -> Matchers:
-        return _compile(replace(constraint, tools=tools | dict.fromkeys(freed, _ANY_OBJECT)), tokens)
-
-    def fails_alone(name: str) -> bool:
-        with contextlib.suppress(Unsupported, TooIntricate):
-            _compile(replace(constraint, content=None, tools={name: tools[name]}), tokens)
-            return False
-        return True
-
+    """Raises `Unsupported`, but not for the schema of a tool that is not strict."""
+    if not (constraint.is_loose or all(shape.is_strict for shape in constraint.tools.values())):
+        with contextlib.suppress(Unsupported, TooIntricate):  # Only a schema can lead a toy to a call's end.
+            strict = {name: Shape(shape.schema, True) for name, shape in constraint.tools.items()}
+            return _compile(replace(constraint, tools=strict), tokens)
     try:
-        return without([])
-    except (Unsupported, TooIntricate) as error:
-        failure = error
-    # The tools at fault, or else the largest, lose their constraints first. If that is not enough, all do.
-    faulty = [] if isinstance(failure, TooIntricate) else list(filter(fails_alone, lenient))
-    faulty = faulty or lenient[-1:]
-    for freed in filter(None, [faulty, lenient] if len(faulty) < len(lenient) else [lenient]):
-        try:
-            return without(freed)
-        except (Unsupported, TooIntricate) as error:
-            failure = error
-    raise Unsupported(str(failure))
-
-
-def _size(shape: Shape) -> int:
-    return len(msgspec.json.encode(shape))
+        return _compile(constraint, tokens)
+    except TooIntricate as error:
+        raise Unsupported(str(error)) from None
 
 
 def _compile(constraint: Constraint, tokens: LLTokenizer) -> Matchers:
@@ -74,6 +53,12 @@ def _matcher(grammar: str, tokens: LLTokenizer) -> LLMatcher:
     if matcher.is_error():
         raise Unsupported(matcher.get_error().splitlines()[0])
     return matcher
+
+
+def _possible(rule: str | None) -> str:
+    if not rule:
+        raise Unsupported("no value can meet it")
+    return rule
 
 
 class _ReplyGrammar:
@@ -199,9 +184,10 @@ class _ReplyGrammar:
             name: self._parameters(name, shape) if dialect.style == "xml" else self._json(shape)
             for name, shape in constraint.tools.items()
         }
-        calls = [f"{self._head(name)} {rule}" for name, rule in arguments.items()]
         if dialect.style == "json":
-            calls += self._arguments_first(arguments)
+            calls = self._in_envelopes(arguments)
+        else:
+            calls = [f"{self._head(name)} {rule}" for name, rule in arguments.items()]
         return self._rules.rule(f"({' | '.join(calls)}) {self._spaced(dialect.after_arguments)}")
 
     def _head(self, name: str) -> str:
@@ -213,38 +199,46 @@ class _ReplyGrammar:
         return self._rules.terminal(f"{named} {self._spaced(dialect.before_arguments)}")
 
     def _parameters(self, name: str, shape: Shape) -> str:
-        read_as, order = self._constraint.markup.parameters[name], self._constraint.key_order
-        if shape is _ANY_OBJECT:  # Its keys are still read by their types.
-            shape = Shape(shape.schema | {"properties": dict.fromkeys(read_as, True)}, False)
-        document, order = Document(shape.schema, shape.is_strict, self._rules), order * shape.is_strict
+        read_as, order, schema = (
+            self._constraint.markup.parameters[name],
+            self._constraint.key_order,
+            shape.schema,
+        )
+        if not shape.is_strict:  # Its keys are still read by their types.
+            schema = {"type": "object", "properties": {key: True for key in read_as if OTHER_KEYS not in key}}
+        document = Document(schema, True, self._rules)
         inner = Values(document, self._rules, self._strings, order, self._constraint.is_loose)
-        if rule := Parameters(document, self._rules, order, inner, read_as).meeting([shape.schema]):
-            return rule
-        if shape.is_strict:
-            raise Unsupported("no value can meet it")
-        return self._parameters(name, _ANY_OBJECT)
+        return _possible(Parameters(document, self._rules, order, inner, read_as).meeting([schema]))
 
-    def _arguments_first(self, arguments: dict[str, str]) -> Iterator[str]:
-        opening = self._spaced('{"arguments":')
+    def _in_envelopes(self, arguments: dict[str, str]) -> list[str]:
+        """A name and arguments in either order, up to the closing brace. `doubt_about` judges any more."""
+        rules, opening, names_by_rule = self._rules, self._spaced("{"), defaultdict(list)
         for name, rule in arguments.items():
-            named = self._spaced(f', "name": "{name}"')
-            yield f"{opening} {rule} {named}"
+            names_by_rule[rule].append(exactly(f'"{name}"'))
+        key = rules.terminal(f"""{exactly('"arguments"')} SPACE ":" SPACE""")
+        own = rules.either(map(exactly, ['"name"', '"arguments"']))
+        stray = rules.rule(f"{rules.terminal(f'/{STRAY_KEY}/ & ~{own}')} COLON {self._json(_STRAY_VALUE)}")
+        strays, empty = rules.rule(f"{stray} COMMA") + "*", rules.rule(f"{key} OPEN_OBJECT CLOSE_OBJECT")
+        calls = []
+        for rule, names in names_by_rule.items():
+            named = rules.terminal(f"""{exactly('"name"')} SPACE ":" SPACE {rules.either(names)}""")
+            given = f"{key} {rule}"
+            if not self._constraint.is_loose:
+                calls.append(f"{opening} ({named} COMMA {given} | {given} COMMA {named})")
+                continue
+            orders = [named, given], [given, named], [empty, named, given]
+            ways = " | ".join(f" COMMA {strays} ".join(order) for order in orders)
+            calls.append(f"{opening} {strays} ({ways}) (COMMA ({stray} | {given} | {empty}))*")
+        return calls
 
     def _json(self, shape: Shape) -> str:
-        if rule := self._values(shape).meeting([shape.schema]):
-            return rule
-        if shape.is_strict:
-            raise Unsupported("no value can meet it")
-        return self._json(_ANY_OBJECT)
-
-    def _values(self, shape: Shape) -> Values:
+        constraint, shape = self._constraint, shape.enforced
         if id(shape) not in self._readers:
-            constraint, document = self._constraint, Document(shape.schema, shape.is_strict, self._rules)
-            order = constraint.key_order if shape.is_strict else []
+            document, order = Document(shape.schema, True, self._rules), constraint.key_order
             self._readers[id(shape)] = Values(
-                document, self._rules, self._strings, order, self._constraint.is_loose
+                document, self._rules, self._strings, order, constraint.is_loose
             )
-        return self._readers[id(shape)]
+        return _possible(self._readers[id(shape)].meeting([shape.schema]))
 
     def _spaced(self, text: str) -> str:
         """With any spacing between its parts."""

@@ -127,14 +127,14 @@ def _with_integers(value: object) -> object:
 
 
 class Document:
-    """A strict one refuses what can't be enforced. Any other passes over it."""
+    """For a grammar it `is_strict`, and refuses what can't be enforced. For hints it passes over that."""
 
     def __init__(self, root: Json, is_strict: bool, rules: Rules) -> None:
         self.root, self._is_strict, self._rules = root, is_strict, rules
         self._read: dict[int, tuple[Schema, Keywords]] = {}  # It keeps each schema, so that no id is reused.
         self._checked: set[int] = set()
 
-    def forgo(self, cause: object) -> None:
+    def _forgo(self, cause: object) -> None:
         if self._is_strict:
             raise Unsupported(str(cause))
 
@@ -163,7 +163,7 @@ class Document:
 
     def check_choices(self, case: Case) -> None:
         """`oneOf` is enforced as `anyOf`, which is right only where no value can meet two of its choices."""
-        for keywords in case if self._is_strict else []:
+        for keywords in case:
             if not keywords.oneOf or id(keywords) in self._checked:
                 continue
             self._checked.add(id(keywords))
@@ -196,7 +196,7 @@ class Document:
 
     def _parse(self, schema: Schema) -> Keywords:
         if not isinstance(schema, dict):
-            self.forgo("a schema must be an object or a boolean")
+            self._forgo("a schema must be an object or a boolean")
             return Keywords()
         valid = {}
         for written, value in schema.items():
@@ -206,17 +206,17 @@ class Document:
                     msgspec.convert({name: value}, Keywords)
                     valid[name] = value
                 except msgspec.ValidationError as error:
-                    self.forgo(error)
+                    self._forgo(error)
             elif not (
                 name in _ANNOTATIONS or name.startswith("x-") or (name, value) == ("uniqueItems", False)
             ):
-                self.forgo(f"'{name[:100]}' can't be enforced")
+                self._forgo(f"'{name[:100]}' can't be enforced")
         # Null passes the other keywords too. A model that may not write it would make up a value.
         if valid.pop("nullable", False):
             if schema is not self.root:  # A tool's arguments stay an object.
                 notes = {name: value for name, value in schema.items() if name.startswith("x-exact-")}
                 return Keywords(anyOf=[valid | notes, {"type": "null"}])
-            self.forgo("'nullable' can't be enforced at the root")
+            self._forgo("'nullable' can't be enforced at the root")
         valid |= {name: without_notes(valid[name]) for name in ("const", "enum") if name in valid}
         keywords = msgspec.convert(valid, Keywords)
         if exact := exact_bounds(schema):
@@ -236,7 +236,7 @@ class Document:
                 key = step.replace("~1", "/").replace("~0", "~")
                 target = target[int(key)] if isinstance(target, list) else target[key]
         except (LookupError, TypeError, ValueError):
-            self.forgo(f"the reference '{reference[:100]}' leads nowhere in the schema")
+            self._forgo(f"the reference '{reference[:100]}' leads nowhere in the schema")
             return True
         return target
 

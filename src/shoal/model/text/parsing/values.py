@@ -2,10 +2,10 @@
 
 import itertools
 import json
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from decimal import Decimal
 from fractions import Fraction
-from typing import Any, TypeVar
+from typing import Any
 
 import regex
 from msgspec import UNSET
@@ -25,8 +25,6 @@ _INTEGER_FORMATS = {  # OpenAPI's.
     **{f"int{n}": Keywords(minimum=-(2 ** (n - 1)), maximum=2 ** (n - 1) - 1) for n in (8, 16, 32, 64)},
     **{f"uint{n}": Keywords(minimum=0, maximum=2**n - 1) for n in (8, 16, 32, 64)},
 }
-
-T = TypeVar("T")
 
 PUNCTUATION = {
     "OPEN_OBJECT": '"{" SPACE',
@@ -59,8 +57,7 @@ class Values:
     def meeting(self, schemas: Sequence[Schema]) -> str | None:
         schemas = [schema for schema in schemas if schema is not True and schema is not UNSET]
         if self._depth >= MAX_DEPTH and schemas:
-            self._document.forgo(f"it is nested more than {MAX_DEPTH} deep")
-            schemas = []
+            raise Unsupported(f"it is nested more than {MAX_DEPTH} deep")
         key = frozenset(map(id, schemas))
         if key not in self._known:
             name = self._rules.new_name()
@@ -119,21 +116,14 @@ class Values:
             return self._number([*case, Keywords(minimum=value, maximum=value)], isinstance(value, int))
         return self._of_kind([*case, just], kind_of(value))
 
-    def _unless_unsupported(self, make: Callable[..., T], *arguments: Any) -> list[T]:
-        try:
-            return [make(*arguments)]
-        except Unsupported as cause:
-            self._document.forgo(cause)
-            return []
-
     def _string(self, case: Case, texts: list[str] | None = None) -> str | None:
         least, most = counts([(each.minLength, each.maxLength) for each in case])
         if least > (_LONGEST if most is None else most):
             return None
         demands = []
         for each in case:
-            demands += self._unless_unsupported(self._strings.matching, each.pattern) if each.pattern else []
-            demands += self._unless_unsupported(self._strings.of_format, each.format) if each.format else []
+            demands += [self._strings.matching(each.pattern)] if each.pattern else []
+            demands += [self._strings.of_format(each.format)] if each.format else []
         has_pattern = bool(demands)
         if texts is not None:
             fitting = [text for text in texts if least <= len(text) <= (_LONGEST if most is None else most)]
@@ -143,11 +133,7 @@ class Values:
         elif least or most is not None or not demands:
             demands.append(self._strings.of_length(least, most))
         terminal = self._rules.both(demands)
-        try:
-            return None if has_pattern and not self._strings.matches_any(terminal) else terminal
-        except Unsupported as cause:
-            self._document.forgo(cause)
-            return self._string([Keywords(minLength=least, maxLength=most)], texts)
+        return None if has_pattern and not self._strings.matches_any(terminal) else terminal
 
     def _number(self, case: Case, is_integer: bool) -> str | None:
         steps = [step_in_grammar(each.multipleOf) for each in case if each.multipleOf]
@@ -160,10 +146,8 @@ class Values:
             if Fraction(within.low.value) % step:
                 return None
         elif step and step != 1:
-            for rule in self._unless_unsupported(multiples, self._rules, step, within):
-                return rule
-        found = self._unless_unsupported(number, self._rules, within, is_integer)
-        return found[0] if found else number(self._rules, Range(None, None), is_integer)
+            return multiples(self._rules, step, within)
+        return number(self._rules, within, is_integer)
 
     def _array(self, case: Case) -> str | None:
         least, most = counts([(each.minItems, each.maxItems) for each in case])
@@ -190,32 +174,28 @@ class Values:
         required = dict.fromkeys(key for each in case for key in each.required)
         names = dict.fromkeys([*(key for each in case for key in each.properties), *required])
         if len(names) > MAX_KEYS:
-            self._document.forgo(f"an object lists more than {MAX_KEYS} keys")
-            return self._object([])
+            raise Unsupported(f"an object lists more than {MAX_KEYS} keys")
         patterns = {
-            pattern: terminal
-            for each in case
-            for pattern in each.patternProperties
-            for terminal in self._unless_unsupported(self._strings.matching, pattern)
+            pattern: self._strings.matching(pattern) for each in case for pattern in each.patternProperties
         }
         spelling, keys = self._key_spelling(case), {name: self._strings.literal(name) for name in names}
         listed, limits_names = {}, any(each.propertyNames is not UNSET for each in case)
         for name, key in keys.items():
             matched = [pattern for pattern in patterns if regex.search(pattern, name)]
             allowed = self._key_spelling(case, name) if limits_names else key
-            if allowed and (value := self._value(name, _for_key(case, name, matched, patterns))):
+            if allowed and (value := self._value(name, _for_key(case, name, matched))):
                 listed[name] = self._member(allowed, name, value)
             elif name in required:
                 return None
         others, is_open = [], not patterns and spelling == self._strings.of_length()
         for count in range(1 + (len(patterns) if len(patterns) <= MAX_KEY_PATTERNS else 1)):
             for chosen in itertools.combinations(patterns, count):
-                if spelling and (value := self._value(None, _for_key(case, None, chosen, patterns))):
+                if spelling and (value := self._value(None, _for_key(case, None, chosen))):
                     taken = [*keys.values(), *(patterns[each] for each in patterns if each not in chosen)]
                     demands = [spelling, *(patterns[each] for each in chosen)]
                     demands += [f"~{self._rules.either(taken)}"] if taken else []
                     key = self._rules.both(demands)
-                    if is_open or any(self._unless_unsupported(self._strings.matches_any, key) or [True]):
+                    if is_open or self._strings.matches_any(key):
                         others.append(self._member(key, None, value))
         invites_others = patterns or any(each.additionalProperties is not UNSET for each in case)
         members = Members(
@@ -225,7 +205,7 @@ class Values:
             others_come_last=not (self.is_loose or invites_others),  # A toy would make up keys for ever.
             counts=counts([(each.minProperties, each.maxProperties) for each in case]),
         )
-        return ObjectRule(self._rules, members, self._document.forgo, self.punctuation).define(self._order)
+        return ObjectRule(self._rules, members, self.punctuation).define(self._order)
 
     def _value(self, name: str | None, schemas: Sequence[Schema]) -> str | None:
         """Of this key, or else of any that is not listed."""
@@ -254,13 +234,12 @@ def range_of(case: Case, is_integer: bool = False) -> Range:
     return Range.within(lows, highs, is_integer)
 
 
-def _for_key(case: Case, name: str | None, matched: Sequence[str], known: dict[str, str]) -> list[Schema]:
+def _for_key(case: Case, name: str | None, matched: Sequence[str]) -> list[Schema]:
     schemas = []
     for each in case:
         own = [schema for pattern, schema in each.patternProperties.items() if pattern in matched]
         own += [each.properties[name]] if name in each.properties else []
-        # The key may match a pattern that was passed over.
-        schemas += own or [each.additionalProperties] * (each.patternProperties.keys() <= known.keys())
+        schemas += own or [each.additionalProperties]
     return schemas
 
 

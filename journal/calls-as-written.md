@@ -1,0 +1,43 @@
+# A tool that is not strict gets its call as written
+
+## The problem
+
+Shoal held every call to its tool's parameters, as far as it could enforce them, and ended the reply with 422 otherwise. An agent can't recover from that:
+it never sees the call, so it can't tell the model what was wrong, and OpenAI's Agents SDK does not retry a 422. The same agent on OpenAI or vLLM checks the call itself, and goes on.
+
+Granite 3.1 1B also lost right calls to the object around them. It writes `{"arguments": {}, "name": "weather", "arguments": {"city": "Oslo"}}`, or adds `"label": "weather_args"`.
+
+## Measurements
+
+Ten model-written tasks with four tools, none strict, three seeds each, through the Agents SDK at the default temperature, on a cluster with Granite. Each row ran once.
+
+| Calls are | Runs that ended with 422 | With another error | Right | Wrong |
+| --- | --- | --- | --- | --- |
+| Checked, as before | 10 | 0 | 16 | 4 |
+| Passed on by a proxy that checks nothing, not even the name | 0 | 1 | 16 | 13 |
+| Passed on as now | 1 | 0 | 16 | 13 |
+
+So this model finishes no more of these tasks. Nine runs that ended with an error now end with a wrong answer: the model called the wrong tool, or made up its arguments.
+The gain is that the agent decides. Whoever prefers the error sets `strict`. The one 422 left is a call of `list_files_args`, which is no tool.
+
+Of six questions about the weather at temperature 0, four got 422 before, and none does now.
+
+## The choices
+
+- **Arguments are any JSON object.** OpenAI may also return text that is no JSON. But then nothing says where the call ends, and Anthropic's `input` must be an object. So that still gets 422.
+- **An unknown name still gets 422.** vLLM passes it on. The Agents SDK then raises an error of its own, and a client that dispatches by name, or has limited `tool_choice`, relies on the check.
+- **The prompt still states each tool's limits.** They help the model whether or not they are enforced, and prompts stay as they were.
+- **A stray key is left out only if it can't be an argument.** Leaving out every one was the first plan. It would turn `{"name": "weather", "arguments": {"city": "Boston"}, "unit": "fahrenheit"}` into a call in Celsius.
+  For the same reason two different sets of arguments get 422, where a JSON parser takes the last.
+- **Empty arguments give way only if they stand before the name.** After it they are already streamed. Holding them back would also let a strict tool's grammar take a drawn `{}`, where now the likeliest token replaces it.
+- **Strict tools get the same freedom around a call,** since it changes no value. So every request that may call a tool has revision 9.
+- **Between tags,** a key that takes no string gets every type, if its tool is not strict. Otherwise `2 million` for an integer would have become invalid JSON.
+- **The toy is still led by the schema,** if all of it can be enforced. It never ends a value by itself, so under "any object" it would write until `max_tokens`.
+
+## What was deleted
+
+Every place where the grammar passed over a part of a schema: keywords, patterns, steps, depths, and objects with too many keys. So was the search for the tools to free when a grammar was too large, which compiled each tool alone.
+Only the hints, and the types of arguments between tags, still read a schema leniently.
+
+The reader of a call's object emits a call at the same character as the old one, for every text that the old grammar allowed. So stored answers need no reader of their own.
+On 4,000 random texts of revisions 5 to 8, whole or cut, and fed in random pieces, it gave the same parts as 0.3.1's.

@@ -1,0 +1,128 @@
+"""A tool that is not strict gets its call as the model wrote it. No tool's is refused for a stray key."""
+
+import json
+
+import pytest
+from msgspec.structs import replace
+
+from shoal.model.text.constraints import Constraint, Shape
+from shoal.model.text.dialect import LISTED, TAGGED, XML
+from shoal.model.text.facts import ValueRefused
+from shoal.model.text.markup import Markup
+from shoal.model.text.options import Options
+from shoal.model.text.transcript import ChoiceAnswer
+from tests.model.grammars import allows, script
+from tests.model.test_facts import DOSE, TEXT, closed
+from tests.model.test_parameters import CODER, arguments_of, call, offering
+from tests.model.test_tools import prepare, toy  # noqa: F401
+from tests.model.test_words_and_calls import DIALECTS, reply, split
+from tests.model.test_words_and_calls import offering as offering_strictly
+
+TOOLS = {
+    "pay": closed(a=DOSE),
+    "note": closed(label=TEXT),
+    "ping": closed(),
+    "set": {"additionalProperties": TEXT},
+}
+MISTAKES = ['{"a": 650}', '{"a": "5"}', '{"a": null, "b": [{}]}', "{}", '{"a": 1, "a": 2}', '{"a": 1e999}']
+
+
+def tools(dialect, *strict, **more):
+    constraint = Constraint.unpack(offering_strictly(dialect, tools=TOOLS, **more).grammar)
+    shapes = {name: Shape(schema, name in strict) for name, schema in TOOLS.items()}
+    return Options(grammar=replace(constraint, tools=shapes).pack())
+
+
+@pytest.mark.parametrize("arguments", MISTAKES)
+@pytest.mark.parametrize("dialect", [each for each in DIALECTS if each is not XML])
+def test_only_a_strict_tool_refuses_a_mistake(monkeypatch, dialect, arguments):
+    script(monkeypatch, {dialect.write([("pay", arguments)], str): 60})
+    assert reply(tools(dialect, "note")) == ("", [("pay", arguments)])
+    with pytest.raises(ValueRefused, match="its call of 'pay'"):
+        reply(tools(dialect, "pay"))
+
+
+@pytest.mark.parametrize("written", [("pay", '{"a": 1,250}'), ("pay", "[1]"), ("steal", "{}")])
+def test_a_call_still_needs_a_known_name_and_a_json_object(monkeypatch, written):
+    script(monkeypatch, {TAGGED.write([written], str): 60, TAGGED.write([("pay", '{"a": 1}')], str): 50})
+    with pytest.raises(ValueRefused):
+        reply(tools(TAGGED))
+
+
+@pytest.mark.parametrize(
+    ("texts", "expected"),
+    [
+        ({"a": "650", "b": "007"}, {"a": 650, "b": "007"}),
+        ({"a": "2.5", "b": "5"}, {"a": 2.5, "b": "5"}),
+        ({"a": "2 million", "c": "[1]"}, {"a": "2 million", "c": [1]}),
+        ({"a": "None"}, {"a": None}),
+        ({}, {}),
+    ],
+)
+def test_any_text_between_tags_is_a_value(toy, texts, expected):  # noqa: F811
+    body = offering(closed(a=DOSE, b=TEXT))
+    body["tools"][0]["function"]["strict"] = False
+    vocabulary, _, resolved = prepare(toy, CODER, body, stop_tokens=[0])
+    assert allows(vocabulary, resolved.options.grammar, call(**texts))
+    assert json.loads(arguments_of(resolved.markup, call(**texts))) == expected
+
+
+@pytest.mark.parametrize("strict", [(), tuple(TOOLS)])
+@pytest.mark.parametrize(
+    "members",
+    [
+        '"name": "pay", "arguments": {"a": 5}, "label": "pay_args"',
+        '"type": "function", "id": 1, "name": "pay", "note": "\\"}, {", "arguments": {"a": 5}',
+        '"arguments": {"a": 5}, "x": null, "name": "pay", "y": -1.5e3',
+        '"arguments": {}, "name": "pay", "arguments": {"a": 5}, "label": "pay"',
+        '"arguments": {"a": 5}, "name": "pay", "arguments": {"a":5}',
+        '"name": "pay", "arguments": {"a": 5}, "arguments": { }',
+    ],
+)
+def test_a_call_that_leaves_no_doubt_is_not_refused_for_what_stands_around_it(monkeypatch, members, strict):
+    calls = f'<tool_call>[{{{members}}}, {{"arguments": {{}}, "name": "ping"}}, {{{members}}}]'
+    expected = [("pay", '{"a": 5}'), ("ping", "{}"), ("pay", '{"a": 5}')]
+    script(monkeypatch, {calls + " Done.": 60})
+    assert reply(tools(LISTED, *strict)) == ("Done.", expected)
+    script(monkeypatch, {"<think>Hm." + calls: 60})
+    assert reply(tools(LISTED, *strict, thinking="may")) == ("", expected)
+
+
+@pytest.mark.parametrize("thought", ["", "<think>Hm."])
+@pytest.mark.parametrize("strict", [(), tuple(TOOLS)])
+@pytest.mark.parametrize(
+    "members",
+    [
+        '"arguments": {"a": 5}, "name": "pay", "arguments": {"a": 6}',
+        '"name": "pay", "arguments": {"a": 5}, "arguments": {"a": 6}',
+        '"name": "note", "arguments": {"label": "a b"}, "arguments": {"label": "ab"}',
+        '"name": "pay", "arguments": {}, "a": 5',
+        '"label": "b", "name": "note", "arguments": {"label": "a"}',
+        '"name": "set", "arguments": {}, "colour": "red"',
+        '"name": "ping", "arguments": {}, "parameters": {"a": 5}',
+        '"name": "ping", "arguments": {}, "name": "pay"',
+        '"name": "ping", "arguments": {}, "n\\u0061me": "pay"',
+        '"arguments": {"a": 5}, "label": "pay"',
+    ],
+)
+def test_nothing_is_left_out_that_may_be_part_of_the_call(monkeypatch, members, strict, thought):
+    script(monkeypatch, {f"{thought}<tool_call>[{{{members}}}]": 60})
+    with pytest.raises(ValueRefused):
+        reply(tools(LISTED, *strict, thinking="may"))
+
+
+@pytest.mark.parametrize(
+    ("revision", "text", "calls"),
+    [
+        (8, '{"arguments": {"a": 5}, "name": "pay"}]', [("pay", '{"a": 5}')]),
+        (8, '{"arguments": {"a": 5}, "name": "pay"', []),
+        (8, '{"name": "pay", "arguments":', []),
+        (8, '{"name": "pay", "arguments": {}', [("pay", "{}")]),
+        (0, '{"arguments": {"a": 5}, "name": "pay", "arguments": {"a": 6}}]', [("pay", '{"a": 6}')]),
+        (0, '{so} {"name": "pay", "arguments": {}}]', [("pay", "{}")]),
+    ],
+)
+def test_a_stored_answer_is_split_as_its_release_did(revision, text, calls):
+    markup = Markup(openers=LISTED.openers, calls_anywhere=True)
+    answer = ChoiceAnswer(["<tool_call>[", *text], "length", b"", 1, 0, markup, revision=revision)
+    assert split(answer) == ("", calls)
