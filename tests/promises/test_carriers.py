@@ -18,6 +18,7 @@ from tests.promises import rig as rigs
 from tests.promises.lies import add_to_sums
 from tests.promises.simulation import ChainSimulation, ShapesSimulation, Simulation
 from tests.promises.station import SECRET, Station
+from tests.promises.toys import LAYERS
 from tests.promises.wires import Actor, Wire
 
 HOP_S = 0.00005
@@ -30,7 +31,11 @@ class RigCarrier(Actor):
         super().__init__(station.rig)
         self.station, self.wires, ring = station, [], memory.new_ring()
         self.far = carrier.Carrier(
-            self._tell, partial(self.rig.after, HOP_S, self.act), station.rows.file, ring
+            self._tell,
+            partial(self.rig.after, HOP_S, self.act),
+            station.rows.file,
+            ring,
+            lambda: self.rig.now,
         )
         self.near = remote.RemoteCarrier(self._order, station.rows, ring, self._on_socket)
         os.close(ring)
@@ -296,3 +301,15 @@ def test_no_frames_pile_up_behind_a_proof_that_waits_for_its_check(told):
     for _ in range(100):
         wire.far.on_frame(proof)
     assert told[m.Frame, False] == before + 99 and len(wire.carrier.far._queue) <= 1
+
+
+def test_a_carrier_that_is_behind_makes_no_device_look_slow(monkeypatch):
+    rig = carried_rig()
+    rig.finish(rig.chat([1], 20))
+    tables, near = rig.station.dispatcher._tables, rig.devices[0].wire.session.device
+    before_s = near.pace.row_s
+    monkeypatch.setitem(globals(), "HOP_S", 0.02)
+    rig.finish(rig.chat([2], 5))
+    calls = tables.sum_calls[0]
+    rig.finish(rig.chat([3], 20))
+    assert near.pace.row_s < 1.5 * before_s and tables.sum_calls[0] - calls < 1.2 * 20 * LAYERS

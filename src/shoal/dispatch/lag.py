@@ -1,4 +1,4 @@
-"""Lateness that is no device's fault: the dispatcher's own, and that of a path which all answers share.
+"""Lateness that is no device's fault: the dispatcher's, its carriers', and a path's that all answers share.
 
 Blaming devices for either would split rows and hedge calls, and so load what is already behind.
 """
@@ -41,6 +41,7 @@ class Lag:
         self.read_until = inf  # What came before then has been read.
         self.unread_s = 0.0  # For so long, at most, this turn's frames have lain unread.
         self.grace_s = 0.0  # Every call may take so much longer before it is overdue.
+        self._carried_s = 0.0  # What carriers have lately added to a sum's time.
         self._rules, self._load = rules, load
         self._answers, self._pongs, self._path_pings = Shared(rules), Shared(rules), 0
 
@@ -53,13 +54,25 @@ class Lag:
         self.unread_s, self.read_until = unread_s if unread_s > self._rules.least_slack_s else 0.0, read_until
         self._load.on_late(frames, self.unread_s + self.grace_s)
 
+    def on_carried(self, held_s: float, is_sum: bool) -> float:
+        """A result was held up so long at its carrier, or on its way here. Returns what that excuses."""
+        rules = self._rules
+        if is_sum:
+            self._carried_s += rules.carried_gain * (min(held_s, rules.most_timeout_s) - self._carried_s)
+            self._set_grace()
+        return held_s if held_s > rules.least_slack_s and held_s > self.unread_s else self.unread_s
+
+    def _set_grace(self) -> None:
+        carried_s = self._rules.carried_grace * (self._carried_s - self._rules.least_slack_s)
+        self.grace_s = carried_s if carried_s > self._answers.seconds else self._answers.seconds
+
     def next_wait_s(self, waited_s: float) -> float:
         """For a hedge's hedge. So these are few even while no answer comes to show that all are late."""
         return min(self._rules.hedge_backoff * waited_s, self._rules.most_timeout_s)
 
     def on_answers(self, seats: Ints, late_s: Floats) -> None:
         self._answers.add(zip(seats.tolist(), late_s.tolist(), strict=True))
-        self.grace_s = self._answers.seconds
+        self._set_grace()
 
     def sound(self, devices: Iterable[ConnectedDevice], owed: Mapping[int, Sized], now: float) -> None:
         """While all are late, pings a few that have no result to send first. `owed` is by seat."""
@@ -76,5 +89,6 @@ class Lag:
         """Grace fades also while nothing is answered."""
         self._answers.fade()
         self._pongs.fade()
-        self.grace_s = self._answers.seconds
+        self._carried_s *= 1 - self._rules.behind_gain
+        self._set_grace()
         self._path_pings = 2 * self._rules.alike_devices

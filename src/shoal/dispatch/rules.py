@@ -71,6 +71,8 @@ class Rules:
     # If the promptest quarter of so many devices are late, every call gets so many times that as grace.
     alike_devices: int = 16
     alike_grace: float = 3.0
+    carried_grace: float = 2.0  # Or so many times what carriers have lately added to a sum.
+    carried_gain: float = 0.1
     hedge_backoff: float = 2.0  # A hedge's hedge is given at least so many times as long.
 
     # A batch of prompt rows is so many of its device's units long.

@@ -7,7 +7,7 @@ import sys
 from shoal.system.memory_files import memory_file
 
 REGION_BYTES = 16 << 30  # Of addresses. Only the pages in use take memory.
-RING_BYTES = 4 << 20
+RING_BYTES = 16 << 20
 LEAST_RING_BYTES = 1024  # Smaller sums cost less inside their message.
 
 

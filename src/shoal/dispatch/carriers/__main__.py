@@ -10,7 +10,7 @@ from collections.abc import Callable
 import uvloop
 
 from shoal.config import tls
-from shoal.dispatch import _kernels
+from shoal.dispatch import _kernels, clock
 from shoal.dispatch.carriers.carrier import Carrier
 from shoal.dispatch.carriers.messages import ToCarrier
 from shoal.dispatch.carriers.pipe import link_over
@@ -41,7 +41,7 @@ async def main(name: str, supervisor: int, pipe: int, door: int, rows: int, ring
 
     # It blocks, so that strangers can't fill its memory while the dispatcher is frozen.
     link = link_over(socket.socket(fileno=pipe), ToCarrier, blocks=True)
-    carrier = Carrier(link.send, lambda work: loop.call_soon(after_flush, work), rows, ring)
+    carrier = Carrier(link.send, lambda work: loop.call_soon(after_flush, work), rows, ring, clock.now)
     link.on_frame = carrier.obey
     sites = Sites(settings, lambda: carrier.map)
     await sockets.serve_handed(door, tls.public_tls(settings), carrier.on_socket, sites.page_refusal)

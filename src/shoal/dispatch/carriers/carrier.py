@@ -33,7 +33,8 @@ class Holding(NamedTuple):
     layout: tuple[memoryview, int, int, int]  # The first arguments of `write_work`.
 
 
-Owed = tuple[Holding, m.Ask, bytes]  # With its binding. Its work is written again for the check.
+# With its binding, and how long it waited to be sent. Its work is written again for the check.
+Owed = tuple[Holding, m.Ask, bytes, float]
 
 
 class CarriedDevice:
@@ -44,18 +45,18 @@ class CarriedDevice:
         self.holdings: dict[int, Holding] = {}  # By pool.
         self.owed: dict[int, Owed] = {}
         # By call: proofs that wait for their check. No other frame waits, so a stranger can't pile any up.
-        self.waiting: dict[int, bytes] = {}
+        self.waiting: dict[int, tuple[bytes, float]] = {}
         self._carrier, self._unasked, self._ping = carrier, 0, 0
 
     def on_frame(self, frame: bytes) -> None:
-        owed = self.owed.get(call := frames.call_of_result(frame))
+        owed, now = self.owed.get(call := frames.call_of_result(frame)), self._carrier.now()
         if owed and owed[1].wants == PROOFS and call not in self.waiting:
-            self.waiting[call] = frame
+            self.waiting[call] = frame, now
             self._carrier.put_off(self)
             return
         while self.waiting:  # It may not overtake them.
             self.take_oldest()
-        self._take(frame)
+        self._take(frame, now)
 
     def on_close(self) -> None:
         while self.waiting:
@@ -75,12 +76,12 @@ class CarriedDevice:
         frame, binding = holding.codec.pack(
             ask.call, ask.flags, ask.run, ask.first, ask.pieces, ask.is_probe, ask.link, work
         )
-        self.owed[ask.call] = holding, ask, binding
+        self.owed[ask.call] = holding, ask, binding, self._carrier.now() - ask.sent_at
         self.socket.send(frame)
 
     def take_oldest(self) -> None:
         try:
-            self._take(self.waiting.pop(next(iter(self.waiting))))
+            self._take(*self.waiting.pop(next(iter(self.waiting))))
         except Exception:
             log.exception("a connection is ended, since its result could not be checked")
             self.socket.drop()
@@ -91,18 +92,19 @@ class CarriedDevice:
         self._unasked += 1
         return self._unasked < MOST_UNASKED_A_PING
 
-    def _take(self, frame: bytes) -> None:
+    def _take(self, frame: bytes, read_at: float) -> None:
         carrier = self._carrier
         if (owed := self.owed.pop(frames.call_of_result(frame), None)) is None:
             carrier.tell(m.Frame(self.number, frame))
             if not self._may_go_on():
                 self.socket.close()
             return
-        holding, ask, binding = owed
+        holding, ask, binding, waited_s = owed
         work = write_work(*holding.layout, ask.wants, ask.items) if ask.wants & PROOFS else b""
         terms, parts = holding.codec.check(frame, ask.wants, ask.items, work, binding)
         placed = carrier.ring.place(parts) if parts and len(frame) >= LEAST_RING_BYTES else []
-        carrier.tell(m.Answer(self.number, ask.call, terms, [] if placed else parts, placed))
+        came_at = read_at - 2 * waited_s  # Results lie unread for about as long as orders do.
+        carrier.tell(m.Answer(self.number, ask.call, terms, [] if placed else parts, placed, came_at))
 
 
 class Carrier:
@@ -112,11 +114,12 @@ class Carrier:
         soon: Callable[[Callable[[], None]], object],
         rows_file: int,
         ring_file: int,
+        now: Callable[[], float],
     ) -> None:
         """`soon` calls back once what was told has left, and the sockets have been looked at."""
         self.map: ClusterMap | None = None
         self.ring, self.ping = RingWriter(ring_file), 0
-        self.tell, self._soon = tell, soon
+        self.tell, self._soon, self.now = tell, soon, now
         self._region = cache(lambda region: memoryview(map_region(rows_file, region)))
         self._checker = cache(lambda *shape: Checker(self._secrets.check, *shape))
         self._keys: dict[tuple[int, int], tuple[Checker, SliceKeys]] = {}  # By pool and slice.

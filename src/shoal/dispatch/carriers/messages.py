@@ -59,6 +59,7 @@ class Ask(Message, gc=False):
     pieces: int
     is_probe: bool
     link: int
+    sent_at: float
 
 
 class Forget(Message, gc=False):

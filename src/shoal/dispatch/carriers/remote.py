@@ -55,6 +55,7 @@ class CarriedSocket(Carried):
         pieces: int,
         is_probe: bool,
         link: int,
+        sent_at: float,
     ) -> None:
         pool = holder.pool
         if self.holders.get(pool.number) is not holder:
@@ -63,7 +64,20 @@ class CarriedSocket(Carried):
         if (size_bytes := len(items) // ITEM_BYTES * pool.layer.row_bytes) > self.largest_call_bytes:
             self.largest_call_bytes = size_bytes
         self._send(
-            m.Ask(self._number, pool.number, call, flags, wants, items, run, first, pieces, is_probe, link)
+            m.Ask(
+                self._number,
+                pool.number,
+                call,
+                flags,
+                wants,
+                items,
+                run,
+                first,
+                pieces,
+                is_probe,
+                link,
+                sent_at,
+            )
         )
 
     def forget(self, call: int, items: bytes) -> None:

@@ -23,6 +23,7 @@ class Answer(Message, gc=False):
     terms: Terms
     parts: Parts
     placed: list[tuple[int, int, int]]  # Or the parts are in the ring: each one's position, size and residue.
+    came_at: float  # When it may have come, had its carrier sent the call and read the result at once.
 
 
 class CallCodec:

@@ -17,6 +17,7 @@ from shoal.dispatch.planning.pool import Holder
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import ITEM, Fate, Tables
 from shoal.model.experts.proof import P
+from shoal.model.experts.work import PROOFS
 
 # Plain names and numbers, since an enum's members are slow to look up and to store.
 USED, LATE, STALE, PROBES = int(Fate.USED), int(Fate.LATE), int(Fate.STALE), int(Fate.PROBES)
@@ -50,8 +51,11 @@ class Results:
             self._credit.on_stray(device, call_id)
             return False
         tables, slot, holder, purpose = self._tables, call.slot, call.holder, call.purpose
+        unread_s = self._lag.unread_s
+        if not isinstance(result, bytes):
+            unread_s = self._lag.on_carried(now - result.came_at, call.wants != PROOFS)
         # Nothing can be expected of a device before its probes.
-        is_newest = note_answer(tables.bound, slot, 0.0 if purpose is PROBE else self._lag.unread_s, now)
+        is_newest = note_answer(tables.bound, slot, 0.0 if purpose is PROBE else unread_s, now)
         is_copy = purpose is CANARY or purpose is PROBE
         if is_copy or call.overdue or device.state is not SERVING or device.conduct.misses:
             self._appraise(call, is_newest, now)

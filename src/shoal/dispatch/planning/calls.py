@@ -93,7 +93,9 @@ class Caller:
         elif overdue_at < self.alarm_at:
             self.alarm_at = overdue_at
         if holder.carried:
-            holder.carried.ask(holder, call_id, flags, wants, items, run, first, pieces, is_probe, link)
+            holder.carried.ask(
+                holder, call_id, flags, wants, items, run, first, pieces, is_probe, link, sent_at
+            )
         else:
             frame, call.binding = holder.codec.pack(call_id, flags, run, first, pieces, is_probe, link, work)
             device.connection.send(frame)

@@ -34,6 +34,7 @@ class Carried(ABC):
         pieces: int,
         is_probe: bool,
         link: int,
+        sent_at: float,
     ) -> None: ...
 
     @abstractmethod
