@@ -74,13 +74,11 @@ class CellHealth(msgspec.Struct, array_like=True):
     fullness: float = 0.0  # The share of it that has been in use lately.
     busy: float = 0.0  # The dispatcher's own share of a core.
     queue_s: float = 0.0  # How long engines' frames have lately waited for it, or on their way.
-    is_split: bool = False  # Prompts should go to the cell's standby.
 
 
 class Health(Message):
     cells: list[CellHealth]
     starvation: int = 0  # How badly its machine keeps the dispatcher from running: 0, 1 or 2.
-    offer: tuple[int, bytes] | None = None  # A cell that it is free to prove for, and the name of its keys.
 
 
 ToDispatcher = Attach | Rows | Keep | Drop

@@ -58,7 +58,7 @@ class Bundles:
         if layer and pass_.is_reply:
             self.inside_s += now - pass_.answered_at
         if route := self._routes.sole.get(layer):
-            self._send(bundle, route if pass_.is_reply else self._routes.for_prompts(route), True, now)
+            self._send(bundle, route, True, now)
         else:
             self._route(bundle)
 
@@ -168,8 +168,6 @@ class Bundles:
 
     def _route(self, bundle: SentBundle) -> None:
         route = self._routes.best(bundle.layer)
-        if route and not bundle.pass_.is_reply:
-            route = self._routes.for_prompts(route)
         if route and route[0] not in bundle.peers:
             self._send(bundle, route, bundle.unchecked is None)
             if not route[0].is_quiet:

@@ -41,9 +41,6 @@ class Peer:
     def strength(self, cell: int) -> int:
         return self.cells[cell].strength if cell in self.cells else 0
 
-    def has_split(self, cell: int) -> bool:
-        return cell in self.cells and self.cells[cell].is_split
-
     def may_serve(self, layer: int) -> bool:
         return self.is_quiet or any(layer_of(cell) == layer and self.strength(cell) for cell in self.cells)
 
@@ -58,12 +55,13 @@ class Routes:
         self.sole: dict[int, Route] = {}  # By layer, where it has one covered route, which is then not quiet.
         self._best: dict[int, list[Route]] = {}
         self._by_layer: dict[int, list[int]] = {}  # The cells.
-        self._occupied: set[str] = set()  # Primaries, and the standbys of split cells.
+        self._primaries: set[str] = set()
 
     def follow(self, cells: list[Cell]) -> None:
         self.cells, self._by_layer = cells_by_id(cells), {}
         for cell, place in self.cells.items():
             self._by_layer.setdefault(place.layer, []).append(cell)
+        self._primaries = {name for place in cells for name in place.dispatchers[:1]}
         self.changed()
 
     def remove(self, peer: Peer) -> None:
@@ -73,11 +71,6 @@ class Routes:
     def changed(self) -> None:
         self._best.clear()
         self.sole.clear()
-        self._occupied.clear()
-        for cell, place in self.cells.items():
-            names = place.dispatchers
-            is_split = names and names[0] in self.peers and self.peers[names[0]].has_split(cell)
-            self._occupied.update(names if is_split else names[:1])
 
     def tick(self) -> list[Peer]:
         """Ten times a second. Returns the dispatchers that have just fallen quiet."""
@@ -101,9 +94,7 @@ class Routes:
         before, peer.cells = peer.cells, {health.cell: health for health in cells}
         for cell in before.keys() | peer.cells.keys():
             was = before[cell].strength if cell in before else 0
-            if (cell in before and before[cell].is_split) != peer.has_split(cell):
-                self.changed()
-            elif was != peer.strength(cell):
+            if was != peer.strength(cell):
                 self._best.pop(layer_of(cell), None)
                 self.sole.pop(layer_of(cell), None)
 
@@ -113,13 +104,6 @@ class Routes:
 
     def is_covered(self, layer: int) -> bool:
         return any(peer.strength(cell) for peer, cell in self._of(layer))
-
-    def for_prompts(self, route: Route) -> Route:
-        """A primary that has split its cell leaves them to its standby."""
-        peer, cell = route
-        if peer.has_split(cell):
-            return next((other for other in self._routes_to(cell)[1:] if other[0].strength(cell)), route)
-        return route
 
     def health(self) -> list[list[CellHealth]]:
         """For each layer that replies need, the reports of the cells that get its rows."""
@@ -167,7 +151,7 @@ class Routes:
             return None
 
         def handicap(name: str) -> int:
-            return self.peers[name].starvation + (name != names[0] and name in self._occupied)
+            return self.peers[name].starvation + (name != names[0] and name in self._primaries)
 
         strong = [name for name, strength in strengths.items() if strength >= ENOUGH_STRENGTH * most]
         return self.peers[min(strong, key=handicap)]
