@@ -12,6 +12,10 @@ if ! has weed && [ ! -x .tools/weed/bin/weed ]; then
     has micromamba || lacks "SeaweedFS 4's weed" "Put it on PATH, or install micromamba and run this again."
     micromamba create --quiet --yes --prefix "$PWD/.tools/weed" --channel conda-forge seaweedfs=4.18
 fi
+if [ ! -e .tools/vulkan/lib/libvulkan_lvp.so ]; then
+    has micromamba || lacks "Mesa's software Vulkan" "Install micromamba, and run this again."
+    micromamba create --quiet --yes --prefix "$PWD/.tools/vulkan" --channel conda-forge mesa-lavapipe=26 libvulkan-loader
+fi
 if ! has promtool && [ ! -x .tools/prometheus/usr/bin/promtool ]; then
     # conda-forge's Prometheus lacks it. Debian's is only unpacked, since installing it would start a server.
     has apt-get || lacks "Prometheus's promtool" "Put it on PATH."

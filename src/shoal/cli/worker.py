@@ -30,6 +30,7 @@ from shoal.worker.budget import fit_budget
 from shoal.worker.console import CurrentStderr, harmless_output
 from shoal.worker.control import folder_lock
 from shoal.worker.cpu import lower_priority
+from shoal.worker.gpu_choice import choose_gpu
 from shoal.worker.hours import Hours
 from shoal.worker.identity import FILE_NAME, Identity, await_identity, kept_cluster_key, load_identity
 from shoal.worker.lending import Lending, Terms, advice_to_move
@@ -128,7 +129,15 @@ def _find_identity(folder: Path, device_id: str | None, installs: bool) -> Ident
 )
 # An H200 takes 141 µs for a full-size row, and a core 15 ms (journal/arithmetic.md). It needs an extra,
 # and takes the GPU's memory from its owner. Use it with any NVIDIA GPU that can be spared.
-@click.option("--device", type=click.Choice(["cpu", "cuda"]), default="cpu", show_default=True)
+# `auto` and `gpu` lend any maker's GPU, but have run only on a software one. Use `auto` to try a GPU that
+# `cuda` can't use: each result is checked before it is sent (journal/any-gpu.md).
+@click.option(
+    "--device",
+    type=click.Choice(["cpu", "auto", "gpu", "cuda"]),
+    default="cpu",
+    show_default=True,
+    help="auto: any GPU, unless the CPU is quicker. gpu: even then. cuda: NVIDIA's, through CuPy.",
+)
 # It needs no disk for slices, but every start downloads them all again, at the origin's cost. Use it on a
 # machine with more memory than disk (journal/slice-store.md).
 @click.option("--memory-only", is_flag=True, help="Keep no slice on disk. Each start downloads them again.")
@@ -192,6 +201,8 @@ def command(
     identity, for_gpu = _find_identity(folder, device_id, install_service), device == "cuda"
     usual_cores = math.ceil(usable_cores() * cpu_share / 100) if cpu_share else max(1, usable_cores() // 2)
     compute = choose_backend(device, cores or usual_cores, budget)
+    if device in ("auto", "gpu") and (gpu := choose_gpu(compute, budget, insists=device == "gpu")):
+        compute, budget, for_gpu = gpu, gpu.room_bytes, True
     is_service = not install_service and (
         device_id or login_service.uses(folder)
     )  # Windows gives it a window.

@@ -14,7 +14,7 @@ from shoal.model.experts import expert, expert_native, expert_numpy
 from shoal.model.experts.expert import Compute, Slice
 from shoal.model.experts.work import encode_work, read_work
 
-__all__ = ["Compute", "choose_backend"]
+__all__ = ["Compute", "choose_backend", "passes"]
 
 log = logging.getLogger(__name__)
 
@@ -35,7 +35,7 @@ def choose_backend(device: str, cores: int, budget_bytes: int) -> Compute:
         )
     threadpool_limits(cores)  # NumPy multiplies with BLAS, which would take every core.
     backends["NumPy"] = expert_numpy.compute
-    passed = [name for name, backend in backends.items() if _passes(name, backend)]
+    passed = [name for name, backend in backends.items() if passes(name, backend)]
     failed = " and ".join(takewhile(lambda name: name not in passed, backends))
     if not passed:
         raise BadInput(f"this device can't volunteer: {failed} failed the known-answer test")
@@ -55,7 +55,7 @@ class Fallback:
 
     def __call__(self, slices: tuple[Slice, ...], work: bytes) -> tuple[bytes, bytes]:
         if self._failed_at is not None and self._monotonic() > self._failed_at + GPU_REST_S:
-            self._failed_at = None if _passes("the GPU", self._gpu) else self._monotonic()
+            self._failed_at = None if passes("the GPU", self._gpu) else self._monotonic()
         if self._failed_at is None:
             try:
                 return self._gpu(slices, work)
@@ -67,7 +67,7 @@ class Fallback:
         return self._cpu(slices, work)
 
 
-def _passes(name: str, backend: Compute) -> bool:
+def passes(name: str, backend: Compute) -> bool:
     try:
         expert.self_test(backend)
         expert.self_test(partial(_row_by_row, backend))

@@ -21,6 +21,7 @@ from shoal.wire.connection import Connection, Listener
 from shoal.wire.frames import CLAIM, MAX_FRAME_BYTES, PART
 from shoal.wire.messages import Directory, Offer
 from shoal.worker.backend import Compute
+from shoal.worker.checked_gpu import CheckedGpu
 from shoal.worker.cpu import Paced
 from shoal.worker.downlink import Downlink
 from shoal.worker.host import NO_RESULT, SliceCache
@@ -157,6 +158,8 @@ class Machine:
         """
         self._lookups = Turns(random.choice)
         self._inline_weights = INLINE_WEIGHTS
+        if isinstance(compute, CheckedGpu):  # Its process may hang, which the event loop must not.
+            self._inline_weights = 0
         if most_cores:  # A paced call may sleep, which the event loop must not.
             compute, self._inline_weights = Paced(compute, most_cores), 0
         self._downlink, self._enrol, self._find_key = downlink or Downlink(), enrol, find_key

@@ -16,9 +16,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.errors import BadInput
-from shoal.model.experts import expert_native
 from shoal.model.experts.expert_numpy import find_expert, read_call, rounding_shift, squared_length
-from shoal.model.experts.packing import pack
+from shoal.model.experts.packing import pack_all
 from shoal.model.experts.slices import Slice
 from shoal.model.experts.work import SUMS, Work
 
@@ -173,7 +172,4 @@ def _plan(slices: tuple[Slice, ...], call: Work) -> _Plan:
 
 def _pack_all(memory: memoryview, length: int) -> bytes:
     """Packs the vectors in `memory`, which it spoils."""
-    vectors = np.frombuffer(memory, np.int64)
-    if expert_native.BUILT:
-        return expert_native.kernels.pack_all(vectors, length)
-    return b"".join(map(pack, vectors.reshape(-1, length)))
+    return pack_all(np.frombuffer(memory, np.int64), length)

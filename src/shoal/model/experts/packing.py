@@ -17,6 +17,8 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
+from shoal.model.experts import expert_native
+
 Vector = NDArray[np.int64]
 
 HEADER = struct.Struct("<BBH")
@@ -97,3 +99,10 @@ def unpack_all(data: bytes, count: int, length: int, max_bits: int) -> list[tupl
             return None
         vectors.append((packed, vector))
     return vectors if len(vectors) == count else None
+
+
+def pack_all(values: Vector, length: int) -> bytes:
+    """Packs the vectors that lie back to back in `values`, which it may spoil."""
+    if expert_native.BUILT:
+        return expert_native.kernels.pack_all(values, length)
+    return b"".join(map(pack, values.reshape(-1, length)))
