@@ -39,8 +39,9 @@ def judge_and_doctor(record, out):
         (["--fleet=whole", "--faults=harms", "--calm-s=20"], SPLIT_CHECKS + CALM_CHECKS + COMPACT_CHECKS),
         (["--fleet=mixed", "--faults=nodes", "--calm-s=40"], HARM_CHECKS + COMPACT_CHECKS),
         (["--fleet=mixed", "--faults=nodes", "--calm-s=40", "--arithmetic=2"], HARM_CHECKS),
+        (["--fleet=mixed", "--faults=carriers", "--calm-s=40"], HARM_CHECKS + COMPACT_CHECKS),
     ],
-    ids=["harms", "nodes", "compact"],
+    ids=["harms", "nodes", "compact", "carriers"],
 )
 def test_promises_hold_under_faults_and_each_check_notices_a_doctored_record(tmp_path, fleet, unsought):
     out = tmp_path / "run"

@@ -14,6 +14,7 @@ from shoal.dispatch.carriers import carrier, remote
 from shoal.dispatch.carriers import messages as m
 from shoal.model.experts.work import PROOFS, SUMS
 from shoal.wire import frames, messages
+from shoal.worker.line import MAX_CALLS_IN_HAND
 from tests.promises import rig as rigs
 from tests.promises.lies import add_to_sums
 from tests.promises.simulation import ChainSimulation, ShapesSimulation, Simulation
@@ -313,3 +314,14 @@ def test_a_carrier_that_is_behind_makes_no_device_look_slow(monkeypatch):
     calls = tables.sum_calls[0]
     rig.finish(rig.chat([3], 20))
     assert near.pace.row_s < 1.5 * before_s and tables.sum_calls[0] - calls < 1.2 * 20 * LAYERS
+
+
+def test_a_carrier_forgets_the_calls_that_were_declined():
+    rig = carried_rig()
+    wire = rig.devices[0].wire
+    wire.listener._in_hand += MAX_CALLS_IN_HAND
+    asked = len(wire.works)
+    rig.finish(rig.chat())
+    wire.listener._in_hand -= MAX_CALLS_IN_HAND
+    rig.run(2)
+    assert len(wire.works) > asked and not wire.far.owed
