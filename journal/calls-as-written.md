@@ -20,6 +20,10 @@ Ten model-written tasks with four tools, none strict, three seeds each, through 
 So this model finishes no more of these tasks. Nine runs that ended with an error now end with a wrong answer: the model called the wrong tool, or made up its arguments.
 The gain is that the agent decides. Whoever prefers the error sets `strict`. The one 422 left is a call of `list_files_args`, which is no tool.
 
+Ten other tasks with four other tools, written after the change, had 422 in 3 of 30 runs. One call had a stray key with `{}`, so empty lists and objects are now left out too.
+The others had no name, or `parameters` in place of `arguments`. Those 30 runs then had 2, and 30 with new seeds had 4. **So the aim of at most 2 in 30 is missed on new tasks.**
+Of those four, one gave two sets of arguments, and the texts of the other three were not looked at. Taking `parameters` for `arguments`, and passing unknown names on, are the next things to try.
+
 Of six questions about the weather at temperature 0, four got 422 before, and none does now.
 
 ## The choices

@@ -73,6 +73,7 @@ def test_any_text_between_tags_is_a_value(toy, texts, expected):  # noqa: F811
     [
         '"name": "pay", "arguments": {"a": 5}, "label": "pay_args"',
         '"type": "function", "id": 1, "name": "pay", "note": "\\"}, {", "arguments": {"a": 5}',
+        '"x": [ ], "arguments": {"a": 5}, "name": "pay", "arguments_board": {}, "y": {,}',
         '"arguments": {"a": 5}, "x": null, "name": "pay", "y": -1.5e3',
         '"arguments": {}, "name": "pay", "arguments": {"a": 5}, "label": "pay"',
         '"arguments": {"a": 5}, "name": "pay", "arguments": {"a":5}',
@@ -100,6 +101,7 @@ def test_a_call_that_leaves_no_doubt_is_not_refused_for_what_stands_around_it(mo
         '"label": "b", "name": "note", "arguments": {"label": "a"}',
         '"name": "set", "arguments": {}, "colour": "red"',
         '"name": "ping", "arguments": {}, "parameters": {"a": 5}',
+        '"name": "ping", "arguments": {}, "args": [5]',
         '"name": "ping", "arguments": {}, "name": "pay"',
         '"name": "ping", "arguments": {}, "n\\u0061me": "pay"',
         '"arguments": {"a": 5}, "label": "pay"',

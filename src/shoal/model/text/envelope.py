@@ -7,7 +7,8 @@ from shoal.model.text.fields import Json
 
 STRAY_KEY = r'"[A-Za-z0-9_.-]+"'  # For the grammar too. With an escape, it could spell "name".
 _STRING = r'"(?:[^"\\]|\\.)*+"'
-PLAIN_MEMBER = re.compile(rf"\s*,?\s*({STRAY_KEY})\s*:\s*({_STRING}|[-+.\w]++(?=[\s,}}]))")
+_WORD, _EMPTY = r"[-+.\w]++(?=[\s,}])", r"[{\[][\s,]*[}\]]"
+PLAIN_MEMBER = re.compile(rf"\s*,?\s*({STRAY_KEY})\s*:\s*({_STRING}|{_WORD}|{_EMPTY})")
 ARGUMENTS = re.compile(r'\s*,?\s*"arguments"\s*:(?=[\s{])')
 CLOSING = re.compile(r"\s*\}")
 _PIECE = re.compile(rf"{_STRING}|\S")

@@ -22,7 +22,7 @@ from shoal.model.text.parsing.values import LOOSE_PUNCTUATION, PUNCTUATION, Valu
 
 _UNSPACED = re.compile(r'<[^>]+>|"[^"]*"|`+\w*|[\w.:/-]+|\S')  # A mark, a string, a fence or a name.
 _FENCE = r"/```(json|JSON)? ?\r?\n/"
-_STRAY_VALUE = Shape({"type": ["string", "number", "boolean", "null"]}, True)  # A larger may hold arguments.
+_STRAY_VALUE = Shape({"maxItems": 0, "maxProperties": 0}, True)  # A larger may hold arguments.
 
 
 class Matchers(NamedTuple):
