@@ -68,6 +68,7 @@ Virtual, on seeds 1011 to 1020 of `shoal family`, over the code before. Cells ar
 We chose between designs on these seeds, so they are not fresh. **They show no gain at p99.** On the two fleets that we traced, a check takes 0.5 to 0.7 s at the median, a first token is held for at most 1 s, and 1.5% of tokens are late, though the pace is stretched.
 The p99 then lies on a cliff: one fleet gave 0.78 to 2.35 under rules that hardly differed. Checks are what to mend there, for example by proving the shortest leads first.
 The fitted twins of `drafted-tenth` went from 79 to 68 ms with the strong drafter, and from 85 to 81 with the weak one.
+Those of `real-chat-drafted-small` went from 63 to 62 and from 71 to 65, with 7 and 4% more work. Long prompts took 0.78 and 1.07 times as long.
 At 60 layers, in `benchmarks.engine.chains --network-ms 15 --seconds 120` on seeds 10301 and 10302, the worst window went from 1.39 and 1.36 s to 1.31 and 1.29, with 5 to 8% more tokens and 11% more rows for each.
 
 ## The module's confidence
@@ -90,7 +91,7 @@ With carriers, a crowd's prompts are read sooner, and so hurt readers more. Virt
 
 A fleet that fills steadily looks like a crowd to any rule that sees only the slowing. So the rule waits for a sudden rise in chats, and a crowd that takes ten seconds to arrive meets only the older ceilings.
 On seeds 6 and 7 it took 1.36 to 1.25, and 1.29 to 1.23. It cost 1 to 2% of the work, and long prompts' p99 grew by 8 to 37%. It has not run on sockets.
-The family's waves did not set it off, on the six seeds that we compared, and seed 1016's worst window is still three times its calmest.
+The family's waves did not set it off on any of the ten seeds, and seed 1016's worst window is still three times its calmest.
 
 On sockets we ran only the leader's death again, without the crowd: its window was 73 ms and the calm one 65, where they had been 104 and 58. The replay credits the pace with only 4 ms of that, and the seed and dispatchers differed too.
 
