@@ -10,17 +10,37 @@ import pytest
 
 from shoal.errors import BadInput
 from shoal.lab.bench.release import Release
+from shoal.lab.bench.verdict import PROMISE_BROKEN
 from shoal.lab.scenario import load_scenario
 
 ROOT, TINY = Path(__file__).parents[2], Path(__file__).with_name("real-bytes-tiny.toml")
 PACKET_BYTES = 1500
+# For the ends of two of a release's modules. They spoil one sum and lose one credit in twenty,
+# and pay the first device a piece too many for each call.
+SPOILED_SUMS = """
+_mix, _turns = mix_totals, __import__("itertools").count()
+def mix_totals(totals, hidden):
+    scale = np.float32(1 if next(_turns) % 20 else 1.001)
+    return (np.frombuffer(_mix(totals, hidden), np.float32) * scale).tobytes()
+"""
+MISPAID_CREDIT = """
+_credit, _favoured = CreditWriter.credit, []
+def _mispay(self, device, run, first, pieces):
+    _favoured.append(device)
+    if device == _favoured[0]:
+        _credit(self, device, run, first, pieces)
+        _credit(self, device, run, first + (1 << 30), 1)
+    elif len(_favoured) % 20:
+        _credit(self, device, run, first, pieces)
+CreditWriter.credit = _mispay
+"""
 
 
-def run(*arguments):
+def run(*arguments, status=0):
     done = subprocess.run(
         [sys.executable, "-m", *map(str, arguments)], cwd=ROOT, capture_output=True, text=True
     )
-    assert done.returncode == 0, done.stdout + done.stderr
+    assert done.returncode == status, done.stdout + done.stderr
     return done.stdout
 
 
@@ -55,6 +75,18 @@ def test_a_scenario_runs_against_another_releases_coordinators(tmp_path, other):
     assert "the other dispatcher" in log and "https://" in log and "Traceback" not in log
     assert report["bytes_per_row"]["from_devices"] > report["bytes_per_row"]["to_devices"] > 256
     assert report["cpu_us_per_row"].keys() >= {"dispatcher", "engine", "front", "fleet"}
+
+
+@pytest.mark.cluster
+def test_the_audit_catches_another_releases_wrong_answers_and_credit(tmp_path, other):
+    for module, ending in ("model/experts/proof.py", SPOILED_SUMS), ("ledger/writer.py", MISPAID_CREDIT):
+        with (other / "src/shoal" / module).open("a") as source:
+            source.write(ending)
+    folders = "--out", tmp_path / "out", "--dir", tmp_path
+    run("shoal", "bench", TINY, "--release", other, *folders, status=PROMISE_BROKEN)
+    report = json.loads((tmp_path / "out/report.json").read_text())
+    assert report["wrong_answers"] > 0
+    assert report["credits_lost"] > 0 and report["credits_doubled"] > 0
 
 
 @pytest.mark.cluster

@@ -8,6 +8,7 @@
 #ifdef NARROW_HEADER
 #include "../../model/native/expert_unpacking.h"
 
+#pragma GCC diagnostic ignored "-Wunused-function" /* only its activation is needed */
 #include "../../model/native/expert_narrow.h"
 #endif
 
