@@ -202,6 +202,7 @@ Throwaway code that decided something before the product was built. Only its fin
 - [Tests that were changed](changed-tests.md), and [the time that the tests take](test-time.md)
 - [What the emulator costs](emulator.md)
 - [Real bytes as the benchmark](real-bytes-benchmark.md)
+- [A cheaper emulator of real bytes](cheaper-real-bytes.md)
 - [Packages with one job, and the field's words](names.md): what older pages call door, lane, job, mark, tally and shelf
 - [Making the docs a manual](manual.md), and [where they contradicted each other](contradictions.md)
 
