@@ -12,12 +12,13 @@ from shoal.errors import BadInput
 from shoal.model.experts.expert import WrongArithmetic
 from shoal.model.format import SigmoidRouter
 from shoal.model.toy_trunk import DEEPSEEK_V3
-from shoal.model.trunk.arena import FOLLOW_MODEL, ORDER
+from shoal.model.trunk.arena import FOLLOW_MODEL, ORDER, Arena, Order
 from shoal.model.trunk.backend import StepBackend
 from shoal.model.trunk.check import random_weights
 from shoal.model.trunk.forward import BareTrunk
 from shoal.model.trunk.gpu.backend import GpuBackend
 from shoal.model.trunk.gpu.device import Device
+from shoal.model.trunk.gpu.held_pages import HeldPages
 from shoal.model.trunk.gpu.known_rows import KnownRows
 from shoal.model.trunk.gpu.shapes import check_shape
 from shoal.model.trunk.spec import NumpyTrunk
@@ -83,6 +84,31 @@ def test_a_full_gpu_drops_no_page_of_the_batch_at_hand():
         return first | passes(trunk, shape, "second", [(cache, 9, 1) for cache in (old[0], *new, old[1])])
 
     assert differences(turns, *both(random_weights("gpu", PLAIN), 0), PLAIN) == []
+
+
+def test_two_engines_share_batches_and_no_pages():
+    def routed(backend):
+        engines, seen = [client_of(backend, PLAIN) for _ in range(2)], []
+        orders = []
+        for name, trunk in zip("ab", engines, strict=True):
+            spans = [(chat(trunk, PLAIN, f"{name} {at}", 9, 1), 9, 1) for at in range(5)]
+            orders.append([orders_for(trunk, 0, [each]) for each in take_slots(trunk, PLAIN, name, spans)])
+        for batch in (*orders[0], *orders[1], orders[0][0] + orders[1][1]):
+            backend.run(batch)
+            seen += [trunk.arena.routed[:5].tobytes() for trunk in engines]
+        return seen
+
+    gpu, numpy = both(random_weights("gpu", PLAIN), 0)
+    assert routed(gpu) == routed(numpy)
+
+
+def test_another_engines_page_with_the_same_stamp_is_no_copy():
+    held, arenas = HeldPages(1), [Arena(PLAIN, 1) for _ in range(2)]
+    for number, arena in enumerate(arenas):
+        arena.stamps[0] = 7
+        held.attach(number, arena)
+    uploads = [held.find([Order(number, 0, 0, 0, 1, 0, 0, 0)])[1] for number in (0, 1, 0, 0)]
+    assert uploads == [[(0, 0, 1)], [(1, 0, 1)], [(0, 0, 1)], []]
 
 
 def test_an_order_that_fits_no_batch_is_split():
