@@ -7,12 +7,36 @@ No GPU could be had, yet the rest of a GPU server had to be measured. So the tru
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |
-| Its arithmetic | A hash that picks windows from tables of Gaussian noise. It is written in C for the card and in NumPy for the audit, so each checks the other | A toy's real trunk, which at a width of 7,168 costs about 250 µs a row and would be measured in the card's place |
+| Its arithmetic | A hash that picks windows from tables of Gaussian noise. It is written in C for the card and in NumPy for the audit, so each checks the other | A toy's real trunk, whose arithmetic at a width of 7,168 would take the CPU time that is to be measured |
 | C or NumPy for the card | C, without Python's lock | NumPy would take some fifteen calls for each engine in each batch, under the lock that the trunk's loop needs. That is an estimate, and was not built |
 | Drafts | A share of the logits follows from the token and the position alone, and the module guesses those. So drafts take the real path | The emulated drafter, whose oracle computes each reply a second time, and stops drafting when the machine is full |
 | A token's own costs | The vocabulary shrinks with the layers, and the front's time is shared over 58. The engine's work for each pass counts in full, so the figure is too high | Two runs with different numbers of layers, and a fitted line: twice the time and the noise |
 
 The price of those drafts is that only three tokens in ten depend on the hash. So the last logit always has it, and each finished reply's digest covers every row.
+
+## A whole server misses its 450 µs a row
+
+**`whole-server.toml` itself has not been run**, since no quiet 32-core machine was free. These are of `whole-server-small.toml`, on six cores of an overloaded VM, with three seeds for each line.
+The cores were full, and other programs shared them, so its rates and waits say little. All 73,000 tokens that were audited were right, and 0.66 to 0.71 of the drafts were kept.
+
+| Code | The card's times | Rows/s | µs of CPU a row | Dispatchers | Engine | Trunk | Others | The card's own, apart |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `934b5465` | Assumed | 2,290 to 2,670 | **788 to 863** | 548 to 563 | 124 to 148 | 88 to 122 | 27 to 30 | 35 to 48 |
+| | Doubled | 1,730 to 2,300 | **797 to 921** | 556 to 591 | 118 to 157 | 71 to 142 | 31 to 42 | 27 to 52 |
+| `ec38720e`, with more load beside it | Assumed | 710 to 1,910 | **683 to 1,241** | 472 to 941 | 114 to 139 | 59 to 82 | 33 to 106 | 22 to 31 |
+| | Doubled | 1,750 to 2,640 | **654 to 773** | 449 to 518 | 110 to 134 | 72 to 83 | 24 to 39 | 27 to 32 |
+
+- **Dispatchers alone take the whole budget.** They are two thirds of the cost.
+- **The trunk's cost is by the batch.** Its card is busy for a quarter of the time at most, so hardly any order waits for another. A full server's batches would have about 28 rows (simulated).
+- **The card's times change the CPU time by less than the noise.** The emulation overran a batch's charge by 0.04 to 0.13 ms on average.
+- A real card's backend would add [its own 11 to 34 µs](gpu-trunk.md#for-the-shared-trunk).
+
+`benchmarks.engine.wide_rows` has all 58 layers, two engines and 500 replies. These are single runs on the same VM:
+
+| The card's times | Rows/s | A row's µs: engine, trunk | Rows a batch | The trunk's loop, µs a batch | ms in the engine and the trunk |
+| --- | --- | --- | --- | --- | --- |
+| Assumed | 14,600 | 104, 46 | 4.7 | 168 | 6.3 |
+| Doubled | 12,800 | 106, 45 | 6.3 | 224 | 9.3 |
 
 ## Batches do not mix layers
 

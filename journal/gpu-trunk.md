@@ -49,9 +49,9 @@ It does push a batch of exactly 16, 32 or 64 rows to the next size.
 
 **A version that does not fit runs on the CPU,** with a line in the log. If the engine stopped instead, one publish could take down the version that is serving.
 
-## What is not built
+## What the first backend lacked
 
-Four cards would need a row every 12 µs each. This backend can't reach that on any card:
+Four cards would need a row every 12 µs each. That backend couldn't reach that on any card:
 
 - **The host's part of a row is 22 to 34 µs**: 22 in a batch of 32 at a context of 1,300, and 30 and 34 in batches of 256 at 200 and 1,300.
   That is `advance` at full width with a device that does nothing, as medians of 40 calls on a busy VM. It copies 86 kB a row, and looks up each page in Python.
@@ -64,3 +64,36 @@ Admission should then promise the card's memory too. Sizes of blocks are guesses
 ## For the shared trunk
 
 The backend now takes [orders](shared-trunk.md) from all engines, with two batches in flight.
+
+Two more requests for a card were refused, so **this too has run only in the interpreter**, and through the compiler.
+
+**Hidden states stay on the card.** Each arena gets memory for all its slots when it is attached, 0.94 GB, and kernels find a row's state by its address. Taking it block by block would save most of that, but a batch could then find the card full.
+The host no longer sees a known row's state, so the card returns the sum of its bits.
+
+**Each batch in flight has its own pinned arrays and graphs.** That opens one race: a page is dropped while its new KV is on the way to the host, and is uploaded again without it. So an upload waits until the other batch has been delivered. There is about one upload in 3,700 rows.
+
+**The multi-token module runs on the card.** One of its norms added up floats in any order, which no known row could check. It now uses the exact norm, on CPUs too. That can change a guess, but no logit.
+
+**Each weight of attention is made once.** `attend` had eight programs for each 64 heads, and each made all their weights. A new pass, `weigh`, stores the digits instead.
+
+| Instructions in the compiled loops, for one page of one row, by each of four warps | Before | Now |
+| --- | --- | --- |
+| `score`, 2 programs | 2,390 | 2,390 |
+| `weigh`, 2 programs | | 2,282 |
+| `attend`, 16 programs | 18,912 | 2,688 |
+| All | 21,302 | 7,360 |
+
+That is a count, and no time. The price is 400 MB of scratch space, and `attend` now loads each weight's three bytes eight times, in place of its score's four.
+
+| The host's µs a row, with a device that does nothing | Before, behind orders | Now |
+| --- | --- | --- |
+| 31 replies at a context of 1,300 | 87 to 89 | 19 to 34 |
+| 255 at 200 | 48 to 62 | 26 to 29 |
+| 255 at 1,300 | 99 to 108 | 27 to 28 |
+| 7 chunks of 32 rows at 1,300 | 40 to 58 | 11 to 12 |
+
+These are medians of 40 calls, in three alternating runs on an overloaded VM. Only the new figures include the known row. At first each page was looked up in a dictionary, which was over half of the profile. One lookup in NumPy for the whole batch halved the profile, but the noise hid its gain in time.
+
+**So the host still misses the target of 10 µs for replies,** and it does most of that work under Python's lock. The next step is to pin the arenas' slots, so that the card reads and writes them itself. That can't be tested without one.
+
+We planted five mistakes: no wait before an upload, a batch's own page dropped, a split order's logits misplaced, a stamp ignored, and another engine's page taken for one's own. The last passed, and now has its test.

@@ -54,7 +54,7 @@ Triton's interpreter passed three planted mistakes of rounding, and reading the 
 
 No proof covers the trunk, so a bad card must be caught by known rows. Of 1,000 flipped bits in the weights, one known row showed 900 if its hidden state was compared too, and 359 if only its bytes for the experts were.
 
-With a pretended card, ten processes fed one owner 117,000 to 150,000 rows a second through shared memory. The product [does not do that yet](../gpu-trunk.md#what-is-not-built).
+With a pretended card, ten processes fed one owner 117,000 to 150,000 rows a second through shared memory. The product [does not do that yet](../gpu-trunk.md#what-the-first-backend-lacked).
 
 ## Whole chats or ranges of layers
 
