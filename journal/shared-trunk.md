@@ -55,6 +55,31 @@ So it is used from 12 rows on. One row takes 28 ms, which is the reading of the 
 The multiplications alone would take 5 ms for 32 rows, and we had guessed that the memory would hide all else. But two thirds of the time stay in that loop, mostly at loads.
 Probably the split inputs overflow the first cache, whose misses queue behind the weights'. Splitting once for a whole projection was not tried.
 
+## Whole clusters
+
+`real-width-fifth.toml` ran on a quiet 32-core AMD EPYC with only AVX2, so without AMX. 0.3.1 alternated with 457a6407, under the same bench, and each cell gives them in that order.
+No answer was wrong. The later commit has other changes too, such as how fronts place chats.
+
+| Seed | With prompts, tokens/s | Reply tokens/s | p99 gap, s | Median gap, s | Median first token, s | Trunk and engines, ms a row |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7101 | 138; 145 | 84; 107 | 1.27; 1.35 | 0.97; 0.80 | 10.9; 2.8 | 9.3; 9.7 |
+| 7102 | 144; 152 | 82; 98 | 1.28; 1.25 | 1.04; 0.94 | 10.3; 3.5 | 9.3; 9.6 |
+| 7103 | 146; 151 | 91; 103 | 1.21; 1.16 | 0.92; 0.92 | 7.9; 2.8 | 9.1; 9.5 |
+
+**The targets were 1.5 times the work and 0.7 of the p99 gap. Both are missed:** the work is 1.04 to 1.06 times, and the gap 0.96 to 1.06. What users gain on CPUs is the first token.
+
+The accounts: the trunk keeps 16 of its 21 threads busy, against 15 to 16 before, and a row costs it the same. With the dense layers and the head spread over 12 layers, a row has about 470 million products.
+That is 5.7 to 7.5 ms at the [peaks that such machines had](cpu-trunk.md#eight-quiet-cores) (derived), against 9.2. And over half of a layer's 61 to 65 ms is spent outside the coordinator's engines and trunk.
+The chats wait for their replies, so 1.5 times the work needs about 42 ms a layer, which leaves the trunk 9 ms where it now takes 30. A faster processor may give that, but no order of batches will.
+The scenario has not been compared on a quiet machine with AMX.
+
+`benchmarks.engine.wide_rows --chats 400` ran once on that machine, with the emulated card, whose times are assumed. An engine took **76 µs a row** at 11,000 rows a second, and a row spent 7.6 ms in the engine and the trunk.
+The trunk's process took 32 µs a row beside the card's emulation, in batches of 9 rows, and its loop 207 µs a batch. On a crowded Xeon an engine took 92 to 93 µs.
+So 100,000 rows a second would take about 11 full cores, if batches then hold over 21 rows (derived). That load was not run.
+
+In an earlier profile, a quarter of an engine's time was in its event loop, a tenth in the digest, 7% in mixing the sums, 7% in the copy to the slot and 5% in the draw.
+Mixing straight into the slot was not built: the slot is cold either way, so we expect under 3%.
+
 ## What it costs a narrow model
 
 One engine ran a toy of 12 layers in batches of four rows, with no sockets, on a crowded VM. The best of ten spans took 22 to 30 µs a row before, and 24 to 32 with orders.
