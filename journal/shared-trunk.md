@@ -74,7 +74,7 @@ The chats wait for their replies, so 1.5 times the work needs about 42 ms a laye
 The scenario has not been compared on a quiet machine with AMX.
 
 `benchmarks.engine.wide_rows --chats 400` ran once on that machine, with the emulated card, whose times are assumed. An engine took **76 µs a row** at 11,000 rows a second, and a row spent 7.6 ms in the engine and the trunk.
-The trunk's process took 32 µs a row beside the card's emulation, in batches of 9 rows, and its loop 207 µs a batch. On a crowded Xeon an engine took 92 to 93 µs.
+The trunk's process took 32 µs a row beside the card's emulation, in batches of 9 rows, and its loop 207 µs a batch. On a crowded Xeon an engine took 92 to 103 µs, in three runs.
 So 100,000 rows a second would take about 11 full cores, if batches then hold over 21 rows (derived). That load was not run.
 
 In an earlier profile, a quarter of an engine's time was in its event loop, a tenth in the digest, 7% in mixing the sums, 7% in the copy to the slot and 5% in the draw.
