@@ -570,7 +570,95 @@ An independent review (model-run) read these. It broke the product only where a 
 | `test_a_delete_is_confirmed_once_two_folders_have_it` | It runs on both ways into the log | Yes. All six cases failed with `COPIES = 1` |
 | `test_a_delete_that_no_disk_takes_gets_an_answer_and_is_not_confirmed` | It tries the stewards first, and then falls back to the old way | Yes. It failed when a steward always said yes |
 
-Nobody else has read the frozen clock of `test_join_page`, or the line by which `test_trials` gives its hand-made machine no key.
+Nobody else has read the line by which `test_trials` gives its hand-made machine no key.
 
 `test_members`' bad block failed once, on a quiet machine, since its read returned records. The member's log shows that it had crashed, set its data aside and begun a new copy, so the read probably outlasted the crash.
-A read that returns must now come after both, and give every value unharmed. Nobody else has read this change.
+A read that returns must now come after both, and give every value unharmed.
+
+## 0.4.0: a second reading of the last fixes
+
+These were read, and the first test was also run. The product was not broken to check them.
+
+| test | change, and why | as strict? |
+| --- | --- | --- |
+| `test_members`' bad block (445affe7) | A read that returns records is allowed, if the member has crashed and set its data aside, and every value is whole. The read can outlast the crash | Yes. A damaged value, a partial copy and a read that meets no crash all still fail. Only mongod's own exit writes the line that counts as the crash |
+| `test_join_page`, the reload during an outage (48e440a6) | The network thread's clock is frozen, so the save of overdue receipts can't meet the wait | Stricter. Its other test only moves the same two lines into a helper |
+
+| fix | verdict |
+| --- | --- |
+| 0bf51033, an overtaken upgrade | Right. The step uses the one identity that it read, so no window is left. Any other rewrite of an old identity drops the fields that vouch for the key, which ends the key: the safe side |
+| 3ff58b21, folders named like rings | Right. A FIFO or a folder raises OSError inside the `with`, which closes it |
+| c34d4001, a lone steward's delete | Right, and the lock can't starve a caller, since each front has one lot out. It still confirms with one folder when its append fails, which docs/known-issues.md lists |
+| 510433a7, 69f348ff, 1ce1f12d, d192d23b (charges) | No double or lost charge found by reading. The search at a front's start began anew after each failure, which 69f348ff mends |
+| 02ce603d (deletes, damaged head) | Three finds, sent to its author: a busy steward never appended a lost peer's entries; the old store's log is copied after the check that it is unused; a damaged identity skips that copy |
+| 94db7d59 (hash chains) | No loss found by reading. A device can now tell a probe once the next ticket repeats its first number; all real work is checked, so that gains it nothing |
+| 632a0763 (running time) | Two edges, sent to its author: a job that lasts over a running day pays again, and a long sweep holds up the running minute |
+| 5d46b73c (late commands of an upgrade) | No find by reading. Each late rename is tied to a UUID or to a draft that any finished run has dropped |
+| ebe84510, 78944fd1 (late retries, two sweepers) | No find by reading |
+| 5e84a029 (keys kept twice) | No find by reading. A page of a scan can skip no key when its two reads differ |
+
+## 0.4.0: charges, upgrades and deletes once more
+
+By reading each diff, unless a row says that it was run.
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| `test_a_batchs_line_that_is_run_again_…_pays_for_its_prompt` (open) | Replaced by a test of prompt ids, an engine test and a cluster test, since its scripted engine had no cache | Yes. The cluster test kills a real front |
+| `test_a_quick_retry_at_another_engine_…` (open) | Moved, and run in both directions | Stricter |
+| Three tests in `test_two_engines.py` | They wanted 56, and now want the price that the reply shows, in two of them 106. The stored answer decides the price | Yes: each is still exact, and the prompt is paid once. It is a changed rule. None saw that a price could now fall, so `test_a_late_retry_takes_back_no_prompt_…` was added |
+| `test_a_prompt_is_paid_for_though_its_client_left_…` | Its engine no longer reports own work as cached | Laxer by itself, as the front no longer met a retry that finds all cached. The added test covers that again |
+| `test_histories.py` | New steps `answer`, `set_clock` and harmless sweeps; minutes come from the fronts | Stricter. The price is still exact |
+| `test_usage.py`, `test_charges_and_clocks.py` | Pages age by running time | Yes. The expected charges are the same, and the moved batch test now wants the exact price |
+| `test_lost_readings.py` | The first fronts' own search is switched off | Stricter |
+| `test_local.py`, the run with jobs | Also needs `charges` | Stricter |
+| `credit: distinct pieces` in `checks/` | Only a call that earned credit must end before the next begins, since probes now share numbers. Changed by this reader, so not checked by another | Laxer for calls that earned nothing, which a device can't tell from probes. Run: a doctored record is noticed |
+| `test_the_last_calls_of_a_machine_that_lost_power_…` (open) | Replaced by `test_chains.py` | Not compared line by line; the new one also covers a folded ledger and a thief |
+| `test_a_steward_waits_for_an_append_…` | Removed with its lock | Yes: a lone steward now confirms nothing, and that has a test |
+| `test_a_delete_that_the_log_cannot_take_is_appended_later` | Two stewards in place of one | Yes. With one it must now fail, which has a test |
+| `test_an_order_says_so_if_the_log_of_endings_is_damaged` | Now for a head that has vanished. The damaged one must be replaced, and the key refused | Yes |
+| `test_a_peer_appends_what_a_lost_steward_did_not` | The peer has deletes of its own | Stricter |
+| `test_what_was_ended_stays_so_…` (open) | For the file it wants the wait, not a missing record. A front's test wants 503 | Yes. The same was seen on three real coordinators |
+| `test_a_job_that_was_open_in_an_old_backup_stays_deleted`, `test_an_id_whose_key_is_damaged_…` (open) | Moved without their xfail | Yes. The second by its author's word |
+| The old tests of `test_two_runs.py`, and the open one | Replaced by a pause before every write, against three fates of the other run | Stricter |
+| `test_nor_where_the_fence_is_half_taken_down` | Removed, since the fence no longer comes down | Yes |
+| `test_a_refusal_after_an_earlier_kill_lets_the_old_release_scan_again` | Split. After the fence's first command, the fence must now stay | A weaker promise, which the manual states. No record is at risk |
+| `test_it_names_the_jobs_…[mongo-1]` | It refuses before the fence. A new test has the later job | Yes, with that weaker promise: going back takes a restore |
+| `killed.py` | Two hooks moved | Yes, the same steps |
+| `pause` in `test_two_runs.py` | Transactions live for 1 s | Yes; it only shortens a wait. Run at the default lifetime: an upgrade of 30,040 records, killed in an open transaction, ended 81 s after its rerun began, with every record whole |
+
+## 0.4.0: carriers and narrow kernels
+
+| test | change, and why | as strict? |
+| --- | --- | --- |
+| The judge's `credit: distinct pieces` and its doctor (75429214) | It judged only calls that earned credit, since a probe has the next call's numbers | **No; restored** (2caf0bb8). It missed 5 of 8 falsifications, such as a ticket that came twice. Now only a call that may be a probe can share its first piece, and the old doctor is back with two more. All 8 are noticed |
+| `tests/promises/test_roles.py`, removed (ce5c33f1) | The split by role is gone | Yes, in `test_carriers.py`, which keeps the random faults, drafts, two versions and the wrong sum. It failed with the fence, the keeping of rows, the ring's bound or the order of frames broken. It missed stale lease ids and rows freed a ping early, and has tests for those now (c5633456). It still passes if a carrier ignores `Forget`, which costs only memory |
+| `tests/promises/invariants.py` (06624159, ce5c33f1, e4204c53) | A carried call's work comes from the rig. The split's exceptions are gone | Yes, and stricter without those exceptions |
+| `tests/promises/wires.py` (06624159) | A carrier's answer may stand in for the frame | Yes. The fence's assertion is unchanged |
+| `tests/dispatch/test_ticker.py`, `test_starvation.py` (06624159, 91735982) | Attributes moved | Yes |
+| `tests/dispatch/kernel_fuzzing.py`, `tests/model/test_narrow_lanes.py` (7e9fbb1c, 5c430bbc, e9260f58) | More widths and encodings | Stricter |
+| `tests/cluster/test_carriers.py` (f219e7f5) | A carrier is frozen before its dispatcher is killed | Stricter |
+| `test_no_device_is_blamed_for_the_calls_that_die_with_its_carrier` (554b05c6) | The carrier is stopped first, since a device's pong showed a real miss | **No; restored** (82ab3872). It passed with the excuse for a sudden death removed. A second case now fails then |
+| `test_a_device_that_was_to_move…`, renamed (be45ffa7, by its author) | Its polling could miss a move, and it hung once | Yes. It fails on the code before the fix. No second reader has checked it |
+
+## 0.4.0: the shared trunk and prefixes
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| `cluster/test_wide_trunk`: `what_the_operator_has_set_stays`, `a_wide_model_goes_to_one_engine…`, `…takes_the_other_engines_only_while_it_is_used` | Replaced, since all engines now serve a wide model | Threads, one copy of the weights, pinning and exact replies: yes. **No** for "a staged wide version takes no engine from the serving one": nothing tested it, and it had broken. Fixed, with a new cluster test |
+| `engine/test_groups`: `scattered_replies_gather…` | Moved to `trunk/test_queue`, with the queue | Yes: the same limits. Its control for narrow trunks went with that code |
+| `engine/test_groups`: `a_layer_at_a_time_gives_the_references_bits` | Replaced by `trunk/test_orders` | Stricter in engines and late orders, but it lost the second version. Restored in `trunk/test_reuse` |
+| `trunk/test_orders` (new) | | All 28 passed without the wait for an abandoned order. `trunk/test_reuse` now fails without it |
+| `engine/test_shared_line`: `…when_the_engines_memory_shrinks` | Removed with `limit_memory` | Yes: a budget can no longer change |
+| `engine/test_memory`: `held_bytes` | Pages are numbers | Yes. It takes a page's size from the product, and `test_orders` checks the pool's users |
+| `engine/test_runner`, three tests | A batch has orders | Yes |
+| `model/gpu/test_in_engine` | Opens a backend. "One engine owns the GPU" went with that rule | Yes; off by default is still asserted. Read, not run |
+| `cluster/test_alerts` | Runs with a shared trunk, to see its metrics | Yes |
+| `model/test_trunk`: `largest_products` | Also 20 rows, and 32 outputs, for AMX | Stricter |
+| `engine/test_shared_line`: taker of 860 tokens | Eviction is from the end, so 800 left a page | Yes: the same assertions |
+| `front/engines/test_old_versions` | Conversations exceed a page | Yes for those. Shorter ones now move at once, as the changelog says |
+| `front/requests/test_streams`: slow engine | `Wish`'s new fields | It had lost the popular prefix at a slow engine. Restored, and it passes |
+| `engine/test_restarted` | `Wish`'s new fields | Yes |
+| `front/engines/test_long_prompts` | No sleep for gossip; popularity is given | Yes; stricter without the sleep |
+| `front/jobs/test_versions` | An async mock | Yes |
+| `front/jobs/test_upgrades` | Two more cases | Stricter |
+| `front/scripted.py` | Answers searches | Yes |

@@ -5,7 +5,7 @@ from checks.judge_devices import judge_devices
 from checks.records import Answered, Called, Claimed, Closed, Dialled, Ended, Record, Started, Told
 
 CHECK = "credit: dispatcher died"
-WORK = ("first run", 0, 2)
+WORK = ("first run", 0, 2, 2)
 
 
 def judged(hung_up=False, next_run="second run", told=(), fate="claims_credited", how="settled"):
@@ -17,7 +17,7 @@ def judged(hung_up=False, next_run="second run", told=(), fate="claims_credited"
         *(Told(4, 0, each, [1]) for each in told),
         Closed(5, 0, hung_up),
         Dialled(6, 1, "url"),
-        Called(7, 1, 1, (next_run, 2, 2), ()),
+        Called(7, 1, 1, (next_run, 2, 2, 2), ()),
         Claimed(8, 1, 1, WORK, ""),
         Told(9, 1, fate, [1]),
         Ended(10, 0, how),
