@@ -662,3 +662,34 @@ By reading each diff, unless a row says that it was run.
 | `front/jobs/test_versions` | An async mock | Yes |
 | `front/jobs/test_upgrades` | Two more cases | Stricter |
 | `front/scripted.py` | Answers searches | Yes |
+
+## 0.4.0: leads, loose tools and the testers' own changes
+
+| Test | Change, and why | As strict? |
+| --- | --- | --- |
+| `test_drafts_give_way_to_long_prompts…`, now `…go_before_long_prompts…` (8bc6f833) | Reversed, since drafts now go before long prompts | It asserts another rule, by decision, and as firmly: it fails with the old rule, and if drafts never give way. Its model charges nothing for drafts, so it can't show what they take from long prompts |
+| `test_chains_are_not_split_and_joined_in_turn…` (8bc6f833) | A share of replies replaces a switch | **No.** Its light case went from a load of 0.35 to 0.25. It tries only a split that adds up to 0.25 of load. In the same model, a load of 0.55 that splitting raises by the old rule's factor of 1.7 swings the share between 0 and 0.71 at every review. That could cost only time, and was not tried on a fleet |
+| `drafts/test_multi_token`: the `offers` fixture (8bc6f833, b4b82e9b) | It toggles the share, and turns learning off | Yes. Chains are still split and whole in turn, and two new tests cover learning |
+| `test_budget`: `Engines` (bebfe663) | A number of chats, by default the old one | Yes |
+| The judge's `roles survive` (2a485ce6, 2251114d) | An engine ends with its trunk, so that is excused once for each engine and each of the trunk's ends | Yes where no trunk ends, as in every earlier run. Otherwise it has a small gap: it also excuses a traceback that has another error beside the trunk's end |
+| `cluster/stuck_trunk.py` (2251114d) | It can also fail a load | Yes |
+| Both `test_prefix_search`, and `front/scripted.py` (6d0590a0) | Questions have tags | Yes, and the index of tags must end up empty too |
+| The judge's `credit: distinct pieces` (2caf0bb8) | Only a possible probe may share its first piece | Stricter than the rule before it. Unpaid work that looks just like a probe still passes, which a device's record can't tell apart |
+| `test_a_device_that_began_to_move…` (be45ffa7) | It notes each move as it begins, and waits for the hang-up | Yes for the fault: it fails if moves end only while carriers are wanted. Its limit went from 5 s to the usual 120 s |
+| `test_shown_usage` (ebe84510) | One more test | None was changed |
+| `test_tls_costs`: `two_hellos` (897b0754) | The second hello keeps one key, for OpenSSL 3.5 | Yes. Where a client offers one key, the bytes are the same |
+| `test_attempts_that_end_together…` (602d7533) | It waits for the ids before the store goes away | Yes: the same assertions |
+| `dispatch/kernel_fuzzing.py` (7e9fbb1c, 5c430bbc) | More widths and calls | Yes. Every old width stays, though each is drawn less often |
+| `test_import_runs`, `test_old_imports` (d3e627dd) | One mocked call gives the commit and the files | Yes |
+| `test_other_servers_samplers…` (d3e627dd) | `repeat_penalty` is now honoured | Yes. A new test has its meaning and its refusals |
+| `test_uploading`'s bucket, `test_the_proxy_follows_the_environment` (d3e627dd) | More faults and cases | Stricter. Three tests fail if an upload is not read back |
+| `cluster/test_guards` (4f5a5428) | The routes of messages count as users' | Yes. They are held to the same keys as chats |
+| `test_facts`, `test_slips`, `test_tools`, `test_families_served`, and the null root in `test_schema_keywords` (ec38720e) | Their tools are now strict | Yes for strict tools |
+| Two halves in `test_schemas` (ec38720e) | A tool that is not strict takes any object | **Laxer, as the product is by decision.** The strict halves are unchanged, and the changelog has the step |
+| Both `test_revisions`, `test_logprobs`, `test_follow_ups`, `jobs/test_upgrades` (ec38720e) | A request that may call a tool has revision 9 | Yes. Cases with `tool_choice: none` still have 8 |
+| `test_the_last_calls_of_a_machine_that_lost_power…` (94db7d59) | Moved to `dispatch/test_chains.py`, whose rig keeps the file of chains | Stricter: the exact pay, once, where any pay passed. The disk survives in it, as it does a loss of power |
+| `test_the_cpu_stands_in_while_the_gpu_fails` (21af4b3b) | A self-test has several known calls | Yes: all must reach the GPU |
+| `gpu/cases.py`, `test_interpreted`, `test_instructions`, `test_in_engine`, and `Copying` in `trunk/test_orders` (934b5465) | The GPU takes orders | Stricter in bits, with the module's stages. **Two refusals are no longer tested:** sums of a wrong size, which an order can't state, and a position within the context but beyond a chat's pages |
+| `test_folded`, `test_real_bytes` (65e24456, e923c1ae) | The widest width, nearly empty rows and a spoiled release. The emulator refuses 8,160 | Stricter |
+| `promises/test_carriers`, `checks/test_local` (48f264d3, 15f79737) | The rig's clock, and a run with carriers | Stricter |
+| `checks/test_dispatcher_died` (3c51ad1c) | Its hand-made calls have a fourth field | Yes: the same assertions |

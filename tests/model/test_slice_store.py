@@ -141,3 +141,14 @@ async def test_a_file_that_is_cut_short_is_named_without_a_download(model):
     async with FaultyStore(model) as store:
         with pytest.raises(BadInput, match=f"{info.hash}.*1,000 bytes"):
             await SliceStore(store.url).check_present([info])
+
+
+async def test_an_error_shows_no_signature(model, monkeypatch):
+    async def time_out(*_, **__):
+        raise TimeoutError
+
+    monkeypatch.setattr("aiohttp.TCPConnector.connect", time_out)
+    store = SliceStore("s3://models", sign=lambda name: f"http://127.0.0.1:1/{name}?X-Amz-Signature=sesame")
+    with pytest.raises(BadInput, match="is away") as failure:
+        await store.read(model.manifest.slices[0][0])
+    assert "sesame" not in str(failure.value)

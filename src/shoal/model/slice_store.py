@@ -150,5 +150,6 @@ class SliceStore:
                 raise BadInput(f"{said}: run `shoal model upload`, and let anyone read the store") from None
             raise SliceStoreAway(said) from None
         except (aiohttp.ClientError, TimeoutError) as error:
-            cause = str(error) or "it answers too slowly, or not at all"
+            cause = re.sub(r"\?\S*", "", str(error))  # An address's query may be a signature.
+            cause = cause or "it answers too slowly, or not at all"
             raise SliceStoreAway(f"the slice store {self.url} is away: {cause}") from None
