@@ -189,8 +189,10 @@ def _judge_numbers(device: str, account: Account, out: Findings) -> None:
         is_unlike = call.hedge or call.wants == SUMS or call.rows != call.interval[2]
         return is_unlike or call.interval in account.acknowledged
 
-    every = itertools.chain(*account.issued)
-    by_number = sorted(every, key=lambda call: (call.interval[:2], is_work(call), call.interval))
+    every = list(itertools.chain(*account.issued))
+    # Of calls that begin alike and may be probes, only the last to come can have used its numbers up.
+    came = {interval: at for at, interval in enumerate(dict.fromkeys(call.interval for call in every))}
+    by_number = sorted(every, key=lambda call: (call.interval[:2], is_work(call), came[call.interval]))
     for calls in by_number, *account.issued:
         for one, following in itertools.pairwise(calls):
             (run, first, pieces, _), after = one.interval, following.interval

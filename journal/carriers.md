@@ -47,6 +47,17 @@ The code was `558dd391`, which also has faster check kernels. Lines with one fig
 - **Light load** was timed only on a crowded machine. One layer at 2,000 rows a second took 449 µs a row in one full process, and 679 with three carriers. A reply's median was 35 ms against 14.
   `fifth.toml`, its lone chat and a small `shoal up` start no carriers. We did not time them.
 
+## At toy width, with drafts
+
+**`drafted-tenth.toml` became slower than 0.3.1.** A quiet 32-core machine ran it whole, in turns, on seeds 52301 to 52303. Its host disturbed the first pair. Every answer and credit was right.
+
+| | Tokens a second | A layer, ms | p99 gap, s | Median first token, s | Dispatch, µs a row |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.1 | 5,017, 5,841, 6,150 | 27.1, 23.8, 22.5 | 0.178, 0.121, 0.096 | 1.15, 1.10, 1.10 | 165, 139, 130 |
+| `ee2d6d18` | 4,539, 5,048, 5,176 | 35.6, 31.2, 29.9 | 0.138, 0.115, 0.113 | 1.29, 1.29, 1.38 | 181, 171, 168 |
+
+In the calmest pair, a layer lost 2.6 ms on the way to devices, 2.2 at them, 1.2 in the engine and 1.0 in the dispatcher. These runs don't tell carriers from [scheduling by lead](scheduling-by-lead.md), which came with them.
+
 ## One layer at 12,900 rows a second
 
 It collapsed. With six carriers it checked 3,169 rows a second, and replies' median was 181 ms. Its busiest process was full, and the emulator was idle. A tenth of the pieces were hedged, and a row brought 111 kB in place of about 65.

@@ -693,3 +693,9 @@ By reading each diff, unless a row says that it was run.
 | `test_folded`, `test_real_bytes` (65e24456, e923c1ae) | The widest width, nearly empty rows and a spoiled release. The emulator refuses 8,160 | Stricter |
 | `promises/test_carriers`, `checks/test_local` (48f264d3, 15f79737) | The rig's clock, and a run with carriers | Stricter |
 | `checks/test_dispatcher_died` (3c51ad1c) | Its hand-made calls have a fourth field | Yes: the same assertions |
+
+## 0.4.0: a call that looked like a probe
+
+The black-box check with compact proofs failed once, on `credit: distinct pieces`. Its record shows a probe with pieces 0 to 3, then a real call with piece 0, and then one from piece 1, which is right.
+The real call had one row and earned nothing, so the judge took it for a possible probe too. It sorted the two by length, and so held the probe against the third call. Now they stay in the order in which they came.
+The same record then passes. `test_numbers.py` has that case, which failed before, and three overlaps that must be noticed. No limit, seed or load changed.
