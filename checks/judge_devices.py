@@ -197,7 +197,9 @@ def _judge_numbers(device: str, account: Account, out: Findings) -> None:
         for one, following in itertools.pairwise(calls):
             (run, first, pieces, _), after = one.interval, following.interval
             apart = run != after[0] or first + pieces <= after[1]
-            shared = first == after[1] and one.interval != after and not is_work(one)
+            # The call that had a probe's numbers may have been lost with its connection.
+            follows = first == after[1] or (first < after[1] and one.line != following.line)
+            shared = follows and one.interval != after and not is_work(one)
             out.expect("credit: distinct pieces", apart or shared, device, one.interval, after)
 
 

@@ -699,3 +699,6 @@ By reading each diff, unless a row says that it was run.
 The black-box check with compact proofs failed once, on `credit: distinct pieces`. Its record shows a probe with pieces 0 to 3, then a real call with piece 0, and then one from piece 1, which is right.
 The real call had one row and earned nothing, so the judge took it for a possible probe too. It sorted the two by length, and so held the probe against the third call. Now they stay in the order in which they came.
 The same record then passes. `test_numbers.py` has that case, which failed before, and three overlaps that must be noticed. No limit, seed or load changed.
+
+The next run failed on a case that a second reader had foreseen: probes with pieces 0 to 3, a broken connection, and then calls from piece 3. The real call between them was never seen, so we infer that it was lost with the connection.
+Now a possible probe may also overlap a later call on another connection. Both records pass. **The judge can no longer notice** an overlap of an unpaid call that looks like a probe, in these two shapes. An overlap of a credited call is still noticed.
