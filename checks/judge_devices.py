@@ -182,25 +182,26 @@ def judge_devices(record: Record, skew_ms: int, out: Findings) -> None:
 
 
 def _judge_numbers(device: str, account: Account, out: Findings) -> None:
-    """A probe has the next call's numbers. Any other call ends before the next begins."""
+    """Only a probe's numbers are given again, to later calls that begin no lower."""
+    every = [
+        (call.interval, _may_be_probe(call, following, account))
+        for calls in account.issued
+        for call, following in itertools.zip_longest(calls, calls[1:])
+    ]
+    unended: list[tuple[int, Interval, bool]] = []
+    for came, (interval, may_be_probe) in sorted(enumerate(every), key=lambda each: each[1][0][:2]):
+        run, first = interval[:2]
+        unended = [each for each in unended if each[1][0] == run and first < each[1][1] + each[1][2]]
+        wrong = [one for at, one, is_free in unended if not (is_free and at < came and one != interval)]
+        out.expect("credit: distinct pieces", not wrong, device, wrong, interval)
+        unended.append((came, interval, may_be_probe))
 
-    def is_work(call: Called) -> bool:
-        """A probe earns nothing, is no hedge, asks for proofs, and has a row for each piece."""
-        is_unlike = call.hedge or call.wants == SUMS or call.rows != call.interval[2]
-        return is_unlike or call.interval in account.acknowledged
 
-    every = list(itertools.chain(*account.issued))
-    # Of calls that begin alike and may be probes, only the last to come can have used its numbers up.
-    came = {interval: at for at, interval in enumerate(dict.fromkeys(call.interval for call in every))}
-    by_number = sorted(every, key=lambda call: (call.interval[:2], is_work(call), came[call.interval]))
-    for calls in by_number, *account.issued:
-        for one, following in itertools.pairwise(calls):
-            (run, first, pieces, _), after = one.interval, following.interval
-            apart = run != after[0] or first + pieces <= after[1]
-            # The call that had a probe's numbers may have been lost with its connection.
-            follows = first == after[1] or (first < after[1] and one.line != following.line)
-            shared = follows and one.interval != after and not is_work(one)
-            out.expect("credit: distinct pieces", apart or shared, device, one.interval, after)
+def _may_be_probe(call: Called, following: Called | None, account: Account) -> bool:
+    """`following` is the next call of that run on the same connection, where none can be lost in between."""
+    if call.interval in account.acknowledged or (following and following.interval[1] != call.interval[1]):
+        return False
+    return not call.hedge and call.wants != SUMS and call.rows == call.interval[2]
 
 
 def orphaned(record: Record) -> Iterator[set[Interval]]:

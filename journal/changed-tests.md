@@ -702,3 +702,6 @@ The same record then passes. `test_numbers.py` has that case, which failed befor
 
 The next run failed on a case that a second reader had foreseen: probes with pieces 0 to 3, a broken connection, and then calls from piece 3. The real call between them was never seen, so we infer that it was lost with the connection.
 Now a possible probe may also overlap a later call on another connection. Both records pass. **The judge can no longer notice** an overlap of an unpaid call that looks like a probe, in these two shapes. An overlap of a credited call is still noticed.
+That was laxer than it had to be, so we wrote the rule again. Every overlapping pair is now compared, and not only neighbours. The earlier call must look like a probe and have earned nothing, and the next call on its connection must begin at the same number.
+If it was the last on its connection, a later call may begin inside it. That one record is also what a probe and a lost call leave, so no rule can refuse it. In `test_numbers.py`, eight of the 30 cases fail with the lax rule.
+One earlier case, `[(0, 4), (0, 6)], [(4, 16)]`, is that very record, and was refused only because both its connections had the number 0. Three cases replace it, in which the second call was paid, was a hedge, or had a successor.
