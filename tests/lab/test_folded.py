@@ -9,6 +9,7 @@ from shoal.lab.scenario import FOLDED_WIDTHS
 from shoal.model.experts import compact_numpy, expert, expert_numpy
 from shoal.model.experts.compact import compact
 from shoal.model.experts.proof import Checker
+from shoal.model.experts.slices import view_tensors
 from shoal.model.experts.work import BOTH, PROOFS, SUMS, Row, Work, encode_work
 from shoal.model.toy import make_toy
 
@@ -109,3 +110,23 @@ def test_bad_input_is_refused(pair):
             folded.compute(held, bad)
         with pytest.raises(BadInput):
             folded.CompactProof(held, bad, BINDING)
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+def test_outliers_whose_codes_add_up_beyond_a_byte(tmp_path, monkeypatch, sign):
+    """Eight codes' lengths are added within a byte, where these would wrap round to a short one."""
+
+    def basis(lines):
+        weights = np.ones((lines, folded.RANK), np.int8)
+        weights[:2] = 127
+        return weights
+
+    monkeypatch.setattr(folded, "_basis", basis)
+    monkeypatch.setattr(folded, "_tiled_basis", folded._tiled_basis.__wrapped__)
+    shape = {"layers": 1, "experts": 2, "top_k": 1, "experts_per_slice": 2, "hidden": 32, "intermediate": 256}
+    model = make_toy(tmp_path, **shape, arithmetic=2, encode_slice=folded.encode_folded)
+    held = folded.FoldedSlice(view_tensors(model.read(model.manifest.slices[0][0].hash)))
+    values = np.zeros(held.hidden, np.int8)
+    values[0] = sign
+    work = encode_work(Work(-30, BOTH, [Row(0.25, values, [(0, 0.1)])]))
+    assert folded.compute((held,), work) == expert_numpy.compute((held.dense(),), work)
