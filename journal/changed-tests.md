@@ -705,3 +705,23 @@ Now a possible probe may also overlap a later call on another connection. Both r
 That was laxer than it had to be, so we wrote the rule again. Every overlapping pair is now compared, and not only neighbours. The earlier call must look like a probe and have earned nothing, and the next call on its connection must begin at the same number.
 If it was the last on its connection, a later call may begin inside it. That one record is also what a probe and a lost call leave, so no rule can refuse it. In `test_numbers.py`, eight of the 30 cases fail with the lax rule.
 One earlier case, `[(0, 4), (0, 6)], [(4, 16)]`, is that very record, and was refused only because both its connections had the number 0. Three cases replace it, in which the second call was paid, was a hedge, or had a successor.
+
+## 0.4.0: a second reading of three changes
+
+| Test | As strict? |
+| --- | --- |
+| `checks/test_dispatcher_died` (3c51ad1c) | Yes. The fourth field is the start of a ticket's authenticator. The call and its claim have the same one, as in a real record, and no assertion changed |
+| The refused width in `lab/test_real_bytes` (65e24456) | Yes. The limit fell from 8,192 to 8,160, and the case is still the first width beyond it. `test_folded` computes at the last width within it |
+| The judge's `credit: distinct pieces` (db69dbd3) | **Nearly.** It misses some overlaps where numbers go back, as below. It raised no false alarm |
+
+We drew 100,000 records of a right dispatcher, with probes and lost calls, and as many of one that sometimes sets its numbers back. No right one was refused, and nor was a real record of 35,021 calls, with carriers killed and frozen.
+Of the others, 23,596 had two real calls that overlap, all of which the rule of 0.3.1 refuses. The new rule passed 1,604. A right dispatcher could have left 1,536 of those very records, but not the other 68.
+One is `[(0, 2)], [(2, 1)], [(0, 2)]`, with different tickets: the second call shows that the numbers were used up, and the third goes back to them.
+Asking also that a run's first numbers never fall, in the order in which a device got them, refuses all 68. The right records and the real one still pass.
+
+### A sum that got no fate
+
+That real record came from `python -m checks local --seed 9201 --seconds 90 --faults carriers --arithmetic 2 --multi-token --crowd 40 --jobs`, on five cores that other tests shared. **It failed four other checks.**
+Its coordinators were starved of CPU, and refused chats for most of the run. Five batches ended late, or not before the devices left, which broke `jobs: unwatched` and `jobs: kept`. We put that down to the overload, but did not trace each batch.
+Two honest devices then waited 60 s for the fate of their last sums, which broke `credit: all work` and `workers survive`. The others had left, so no proof came, and a dispatcher never gives up a sum whose bundle is still wanted.
+`tests/open/test_goodbye.py` shows that fault in virtual time, where the device is paid as soon as the chat stops. Telling it `unchecked` while keeping the sum would free it, but a token could then rest on work that only a claim would pay.
