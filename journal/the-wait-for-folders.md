@@ -21,11 +21,34 @@ Until the first steward has written the record, readers work it out from the sta
 | Wait only while two copies are unheard, since [each act has two](bugs/a-delete-was-confirmed-with-one-copy.md) | Built first, so that one dead machine needed no command. But an old copy of a folder counted as heard, and a snapshot from during the survivor's cut can't be told from the latest |
 | Withhold only what is dated before the rollback | Built first too. A restore with a slow clock then served deleted files |
 | Let `force-start` stand for "they are gone" | It is about `store` folders. Their machines often return with the rest intact |
-| Pause jobs during the wait | Good ones would miss their deadlines. So a cancelled one may run on, but is not shown |
+| Let jobs run during the wait, unseen | Built first, so that good ones would meet their deadlines. It cost more than time: see below |
+| Run jobs, and charge them only after the wait | A deleted prompt would still go to volunteers, and a cancelled batch would still end as completed |
+| Shut out all devices, or refuse all chats | See [bans](#bans) |
 
 **Cost.** If any coordinator stays away, `--all`, files and jobs wait for one more command, and so does the chat page, whose replies are jobs. A front that is asked for files or jobs reads the identity once a second, and in a store that has ever gone back, this record too.
 
-**What is left.** Bans are not withheld, since that would shut out every device.
+## What the wait first let through
+
+It withheld only what could be read. But the cluster also acts, and a late entry can't undo that. Each kind of entry was held against all that reads its subject, and a test showed each of these.
+
+| Only an absent folder knows | What happened during the wait | Now |
+| --- | --- | --- |
+| A job was cancelled or deleted, or its key revoked | It went to an engine, and so was charged as any job is. A batch that has ended ignores a late cancel | No job's head is read for a run or changed, and no line begins |
+| An id from 0.1 moved to a key | Whoever had the old secret took the id. The first writer keeps that record, so this lasted | No id moves |
+| A device was banned, or the terms ended | It got a new API key, which unlike the old ones was not suspended | No volunteer gets a key |
+| A name was blanked | It was public | No name is shown |
+
+The check for jobs is where their heads are read, and not where their tasks start. A front can outlive a forced start, with tasks that were only waiting for the store.
+A reply that an engine already has runs to its end, as it does in any cut. Good jobs pay with time: their deadlines run, as in an outage.
+
+## Bans
+
+A banned device can still connect during the wait. With keys it gets no work, since every key is suspended and jobs are held, and probes earn nothing.
+It gets work once the operator reinstates or makes a key, or in a cluster that needs none. It then sees those rows, and earns credit for those that it gets right. No reply changes, since all results are checked, and a ban never takes credit away.
+
+The survivor can't tell which devices are banned, so it could only shut out all, or refuse all chats. That was rejected. It would turn one missing coordinator into a full outage, and still not make a ban immediate: chats go on without the store, so a dispatcher that is cut off serves a newly banned device too. And a banned volunteer can make a new identity.
+So a ban comes late, and is never lost while a folder has it. The operator can repeat it at once.
+
 The rest [has no fix](admitted.md#no-fix-is-possible).
 
-**Tests.** `tests/store/endings/test_awaited.py`, and `test_what_a_folder_that_is_away_may_have_deleted_is_withheld`.
+**Tests.** `tests/store/endings/test_awaited.py`, `tests/front/test_folder_wait.py`, and `test_what_a_folder_that_is_away_may_have_deleted_is_withheld`.

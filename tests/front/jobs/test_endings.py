@@ -167,7 +167,7 @@ async def test_what_a_folder_that_is_away_may_have_deleted_is_withheld(rig, here
     )
     by_a_slow_clock = identity.StoreIdentity("forced", begun=1)
     await upsert(rig.store, identity.KEY, lambda _: identity.encode(by_a_slow_clock))
-    rig.fronts[0]._jobs.storage._withholds.clear()
+    rig.fronts[0]._jobs.storage.folder_wait._holds.clear()
     for fetch in (
         lambda: here.files.content(file.id),
         lambda: here.responses.retrieve(id),
@@ -176,5 +176,5 @@ async def test_what_a_folder_that_is_away_may_have_deleted_is_withheld(rig, here
         with pytest.raises(openai.InternalServerError, match="may know of a delete"):
             await fetch()
     await awaited.give_up(rig.store)
-    rig.fronts[0]._jobs.storage._withholds.clear()
+    rig.fronts[0]._jobs.storage.folder_wait._holds.clear()
     assert (await here.files.content(file.id)).content == jsonl([line("a")])

@@ -15,6 +15,7 @@ from shoal.cluster.endings.writer import Endings
 from shoal.errors import BadInput
 from shoal.front.accounts.credits import Credits
 from shoal.front.errors import ApiError
+from shoal.front.folder_wait import FolderWait
 from shoal.front.http import json_response, read_body
 from shoal.ledger import attestations
 from shoal.runtime.allowance import Allowance
@@ -29,7 +30,7 @@ UNEARNED_AT_ONCE, UNEARNED_PER_S = 64, 1 / 60
 
 class Attestations:
     def __init__(self, store: Store, credits: Credits, cluster_secret: bytes, endings: Endings) -> None:
-        self._endings = endings
+        self._endings, self._folder_wait = endings, FolderWait(store)
         self._store, self._credits, self._cluster_secret = store, credits, cluster_secret
         self._unearned = Allowance(UNEARNED_AT_ONCE, UNEARNED_PER_S, time.monotonic())
 
@@ -51,6 +52,7 @@ class Attestations:
             raise BadInput("this is not the id's secret")
         if holder := await attestations.key_of(self._store, device):
             return await self._confirm(request, device, holder)
+        await self._folder_wait.check_over()  # Another key may have come first.
         if not await self._has_earned(device, request):
             if not self._unearned.spend(1, time.monotonic()):
                 message = "This id has no credit here, and many such are being moved. Try again in a minute."

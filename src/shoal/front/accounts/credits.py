@@ -13,6 +13,7 @@ from aiohttp import web
 from shoal.cluster.bans import Bans
 from shoal.errors import BadInput
 from shoal.front.errors import ApiError
+from shoal.front.folder_wait import FolderWait
 from shoal.front.http import json_response
 from shoal.ingress.fair_queue import has_room
 from shoal.ingress.strangers import Visit
@@ -31,7 +32,8 @@ _DEVICE_ID = re.compile(r"[0-9a-f]{24}")
 
 class Credits:
     def __init__(self, store: Store, bans: Callable[[], Bans] = Bans) -> None:
-        self._new_balances = partial(Balances, store, shown=lambda device, label: bans().shown(device, label))
+        self._bans, self._folder_wait, self._may_lack_blanks = bans, FolderWait(store), False
+        self._new_balances = partial(Balances, store, shown=self._shown)
         self._balances = self._new_balances(CPU_SHARE)
         self._readers = defaultdict[str, list[Address | None]](list)
 
@@ -51,6 +53,9 @@ class Credits:
         async with self._reading("offenders", None):
             return await self._new_balances().offenders(days)
 
+    def _shown(self, device: str, label: str) -> str:
+        return "" if self._may_lack_blanks else self._bans().shown(device, label)
+
     @contextlib.asynccontextmanager
     async def _reading(self, route: str, request: web.Request | None) -> AsyncIterator[None]:
         readers = self._readers[route]
@@ -60,6 +65,7 @@ class Credits:
         readers.append(block)
         try:
             async with asyncio.timeout(CREDIT_TIMEOUT_S):
+                self._may_lack_blanks = await self._folder_wait.holds()
                 yield
         except TimeoutError:
             raise StoreAway("reading the ledger took too long") from None

@@ -12,6 +12,7 @@ from shoal.front.accounts.credits import Credits
 from shoal.front.accounts.keys import Accounts
 from shoal.front.accounts.shares import ShareTerms
 from shoal.front.errors import ApiError
+from shoal.front.folder_wait import FolderWait
 from shoal.front.http import json_response, read_json
 from shoal.ingress.strangers import Visit
 from shoal.ledger import attestations
@@ -30,6 +31,7 @@ _LOOPBACK = "localhost", "127.0.0.1", "::1"
 class VolunteerKeys:
     def __init__(self, role: Role, store: Store, accounts: Accounts, credits: Credits) -> None:
         self._role, self._store, self._accounts, self._credits = role, store, accounts, credits
+        self._folder_wait = FolderWait(store)
         self._url = (role.settings.front_url or role.settings.url).rstrip("/")
         own = {self._url}
         if not is_loopback(URL(role.settings.url).host or ""):  # Which, from elsewhere, names another host.
@@ -51,6 +53,7 @@ class VolunteerKeys:
 
     async def _give(self, request: web.Request) -> web.Response:
         device, asked = request.match_info["device"], await read_json(request, KeyRequest, MAX_BODY_BYTES)
+        await self._folder_wait.check_over()  # The device may be banned, or the terms ended.
         await self._terms()
         if not any(asks_for_key(url, device, asked) for url in self._spellings):
             raise BadInput(

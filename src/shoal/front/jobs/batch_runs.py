@@ -212,6 +212,9 @@ class _Run:
         batch, progress, id = self._batch, Progress(), objects.line_id(self._batch, index)
 
         async def attempt() -> Reply:
+            await (
+                self._storage.folder_wait.check_over()
+            )  # The store may have gone back since the batch began.
             kind = KINDS[batch.endpoint]
             return await self._runs.requester.run_line(batch.account, id, kind, entry.body, progress)
 

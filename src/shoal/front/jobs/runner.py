@@ -1,6 +1,7 @@
 """Keeps a task running for each job that is this front's, or that a client follows here."""
 
 import asyncio
+import contextlib
 import logging
 import secrets
 import time
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 
 from shoal.front.accounts.keys import Account
 from shoal.front.errors import ApiError, Unreadable
+from shoal.front.folder_wait import Withheld
 from shoal.front.ids.records import patiently
 from shoal.front.jobs.attempts import Progress
 from shoal.front.jobs.clock import Clock
@@ -271,6 +273,10 @@ class Runner:
                 if head or self.clock.earliest() > queue_entry.created_s + HEADLESS_S:
                     async with self.writing:
                         return await self.retire(queue_entry.name)
+            except Withheld:
+                with contextlib.suppress(StoreAway):
+                    await self._storage.folder_wait.until_over()
+                    continue
             except (ApiError, StoreAway) as error:
                 log.debug("the job %s must wait: %s", queue_entry.name.key, error)
             except Exception:

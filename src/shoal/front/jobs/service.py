@@ -95,5 +95,5 @@ class Jobs:
             raise ApiError(401, "invalid_api_key", NO_LISTS)
         if handler in (self._files.create, self._batches.create):
             self._requester.count_request(account)
-        await self.storage.check_served()
+        await self.storage.folder_wait.check_over()
         return await handler(request, account)
