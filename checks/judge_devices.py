@@ -182,19 +182,16 @@ def judge_devices(record: Record, skew_ms: int, out: Findings) -> None:
 
 
 def _judge_numbers(device: str, account: Account, out: Findings) -> None:
-    """Only a probe's numbers are given again, to later calls that begin no lower."""
-    every = [
-        (call.interval, _may_be_probe(call, following, account))
-        for calls in account.issued
-        for call, following in itertools.zip_longest(calls, calls[1:])
-    ]
-    unended: list[tuple[int, Interval, bool]] = []
-    for came, (interval, may_be_probe) in sorted(enumerate(every), key=lambda each: each[1][0][:2]):
-        run, first = interval[:2]
-        unended = [each for each in unended if each[1][0] == run and first < each[1][1] + each[1][2]]
-        wrong = [one for at, one, is_free in unended if not (is_free and at < came and one != interval)]
-        out.expect("credit: distinct pieces", not wrong, device, wrong, interval)
-        unended.append((came, interval, may_be_probe))
+    """A run's numbers never go back, and only a probe's are given again."""
+    least: dict[str, int] = defaultdict(int)
+    seen: set[Interval] = set()
+    for calls in account.issued:
+        for call, following in itertools.zip_longest(calls, calls[1:]):
+            run, first, pieces, _ = call.interval
+            is_new = first >= least[run] and call.interval not in seen
+            out.expect("credit: distinct pieces", is_new, device, call.interval, "from", least[run])
+            least[run] = first if _may_be_probe(call, following, account) else first + pieces
+            seen.add(call.interval)
 
 
 def _may_be_probe(call: Called, following: Called | None, account: Account) -> bool:

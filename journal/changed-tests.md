@@ -717,7 +717,7 @@ One earlier case, `[(0, 4), (0, 6)], [(4, 16)]`, is that very record, and was re
 We drew 100,000 records of a right dispatcher, with probes and lost calls, and as many of one that sometimes sets its numbers back. No right one was refused, and nor was a real record of 35,021 calls, with carriers killed and frozen.
 Of the others, 23,596 had two real calls that overlap, all of which the rule of 0.3.1 refuses. The new rule passed 1,604. A right dispatcher could have left 1,536 of those very records, but not the other 68.
 One is `[(0, 2)], [(2, 1)], [(0, 2)]`, with different tickets: the second call shows that the numbers were used up, and the third goes back to them.
-Asking also that a run's first numbers never fall, in the order in which a device got them, refuses all 68. The right records and the real one still pass.
+Asking also that a run's first numbers never fall, in the order in which a device got them, refuses all 68. The right records and the real one still pass. **That is now the rule,** and it needs no sorting.
 
 ### A sum that got no fate
 
