@@ -45,3 +45,16 @@ Only the hints, and the types of arguments between tags, still read a schema len
 
 The reader of a call's object emits a call at the same character as the old one, for every text that the old grammar allowed. So stored answers need no reader of their own.
 On 4,000 random texts of revisions 5 to 8, whole or cut, and fed in random pieces, it gave the same parts as 0.3.1's.
+
+## A second reading
+
+A model that had not written this code read it, and tried scripted replies. It found two wrong answers, neither of them in a release.
+
+- **An argument beside `arguments` was left out,** with status 200, for strict tools too. The test for a map looked only at the truth of the root's `additionalProperties`.
+  So it missed `{}`, which is how Zod spells "any value", a bare `{"type": "object"}`, and a map behind `$ref`, `allOf` or `anyOf`. A key that only `required` names, a key in another case, and arguments in a string were lost as well.
+  The test now goes through the schema's cases, as the hints do. `"properties": {}` still counts as no map, since that is how most tools without parameters are declared.
+- **Between tags, white space changed a value's type.** A key that takes no string had been given every type, and with that a string's rule for white space. So `False` and a space became a string, which is true, and so did an indented list. A strict tool got the right value.
+  Such a key now has the mark `PADDED` among its types, which an answer stores. More white space than the grammar takes gets 422, as for a strict tool.
+
+After the fixes, 2,413 random replies in the five JSON formats, fed in random pieces, gave exactly the calls that were written, streamed and whole, and in the objects of all three APIs. So did 1,820 random texts between tags.
+Another 323 and 160 were refused, and only samples of those were looked at. They and a few written by hand gave the needless 422s that [known issues](../docs/known-issues.md) lists.

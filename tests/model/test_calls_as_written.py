@@ -57,6 +57,12 @@ def test_a_call_still_needs_a_known_name_and_a_json_object(monkeypatch, written)
         ({"a": "2 million", "c": "[1]"}, {"a": "2 million", "c": [1]}),
         ({"a": "None"}, {"a": None}),
         ({}, {}),
+        ({"a": "False ", "b": " 5 "}, {"a": False, "b": " 5 "}),
+        ({"a": " 5\n"}, {"a": 5}),
+        ({"a": "  [\n    1\n  ]"}, {"a": [1]}),
+        ({"a": '\n{"b": 1} '}, {"a": {"b": 1}}),
+        ({"a": " 5 mg "}, {"a": " 5 mg "}),
+        ({"a": " "}, {"a": " "}),
     ],
 )
 def test_any_text_between_tags_is_a_value(toy, texts, expected):  # noqa: F811
@@ -102,6 +108,8 @@ def test_a_call_that_leaves_no_doubt_is_not_refused_for_what_stands_around_it(mo
         '"name": "set", "arguments": {}, "colour": "red"',
         '"name": "ping", "arguments": {}, "parameters": {"a": 5}',
         '"name": "ping", "arguments": {}, "args": [5]',
+        '"name": "pay", "arguments": {"a": 5}, "parameters": "{\\"a\\": 6}"',
+        '"name": "note", "arguments": {"label": "a"}, "Label": "b"',
         '"name": "ping", "arguments": {}, "name": "pay"',
         '"name": "ping", "arguments": {}, "n\\u0061me": "pay"',
         '"arguments": {"a": 5}, "label": "pay"',
@@ -111,6 +119,42 @@ def test_nothing_is_left_out_that_may_be_part_of_the_call(monkeypatch, members, 
     script(monkeypatch, {f"{thought}<tool_call>[{{{members}}}]": 60})
     with pytest.raises(ValueRefused):
         reply(tools(LISTED, *strict, thinking="may"))
+
+
+def with_stray_key(monkeypatch, schema):
+    constraint = Constraint.unpack(tools(LISTED).grammar)
+    script(monkeypatch, {'<tool_call>[{"name": "set", "arguments": {}, "colour": "red"}]': 60})
+    return reply(Options(grammar=replace(constraint, tools={"set": Shape(schema, False)}).pack()))
+
+
+@pytest.mark.parametrize(
+    "schema",
+    [
+        {"type": "object"},
+        {"properties": {}, "additionalProperties": {}},
+        {"properties": {}, "propertyNames": {"maxLength": 9}},
+        {"properties": {}, "$ref": "#/$defs/map", "$defs": {"map": TOOLS["set"]}},
+        {"allOf": [{"properties": {"a": DOSE}}, TOOLS["set"]]},
+        {"anyOf": [TOOLS["pay"], TOOLS["set"]]},
+        {"anyOf": [TOOLS["pay"], {"type": "object"}]},
+        {"properties": {"a": DOSE}, "required": ["colour"]},
+    ],
+)
+def test_no_spelling_of_a_schema_lets_an_argument_be_left_out(monkeypatch, schema):
+    with pytest.raises(ValueRefused, match="outside the call's arguments"):
+        with_stray_key(monkeypatch, schema)
+
+
+@pytest.mark.parametrize(
+    "schema",
+    [
+        {"type": "object", "properties": {}},
+        {"properties": {"tags": TOOLS["set"]}},
+        {"$ref": "#/$defs/pay", "$defs": {"pay": TOOLS["pay"]}},
+    ],
+)
+def test_a_tool_that_lists_its_keys_takes_no_map(monkeypatch, schema):
+    assert with_stray_key(monkeypatch, schema) == ("", [("set", "{}")])
 
 
 @pytest.mark.parametrize(

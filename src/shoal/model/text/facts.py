@@ -11,7 +11,7 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from shoal.model.text.constraints import Constraint
-from shoal.model.text.envelope import doubt_about
+from shoal.model.text.doubt import doubt_about
 from shoal.model.text.grammar import Allowed, Vocabulary
 from shoal.model.text.limits import Fields, ValueRefused
 from shoal.model.text.markup import END_THINK, Splitter

@@ -257,7 +257,7 @@ class Splitter:
             if member[1] == '"name"':
                 envelope.name = member[2][1:-1]
             else:
-                envelope.stray_keys.append(member[1][1:-1])
+                envelope.strays.append((member[1][1:-1], member[2]))
         elif closing := CLOSING.match(self._held):
             self._held, self._state, self._envelope = self._held[closing.end() :], Splitter._before_call, None
             if envelope.name and envelope.arguments and not envelope.is_streamed:

@@ -22,6 +22,7 @@ from shoal.model.text.cursor import Cursor
 FUNCTION, END_FUNCTION = "<function=", "</function>"
 PARAMETER, END_PARAMETER = "<parameter=", "</parameter>"
 OTHER_KEYS = ">"  # No key can hold this.
+PADDED = "padded"  # Among a key's types: white space around a value does not make it a string.
 PYTHONS_WORDS = {"True": "true", "False": "false", "None": "null"}
 
 Kinds = dict[str, tuple[str, ...]]  # The JSON types that each key of one tool may have, and `OTHER_KEYS`.
@@ -40,8 +41,11 @@ _NEXT_TAG = re.compile(rf"\s*(?:{PARAMETER}([^>]*)>|{END_FUNCTION})")
 
 def no_string(kinds: Collection[str]) -> str:
     """A pattern for the beginning of a value that has one of these types, and so is not a string."""
-    words = [rf"({WORDS[kind]})\n?<\/parameter>" for kind in kinds if kind in WORDS]
-    return "|".join(words + [_BRACKETS[kind] for kind in kinds if kind in _BRACKETS])
+    before, after = (r"[ \t\r\n]*",) * 2 if PADDED in kinds else ("", r"\n?")
+    words = [rf"({WORDS[kind]}){after}<\/parameter>" for kind in kinds if kind in WORDS]
+    return "|".join(
+        before + each for each in words + [_BRACKETS[kind] for kind in kinds if kind in _BRACKETS]
+    )
 
 
 def as_parameters(arguments: str) -> str:

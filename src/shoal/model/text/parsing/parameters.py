@@ -8,6 +8,7 @@ from shoal.model.text.fields import Json
 from shoal.model.text.parameters import (
     END_PARAMETER,
     OTHER_KEYS,
+    PADDED,
     PARAMETER,
     WORDS,
     Kinds,
@@ -48,8 +49,10 @@ def parameter_kinds(schema: Json, budget: Rules, is_strict: bool = True) -> Kind
         for key in keys:
             listing = [case for case in cases if any(key in each.properties for each in case)]
             met = {kind for case in listing or cases for kind in of_key(case, key)}
-            is_typed = met and (is_strict or "string" in met)
-            found[key] = tuple(kind for kind in _ANY if kind in met) if is_typed else _ANY
+            if met and not is_strict and "string" not in met:
+                found[key] = *_ANY, PADDED
+            else:
+                found[key] = tuple(kind for kind in _ANY if kind in met) or _ANY
         return found
     except TooIntricate:
         return {OTHER_KEYS: _ANY}
@@ -58,6 +61,11 @@ def parameter_kinds(schema: Json, budget: Rules, is_strict: bool = True) -> Kind
 def _kinds_met(case: Case) -> Sequence[str]:
     listed = constants(case)
     return kinds(case) if listed is None else list(map(kind_of, listed.values()))
+
+
+def _gap(read_as: Sequence[str]) -> str:
+    """Between a value and each of its tags."""
+    return r'"\n"?' if "string" in read_as and PADDED not in read_as else "SPACE"
 
 
 class Parameters(Values):
@@ -72,7 +80,7 @@ class Parameters(Values):
         self._inner, self._read_as = inner, read_as
 
     def _member(self, key: str, name: str | None, value: str) -> str:
-        gap = r'"\n"?' if "string" in self._kinds_of(name) else "SPACE"
+        gap = _gap(self._kinds_of(name))
         if name is None:  # Another choice of the schema may list a key, which is then read by its own types.
             key = rf"({key} & /[^>\n]*/ & ~{self._rules.either(map(self._strings.literal, self._read_as))})"
         tag, named = map(self._rules.terminal, [f"SPACE {exactly(PARAMETER)}", f'{key} ">" {gap}'])
@@ -117,7 +125,7 @@ class Parameters(Values):
                 yield from self._raw_string(typed, read_as)
             elif kind in read_as and kind in WORDS:
                 for word in self._json_values(typed):
-                    yield self._rules.terminal(rf'({word} & /{WORDS[kind]}/) "\n"? {_END}')
+                    yield self._rules.terminal(f"({word} & /{WORDS[kind]}/) {_gap(read_as)} {_END}")
             elif kind in read_as:
                 yield from self._as_json(typed)
 
