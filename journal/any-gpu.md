@@ -46,3 +46,13 @@ Its speed is unknown. On the software GPU, a row of eight full-size experts took
 CuPy's experts stay until a gaming GPU has timed both. If one row of eight takes under 1.2 ms here, delete them, and make `auto` the default. `gpu_choice.race` gives that figure.
 
 Not built: choosing among several GPUs, choosing again after the start, and giving way to a game before the GPU fails. If the free memory at the start is less than a slice, the worker says that its budget is too small, and does not take the CPU.
+
+## Granite on failing cards
+
+A model that had not written this code read it, and ran Granite 3.1 1B on three workers with the software GPU. For four minutes, three clients asked for replies of six tokens.
+The GPU processes of two workers got 16 signals: 8 kills, 5 freezes, and 3 pauses of 3 to 5 s. The third worker's was made to flip a bit, return noise, skip a submit or refuse memory, with its rests cut to 2 s.
+That worker withheld 6 wrong results, and ran out of memory 3 times. All 576 replies equal the reference, in text and digest, and nobody was barred. The slowest took 6.7 s, and the median 1.2 s.
+The CPU computed a share of the calls, which was not measured.
+
+That worker's child also died three times with no signal from us. The likely cause is the noise: `pack_all` packs in place, and given random 64-bit values it overruns its buffer and aborts.
+Here that only ends the child. With `--device cuda` the same code runs in the worker itself, so it is a [known issue](../docs/known-issues.md).

@@ -58,3 +58,5 @@ A model that had not written this code read it, and tried scripted replies. It f
 
 After the fixes, 2,413 random replies in the five JSON formats, fed in random pieces, gave exactly the calls that were written, streamed and whole, and in the objects of all three APIs. So did 1,820 random texts between tags.
 Another 323 and 160 were refused, and only samples of those were looked at. They and a few written by hand gave the needless 422s that [known issues](../docs/known-issues.md) lists.
+
+On a cluster with Granite, three prompts at temperature 0 gave the same calls through OpenAI's and Anthropic's SDKs, in all three APIs, streamed and whole. A dose of 650 or 2.5 came as written, and got 422 if the tool was strict.
