@@ -10,7 +10,7 @@ import safetensors.numpy
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
 from shoal.model.importing.config import read_config
-from shoal.model.importing.tensor_names import CHOICE_BIAS, EMBEDDING, end_sizes, in_layer, layer_sizes
+from shoal.model.importing.tensor_names import EMBEDDING, end_sizes, in_layer, layer_sizes
 
 CONFIG = {
     "architectures": ["DeepseekV3ForCausalLM"],
@@ -80,7 +80,7 @@ class RandomTensors:
         self.fp8 = (self.normal * FP8_RMS).clip(-448, 448).astype(ml_dtypes.float8_e4m3fn)
 
     def make(self, name: str, size: list[int]) -> dict[str, np.ndarray]:
-        if name.endswith(CHOICE_BIAS):
+        if name.endswith("correction_bias"):
             return {name: self.rng.normal(0, 0.02, size).astype(np.float32)}
         if len(size) == 1:
             return {name: self.rng.uniform(0.7, 1.3, size).astype(ml_dtypes.bfloat16)}

@@ -66,7 +66,7 @@ def test_smoke(start, tmp_path):
 
 
 @pytest.mark.cluster
-@pytest.mark.parametrize("scenario", ["faults-short.toml", "faults-deepseek.toml"])
+@pytest.mark.parametrize("scenario", ["faults-short.toml", "faults-deepseek.toml", "faults-sparse.toml"])
 def test_faults(start, tmp_path, scenario):
     finish(start(SCENARIOS / scenario, "--out", tmp_path / "out"))
     report = json.loads((tmp_path / "out" / "report.json").read_text())

@@ -1,5 +1,6 @@
 """Tiny checkpoints of each family, made by `transformers`."""
 
+import copy
 import json
 
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers, trainers
@@ -52,7 +53,28 @@ DEEPSEEK = {
     "v_head_dim": 48,
     "rope_parameters": YARN | {"mscale": 1.0, "mscale_all_dim": 1.0},
 }
+INDEXER = {"index_n_heads": 16, "index_head_dim": 32, "index_topk": 64}
+GLM_5 = DEEPSEEK | INDEXER | {"model_type": "glm_moe_dsa", "rope_parameters": COMMON["rope_parameters"]}
+GLM_4 = {
+    "model_type": "glm4_moe",
+    "intermediate_size": 176,
+    "moe_intermediate_size": 48,
+    "n_routed_experts": 8,
+    "head_dim": 64,
+}
+MINIMAX = {"model_type": "minimax_m2", "num_local_experts": 8, "intermediate_size": 48, "head_dim": 64}
+SPARSE_FAMILIES = {
+    "deepseek": DEEPSEEK | INDEXER | {"model_type": "deepseek_v32"},
+    "glm": GLM_5,
+    "glm that reuses choices": GLM_5 | {"index_topk_freq": 2, "index_skip_topk_offset": 1},
+}
 FAMILIES = {
+    "glm": GLM_4,
+    "glm with biases and norms": GLM_4
+    | {"attention_bias": True, "use_qk_norm": True, "routed_scaling_factor": 2.5},
+    "deepseek as glm's lite": DEEPSEEK
+    | {"model_type": "glm4_moe_lite", "rope_parameters": COMMON["rope_parameters"]},
+    "minimax": MINIMAX | {"rotary_dim": 32},
     "llama": LLAMA,
     "deepseek": DEEPSEEK,
     "deepseek with its other settings": DEEPSEEK
@@ -79,7 +101,7 @@ def make_checkpoint(folder, settings, dtype="bfloat16"):
     torch.manual_seed(0)
     torch.set_num_threads(1)
     peer = transformers.AutoModelForCausalLM.from_config(
-        transformers.AutoConfig.for_model(**COMMON | settings)
+        transformers.AutoConfig.for_model(**copy.deepcopy(COMMON | settings))
     )
     with torch.no_grad():
         for name, weight in peer.named_parameters():

@@ -107,7 +107,7 @@ def test_qwens_blocks_match_what_transformers_reads_from_them(checkpoint, tmp_pa
         (compressed() | {"transform_config": {"config_groups": {"R1": {}}}}, "transform_config"),
         (compressed() | {"sparsity_config": {"format": "sparse-24-bitmask"}}, "sparsity_config"),
         (compressed(group_size=32) | {"weight_block_size": [8, 8]}, "several sizes of block"),
-        ({"quant_method": "modelopt", "quant_algo": "NVFP4", "ignore": ["a"] * 999}, "NVFP4"),
+        ({"quant_method": "modelopt", "quant_algo": "NVFP4_AWQ", "ignore": ["a"] * 999}, "NVFP4_AWQ"),
         ({"quant_method": "mxfp4"}, "mxfp4"),
         ({"quant_method": "fp8", "expert_dtype": "fp4"}, "expert_dtype = 'fp4'"),
         ("fp8", "quantization_config = 'fp8'"),

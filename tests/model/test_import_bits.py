@@ -13,7 +13,7 @@ from safetensors.numpy import load_file, save_file
 from shoal.errors import BadInput
 from shoal.model.importing import import_model
 from shoal.model.importing.config import read_config
-from shoal.model.importing.fp8 import read_fp8
+from shoal.model.importing.quantization import read_quantization
 from shoal.model.trunk.rope import rope_frequencies, rope_table
 from tests.model.checkpoints import COMMON, GRANITE, QWEN, make_checkpoint
 from tests.model.test_import_runs import SAME
@@ -50,7 +50,7 @@ def test_an_infinite_setting_is_refused_by_name():
 
 
 def test_modelopts_block_scales_are_read():
-    fp8 = read_fp8({"quant_method": "modelopt", "quant_algo": "FP8_PB_WO", "group_size": 128})
+    fp8, _ = read_quantization({"quant_method": "modelopt", "quant_algo": "FP8_PB_WO", "group_size": 128})
     assert fp8.block_of("scale", [256, 256], [2, 1, 2, 1]) == (128, 128)
 
 

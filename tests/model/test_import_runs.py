@@ -25,7 +25,7 @@ from shoal.model.format import Model
 from shoal.model.importing import find_or_import, import_model, importer
 from shoal.model.importing.calibration import calibrate
 from shoal.model.importing.checkpoint import Checkpoint
-from shoal.model.importing.config import Config
+from shoal.model.importing.families import Config
 from shoal.model.picks import read_slice_picks
 from shoal.model.slice_store import SliceStore
 from tests.model.checkpoints import DEEPSEEK, edit_json, make_checkpoint

@@ -22,7 +22,7 @@ from tests.model.checkpoints import DEEPSEEK, FAMILIES, edit_json, make_checkpoi
 
 # Granite's multipliers damp what each layer adds. DeepSeek's sharper attention and larger gates amplify it:
 # `transformers` itself is off by 0.038 with weights rounded to int8, and a wrong setting by 0.1 or more.
-LIMITS = {"granite": 0.012, "llama": 0.03, "qwen": 0.04, "deepseek": 0.055}
+LIMITS = {"granite": 0.012, "llama": 0.03, "qwen": 0.04, "glm": 0.04, "minimax": 0.04, "deepseek": 0.055}
 MESSAGES = [
     {"role": "system", "content": " Café 🐟 "},
     {"role": "user", "content": " ".join(toy_words()[:90])},

@@ -77,7 +77,7 @@ def errors(ours, theirs):
     return [np.median(np.linalg.norm(a - b, axis=1) / np.linalg.norm(b, axis=1)) for a, b in pairs]
 
 
-@pytest.mark.parametrize("family", [name for name in FAMILIES if "deepseek" in name])
+@pytest.mark.parametrize("family", [name for name in FAMILIES if "deepseek" in name or "glm" in name])
 def test_its_logits_are_within_rounding_of_float32(tmp_path, family):
     peer, rest = make_checkpoint_with_module(tmp_path / "checkpoint", FAMILIES[family])
     ours = list(our_logits(import_model(tmp_path / "checkpoint", tmp_path / "model", slice_mb=0.12)))

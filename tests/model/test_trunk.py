@@ -7,20 +7,21 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
 from shoal.errors import BadInput
 from shoal.model.arithmetic import EXP_ONE, EXP_SIZE, TABLE_STEPS
 from shoal.model.experts.expert import WrongArithmetic
 from shoal.model.experts.work import read_rows
-from shoal.model.format import Architecture, Latent, SigmoidRouter
+from shoal.model.format import Architecture, Indexer, Latent, SigmoidRouter
 from shoal.model.trunk import kv_cache
 from shoal.model.trunk.check import check_known_answer, random_weights
 from shoal.model.trunk.kv_cache import PAGE_TOKENS, KVCache, kv_bytes_per_token
 from shoal.model.trunk.native import BUILDS, NativeTrunk, native_sampler
 from shoal.model.trunk.noise import float_noise
 from shoal.model.trunk.sampling import sample_numpy
-from shoal.model.trunk.spec import NumpyTrunk
+from shoal.model.trunk.spec import NumpyTrunk, as_states
 
 every_build = pytest.mark.parametrize("build", ["numpy", *BUILDS])
 
@@ -75,7 +76,22 @@ def expert_output_recipes(rng, **fixed):
     return random_shape(rng, **drawn | fixed)
 
 
-every_kind = pytest.mark.parametrize("draw_shape", [random_shape, expert_output_recipes])
+def newer_attention(rng, **fixed):
+    """Sparse, or else with a part of each head left out of RoPE."""
+    shape = expert_output_recipes(rng, **fixed)
+    if not shape.latent:
+        unturned = rng.choice([2, shape.head_dim // 2, shape.head_dim - 2])
+        return replace(shape, unturned=unturned, qk_norm=True, norm_spans_heads=rng.random() < 0.6)
+    indexer = Indexer(
+        heads=rng.choice([1, 4, 35]),
+        key_dim=shape.head_dim + rng.choice([0, 16, 64]),
+        positions=rng.choice([16, 32, 80]),
+        reusing_layers=tuple(at for at in range(1, shape.depth) if rng.random() < 0.5),
+    )
+    return replace(shape, indexer=indexer, latent=replace(shape.latent, query_rank=rng.choice([16, 96])))
+
+
+every_kind = pytest.mark.parametrize("draw_shape", [random_shape, expert_output_recipes, newer_attention])
 
 
 class Sequence:
@@ -84,7 +100,7 @@ class Sequence:
     def __init__(self, shape, label, length):
         self.shape, self.length = shape, length
         self.cache = KVCache(shape, length)
-        self.hidden = float_noise(label, length, shape.hidden)
+        self.hidden = as_states(shape, float_noise(label, length, shape.hidden))
         self.expert_output = float_noise(f"{label} mixed", shape.layers, length, shape.hidden)
         self.rows = [b""] * shape.layers
         self.done = [0] * shape.layers

@@ -30,7 +30,8 @@ def error_object(error: Json) -> Json:
     """From OpenAI's. Agents shorten their conversation when they read Anthropic's words for a long one."""
     fields = error["error"]
     usual = "api_error" if fields["status"] >= 500 else "invalid_request_error"
-    message = "prompt is too long. " * (fields["code"] == TooLong.code) + fields["message"]
+    is_long = fields["code"] == TooLong.code and fields["param"] != "max_tokens"
+    message = "prompt is too long. " * is_long + fields["message"]
     own = {"type": _ERROR_TYPES.get(fields["status"], usual), "message": message}
     if fields["param"] == "thread":  # The SDKs' tool runners then send the whole conversation.
         own["details"] = {"error_code": "thread_unsupported_request"}

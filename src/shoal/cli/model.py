@@ -52,9 +52,10 @@ def command() -> None:
 @click.option("--context", default=8192, help="In tokens.")
 @click.option(
     "--architecture",
-    type=click.Choice(["plain", "deepseek_v3"]),
+    type=click.Choice(["plain", "deepseek_v3", "glm_moe_dsa"]),
     default="plain",
-    help="deepseek_v3 has latent attention, a sigmoid router, shared experts and an added dense layer.",
+    help="deepseek_v3 has latent attention, a sigmoid router, shared experts and an added dense layer. "
+    "glm_moe_dsa also has sparse attention.",
 )
 @click.option("--arithmetic", default=1, help="Its level. Imports have 2, which allows compact proofs.")
 @click.option("--multi-token", is_flag=True, help="Add a module that drafts, as DeepSeek-V3 has.")

@@ -10,6 +10,7 @@ import msgspec
 
 from shoal.errors import BadInput
 from shoal.lab.fields import LIMITABLE_FIELDS
+from shoal.model.toy import ToyArchitecture
 from shoal.system.texts import read_text
 
 Z_95 = 1.6448536269514722  # the 95th percentile of the standard normal distribution
@@ -74,7 +75,7 @@ class ModelShape(StrictTable, frozen=True, kw_only=True):
     hot_experts: Share
     hot_share: Share
     hot_layout: Literal["scattered", "adjacent"] = "scattered"
-    architecture: Literal["plain", "deepseek_v3", "deepseek_v3_cache", "deepseek_v3_trunk"] = "plain"
+    architecture: ToyArchitecture = "plain"
     arithmetic: Literal[1, 2] = 2
     folded: bool = False
     full_hidden: Width

@@ -42,15 +42,16 @@ _LATENT_RANGES = {
     "key_dim": (16, 256, 16),
     "value_dim": (16, 256, 16),
 }
+_INDEXER_RANGES = {"heads": (1, 256, 1), "key_dim": (16, 256, 16), "positions": (16, 16384, 16)}
 
 
-def _check_ranges(struct: msgspec.Struct, ranges: dict[str, tuple[int, int, int]]) -> None:
+def _check_ranges(struct: msgspec.Struct, ranges: dict[str, tuple[int, int, int]], whose: str = "") -> None:
     for name, (least, most, step) in ranges.items():
         value = getattr(struct, name)
         if not least <= value <= most:
-            raise BadInput(f"{name} must be from {least} to {most}, not {value}")
+            raise BadInput(f"{whose}{name} must be from {least} to {most}, not {value}")
         if value % step:
-            raise BadInput(f"{name} must be a multiple of {step}, not {value}")
+            raise BadInput(f"{whose}{name} must be a multiple of {step}, not {value}")
 
 
 class Latent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -63,6 +64,18 @@ class Latent(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
     def __post_init__(self) -> None:
         _check_ranges(self, _LATENT_RANGES)
+
+
+class Indexer(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Makes latent attention sparse: a row attends only to the positions that this scores highest."""
+
+    heads: int
+    key_dim: int  # The first `head_dim` of these turn with RoPE.
+    positions: int
+    reusing_layers: tuple[int, ...] = ()  # These have none, and keep the last choice. Dense ones count too.
+
+    def __post_init__(self) -> None:
+        _check_ranges(self, _INDEXER_RANGES, "the indexer's ")
 
 
 class SigmoidRouter(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -96,6 +109,9 @@ class Architecture(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     latent: Latent | None = None  # None for grouped attention.
     sigmoid_router: SigmoidRouter | None = None  # None for a softmax.
     draft_layers: int = 0  # A multi-token module's. It comes after the others, and no reply depends on it.
+    unturned: int = 0  # Of a head's values in grouped attention, so many of the last are left out of RoPE.
+    norm_spans_heads: bool = False  # `qk_norm` takes all queries as one vector, and all keys as another.
+    indexer: Indexer | None = None
 
     def __post_init__(self) -> None:
         _check_ranges(self, _RANGES)
@@ -113,8 +129,7 @@ class Architecture(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
             raise BadInput(f"top_k ({self.top_k}) must not exceed experts ({self.experts})")
         if self.heads % self.kv_heads:
             raise BadInput(f"heads ({self.heads}) must be a multiple of kv_heads ({self.kv_heads})")
-        if self.latent and (self.kv_heads > 1 or self.qk_norm):
-            raise BadInput("latent attention has one of kv_heads, and no qk_norm")
+        self._check_attention()
         if router := self.sigmoid_router:
             size, spare = divmod(self.experts, router.groups)
             if spare or size < 2 or size * router.top_groups < self.top_k:
@@ -122,6 +137,36 @@ class Architecture(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
                     f"{self.experts} experts must make {router.groups} equal groups of two or more, "
                     f"and {router.top_groups} of those must hold top_k ({self.top_k})"
                 )
+
+    def _check_attention(self) -> None:
+        _check_ranges(self, {"unturned": (0, 0 if self.latent else self.head_dim - 2, 2)})
+        if self.latent and (self.kv_heads > 1 or self.qk_norm):
+            raise BadInput("latent attention has one of kv_heads, and no qk_norm")
+        if self.norm_spans_heads and not self.qk_norm:
+            raise BadInput("norm_spans_heads needs qk_norm")
+        if self.indexer and not (self.latent and self.latent.query_rank):
+            raise BadInput("an indexer needs latent attention with a query_rank")
+        if self.indexer and self.indexer.key_dim < self.head_dim:
+            raise BadInput(f"the indexer's key_dim must be at least RoPE's width, {self.head_dim}")
+
+    @property
+    def rope_dim(self) -> int:
+        return self.head_dim - self.unturned
+
+    @property
+    def state_width(self) -> int:
+        """Of what a row takes from layer to layer: its hidden state, and then the positions that it chose."""
+        return self.hidden + (self.indexer.positions if self.indexer else 0)
+
+    @property
+    def norm_widths(self) -> tuple[int, int]:
+        """Of grouped attention's norms, for queries and for keys."""
+        heads = (self.heads, self.kv_heads) if self.norm_spans_heads else (1, 1)
+        return heads[0] * self.head_dim, heads[1] * self.head_dim
+
+    def indexer_at(self, index: int) -> Indexer | None:
+        """`index` counts the dense layers too."""
+        return None if self.indexer and index in self.indexer.reusing_layers else self.indexer
 
     @property
     def depth(self) -> int:
@@ -192,6 +237,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
                 f"and this Shoal has levels 1 to {ARITHMETIC_LEVEL}"
             )
         shape = self.architecture
+        if shape.indexer and not shape.indexer_at(0):
+            raise BadInput("the first layer has no earlier choice of positions to reuse")
         counts = dict.fromkeys(("slices", "floors"), shape.served_layers)
         for name, count in (counts | {"layers": shape.depth, "draft_layers": shape.draft_layers}).items():
             if len(getattr(self, name)) != count:

@@ -19,7 +19,7 @@ from shoal.model.trunk.check import check_known_answer
 from shoal.model.trunk.kv_cache import KVCache
 from shoal.model.trunk.native import NativeTrunk
 from shoal.model.trunk.sampling import FIRST_DIGEST, chain, sample_numpy
-from shoal.model.trunk.spec import NumpyTrunk
+from shoal.model.trunk.spec import NumpyTrunk, as_states
 from shoal.model.trunk.weights import Weights
 
 ROWS_PER_PASS = 512
@@ -91,13 +91,14 @@ class Reference:
     def _extend(self, tokens: Sequence[int], first: int) -> Floats:
         """Appends the tokens to the remembered sequence, and returns the logits after `tokens[first:]`."""
         hidden, position = self._weights.ends.embedding.take(tokens, axis=0), len(self._tokens)
+        row_bytes, hidden = hidden[0].nbytes, as_states(self._shape, hidden)
         (rows,), expert_output = self._trunk.advance([(self._cache, hidden, position, 0, None)]), None
         for layer, slices in enumerate(self._slices):
             if layer:
                 (rows,) = self._trunk.advance([(self._cache, hidden, position, layer, expert_output)])
             expert_output = run_experts(slices, self._floors[layer], rows, self._shape.top_k, self._compute)
         self._tokens += tokens
-        wanted = (hidden[first:], expert_output and expert_output[hidden[:first].nbytes :])
+        wanted = (hidden[first:], expert_output and expert_output[first * row_bytes :])
         return self._trunk.logits([wanted] if first < len(tokens) else [])
 
     def _keep_prefix(self, tokens: Sequence[int], capacity: int) -> None:

@@ -18,7 +18,7 @@ from shoal.model.trunk.kv_cache import KVCache
 from shoal.model.trunk.layerwise import single_layer
 from shoal.model.trunk.native import NativeTrunk
 from shoal.model.trunk.sampling import sample_numpy
-from shoal.model.trunk.spec import NumpyTrunk, add_experts
+from shoal.model.trunk.spec import NumpyTrunk, add_experts, as_states
 from shoal.model.trunk.weights import Weights, load_ends, load_layer
 from shoal.system.cores import usable_cores
 
@@ -67,7 +67,7 @@ class Sweeper:
 
         `on_rows` is shown what each layer sends to its experts.
         """
-        hidden = self._ends.embedding.take(list(itertools.chain(*sequences)), axis=0)
+        hidden = as_states(self._shape, self._ends.embedding.take(list(itertools.chain(*sequences)), axis=0))
         cuts = list(itertools.accumulate(map(len, sequences)))[:-1]
         for index, info in enumerate(self._model.manifest.layers):
             layer = load_layer(self._model.path(info.hash), self._shape, index)
@@ -80,7 +80,7 @@ class Sweeper:
                 if index < self._shape.depth - 1:  # The logits add the last layer's.
                     hidden = add_experts(hidden, expert_output, layer.routing)
             self._on_layer()
-        last_output = np.frombuffer(expert_output, np.float32).reshape(hidden.shape)
+        last_output = np.frombuffer(expert_output, np.float32).reshape(len(hidden), -1)
         parts = zip(sequences, np.split(hidden, cuts), np.split(last_output, cuts), strict=True)
         return [Swept(tokens, trunk, own_hidden, own_output) for tokens, own_hidden, own_output in parts]
 

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Literal
+from typing import Literal, get_args
 
 import msgspec
 import numpy as np
@@ -16,6 +16,7 @@ from shoal.model.format import (
     Architecture,
     FileInfo,
     FolderWriter,
+    Indexer,
     Latent,
     Manifest,
     Model,
@@ -32,6 +33,8 @@ from shoal.system.cores import usable_cores
 __all__ = ["make_seeded", "make_toy", "toy_words", "vary_toy"]
 
 MAX_EXPERT_BYTES = 16 * 2**30
+
+ToyArchitecture = Literal["plain", "deepseek_v3", "deepseek_v3_cache", "deepseek_v3_trunk", "glm_moe_dsa"]
 
 _HEAD_DIM = 16
 _SKEW_SAMPLES = 4096
@@ -64,7 +67,7 @@ def make_toy(
     hot_share: float = 0.4,
     hot_layout: Literal["scattered", "adjacent"] = "scattered",
     context: int = 8192,
-    architecture: Literal["plain", "deepseek_v3", "deepseek_v3_cache", "deepseek_v3_trunk"] = "plain",
+    architecture: ToyArchitecture = "plain",
     with_slices: bool = True,
     arithmetic: int = 1,  # So that a seed gives the version that it always gave.
     multi_token: bool = False,
@@ -82,11 +85,10 @@ def make_toy(
         shape = _with_deepseeks_cache(shape)
     elif architecture == "deepseek_v3_trunk":
         shape = _with_deepseeks_trunk(shape)
+    elif architecture == "glm_moe_dsa":
+        shape = _with_indexer(_like_deepseek(shape))
     elif architecture != "plain":
-        raise BadInput(
-            "architecture must be 'plain', 'deepseek_v3', 'deepseek_v3_cache' or 'deepseek_v3_trunk', "
-            f"not {architecture!r}"
-        )
+        raise BadInput(f"architecture must be one of {get_args(ToyArchitecture)}, not {architecture!r}")
     shape = msgspec.structs.replace(shape, draft_layers=int(multi_token))
     skew = _Skew(float(hot_experts), float(hot_share), hot_layout)
     if experts_per_slice < 1:
@@ -221,6 +223,13 @@ def _like_deepseek(shape: Architecture) -> Architecture:
         latent=Latent(query_rank=32, rank=32, key_dim=_HEAD_DIM, value_dim=_HEAD_DIM),
         sigmoid_router=SigmoidRouter(groups=groups, top_groups=max(groups // 2, 1)),
     )
+
+
+def _with_indexer(shape: Architecture) -> Architecture:
+    """It chooses so few positions that even short chats are sparse. Every other layer reuses a choice."""
+    reusing = tuple(range(2, shape.depth, 2))
+    indexer = Indexer(heads=4, key_dim=2 * _HEAD_DIM, positions=16, reusing_layers=reusing)
+    return msgspec.structs.replace(shape, indexer=indexer)
 
 
 def _with_deepseeks_trunk(shape: Architecture) -> Architecture:

@@ -57,7 +57,7 @@ def toy_ends(label: str, shape: Architecture) -> Ends:
     head.bias[len(toy_words()) :] = NEVER
     return Ends(
         embedding=float_noise(f"{label} embedding", shape.vocab, shape.hidden),
-        rope=rope_table(shape.context, rope_frequencies(shape.head_dim, 10_000.0)),
+        rope=rope_table(shape.context, rope_frequencies(shape.rope_dim, 10_000.0)),
         norm=np.ones(shape.hidden, np.float32),
         head=head,
         sigmoid=sigmoid_table() if shape.uses_sigmoid else ABSENT,

@@ -18,7 +18,7 @@ from tests.promises.toys import HIDDEN, TEMPERATURE, TOP_K, TOP_P, Reply, weight
 LAYERS = 12
 
 
-@pytest.fixture(scope="module", params=["plain", "deepseek_v3"])
+@pytest.fixture(scope="module", params=["plain", "deepseek_v3", "glm_moe_dsa"])
 def model(request, tmp_path_factory):
     shape = {"layers": LAYERS, "experts": 8, "hidden": HIDDEN, "intermediate": 16, "context": 256}
     return make_toy(tmp_path_factory.mktemp("toy"), **shape, architecture=request.param, multi_token=True)
@@ -60,7 +60,7 @@ def in_one_go(model, tokens, guesses=0, seed=1):
     ((hidden, rows),) = module.follow_model([DraftStep(cache, 0, hidden, expert_output, tokens[1:])])
     chain = []
     for at in range(end, end + guesses):
-        hidden, expert_output = hidden[-1:], experts(model, LAYERS, rows)[-hidden[0].nbytes :]
+        hidden, expert_output = hidden[-1:], experts(model, LAYERS, rows)[-4 * HIDDEN :]
         chain.append(sample(module.logits([(hidden, expert_output)])[0], seed, at + 1, TEMPERATURE, TOP_P))
         ((hidden, rows),) = module.follow_itself([DraftStep(cache, at, hidden, expert_output, chain[-1:])])
     return cache, chain

@@ -75,6 +75,8 @@ async def test_refusals_have_anthropics_form(rig):
         assert (await refusal(client.messages.batches.list()._get_page()))[:2] == (404, "not_found_error")
         status, kind, message = await refusal(client.messages.create(**chat("ab " * 40_000)))
         assert (status, kind) == (400, "invalid_request_error") and message.startswith("prompt is too long")
+        status, _, message = await refusal(client.messages.create(**HELLO | {"max_tokens": 9000}, timeout=60))
+        assert status == 400 and "max_tokens can be at most" in message and "too long" not in message
         await client.messages.count_tokens(**count)
         assert (await refusal(client.messages.create(**HELLO)))[:2] == (429, "rate_limit_error")
 

@@ -23,7 +23,7 @@ from shoal.model.trunk.forward import fastest_kernels
 from shoal.model.trunk.kv_cache import KVCache
 from shoal.model.trunk.layerwise import single_layer
 from shoal.model.trunk.multi_token import Joiner
-from shoal.model.trunk.spec import add_experts
+from shoal.model.trunk.spec import add_experts, as_states
 from shoal.model.trunk.weights import DraftLayer, Ends, Layer, Weights
 from shoal.system.cores import usable_cores
 
@@ -43,7 +43,7 @@ class Calibration:
         self._ends = ends
         self._pool = pool
         self._threads = threads
-        self.hidden = ends.embedding.take(tokens, axis=0)  # Before the next layer.
+        self.hidden = as_states(shape, ends.embedding.take(tokens, axis=0))  # Before the next layer.
 
     def pass_dense(self, layer: Layer) -> None:
         if self._shape.layers:

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -12,12 +12,15 @@ from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats
 from shoal.model.importing import tensor_names
 from shoal.model.importing.config import read_config
-from shoal.model.importing.fp8 import SCALE_SUFFIXES, UNUSED_SCALE
-from shoal.model.importing.shard import FLOAT_TYPES, FP8, StoredTensor, list_tensors
+from shoal.model.importing.encodings import Encoding, Plain
+from shoal.model.importing.quantization import UNUSED_TENSOR
+from shoal.model.importing.shard import StoredTensor, list_tensors
 from shoal.model.importing.source import FolderSource, read_json
-from shoal.model.importing.tensor_names import EMBEDDING, HEAD, NEWER_ROUTER, expert_name, in_layer
+from shoal.model.importing.tensor_names import EMBEDDING, HEAD, INDEXER, NEWER_ROUTER, expert_names, in_layer
 
 _ROPE_BUFFER = "rotary_emb.inv_freq"  # Older checkpoints hold it, and `transformers` computes it anew.
+
+_Value = TypeVar("_Value")
 
 
 class Checkpoint:
@@ -31,7 +34,7 @@ class Checkpoint:
         self.config = read_config(_read_settings(source.folder))
         shards, index = source.weight_files(self.config.weights_file)
         self._stored: dict[str, StoredTensor] = {}
-        self._shard_of = index.weight_map
+        self._shard_of = self._of_text(index.weight_map)
         self._shard_bytes = 0
         if all(map(source.is_here, shards)):
             self._list_all(shards)
@@ -49,6 +52,7 @@ class Checkpoint:
         self._shard_of = {name: shard for name, shard in self._shard_of.items() if not self._is_spare(name)}
         self._aliases = self._tie()
         self._parts = self._expected_parts()
+        self._sizes = {name: size for sizes in self._parts for name, size in sizes.items()}
         self._check_names()
         if self._stored:
             for sizes in self._parts:
@@ -75,7 +79,7 @@ class Checkpoint:
         self._source.discard(self._shards(range(part)) - later)
         self._source.fetch(sorted(needed))
         for shard in {self._shard_of[name] for name in self._names([part]) if name not in self._stored}:
-            listed = list_tensors(self._source.path(shard))
+            listed = self._of_text(list_tensors(self._source.path(shard)))
             indexed = {name for name, its_shard in self._shard_of.items() if its_shard == shard}
             if {name for name in listed if not self._is_spare(name)} != indexed:
                 raise BadInput(f"the checkpoint's {shard} has other tensors than its index says")
@@ -83,17 +87,14 @@ class Checkpoint:
         self._check_sizes(self._parts[part])
 
     def size(self, name: str) -> list[int]:
-        return self._stored[self._aliases.get(name, name)].shape
+        return self._sizes[name]
 
     def tensor(self, name: str, start: int = 0, end: int | None = None) -> Floats:
         """A range of its first axis."""
         name = self._aliases.get(name, name)
-        stored = self._stored[name]
-        end = stored.shape[0] if end is None else min(end, stored.shape[0])
-        if self.config.fp8 and (scales := self._scales_name(name)):
-            tensor = self.config.fp8.read(stored, self._stored[scales], start, end)
-        else:
-            tensor = stored.read(start, end)
+        encoding, rows = self._encoding(name), self._sizes[name][0]
+        stored = [self._stored[name + suffix] for suffix in encoding.suffixes]
+        tensor = encoding.read(stored, start, rows if end is None else min(end, rows))
         if not np.isfinite(tensor).all():
             raise BadInput(f"the checkpoint's tensor {name} has values that are not finite")
         return tensor
@@ -102,38 +103,55 @@ class Checkpoint:
         """The gate's rows, then the others, in one or two arrays."""
         if self._stacks:
             return list(self.tensor(in_layer(index, self._stacks.gate_up), expert, expert + 1))
-        names = (f"{expert_name(self.config, expert)}.{part}_proj.weight" for part in ("gate", "up"))
-        return [self.tensor(in_layer(index, name)) for name in names]
+        return [self.tensor(in_layer(index, name)) for name in expert_names(self.config, expert)[:2]]
 
     def down(self, index: int, expert: int) -> Floats:
         if self._stacks:
             return self.tensor(in_layer(index, self._stacks.down), expert, expert + 1).squeeze(axis=0)
-        return self.tensor(in_layer(index, f"{expert_name(self.config, expert)}.down_proj.weight"))
+        return self.tensor(in_layer(index, expert_names(self.config, expert)[2]))
 
     def _list_all(self, shards: list[str]) -> None:
         """The index only names the files. Of a tensor that two of them hold, the later file's counts."""
         self._shard_of = {}
         for shard in shards:
-            listed = list_tensors(self._source.path(shard))
+            listed = self._of_text(list_tensors(self._source.path(shard)))
             self._stored |= listed
             self._shard_of |= dict.fromkeys(listed, shard)
 
     def _has_multi_token_module(self) -> bool:
         """A whole one. A fine-tune's config often names it, though its tensors were not saved."""
         sizes = tensor_names.layer_sizes(self.config, self.config.architecture.depth, self._stacks)
-        return bool(self.config.spare_layers) and sizes.keys() <= self._shard_of.keys()
+        return bool(self.config.spare_layers) and all(map(self._has, sizes))
 
     def _is_spare(self, name: str) -> bool:
         shape, count = self.config.architecture, self.config.spare_layers
         spare = [in_layer(index) for index in range(shape.cached_layers, shape.depth + count)]
         spare += [in_layer(shape.depth, copied) for copied in tensor_names.COPIED_ENDS if count]
-        is_unused_scale = bool(self.config.fp8 and UNUSED_SCALE.search(name))
-        return name.startswith(tuple(spare)) or name.endswith(_ROPE_BUFFER) or is_unused_scale
+        spare += [
+            in_layer(index, INDEXER) for index in (shape.indexer.reusing_layers if shape.indexer else ())
+        ]
+        is_unused = bool(self.config.quantization and UNUSED_TENSOR.search(name))
+        return name.startswith(tuple(spare)) or name.endswith(_ROPE_BUFFER) or is_unused
 
-    def _scales_name(self, name: str) -> str:
-        """Empty if that tensor has none."""
-        names = (name + suffix for suffix in SCALE_SUFFIXES if self.config.fp8)
-        return next((each for each in names if each in self._shard_of), "")
+    def _of_text(self, by_name: dict[str, _Value]) -> dict[str, _Value]:
+        """Named as in a model of text alone."""
+        if not self.config.has_pictures:
+            return by_name
+        return {
+            # `transformers` 5 saves the layers under the name of the encoder's.
+            name.removeprefix("language_model.").replace("model.blocks.", "model.layers."): each
+            for name, each in by_name.items()
+            if not name.removeprefix("model.").startswith(("vision_tower.", "mm_projector."))
+        }
+
+    def _encoding(self, name: str) -> Encoding:
+        for encoding in self.config.quantization or ():
+            if all(name + suffix in self._shard_of for suffix in encoding.suffixes):
+                return encoding
+        return Plain()
+
+    def _has(self, name: str) -> bool:
+        return name + self._encoding(name).suffixes[0] in self._shard_of
 
     def _tie(self) -> dict[str, str]:
         """Either of a tied pair stands in for the other. If both are there, each keeps its own values."""
@@ -149,9 +167,8 @@ class Checkpoint:
 
     def _names(self, parts: Iterable[int]) -> list[str]:
         """Those of their tensors that are stored, with their scales."""
-        names = (
-            each for part in parts for name in self._parts[part] for each in (name, self._scales_name(name))
-        )
+        weights = (name for part in parts for name in self._parts[part])
+        names = (name + suffix for name in weights for suffix in self._encoding(name).suffixes)
         return [name for name in names if name in self._shard_of]
 
     def _shards(self, parts: Iterable[int]) -> set[str]:
@@ -162,26 +179,15 @@ class Checkpoint:
         for name in self._shard_of:
             if name not in known:
                 raise BadInput(f"the checkpoint's tensor {name} is not supported")
-        for name in (name for sizes in self._parts for name in sizes):
-            if name not in known and name not in self._aliases:
+        for name in self._sizes:
+            if not self._has(name) and name not in self._aliases:
                 raise BadInput(f"the checkpoint has no tensor {name}")
 
     def _check_sizes(self, sizes: tensor_names.Sizes) -> None:
         for name, size in sizes.items():
-            if name in self._aliases:
-                continue
-            if (shape := self._stored[name].shape) != size:
-                raise BadInput(f"{name} must be floats of shape {size}, not {shape}")
-            fp8, scales = self.config.fp8, self._scales_name(name)
-            plain = scales or name
-            if (dtype := self._stored[plain].dtype) not in FLOAT_TYPES.keys() - {FP8}:
-                raise BadInput(
-                    f"{plain} is {dtype}: it must be BF16, F16 or F32, or else {FP8} with its scales"
-                )
-            if fp8 and scales:
-                if (dtype := self._stored[name].dtype) != FP8 or len(size) < 2:
-                    raise BadInput(f"{name} is {dtype} and has scales, so it must be {FP8}, and a matrix")
-                fp8.block_of(scales, size, self._stored[scales].shape)
+            if name not in self._aliases:
+                encoding = self._encoding(name)
+                encoding.check({name + each: self._stored[name + each] for each in encoding.suffixes}, size)
 
 
 def _read_settings(folder: Path) -> dict[str, Any]:

@@ -9,14 +9,15 @@ from shoal.model.arithmetic import Floats, sigmoid_table
 from shoal.model.importing.checkpoint import Checkpoint
 from shoal.model.importing.quantize import Rows, join_rows, quantize_rows, round_rows, unrotate
 from shoal.model.importing.tensor_names import (
-    CHOICE_BIAS,
     EMBEDDING,
     HEAD,
     HEAD_NORM,
+    INDEXER,
     JOINT,
     LAST_NORM,
     STATE_NORM,
     TOKEN_NORM,
+    choice_bias_name,
     in_layer,
     router_name,
     swiglu_name,
@@ -26,6 +27,7 @@ from shoal.model.trunk.weights import (
     DraftLayer,
     Ends,
     GroupedAttention,
+    IndexerWeights,
     LatentAttention,
     Layer,
     Linear,
@@ -85,8 +87,7 @@ class LayerConverter:
         if self._shape.qk_norm:
             query_norm, key_norm = (self._tensor(f"self_attn.{part}_norm.weight") for part in "qk")
         qkv = self._attention_linear("q_proj", "k_proj", "v_proj")
-        output = self._attention_linear("o_proj", factor=self._config.residual_factor)
-        return GroupedAttention(qkv, query_norm, key_norm, output)
+        return GroupedAttention(qkv, query_norm, key_norm, self._output())
 
     def _latent_attention(self) -> LatentAttention:
         heads, latent = self._shape.heads, self._shape.latent
@@ -104,7 +105,25 @@ class LayerConverter:
             queries=self._with_rope_in_halves(queries, heads),
             keys=Linear.from_rows(*quantize_rows(keys.swapaxes(1, 2).reshape(-1, latent.key_dim))),
             values=Linear.from_rows(*round_rows(values.reshape(-1, latent.rank))),
-            output=self._attention_linear("o_proj"),
+            output=self._output(),
+            indexer=self._indexer() if self._shape.indexer_at(self._index) else None,
+        )
+
+    def _indexer(self) -> IndexerWeights:
+        """The key's LayerNorm is an RMSNorm and a bias, once the weights have lost their mean."""
+        key, turning = self._tensor(f"{INDEXER}wk.weight").astype(np.float64), self._shape.rope_dim
+        order = np.arange(len(key))
+        if self._config.index_rope_in_pairs:
+            order[:turning] = _in_halves(order[:turning])
+        centered = (key - key.mean(axis=0))[order].astype(np.float32)
+        queries = self._linear([f"{INDEXER}wq_b"])
+        return IndexerWeights(
+            index_key=Linear.from_rows(
+                *quantize_rows(centered, self._tensor(f"{INDEXER}weights_proj.weight"))
+            ),
+            index_norm=self._tensor(f"{INDEXER}k_norm.weight")[order],
+            index_bias=self._tensor(f"{INDEXER}k_norm.bias")[order],
+            index_queries=_reordered(queries, np.arange(len(queries.scales)).reshape(-1, len(key))[:, order]),
         )
 
     def _with_rope_in_halves(self, linear: Linear, heads: int) -> Linear:
@@ -113,15 +132,16 @@ class LayerConverter:
             return linear
         by_head: NDArray[np.intp] = np.arange(len(linear.scales)).reshape(heads, -1)
         turning = by_head[:, -self._shape.head_dim :]
-        turning[:] = np.hstack([turning[:, 0::2], turning[:, 1::2]])
-        order = by_head.ravel()
-        return Linear.from_rows(linear.rows()[order], linear.scales[order], linear.bias[order])
+        turning[:] = _in_halves(turning)
+        return _reordered(linear, by_head)
 
     def _routing(self, column_scales: Floats) -> Routing:
         return Routing(
             router=Linear.from_rows(*quantize_rows(self._tensor(router_name(self._config)))),
             experts_scale=column_scales * (self._config.residual_factor * self._config.gates_factor),
-            choice_bias=self._tensor(CHOICE_BIAS) if self._shape.sigmoid_router else ABSENT,
+            choice_bias=self._tensor(choice_bias_name(self._config))
+            if self._shape.sigmoid_router
+            else ABSENT,
         )
 
     def _swiglu(self) -> SwiGLU:
@@ -130,19 +150,28 @@ class LayerConverter:
             self._linear([f"{name}.gate_proj", f"{name}.up_proj"]), self._linear([f"{name}.down_proj"])
         )
 
-    def _attention_linear(self, *parts: str, factor: float = 1.0) -> Linear:
-        names = [f"self_attn.{part}" for part in parts]
-        linear = self._linear(names, factor)
-        if not self._config.attention_bias:
-            return linear
-        return linear._replace(bias=np.concatenate([self._tensor(f"{name}.bias") for name in names]) * factor)
+    def _attention_linear(self, *parts: str) -> Linear:
+        return self._linear([f"self_attn.{part}" for part in parts], has_bias=self._config.attention_bias)
 
-    def _linear(self, names: list[str], factor: float = 1.0) -> Linear:
+    def _output(self) -> Linear:
+        return self._linear(["self_attn.o_proj"], self._config.residual_factor, self._config.output_bias)
+
+    def _linear(self, names: list[str], factor: float = 1.0, has_bias: bool = False) -> Linear:
         whole_names = [in_layer(self._index, f"{name}.weight") for name in names]
-        return Linear.from_rows(*_quantize(self._checkpoint, whole_names, factor, self._pool))
+        bias = np.concatenate([self._tensor(f"{name}.bias") for name in names]) * factor if has_bias else None
+        return Linear.from_rows(*_quantize(self._checkpoint, whole_names, factor, self._pool), bias)
 
     def _tensor(self, name: str) -> Floats:
         return self._checkpoint.tensor(in_layer(self._index, name))
+
+
+def _in_halves(pairs: NDArray[np.intp]) -> NDArray[np.intp]:
+    return np.concatenate([pairs[..., 0::2], pairs[..., 1::2]], axis=-1)
+
+
+def _reordered(linear: Linear, outputs: NDArray[np.intp]) -> Linear:
+    order = outputs.ravel()
+    return Linear.from_rows(linear.rows()[order], linear.scales[order], linear.bias[order])
 
 
 def _quantize(checkpoint: Checkpoint, names: list[str], factor: float, pool: Executor) -> Rows:

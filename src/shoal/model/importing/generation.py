@@ -28,6 +28,10 @@ class _Ending(msgspec.Struct):
         return [*self.eos_token_id] if isinstance(self.eos_token_id, list) else [self.eos_token_id]
 
 
+class _Config(_Ending):
+    text_config: _Ending = msgspec.field(default_factory=_Ending)
+
+
 class _Settings(_Ending):
     max_new_tokens: Size | None = None
     do_sample: bool | None = None
@@ -48,10 +52,12 @@ def read_generation(folder: Path, tokenizer: Tokenizer, chat: ChatTemplate) -> G
     sampling = {name: value for name in names if (value := getattr(settings, name)) is not None}
     if settings.do_sample is False:
         sampling["temperature"] = 0.0
-    # A checkpoint may name its stop tokens in any of three places.
+    config = read_json(folder / "config.json", _Config)
+    # A checkpoint may name its stop tokens in any of these places.
     stop_tokens = {
         tokenizer.token_to_id(chat.variables.get("eos_token") or ""),
-        *read_json(folder / "config.json", _Ending).tokens(),
+        *config.tokens(),
+        *config.text_config.tokens(),
         *settings.tokens(),
     }
     stops = sorted(token for token in stop_tokens if token is not None)

@@ -212,7 +212,7 @@ def _check_disk(checkpoint: Checkpoint, out: Path, parts_done: int, *, keeps_sli
     layers = sum(part > shape.dense_layers for part in parts)
     model_bytes += (layers if keeps_slices else min(layers, 1)) * shape.experts * _expert_bytes(shape)
     if not parts_done:
-        model_bytes += 3 * shape.vocab * shape.hidden + 4 * shape.context * shape.head_dim
+        model_bytes += 3 * shape.vocab * shape.hidden + 4 * shape.context * shape.rope_dim
     needed_bytes = model_bytes * _DISK_MARGIN + checkpoint.download_room_bytes
     if needed_bytes > (free_bytes := shutil.disk_usage(out).free):
         raise BadInput(

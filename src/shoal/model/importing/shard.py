@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import ml_dtypes
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 from safetensors import SafetensorError, safe_open
 
 from shoal.errors import BadInput
@@ -31,14 +31,19 @@ class StoredTensor(NamedTuple):
     shape: list[int]
 
     def read(self, start: int, end: int) -> Floats:
-        """A range of the first axis. It is copied, so that the pages which were read don't stay here."""
-        dtype, size = np.dtype(FLOAT_TYPES[self.dtype]), math.prod(self.shape[1:])
+        """A range of the first axis."""
+        stored = self.read_as(FLOAT_TYPES[self.dtype], start, end)
+        values: Floats = _FP8_VALUES[stored] if self.dtype == FP8 else stored.astype(np.float32, copy=False)
+        return values
+
+    def read_as(self, kind: DTypeLike, start: int, end: int) -> NDArray[Any]:
+        """It is copied, so that the pages which were read don't stay here."""
+        dtype, size = np.dtype(kind), math.prod(self.shape[1:])
         offset = self.offset + start * size * dtype.itemsize
         stored: NDArray[Any] = np.fromfile(self.path, dtype, (end - start) * size, offset=offset)
         if len(stored) < (end - start) * size:
             raise BadInput(f"the checkpoint's {self.path.name} was cut short during the import")
-        values: Floats = _FP8_VALUES[stored] if self.dtype == FP8 else stored.astype(np.float32, copy=False)
-        return values.reshape(-1, *self.shape[1:])
+        return stored.reshape(-1, *self.shape[1:])
 
 
 def list_tensors(path: Path) -> dict[str, StoredTensor]:

@@ -2,12 +2,12 @@
 
 from typing import NamedTuple
 
-from shoal.model.importing.config import Config
+from shoal.model.importing.families import SWIGLU_PARTS, Config
 
 EMBEDDING = "model.embed_tokens.weight"
 HEAD = "lm_head.weight"
 LAST_NORM = "model.norm.weight"
-CHOICE_BIAS = "mlp.gate.e_score_correction_bias"
+INDEXER = "self_attn.indexer."
 NEWER_ROUTER = "router.weight"  # Granite's, as `transformers` 5 holds it.
 # A multi-token module has these beside a layer's own.
 TOKEN_NORM, STATE_NORM, JOINT = "enorm.weight", "hnorm.weight", "eh_proj.weight"
@@ -37,8 +37,13 @@ def router_name(config: Config) -> str:
     return f"{config.moe_name}.{config.router_name}"
 
 
-def expert_name(config: Config, expert: int) -> str:
-    return f"{config.moe_name}.experts.{expert}"
+def choice_bias_name(config: Config) -> str:
+    return f"{config.moe_name}.{config.choice_bias_name}"
+
+
+def expert_names(config: Config, expert: int) -> list[str]:
+    """Its gate's, the other half's, and that of the projection down."""
+    return [f"{config.moe_name}.experts.{expert}.{part}.weight" for part in config.expert_parts]
 
 
 def swiglu_name(config: Config, index: int) -> str:
@@ -59,8 +64,10 @@ def layer_sizes(config: Config, index: int, stacks: Stacks | None) -> Sizes:
     sizes = {"input_layernorm.weight": [shape.hidden], "post_attention_layernorm.weight": [shape.hidden]}
     attention = _latent_attention(config) if shape.latent else _grouped_attention(config)
     sizes |= {f"self_attn.{name}": size for name, size in attention.items()}
+    sizes |= {INDEXER + name: size for name, size in _indexer(config, index).items()}
     if width := shape.swiglu_width(index):
-        sizes |= _swiglu(swiglu_name(config, index), shape.hidden, width)
+        names = [f"{swiglu_name(config, index)}.{part}.weight" for part in SWIGLU_PARTS]
+        sizes |= _swiglu(names, shape.hidden, width)
     if index >= shape.dense_layers:
         sizes |= _experts(config, stacks)
     if index >= shape.depth:
@@ -80,8 +87,12 @@ def _grouped_attention(config: Config) -> Sizes:
         **_linear("q_proj", queries, shape.hidden, has_bias),
         **_linear("k_proj", keys, shape.hidden, has_bias),
         **_linear("v_proj", keys, shape.hidden, has_bias),
-        **_linear("o_proj", shape.hidden, queries, has_bias),
-        **{f"{part}_norm.weight": [shape.head_dim] for part in "qk" if shape.qk_norm},
+        **_linear("o_proj", shape.hidden, queries, config.output_bias),
+        **{
+            f"{part}_norm.weight": [width]
+            for part, width in zip("qk", shape.norm_widths, strict=True)
+            if shape.qk_norm
+        },
     }
 
 
@@ -93,7 +104,7 @@ def _latent_attention(config: Config) -> Sizes:
         **_linear("kv_a_proj_with_mqa", latent.rank + shape.head_dim, shape.hidden, has_bias),
         "kv_a_layernorm.weight": [latent.rank],
         **_linear("kv_b_proj", shape.heads * (latent.key_dim + latent.value_dim), latent.rank),
-        **_linear("o_proj", shape.hidden, shape.heads * latent.value_dim, has_bias),
+        **_linear("o_proj", shape.hidden, shape.heads * latent.value_dim, config.output_bias),
     }
     if not latent.query_rank:
         return sizes | _linear("q_proj", queries, shape.hidden)
@@ -104,12 +115,20 @@ def _latent_attention(config: Config) -> Sizes:
     }
 
 
-def _swiglu(name: str, hidden: int, width: int) -> Sizes:
+def _indexer(config: Config, index: int) -> Sizes:
+    shape, indexer = config.architecture, config.architecture.indexer_at(index)
+    if not (indexer and shape.latent):
+        return {}
     return {
-        **_linear(f"{name}.gate_proj", width, hidden),
-        **_linear(f"{name}.up_proj", width, hidden),
-        **_linear(f"{name}.down_proj", hidden, width),
+        **_linear("wq_b", indexer.heads * indexer.key_dim, shape.latent.query_rank),
+        **_linear("wk", indexer.key_dim, shape.hidden),
+        **_linear("weights_proj", indexer.heads, shape.hidden),
+        **{f"k_norm.{part}": [indexer.key_dim] for part in ("weight", "bias")},
     }
+
+
+def _swiglu(names: list[str], hidden: int, width: int) -> Sizes:
+    return dict(zip(names, [[width, hidden], [width, hidden], [hidden, width]], strict=True))
 
 
 def _experts(config: Config, stacks: Stacks | None) -> Sizes:
@@ -117,9 +136,9 @@ def _experts(config: Config, stacks: Stacks | None) -> Sizes:
     experts, hidden, width = shape.experts, shape.hidden, shape.intermediate
     sizes = {router_name(config): [experts, hidden]}
     if shape.sigmoid_router:
-        sizes[CHOICE_BIAS] = [experts]
+        sizes[choice_bias_name(config)] = [experts]
     if stacks:
         return sizes | {stacks.gate_up: [experts, 2 * width, hidden], stacks.down: [experts, hidden, width]}
     for expert in range(experts):
-        sizes |= _swiglu(expert_name(config, expert), hidden, width)
+        sizes |= _swiglu(expert_names(config, expert), hidden, width)
     return sizes

@@ -9,6 +9,7 @@
 #define CACHE_LINE 64
 #define PANEL 16
 #define PAGE_TOKENS 64
+#define MAX_HEADS 256
 #define MAX_HEAD_DIM 256
 #define MAX_RANK 512
 #define MAX_EXPERTS 4096
@@ -29,16 +30,19 @@ typedef struct {
     Linear qkv, compress, queries, keys, values, output;
     const float *experts_norm, *experts_scale, *choice_bias;
     Linear router, gate_up, down;
-    size_t cache_offset; /* of its part of a page */
+    const float *index_norm, *index_bias;
+    Linear index_key, index_queries;
+    size_t cache_offset, index_offset; /* of its parts of a page */
 } Layer;
 
 typedef struct {
     size_t dense_layers, expert_layers, experts, top_k, hidden, heads, kv_heads, head_dim, vocab, context;
     size_t query_rank, rank, key_dim, value_dim; /* zero without latent attention */
     size_t groups, top_groups;                   /* zero without a sigmoid router */
-    size_t page_bytes;
+    size_t index_heads, index_dim, chosen;       /* zero without sparse attention */
+    size_t rope_dim, page_bytes;
     float norm_epsilon, attention_scale, attention_factor;
-    bool qk_norm, renormalize_gates;
+    bool qk_norm, norm_spans_heads, renormalize_gates;
     size_t threads, widest; /* the most values that a row has between two projections */
     const float *exp, *sigmoid, *rope, *norm;
     Linear head;
@@ -47,7 +51,7 @@ typedef struct {
 
 /* One token on its way through one layer. The rows of one step have the same `pages`. */
 typedef struct {
-    float *hidden;
+    float *hidden; /* state_width() of them */
     const char *mixed; /* float32, perhaps unaligned; NULL if no experts come before */
     int8_t *const *pages;
     size_t position;
@@ -88,6 +92,11 @@ SHOAL_INLINE size_t step_of_inputs(size_t n) {
 }
 
 SHOAL_INLINE size_t depth(const Trunk *trunk) { return trunk->dense_layers + trunk->expert_layers; }
+
+SHOAL_INLINE size_t state_width(const Trunk *trunk) { return trunk->hidden + trunk->chosen; }
+
+/* How many of so many positions a row attends to. */
+SHOAL_INLINE size_t attended(const Trunk *trunk, size_t n) { return trunk->chosen ? smaller(n, trunk->chosen) : n; }
 
 /* A page has a stretch for each layer and head: keys, values and two scales a token. See kv_cache.py. */
 SHOAL_INLINE size_t stretch_bytes(const Trunk *trunk) {

@@ -21,6 +21,7 @@ typedef struct {
     int32_t *parts;     /* the same */
     double *sums;       /* [queries, width] */
     void *values;       /* [RUN_TOKENS / 2, VALUES_STEP] */
+    int8_t *gathered, **pages; /* the chosen positions, in sparse attention */
 } AttentionScratch;
 
 typedef struct {
@@ -34,6 +35,9 @@ typedef struct {
     float *vectors;     /* each thread's scratch for one row: [threads, widest] */
     int16_t *latents;   /* what each head has in the latent's space: [heads, rank + head_dim] a row */
     float *latent_scales; /* [count, heads, 2] */
+    int16_t *index_queries; /* [count, index_heads, index_dim] */
+    float *head_weights;    /* [count, index_heads] */
+    int32_t *index_orders;  /* of the positions' scores: [count, span] */
     size_t tile_starts[MAX_BATCH_ROWS + 1], tiles;
     AttentionScratch attention[MAX_THREADS];
 } Batch;
@@ -65,20 +69,26 @@ TARGET static void lay_out(Batch *batch, Arena *arena) {
     batch->vectors = carve(arena, trunk->threads * trunk->widest, sizeof(float));
     batch->latents = carve(arena, trunk->rank ? batch->count * latents_step(trunk) : 0, sizeof(int16_t));
     batch->latent_scales = carve(arena, heads * 2, sizeof(float));
+    batch->index_queries = carve(arena, batch->count * trunk->index_heads * trunk->index_dim, sizeof(int16_t));
+    batch->head_weights = carve(arena, batch->count * trunk->index_heads, sizeof(float));
+    batch->index_orders = carve(arena, trunk->chosen ? batch->count * batch->span : 0, sizeof(int32_t));
 
+    const size_t span = attended(trunk, batch->span), pages = trunk->chosen ? whole_parts(span, PAGE_TOKENS) : 0;
     const size_t group = trunk->heads / trunk->kv_heads;
     const size_t rows = smaller(tile_rows(trunk), batch->count);
     const size_t queries = trunk->rank ? smaller(TILE_HEADS, group) : group * rows;
     const size_t width = trunk->rank ? larger(RUN_TOKENS, trunk->rank) : larger(PAGE_TOKENS, trunk->head_dim);
     for (AttentionScratch *s = batch->attention; s < batch->attention + trunk->threads; s++) {
-        s->scores = carve(arena, queries * batch->span, sizeof(float));
-        s->page_scales = carve(arena, batch->span, sizeof(float));
+        s->scores = carve(arena, queries * span, sizeof(float));
+        s->page_scales = carve(arena, span, sizeof(float));
         s->scales = carve(arena, queries, sizeof(float));
         s->totals = carve(arena, queries, sizeof(float));
         s->inputs = carve(arena, 3 * queries * width, sizeof(int16_t));
         s->parts = carve(arena, 3 * queries * width, sizeof(int32_t));
         s->sums = carve(arena, queries * width, sizeof(double));
         s->values = carve(arena, trunk->rank ? RUN_TOKENS / 2 : 0, VALUES_STEP);
+        s->gathered = carve(arena, pages, stretch_bytes(trunk));
+        s->pages = carve(arena, pages, sizeof *s->pages);
     }
 }
 

@@ -25,28 +25,32 @@ KERNEL void store_head(Stretches s, const float *key, const float *value, size_t
 }
 
 /* Turns the row's queries in place, and stores its keys and values. */
-KERNEL void place_heads(const Batch *batch, size_t index, size_t width) {
+KERNEL void place_heads(const Batch *batch, size_t index, size_t width, size_t rope_dim) {
     const Trunk *trunk = batch->trunk;
     const Row *row = &batch->rows[index];
     float *qkv = outputs_of(batch, index);
+    float *keys = qkv + trunk->heads * width, *values = keys + trunk->kv_heads * width;
+    if (trunk->norm_spans_heads) {
+        rms_norm(qkv, batch->layer->query_norm, trunk->norm_epsilon, qkv, trunk->heads * width);
+        rms_norm(keys, batch->layer->key_norm, trunk->norm_epsilon, keys, trunk->kv_heads * width);
+    }
     for (size_t head = 0; head < trunk->heads + trunk->kv_heads; head++) {
         float *x = qkv + head * width;
         const float *norm = head < trunk->heads ? batch->layer->query_norm : batch->layer->key_norm;
-        if (trunk->qk_norm) rms_norm(x, norm, trunk->norm_epsilon, x, width);
-        rope(x, trunk->rope + row->position * width, width);
+        if (trunk->qk_norm && !trunk->norm_spans_heads) rms_norm(x, norm, trunk->norm_epsilon, x, width);
+        rope(x, trunk->rope + row->position * rope_dim, rope_dim);
         shoal_rot(x, x, width);
     }
-    const float *keys = qkv + trunk->heads * width, *values = keys + trunk->kv_heads * width;
     for (size_t head = 0; head < trunk->kv_heads; head++) {
         store_head(stretches_of(batch, row, head), keys + head * width, values + head * width, width);
     }
 }
 
 TARGET static void place_row(Batch *batch, size_t row, float *vector) {
-    if (batch->trunk->head_dim == NARROW_HEAD) {
-        place_heads(batch, row, NARROW_HEAD);
+    if (batch->trunk->head_dim == NARROW_HEAD && batch->trunk->rope_dim == NARROW_HEAD) {
+        place_heads(batch, row, NARROW_HEAD, NARROW_HEAD);
     } else {
-        place_heads(batch, row, batch->trunk->head_dim);
+        place_heads(batch, row, batch->trunk->head_dim, batch->trunk->rope_dim);
     }
 }
 

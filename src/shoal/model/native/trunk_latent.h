@@ -1,6 +1,6 @@
 /* Latent attention, as in attention.py. A cached key is the latent, and then the RoPE key. */
 #pragma once
-#include "trunk_pages.h"
+#include "trunk_indexer.h"
 
 #define LATENT_NORM_EPSILON 1e-6f
 #define BELOW_ONE (1 - 0x1p-22f)
@@ -26,7 +26,9 @@ TARGET static void place_latent(Batch *batch, size_t index, float *vector) {
     rope(key, trunk->rope + row->position * trunk->head_dim, trunk->head_dim);
     shoal_rot(key, key, trunk->head_dim);
     const float key_scale = shoal_quant_i8(key, whole + trunk->rank, trunk->head_dim);
-    store_key(stretches_of(batch, row, 0), whole, key_width(trunk), latent_scale, key_scale);
+    const Stretches s = stretches_of(batch, row, 0);
+    if (trunk->chosen) store_whole_key(s, whole, key_width(trunk), latent_scale, key_scale);
+    else store_key(s, whole, key_width(trunk), latent_scale, key_scale);
     if (trunk->query_rank) {
         rms_norm(query, batch->layer->query_norm, LATENT_NORM_EPSILON, query, trunk->query_rank);
         set_input(batch, index, query, trunk->query_rank);
@@ -133,13 +135,9 @@ KERNEL size_t tile_heads(const Batch *batch) {
 }
 
 /* Replaces some of a row's queries by what they attend to, as inputs of a projection. */
-TARGET static void attend_to_latents(const void *task, size_t part, size_t thread) {
-    const Batch *batch = task;
+KERNEL void attend_heads(const Batch *batch, size_t row, size_t first, size_t count, Stretches s,
+                         const AttentionScratch *scratch) {
     const Trunk *trunk = batch->trunk;
-    const AttentionScratch *scratch = &batch->attention[thread];
-    const size_t most = tile_heads(batch), tiles = whole_parts(trunk->heads, most), row = part / tiles;
-    const size_t first = part % tiles * most, count = smaller(most, trunk->heads - first);
-    const Stretches s = stretches_of(batch, &batch->rows[row], 0);
     const size_t rank = trunk->rank, span = whole_panels(s.end);
     score_latents(trunk, s, latents_of(batch, row, first), latent_scales_of(batch, row, first), count, scratch);
 
@@ -154,10 +152,28 @@ TARGET static void attend_to_latents(const void *task, size_t part, size_t threa
     sum_latents(trunk, s, count, scratch);
     for (size_t query = 0; query < count; query++) {
         const float down = 1 / (f * scratch->totals[query]);
-        float attended[MAX_RANK];
-        for (size_t i = 0; i < rank; i++) attended[i] = (float)scratch->sums[query * rank + i] * down;
-        const float scale = shoal_quant_i16(attended, latents_of(batch, row, first + query), rank, 16);
+        float mean[MAX_RANK];
+        for (size_t i = 0; i < rank; i++) mean[i] = (float)scratch->sums[query * rank + i] * down;
+        const float scale = shoal_quant_i16(mean, latents_of(batch, row, first + query), rank, 16);
         latent_scales_of(batch, row, first + query)[0] = scale;
+    }
+}
+
+/* Each part of a row gathers its chosen positions anew, so there are just enough to share the work evenly. */
+KERNEL size_t parts_of_a_row(const Batch *batch) {
+    const size_t tiles = whole_parts(batch->trunk->heads, tile_heads(batch));
+    return batch->trunk->chosen ? smaller(tiles, whole_parts(4 * batch->trunk->threads - 3, batch->count)) : tiles;
+}
+
+TARGET static void attend_to_latents(const void *task, size_t part, size_t thread) {
+    const Batch *batch = task;
+    const Trunk *trunk = batch->trunk;
+    const AttentionScratch *scratch = &batch->attention[thread];
+    const size_t most = tile_heads(batch), parts = parts_of_a_row(batch), row = part / parts;
+    const Row *own = &batch->rows[row];
+    const Stretches s = trunk->chosen ? gather_chosen(batch, own, scratch) : stretches_of(batch, own, 0);
+    for (size_t first = part % parts * most; first < trunk->heads; first += parts * most) {
+        attend_heads(batch, row, first, smaller(most, trunk->heads - first), s, scratch);
     }
 }
 
@@ -175,11 +191,13 @@ TARGET static void expand_values(const void *task, size_t head, size_t thread) {
 /* From the rows' inputs to their heads' outputs. */
 TARGET static void latent_attention(Batch *batch) {
     const Trunk *trunk = batch->trunk;
-    const size_t tiles = batch->count * whole_parts(trunk->heads, tile_heads(batch));
+    const bool has_indexer = batch->layer->index_key.outputs;
+    if (has_indexer) index_rows(batch);
     project(batch, &batch->layer->compress);
     for_each_row(batch, place_latent);
+    if (has_indexer) choose_positions(batch);
     project(batch, &batch->layer->queries);
     trunk_spread(trunk, move_queries, batch, trunk->heads, projection_products(batch, &batch->layer->keys));
-    trunk_spread(trunk, attend_to_latents, batch, tiles, attention_products(batch));
+    trunk_spread(trunk, attend_to_latents, batch, batch->count * parts_of_a_row(batch), attention_products(batch));
     trunk_spread(trunk, expand_values, batch, trunk->heads, projection_products(batch, &batch->layer->values));
 }

@@ -65,9 +65,9 @@ static bool is_aligned(const Py_buffer *view) { return (uintptr_t)view->buf % si
 static bool read_hidden(const Trunk *trunk, PyObject *hidden, int flags, Step *step) {
     if (PyObject_GetBuffer(hidden, &step->hidden, flags | PyBUF_ND) < 0) return false;
     const Py_buffer *view = &step->hidden;
-    if (view->ndim != 2 || view->itemsize != sizeof(float) || (size_t)view->shape[1] != trunk->hidden ||
+    if (view->ndim != 2 || view->itemsize != sizeof(float) || (size_t)view->shape[1] != state_width(trunk) ||
         !view->shape[0] || !is_aligned(view)) {
-        return trunk_refuse("a hidden state must be float32, of shape [rows, hidden]");
+        return trunk_refuse("a hidden state must be float32, of shape [rows, state_width]");
     }
     step->rows = (size_t)view->shape[0];
     step->first.hidden = view->buf;
@@ -140,7 +140,7 @@ static bool read_last(const Trunk *trunk, PyObject *tuple, Step *step) {
     if (mixed == Py_None) return true;
     if (!read_expert_output(mixed, step)) return false;
     const size_t rows = smaller(step->rows, (size_t)step->mixed.len / (trunk->hidden * sizeof(float)));
-    step->first.hidden += (step->rows - rows) * trunk->hidden;
+    step->first.hidden += (step->rows - rows) * state_width(trunk);
     step->rows = rows;
     return mixed_fits(trunk, step);
 }
@@ -165,7 +165,7 @@ static bool run_batches(const Kernels *kernels, const Trunk *trunk, const Step *
         for (size_t i = 0; i < step->rows; i++) {
             Row *row = &rows[filled++];
             *row = step->first;
-            row->hidden += i * trunk->hidden;
+            row->hidden += i * state_width(trunk);
             row->position += i;
             row->out += i * step->out_bytes;
             if (row->mixed) row->mixed += i * trunk->hidden * sizeof(float);
@@ -295,7 +295,7 @@ static bool embed(const Trunk *trunk, PyObject *embedding, const uint32_t *token
     for (size_t i = 0; i < step->rows; i++) {
         const size_t token = tokens[i];
         if (!vectors || token >= trunk->vocab) return trunk_refuse("a token must be in the embedding");
-        memcpy(step->first.hidden + i * trunk->hidden, vectors + token * size, size);
+        memcpy(step->first.hidden + i * state_width(trunk), vectors + token * size, size);
     }
     return true;
 }
@@ -334,7 +334,7 @@ static bool read_order(const Trunk *trunk, PyObject *embedding, PyObject *arenas
     step->rows = rows;
     step->out_bytes = is_head ? trunk->vocab * sizeof(float) : row_bytes(trunk);
     step->first.position = order->position;
-    step->first.hidden = find_items(arena, HIDDEN, slot, rows, size);
+    step->first.hidden = find_items(arena, HIDDEN, slot, rows, state_width(trunk) * sizeof(float));
     step->first.mixed = step->layer ? find_items(arena, EXPERT_OUTPUT, slot, rows, size) : NULL;
     if (is_head) return (step->logits = find_items(arena, LOGITS, order->logits, rows, step->out_bytes)) && !PyErr_Occurred();
     step->first.out = find_items(arena, ROUTED, slot, rows, step->out_bytes);

@@ -36,13 +36,18 @@ KERNEL void prefetch_next_scales(Stretches s, size_t start) {
     prefetch((void *)((uintptr_t)scales_at(s, start) + to_next_page(s, start)), 2 * PAGE_TOKENS * sizeof(float));
 }
 
+KERNEL void store_scales(Stretches s, float scale, float other_scale) {
+    float *scales = scales_at(s, s.end - 1) + (s.end - 1) % PAGE_TOKENS;
+    scales[0] = scale;
+    scales[PAGE_TOKENS] = other_scale;
+}
+
 /* Stores the key of the last position, and its two scales. */
 KERNEL void store_key(Stretches s, const int8_t *key, size_t width, float scale, float other_scale) {
     const size_t slot = (s.end - 1) % PAGE_TOKENS;
     int8_t *keys = keys_at(s, s.end - 1) + slot / PANEL * PANEL * width + slot % PANEL * 2;
     for (size_t i = 0; i < width; i += 2) memcpy(keys + i * PANEL, key + i, 2);
-    scales_at(s, s.end - 1)[slot] = scale;
-    scales_at(s, s.end - 1)[PAGE_TOKENS + slot] = other_scale;
+    store_scales(s, scale, other_scale);
 }
 
 /* products[query][slot], of `count` of the values of a page's keys, from `first` on. */
@@ -108,6 +113,6 @@ KERNEL void sum_values(Values values, size_t start, const AttentionScratch *scra
 /* What attention costs a batch, in products of a projection. */
 KERNEL size_t attention_products(const Batch *batch) {
     size_t positions = 0;
-    for (size_t row = 0; row < batch->count; row++) positions += batch->rows[row].position + 1;
+    for (size_t row = 0; row < batch->count; row++) positions += attended(batch->trunk, batch->rows[row].position + 1);
     return positions * products_a_position(batch->trunk);
 }

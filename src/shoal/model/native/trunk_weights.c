@@ -14,7 +14,9 @@ static Trunk read_shape(PyObject *numbers) {
         FIELD(hidden), FIELD(heads), FIELD(kv_heads), FIELD(head_dim), FIELD(vocab), FIELD(context),
         FIELD(query_rank), FIELD(rank), FIELD(key_dim), FIELD(value_dim), FIELD(groups), FIELD(top_groups),
         FIELD(norm_epsilon), FIELD(attention_scale), FIELD(attention_factor), FIELD(qk_norm),
-        FIELD(renormalize_gates), FIELD(page_bytes),
+        FIELD(renormalize_gates), FIELD(page_bytes), FIELD(norm_spans_heads),
+        FIELD(index_heads), FIELD(index_dim), FIELD(chosen),
+        .rope_dim = number(numbers, "head_dim") - number(numbers, "unturned"),
     };
 #undef FIELD
 }
@@ -47,10 +49,27 @@ static Linear read_linear(PyObject *arrays, const char *name, size_t outputs, si
                     .outputs = outputs, .inputs = inputs};
 }
 
+/* Where a part of a page starts. The array has its start and its end. */
+static size_t read_offset(PyObject *arrays, const char *name, const Trunk *trunk, size_t bytes) {
+    const uint64_t *part = read_array(arrays, name, "", 2 * sizeof *part);
+    if (part && (part[1] > trunk->page_bytes || part[0] > part[1] || part[1] - part[0] < bytes)) {
+        trunk_refuse("a layer's part of a page is too small for its attention");
+    }
+    return part ? part[0] : 0;
+}
+
+static void read_indexer(PyObject *arrays, const Trunk *t, Layer *layer) {
+    layer->index_offset = read_offset(arrays, "index_cache", t, PAGE_TOKENS * (t->index_dim + 2 * sizeof(float)));
+    layer->index_key = read_linear(arrays, "index_key", t->index_dim + t->index_heads, t->hidden);
+    layer->index_norm = read_floats(arrays, "index_norm", t->index_dim);
+    layer->index_bias = read_floats(arrays, "index_bias", t->index_dim);
+    layer->index_queries = read_linear(arrays, "index_queries", t->index_heads * t->index_dim, t->query_rank);
+}
+
 static void read_grouped_attention(PyObject *arrays, const Trunk *t, Layer *layer) {
     layer->qkv = read_linear(arrays, "qkv", (t->heads + 2 * t->kv_heads) * t->head_dim, t->hidden);
-    layer->query_norm = read_floats(arrays, "query_norm", t->head_dim);
-    layer->key_norm = read_floats(arrays, "key_norm", t->head_dim);
+    layer->query_norm = read_floats(arrays, "query_norm", (t->norm_spans_heads ? t->heads : 1) * t->head_dim);
+    layer->key_norm = read_floats(arrays, "key_norm", (t->norm_spans_heads ? t->kv_heads : 1) * t->head_dim);
     layer->output = read_linear(arrays, "output", t->hidden, t->heads * t->head_dim);
 }
 
@@ -68,12 +87,8 @@ static void read_latent_attention(PyObject *arrays, const Trunk *t, Layer *layer
 static Layer read_layer(PyObject *arrays, const Trunk *trunk, bool is_dense, size_t swiglu_width) {
     Layer layer = {.attention_norm = read_floats(arrays, "attention_norm", trunk->hidden),
                    .experts_norm = read_floats(arrays, "experts_norm", trunk->hidden)};
-    const uint64_t *cache = read_array(arrays, "cache", "", 2 * sizeof *cache); /* its start and end */
-    if (cache && (cache[1] > trunk->page_bytes || cache[0] > cache[1] ||
-                  cache[1] - cache[0] < trunk->kv_heads * stretch_bytes(trunk))) {
-        trunk_refuse("a layer's part of a page is too small for its attention");
-    }
-    layer.cache_offset = cache ? cache[0] : 0;
+    layer.cache_offset = read_offset(arrays, "cache", trunk, trunk->kv_heads * stretch_bytes(trunk));
+    if (trunk->chosen && PyDict_GetItemString(arrays, "index_cache")) read_indexer(arrays, trunk, &layer);
     (trunk->rank ? read_latent_attention : read_grouped_attention)(arrays, trunk, &layer);
     if (!is_dense) {
         layer.router = read_linear(arrays, "router", trunk->experts, trunk->hidden);
@@ -90,7 +105,7 @@ static Layer read_layer(PyObject *arrays, const Trunk *trunk, bool is_dense, siz
 static size_t widest_of(const Layer *layer) {
     const size_t widths[] = {layer->qkv.outputs,    layer->compress.outputs, layer->queries.outputs,
                              layer->output.inputs,  layer->output.outputs,   layer->router.outputs,
-                             layer->gate_up.outputs};
+                             layer->gate_up.outputs, layer->index_key.outputs, layer->index_queries.outputs};
     size_t widest = 0;
     for (size_t i = 0; i < Py_ARRAY_LENGTH(widths); i++) widest = larger(widest, widths[i]);
     return step_of_inputs(widest);
@@ -105,7 +120,7 @@ static void read_weights(PyObject *numbers, PyObject *layers, PyObject *ends, Tr
         trunk->widest = larger(trunk->widest, widest_of(&trunk->layers[i]));
         needs_sigmoid |= width > 0;
     }
-    trunk->rope = read_floats(ends, "rope", trunk->context * trunk->head_dim);
+    trunk->rope = read_floats(ends, "rope", trunk->context * trunk->rope_dim);
     trunk->norm = read_floats(ends, "norm", trunk->hidden);
     trunk->head = read_linear(ends, "head", trunk->vocab, trunk->hidden);
     trunk->exp = read_floats(ends, "exp", SHOAL_EXP_SIZE);

@@ -106,7 +106,7 @@ def _parts(shape: Architecture, pages: int) -> list[tuple[Any, ...]]:
     return [
         ("i4", SLOTS),
         ("i4", SLOTS, -(-shape.context // PAGE_TOKENS)),
-        ("f4", SLOTS, shape.hidden),
+        ("f4", SLOTS, shape.state_width),
         ("u1", SLOTS, 4 * shape.hidden),
         ("u1", SLOTS, routed_type(shape).itemsize),
         ("f4", LOGITS_ROWS, shape.vocab),

@@ -7,6 +7,7 @@ import numpy as np
 
 from shoal.model.arithmetic import Floats, ex, hadamard_block, pow2, quant, rot
 from shoal.model.format import Architecture
+from shoal.model.trunk.indexer import Index
 from shoal.model.trunk.kv_cache import Entries
 from shoal.model.trunk.primitives import Projector, dot, norm, rope, total
 from shoal.model.trunk.softmax import softmax_weights
@@ -27,8 +28,10 @@ class Surroundings(NamedTuple):
 
     shape: Architecture
     project: Projector
-    angles: Floats  # The rows' part of the RoPE table: [rows, 1, head_dim].
+    angles: Floats  # The rows' part of the RoPE table: [rows, 1, rope_dim].
     remember: Callable[[Entries], Entries]  # Caches the rows' entries, and returns all up to the last.
+    chosen: Floats  # The rows' positions, in sparse attention. An `indexer` chooses them anew.
+    indexer: Index | None
 
 
 def attention_factor(shape: Architecture) -> np.float32:
@@ -42,8 +45,10 @@ def grouped_attention(x: Floats, weights: GroupedAttention, around: Surroundings
     heads = around.project(x, weights.qkv).reshape(rows, -1, shape.head_dim)
     queries, keys, values = np.split(heads, [shape.heads, shape.heads + shape.kv_heads], axis=1)
     if shape.qk_norm:
-        queries = norm(queries, weights.query_norm, shape.norm_epsilon)
-        keys = norm(keys, weights.key_norm, shape.norm_epsilon)
+        queries, keys = (
+            norm(part.reshape(rows, -1, len(weight)), weight, shape.norm_epsilon).reshape(part.shape)
+            for part, weight in ((queries, weights.query_norm), (keys, weights.key_norm))
+        )
     whole_keys, key_scales = quant(rot(rope(keys, around.angles)), 8)
     whole_values, value_scales = quant(values, 8)
     scales = np.concatenate([key_scales, value_scales], axis=-1)
@@ -94,8 +99,24 @@ def latent_attention(x: Floats, weights: LatentAttention, around: Surroundings) 
     queries = project(query, weights.queries).reshape(len(x), shape.heads, -1)
     moved = project.by_head(rot(queries[..., : latent.key_dim]), weights.keys)
     turned = rot(rope(queries[..., latent.key_dim :], around.angles))
-    attended = _attend_to_latents(moved.swapaxes(0, 1), turned.swapaxes(0, 1), shape, cached)
+    if around.indexer:
+        around.indexer.choose(x, query, project, around.angles, around.chosen)
+    attended = _attend_to_chosen(moved.swapaxes(0, 1), turned.swapaxes(0, 1), around, cached)
     return project.by_head(attended.swapaxes(0, 1), weights.values).reshape(len(x), -1)
+
+
+def _attend_to_chosen(moved: Floats, turned: Floats, around: Surroundings, cached: Entries) -> Floats:
+    """A row that has made a choice attends as if those were the only positions."""
+    shape, rows, end = around.shape, moved.shape[1], len(cached.keys)
+    choosing = min(max(end - shape.indexer.positions, 0), rows) if shape.indexer else 0
+    first = rows - choosing
+    seen: list[tuple[slice, Any]] = [(slice(first), slice(end - choosing))] if first else []
+    seen += [(slice(row, row + 1), around.chosen[row].astype(np.intp)) for row in range(first, rows)]
+    results = [
+        _attend_to_latents(moved[:, part], turned[:, part], shape, Entries(*(each[at] for each in cached)))
+        for part, at in seen
+    ]
+    return np.concatenate(results, axis=1)
 
 
 def _attend_to_latents(moved: Floats, turned: Floats, shape: Architecture, cached: Entries) -> Floats:

@@ -8,11 +8,11 @@ import numpy as np
 
 from shoal.model.arithmetic import Floats
 from shoal.model.experts.expert import WrongArithmetic
-from shoal.model.format import Architecture, Latent, SigmoidRouter
+from shoal.model.format import Architecture, Indexer, Latent, SigmoidRouter
 from shoal.model.trunk.kv_cache import KVCache
 from shoal.model.trunk.native import Draw, NativeTrunk
 from shoal.model.trunk.noise import float_noise, random_linear
-from shoal.model.trunk.spec import NumpyTrunk
+from shoal.model.trunk.spec import NumpyTrunk, as_states
 from shoal.model.trunk.weights import Linear, Weights, build_ends, build_layer
 
 _GROUPED = Architecture(
@@ -43,9 +43,15 @@ _LATENT = msgspec.structs.replace(
     latent=Latent(query_rank=48, rank=64, key_dim=16, value_dim=32),
     sigmoid_router=SigmoidRouter(groups=5, top_groups=2),
 )
+_PARTLY_TURNED = msgspec.structs.replace(_GROUPED, unturned=20, norm_spans_heads=True)
+_SPARSE = msgspec.structs.replace(
+    _LATENT, indexer=Indexer(heads=3, key_dim=48, positions=48, reusing_layers=(2,))
+)
 KNOWN_ANSWERS = {
     _GROUPED: "eed8d27020176832bc3fbccda4a29f61a54be45d9ee3121ddc4498726c8df100",
     _LATENT: "6de89abce97d6ebe8446006c94e4ec735ed4608a5098d6d9c30e154234fdce78",
+    _PARTLY_TURNED: "84033fce8dfbbed544e985126911751e27ffdbd406e358b822cb9da973535f03",
+    _SPARSE: "3565c54232e2e12e38fe89c35cb051f8dcf1b369185c1eb3130f51c05b94e19d",
 }
 
 
@@ -60,7 +66,7 @@ def _answer(
 ) -> str:
     weights = random_weights("known", shape)
     trunk, cache = make_trunk(weights), KVCache(shape, shape.context)
-    hidden = weights.ends.embedding[: shape.context]
+    hidden = as_states(shape, weights.ends.embedding[: shape.context])
     expert_output = float_noise("mixed", shape.context, shape.hidden)
     rows = trunk.advance([(cache, hidden, 0, 0, None)])
     rows += trunk.advance([(cache, hidden, 0, 1, expert_output.tobytes())])

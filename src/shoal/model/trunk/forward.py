@@ -10,7 +10,7 @@ from shoal.model.trunk.kv_cache import PAGE_TOKENS, KVCache, Page, kv_bytes_per_
 from shoal.model.trunk.multi_token import MultiToken, Opener
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
 from shoal.model.trunk.sampling import sample
-from shoal.model.trunk.spec import Hidden, Last, NumpyTrunk, Step
+from shoal.model.trunk.spec import Hidden, Last, NumpyTrunk, Step, as_states
 from shoal.model.trunk.weights import DraftLayer, Weights, load_draft_layer
 
 __all__ = [
@@ -57,7 +57,7 @@ class BareTrunk:
         return page.copy()
 
     def embed(self, tokens: Sequence[int]) -> Hidden:
-        return self._embedding.take(tokens, axis=0)
+        return as_states(self._shape, self._embedding.take(tokens, axis=0))
 
     def advance(self, steps: Sequence[Step]) -> list[bytes]:
         """Take each step through its layer, up to the experts, and return its rows for them.

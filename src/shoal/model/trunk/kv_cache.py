@@ -26,7 +26,7 @@ class Entries(NamedTuple):
 
     keys: NDArray[np.int8]
     values: NDArray[np.int8]  # Of width 0 in latent attention, whose keys serve as values too.
-    scales: Floats  # The key's and the value's; or the latent's and the RoPE key's.
+    scales: Floats  # The key's and the value's; the latent's and the RoPE key's; or an indexer's and 0.
 
 
 class LayerCache(NamedTuple):
@@ -35,6 +35,7 @@ class LayerCache(NamedTuple):
     heads: int
     key_width: int
     value_width: int
+    panel: int = PANEL  # So many tokens' keys are interleaved. Sparse attention reads single tokens, so 1.
 
     @property
     def stretch(self) -> np.dtype[Any]:
@@ -42,16 +43,29 @@ class LayerCache(NamedTuple):
 
         For the keys a panel's outputs are tokens, and for the values its inputs are. An int16 is two keys.
         """
-        keys = "keys", "<i2", (PAGE_TOKENS // PANEL, self.key_width // 2, PANEL)
+        keys = "keys", "<i2", (PAGE_TOKENS // self.panel, self.key_width // 2, self.panel)
         values = "values", "i1", (PAGE_TOKENS // 2, self.value_width, 2)
         return np.dtype([keys, values, ("scales", "<f4", (2, PAGE_TOKENS))])
 
 
 def layer_caches(shape: Architecture) -> list[LayerCache]:
-    """The layout of pages and exports follows from these alone. The multi-token module's comes last."""
+    """The layout of pages and exports follows from these alone.
+
+    Attention has one for each layer, the multi-token module's last. Then each indexer has one.
+    """
     rank = shape.latent.rank if shape.latent else 0
     each = LayerCache(shape.kv_heads, rank + shape.head_dim, 0 if rank else shape.head_dim)
-    return [each] * shape.cached_layers
+    if not shape.indexer:
+        return [each] * shape.cached_layers
+    index = LayerCache(1, shape.indexer.key_dim, 0)
+    return [each._replace(panel=1)] * shape.cached_layers + [index] * len(index_caches(shape))
+
+
+@functools.cache
+def index_caches(shape: Architecture) -> dict[int, int]:
+    """For each layer with an indexer, which of `layer_caches` is that one's."""
+    indexed = filter(shape.indexer_at, range(shape.cached_layers))
+    return {layer: number for number, layer in enumerate(indexed, shape.cached_layers)}
 
 
 class _Layout(NamedTuple):
@@ -127,7 +141,8 @@ class KVCache:
         for name in self._layout.page.names or ():
             own = records[name]
             for page, at, part in self._spans(name, start, end):
-                own["keys"][part] = page["keys"][:, :, at // PANEL, :, at % PANEL]
+                panel, lane = np.divmod(at, page["keys"].shape[-1])
+                own["keys"][part] = page["keys"][:, :, panel, :, lane]
                 own["values"][part] = page["values"][:, :, at // 2, :, at % 2]
                 own["scales"][part] = page["scales"].transpose(3, 0, 1, 2)[at]
         return records.tobytes()
@@ -161,7 +176,8 @@ class KVCache:
         """Here they are [tokens, layers, kv_heads, ...], with the keys in pairs."""
         keys, values, scales = entries
         for page, at, part in self._spans(name, start, start + len(keys)):
-            page["keys"][layers, :, at // PANEL, :, at % PANEL] = keys[part]
+            panel, lane = np.divmod(at, page["keys"].shape[-1])
+            page["keys"][layers, :, panel, :, lane] = keys[part]
             page["values"][layers, :, at // 2, :, at % 2] = values[part]
             page["scales"][layers].transpose(3, 0, 1, 2)[at] = scales[part]
 

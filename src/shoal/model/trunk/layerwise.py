@@ -3,11 +3,14 @@
 from msgspec.structs import replace
 
 from shoal.model.format import Architecture
-from shoal.model.trunk.weights import Ends, Layer, Weights
+from shoal.model.trunk.weights import Ends, LatentAttention, Layer, Weights
 
 
 def single_layer(shape: Architecture, layer: Layer, ends: Ends) -> Weights:
     shape = replace(shape, draft_layers=0)
+    if shape.indexer and isinstance(layer.attention, LatentAttention):
+        reusing = () if layer.attention.indexer else (0,)
+        shape = replace(shape, indexer=replace(shape.indexer, reusing_layers=reusing))
     if layer.routing:
         alone = replace(shape, dense_layers=0, layers=1)
     else:

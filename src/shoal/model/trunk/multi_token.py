@@ -19,7 +19,7 @@ from shoal.model.arithmetic import Floats
 from shoal.model.trunk import primitives
 from shoal.model.trunk.kv_cache import KVCache
 from shoal.model.trunk.layerwise import single_layer
-from shoal.model.trunk.spec import Hidden, Kernels, add_experts
+from shoal.model.trunk.spec import Hidden, Kernels, add_experts, as_states
 from shoal.model.trunk.weights import DraftLayer, Linear, Weights
 
 Opener = Callable[[Weights], Kernels]
@@ -42,15 +42,17 @@ class Joiner:
         def as_head(norm: Floats, linear: Linear) -> Kernels:
             return kernels(single_layer(shape, module.layer, weights.ends._replace(norm=norm, head=linear)))
 
-        self._embedding, self._epsilon = weights.ends.embedding, shape.norm_epsilon
+        self._embedding, self._shape = weights.ends.embedding, shape
         self._of_token = as_head(module.token_norm, module.from_token).logits
         self._of_state = as_head(module.state_norm, module.from_state).logits
 
     def __call__(self, hidden: Hidden, weight: Floats, tokens: Sequence[int]) -> Hidden:
         """`hidden` is a last layer's output, and a norm with `weight` makes states of it."""
-        states, nothing = primitives.norm(hidden, weight, self._epsilon), bytes(hidden.nbytes)
-        embedded = self._embedding.take(tokens, axis=0)
-        return self._of_token([(embedded, nothing)]) + self._of_state([(states, nothing)])
+        shape = self._shape
+        states = primitives.norm(hidden[:, : shape.hidden], weight, shape.norm_epsilon)
+        embedded, nothing = self._embedding.take(tokens, axis=0), bytes(states.nbytes)
+        of_token = self._of_token([(as_states(shape, embedded), nothing)])
+        return as_states(shape, of_token + self._of_state([(as_states(shape, states), nothing)]))
 
 
 class MultiToken:
@@ -85,6 +87,6 @@ class MultiToken:
         layer = self._weights.architecture.layers
         pairs = zip(steps, parts, strict=True)
         rows = self._kernels.advance(
-            [(step.cache, part, step.position, layer, bytes(part.nbytes)) for step, part in pairs]
+            [(step.cache, part, step.position, layer, bytes(len(step.expert_output))) for step, part in pairs]
         )
         return list(zip(parts, rows, strict=True))

@@ -9,7 +9,7 @@ import numpy as np
 from shoal.model.arithmetic import Floats
 from shoal.model.trunk.arena import Arena
 from shoal.model.trunk.attention import attention_factor
-from shoal.model.trunk.kv_cache import cache_offsets
+from shoal.model.trunk.kv_cache import cache_offsets, index_caches
 from shoal.model.trunk.softmax import EXP
 from shoal.model.trunk.spec import Last, Step
 from shoal.model.trunk.weights import Weights, named_tensors
@@ -34,8 +34,16 @@ class NativeTrunk:
             numbers |= msgspec.structs.asdict(part) if part else {}
         offsets = cache_offsets(shape)
         numbers["page_bytes"] = offsets[-1]
+        if indexer := shape.indexer:
+            numbers |= {
+                "index_heads": indexer.heads,
+                "index_dim": indexer.key_dim,
+                "chosen": indexer.positions,
+            }
+        bounds = np.array([offsets[:-1], offsets[1:]], np.uint64).T.copy()
+        indexes = {at: {"index_cache": bounds[number]} for at, number in index_caches(shape).items()}
         layers = tuple(
-            named_tensors(layer) | {"cache": np.array(offsets[at : at + 2], np.uint64)}
+            named_tensors(layer) | {"cache": bounds[at]} | indexes.get(at, {})
             for at, layer in enumerate(weights.layers)
         )
         self._trunk = _trunk_kernels.bind(

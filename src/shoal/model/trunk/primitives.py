@@ -76,9 +76,14 @@ def norm(x: Floats, weight: Floats, epsilon: float) -> Floats:
 
 
 def rope(x: Floats, table: Floats) -> Floats:
-    half = x.shape[-1] // 2
-    first, second, cos, sin = x[..., :half], x[..., half:], table[..., :half], table[..., half:]
-    return np.concatenate([first * cos - second * sin, second * cos + first * sin], axis=-1)
+    """Turns as many of the first values as the table is wide."""
+    half = table.shape[-1] // 2
+    (first, second, rest), cos, sin = (
+        np.split(x, [half, 2 * half], axis=-1),
+        table[..., :half],
+        table[..., half:],
+    )
+    return np.concatenate([first * cos - second * sin, second * cos + first * sin, rest], axis=-1)
 
 
 def clip(x: Floats, limit: float) -> Floats:

@@ -10,6 +10,7 @@ A layer, for a hidden state h:
 Every `linear` takes a rotated input. The experts are remote, so their line begins the next step.
 """
 
+import functools
 from collections.abc import Sequence
 from typing import Any, Protocol
 
@@ -19,12 +20,13 @@ from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats, quant, rot
 from shoal.model.format import Architecture
 from shoal.model.trunk.attention import Surroundings, grouped_attention, latent_attention
-from shoal.model.trunk.kv_cache import Entries, KVCache
+from shoal.model.trunk.indexer import Index
+from shoal.model.trunk.kv_cache import Entries, KVCache, index_caches
 from shoal.model.trunk.primitives import Projector, clip, norm, sigmoid
 from shoal.model.trunk.routing import sigmoid_picks, softmax_picks
 from shoal.model.trunk.weights import LatentAttention, Routing, SwiGLU, Weights
 
-Hidden = Floats  # [rows, hidden]
+Hidden = Floats  # [rows, state_width]. With sparse attention, the chosen positions follow the hidden state.
 Step = tuple[KVCache, Hidden, int, int, bytes | None]  # With its first position, layer and `expert_output`.
 Last = tuple[Hidden, bytes | None]  # With the last layer's `expert_output`.
 
@@ -53,7 +55,7 @@ class NumpyTrunk:
         if not lasts:
             return np.empty((0, self._shape.vocab), np.float32)
         rows = np.concatenate([self._finish(*last) for last in lasts])
-        return self._project(self._input(rows, self._ends.norm), self._ends.head)
+        return self._project(self._input(rows[:, : self._shape.hidden], self._ends.norm), self._ends.head)
 
     def _advance(
         self, cache: KVCache, hidden: Hidden, position: int, layer: int, expert_output: bytes | None
@@ -62,9 +64,10 @@ class NumpyTrunk:
         check_step(shape, (cache, hidden, position, layer, expert_output))
         if expert_output is not None:
             hidden[:] = add_experts(hidden, expert_output, self._routings[layer - 1])
+        hidden, chosen = np.hsplit(hidden, [shape.hidden])
         for index in depths_of(shape, layer):
             weights = self._layers[index]
-            hidden += self._attention(cache, hidden, position, index)
+            hidden += self._attention(cache, hidden, chosen, position, index)
             x = self._input(hidden, weights.experts_norm)
             if weights.swiglu:
                 hidden += self._swiglu(x, weights.swiglu)
@@ -75,22 +78,27 @@ class NumpyTrunk:
             raise BadInput("the logits need `mixed`, unless the model has no experts")
         if expert_output is None:
             return hidden
-        return add_experts(
-            hidden[-(len(expert_output) // hidden[0].nbytes) :], expert_output, self._routings[-1]
-        )
+        rows = len(expert_output) // (hidden.itemsize * self._shape.hidden)
+        return add_experts(hidden[-rows:], expert_output, self._routings[-1])
 
     def _input(self, hidden: Hidden, weight: Floats) -> Floats:
         return rot(norm(hidden, weight, self._shape.norm_epsilon))
 
-    def _attention(self, cache: KVCache, hidden: Hidden, position: int, index: int) -> Floats:
+    def _attention(self, cache: KVCache, hidden: Floats, chosen: Floats, position: int, index: int) -> Floats:
         end, weights = position + len(hidden), self._layers[index].attention
 
-        def remember(entries: Entries) -> Entries:
-            cache.write(index, position, entries)
-            return cache.read(index, end)
+        def remember(place: int, entries: Entries) -> Entries:
+            cache.write(place, position, entries)
+            return cache.read(place, end)
 
+        shape, angles, indexing = self._shape, self._ends.rope[position:end, None], None
+        if shape.indexer and isinstance(weights, LatentAttention) and weights.indexer:
+            place = index_caches(shape)[index]
+            indexing = Index(shape.indexer, weights.indexer, functools.partial(remember, place))
         x = self._input(hidden, self._layers[index].attention_norm)
-        around = Surroundings(self._shape, self._project, self._ends.rope[position:end, None], remember)
+        around = Surroundings(
+            shape, self._project, angles, functools.partial(remember, index), chosen, indexing
+        )
         if isinstance(weights, LatentAttention):
             attended = latent_attention(x, weights, around)
         else:
@@ -114,6 +122,11 @@ class NumpyTrunk:
         rows["scale"], rows["values"], rows["count"] = scales[:, 0], values, self._shape.top_k
         rows["picks"]["expert"], rows["picks"]["gate"] = experts, gates
         return rows.tobytes()
+
+
+def as_states(shape: Architecture, vectors: Floats) -> Hidden:
+    """Of rows that have yet to pass a layer."""
+    return np.pad(vectors, ((0, 0), (0, shape.state_width - shape.hidden))) if shape.indexer else vectors
 
 
 def check_step(shape: Architecture, step: Step) -> None:
@@ -144,6 +157,8 @@ def read_expert_output(hidden: Hidden, expert_output: bytes) -> Floats:
 
 def add_experts(hidden: Hidden, expert_output: bytes, weights: Routing) -> Hidden:
     """`expert_output` may not have been checked yet. A NaN in it becomes MAX_HIDDEN."""
+    total = hidden.copy()
+    own = total[:, : len(weights.experts_scale)]
     with np.errstate(over="ignore", invalid="ignore"):
-        total = hidden + read_expert_output(hidden, expert_output) * weights.experts_scale
-    return clip(total, MAX_HIDDEN)
+        own[:] = clip(own + read_expert_output(own, expert_output) * weights.experts_scale, MAX_HIDDEN)
+    return total

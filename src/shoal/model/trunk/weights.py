@@ -50,6 +50,13 @@ class GroupedAttention(NamedTuple):
     output: Linear
 
 
+class IndexerWeights(NamedTuple):
+    index_key: Linear  # The outputs of the key, less their mean, and then a weight for each head.
+    index_norm: Floats
+    index_bias: Floats
+    index_queries: Linear  # From the compressed query.
+
+
 class LatentAttention(NamedTuple):
     compress: Linear  # The outputs of the compressed query, then the latent, then the RoPE key.
     query_norm: Floats
@@ -58,6 +65,7 @@ class LatentAttention(NamedTuple):
     keys: Linear  # For each head: from the first of those parts to the rotated latent's space.
     values: Linear  # For each head: from the rotated latent's space to its output.
     output: Linear
+    indexer: IndexerWeights | None = None
 
 
 class SwiGLU(NamedTuple):
@@ -83,7 +91,7 @@ class Layer(NamedTuple):
 
 class Ends(NamedTuple):
     embedding: Floats
-    rope: Floats  # [context, head_dim]: a position's cosines, then its sines.
+    rope: Floats  # [context, rope_dim]: a position's cosines, then its sines.
     norm: Floats
     head: Linear
     sigmoid: Floats = ABSENT  # The table, if a layer needs it.
@@ -139,7 +147,7 @@ def build_layer(source: Source, shape: Architecture, index: int) -> Layer:
         )
     return Layer(
         attention_norm=source.floats("attention_norm", shape.hidden),
-        attention=_build_attention(source, shape),
+        attention=_build_attention(source, shape, index),
         experts_norm=source.floats("experts_norm", shape.hidden),
         routing=routing,
         swiglu=swiglu,
@@ -157,14 +165,22 @@ def build_draft_layer(source: Source, shape: Architecture) -> DraftLayer:
     )
 
 
-def _build_attention(source: Source, shape: Architecture) -> GroupedAttention | LatentAttention:
+def _build_attention(source: Source, shape: Architecture, index: int) -> GroupedAttention | LatentAttention:
     hidden, heads, head_dim, latent = shape.hidden, shape.heads, shape.head_dim, shape.latent
     if latent is None:
         return GroupedAttention(
             qkv=source.linear("qkv", (heads + 2 * shape.kv_heads) * head_dim, hidden),
-            query_norm=source.floats("query_norm", head_dim),
-            key_norm=source.floats("key_norm", head_dim),
+            query_norm=source.floats("query_norm", shape.norm_widths[0]),
+            key_norm=source.floats("key_norm", shape.norm_widths[1]),
             output=source.linear("output", hidden, heads * head_dim),
+        )
+    indexer = None
+    if sizes := shape.indexer_at(index):
+        indexer = IndexerWeights(
+            index_key=source.linear("index_key", sizes.key_dim + sizes.heads, hidden),
+            index_norm=source.floats("index_norm", sizes.key_dim),
+            index_bias=source.floats("index_bias", sizes.key_dim),
+            index_queries=source.linear("index_queries", sizes.heads * sizes.key_dim, latent.query_rank),
         )
     return LatentAttention(
         compress=source.linear("compress", latent.query_rank + latent.rank + head_dim, hidden),
@@ -174,27 +190,29 @@ def _build_attention(source: Source, shape: Architecture) -> GroupedAttention | 
         keys=source.linear("keys", heads * latent.rank, latent.key_dim),
         values=source.linear("values", heads * latent.value_dim, latent.rank),
         output=source.linear("output", hidden, heads * latent.value_dim),
+        indexer=indexer,
     )
 
 
 def build_ends(source: Source, shape: Architecture) -> Ends:
     return Ends(
         embedding=source.floats("embedding", shape.vocab, shape.hidden),
-        rope=source.floats("rope", shape.context, shape.head_dim),
+        rope=source.floats("rope", shape.context, shape.rope_dim),
         norm=source.floats("norm", shape.hidden),
         head=source.linear("head", shape.vocab, shape.hidden),
         sigmoid=source.floats("sigmoid", SIGMOID_SIZE) if shape.uses_sigmoid else ABSENT,
     )
 
 
-def named_tensors(
-    part: DraftLayer | Layer | Ends | GroupedAttention | LatentAttention | Routing | SwiGLU,
-) -> dict[str, NDArray[Any]]:
+_Part = Layer | GroupedAttention | LatentAttention | IndexerWeights | Routing | SwiGLU
+
+
+def named_tensors(part: DraftLayer | Ends | _Part) -> dict[str, NDArray[Any]]:
     tensors: dict[str, NDArray[Any]] = {}
     for name, value in part._asdict().items():
         if isinstance(value, Linear):
             tensors |= {f"{name}.{field}": tensor for field, tensor in value._asdict().items()}
-        elif isinstance(value, Layer | GroupedAttention | LatentAttention | Routing | SwiGLU):
+        elif isinstance(value, _Part):
             tensors |= named_tensors(value)
         elif value is not None and value.size:
             tensors[name] = np.ascontiguousarray(value)

@@ -25,6 +25,7 @@ def check_shape(shape: Architecture) -> None:
     """Raises BadInput, with the names of all that does not fit."""
     needs = {
         "latent attention": bool(shape.latent),
+        "attention that is not sparse": not shape.indexer,
         "a sigmoid_router": bool(shape.sigmoid_router),
         f"a context of at most {MAX_CONTEXT}": shape.context <= MAX_CONTEXT,
     }
