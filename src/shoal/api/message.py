@@ -1,5 +1,6 @@
 """The objects, stream events and errors of Anthropic's /v1/messages. A message has one choice."""
 
+import re
 from dataclasses import dataclass, field
 
 import msgspec
@@ -23,19 +24,31 @@ _ERROR_TYPES = {
     503: "overloaded_error",
     504: "timeout_error",
 }
+_SIZES = re.compile(r"is (\d+) tokens, and the prompt has (\d+), .* not (\d+)")
 _check_object = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
 
 def error_object(error: Json) -> Json:
-    """From OpenAI's. Agents shorten their conversation when they read Anthropic's words for a long one."""
+    """From OpenAI's."""
     fields = error["error"]
     usual = "api_error" if fields["status"] >= 500 else "invalid_request_error"
-    is_long = fields["code"] == TooLong.code and fields["param"] != "max_tokens"
-    message = "prompt is too long. " * is_long + fields["message"]
+    message = (
+        _about_length(fields) + fields["message"] if fields["code"] == TooLong.code else fields["message"]
+    )
     own = {"type": _ERROR_TYPES.get(fields["status"], usual), "message": message}
     if fields["param"] == "thread":  # The SDKs' tool runners then send the whole conversation.
         own["details"] = {"error_code": "thread_unsupported_request"}
     return {"type": "error", "error": fields | own}
+
+
+def _about_length(fields: Json) -> str:
+    """Anthropic's words, at which agents shorten their conversation, or ask for fewer tokens."""
+    if fields["param"] != "max_tokens":
+        return "prompt is too long. "
+    sizes = _SIZES.search(fields["message"])
+    return (
+        sizes.expand(r"input length and `max_tokens` exceed context limit: \2 + \3 > \1. ") if sizes else ""
+    )
 
 
 @dataclass

@@ -75,10 +75,15 @@ async def test_refusals_have_anthropics_form(rig):
         assert (await refusal(client.messages.batches.list()._get_page()))[:2] == (404, "not_found_error")
         status, kind, message = await refusal(client.messages.create(**chat("ab " * 40_000)))
         assert (status, kind) == (400, "invalid_request_error") and message.startswith("prompt is too long")
-        status, _, message = await refusal(client.messages.create(**HELLO | {"max_tokens": 9000}, timeout=60))
-        assert status == 400 and "max_tokens can be at most" in message and "too long" not in message
         await client.messages.count_tokens(**count)
         assert (await refusal(client.messages.create(**HELLO)))[:2] == (429, "rate_limit_error")
+
+
+async def test_too_many_max_tokens_are_not_blamed_on_the_prompt(rig, key):
+    words = r"input length and `max_tokens` exceed context limit: \d+ \+ 40000 > \d+\. This model's"
+    async with sdk(rig, api_key=key) as client:
+        with pytest.raises(anthropic.BadRequestError, match=words):
+            await client.messages.create(**HELLO | {"max_tokens": 40_000}, timeout=60)
 
 
 async def test_a_waiting_stream_has_pings_and_its_error_raises(rig, key, monkeypatch):

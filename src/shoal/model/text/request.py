@@ -219,7 +219,9 @@ def _check_fit(request: Request, prompt_tokens: int, context: int) -> None:
     if room < (request.max_tokens != 0):
         raise TooLong(context, cause, request.prompt_param)
     if (request.max_tokens or 0) > room:
-        raise TooLong(context, f"{cause}, so max_tokens can be at most {room}", "max_tokens")
+        raise TooLong(
+            context, f"{cause}, so max_tokens can be at most {room}, not {request.max_tokens}", "max_tokens"
+        )
 
 
 def _prompt_tokens(request: Request, given: str | list[int], text: Text, order: list[str]) -> list[int]:
