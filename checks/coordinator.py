@@ -57,7 +57,7 @@ def client_ports(pid: int, port: int | None = PORT) -> list[int]:
 def deaths_in(log: str) -> list[str]:
     """An engine ends with its trunk. That is left out, once for each engine and each of the trunk's ends."""
     lines = [line for line in log.splitlines() if "Traceback" in line or "starting it again" in line]
-    trunks_ends = sum("/trunk-0 exited" in line for line in lines)
+    trunks_ends = sum(bool(re.search(r"/trunk-\d+ exited", line)) for line in lines)
     deaths, excused, ending = [], Counter[str](), set[str]()
     for line in lines:
         engine = "".join(re.findall(r"/(engine-\d+)", line)[:1])

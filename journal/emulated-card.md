@@ -55,3 +55,9 @@ A batch of one layer pays 80 µs for itself and 65 for its weights. Mixing would
 
 Mixing saves 1 to 2.3 ms of a layer's 35 to 50, and changes the work by -2% to +4%. We had expected it to halve the wait. But the queue already gathers replies into groups, and a mixed batch still reads each layer's weights.
 Neither way reaches a mean of 5 ms at 100,000 rows a second. So batches keep one layer. Look again if a real card's cost for a batch proves far larger than its cost for a layer.
+
+## Two faults of the bench
+
+- **A negative `layer_devices_ms`.** The way to the devices is a mean over all calls of the whole run. In one run the ramp's prompts overloaded the dispatchers, so a frame waited 11.6 ms over the whole run and 6.1 in the timed part. The way came out as 18 ms, of a reply's 21.6.
+  A device can't tell replies' calls from others, so no better mean is to be had. Such a split is now left out.
+- **The hash only added up a row's words,** so sums in the wrong order passed the audit. Each word now has its own factor.

@@ -53,6 +53,10 @@ def arenas_of(process):
     return {line.split()[4] for line in maps if "shoal-arena" in line}
 
 
+def log_of(coordinator):
+    return Path(coordinator["dir"]).with_name("log").read_text()
+
+
 async def chats_through(cluster, fault, first_seed):
     """The fault comes while all of them are amid their replies."""
     bodies = [chat_body(first_seed + at, max_tokens=150, prompt=f"sea {at} " * 30) for at in range(8)]
@@ -80,6 +84,7 @@ async def test_one_that_is_killed_or_frozen_changes_no_reply(up, tmp_path, kind)
         await eventually(lambda victim=victim: not victim.is_running())
         assert trunk.is_running() == (kind == "engine")
         await eventually(lambda: len(arenas_of(*roles_of(coordinator, "trunk"))) == 2)
+    assert "excepthook" not in log_of(coordinator)
 
 
 @pytest.mark.cluster
@@ -109,24 +114,28 @@ async def test_a_batch_that_hangs_or_fails_changes_no_reply(up):
 
 
 @pytest.mark.cluster
-async def test_it_holds_two_versions_until_the_old_one_has_retired(up, tmp_path):
+async def test_each_version_has_its_own_until_it_has_retired(up, tmp_path):
     cluster = up("--workers", 3, cores=2, engines=2, shared_trunk=True)
     (trunk,) = roles_of(cluster.coordinators[0], "trunk")
     old, body = arenas_of(trunk), chat_body(1)
     vary_toy(Model.open(cluster.model_dir), new := tmp_path / "new", seed=1, changed=0.25)
     await publish(new, cluster.url, "--stage")
-    await eventually(lambda: len(arenas_of(trunk)) == 4)
+    coordinator = cluster.coordinators[0]
+    await eventually(lambda: [len(arenas_of(each)) for each in roles_of(coordinator, "trunk")] == [2, 2])
     switch = []
     await chats_through(cluster, lambda: switch.append(asyncio.create_task(publish(new, cluster.url))), 0)
     await switch[0]
     assert await chat(cluster.url, body) == reference_reply(new, body)
-    holders = trunk, *roles_of(cluster.coordinators[0], "engine")
-    await eventually(lambda: not any(arenas_of(each) & old for each in holders))
+    engines = roles_of(coordinator, "engine")
+    await eventually(lambda: not (trunk.is_running() or any(arenas_of(each) & old for each in engines)))
+    assert "starting it again" not in log_of(coordinator)
 
 
 @pytest.mark.cluster
-async def test_a_wide_version_that_it_cannot_load_takes_no_engine_from_a_narrow_one(up, tmp_path):
-    cluster = up("--workers", 3, cores=2, engines=2, modules={"trunk": "tests.cluster.stuck_trunk"})
+@pytest.mark.parametrize("has_trunk", [False, True])
+async def test_a_version_that_ends_its_trunk_takes_no_engine_from_another(up, tmp_path, has_trunk):
+    modules = {"trunk": "tests.cluster.stuck_trunk"}
+    cluster = up("--workers", 3, cores=2, engines=2, modules=modules, shared_trunk=has_trunk)
     coordinator, wide = cluster.coordinators[0], tmp_path / "wide"
     make_toy(wide, layers=1, experts=4, hidden=3328, intermediate=16, architecture="deepseek_v3_trunk")
     (tries := Path(coordinator["dir"], "unloadable")).touch()
@@ -138,6 +147,7 @@ async def test_a_wide_version_that_it_cannot_load_takes_no_engine_from_a_narrow_
     await switch
     body = chat_body(1, max_tokens=2)
     assert await chat(cluster.url, body) == reference_reply(wide, body)
+    assert all(engine.is_running() for engine in engines)
 
 
 @pytest.mark.cluster

@@ -11,7 +11,7 @@ from shoal.engine.version import Version
 from shoal.errors import BadInput
 from shoal.lab.card import figures
 from shoal.lab.card.backend import EmulatedCard
-from shoal.lab.card.hashed import HashedReference, HashedTrunk
+from shoal.lab.card.hashed import HashedReference, HashedTrunk, add_experts, embed
 from shoal.lab.card.times import Times
 from shoal.lab.scenario import Card, load_scenario
 from shoal.model.toy import make_toy
@@ -46,6 +46,11 @@ def fleet_of(model, monkeypatch):
 
     monkeypatch.setattr("tests.promises.toys.reference", lambda model: HashedReference(model, 0.7))
     return fleet_of
+
+
+def test_the_state_depends_on_where_each_of_the_experts_values_lies():
+    states, right = embed([5], 0), np.random.default_rng(0).standard_normal(64, np.float32)
+    assert add_experts(states, right.tobytes()) != add_experts(states, np.roll(right, 16).tobytes())
 
 
 def test_replies_are_the_references_through_lies_drafts_and_a_takeover(model, fleet_of):

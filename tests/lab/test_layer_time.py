@@ -88,8 +88,9 @@ def test_slow_calls_change_no_way_to_the_devices_whenever_they_come(at_s):
     assert sum(fields[part] for part in FIELDS[1:]) == pytest.approx(fields["layer_ms"])
 
 
-def test_a_way_that_comes_out_negative_is_not_shown_as_measured():
+@pytest.mark.parametrize("call_s", [0.05, 0.02])
+def test_a_way_that_no_reply_can_have_taken_is_not_shown_as_measured(call_s):
     both = readings("c0/engine-0", ENGINE) + readings("c0/dispatcher-0", DISPATCHER)
-    fields = layer_fields(both, EMULATED._replace(call_s=0.05), 10)
+    fields = layer_fields(both, EMULATED._replace(call_s=call_s), 10)
     assert fields["layer_parts_ms"]["to_devices"] is None
     assert [field for field in FIELDS if fields[field] is None] == ["layer_devices_ms", "layer_network_ms"]

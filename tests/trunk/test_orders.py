@@ -8,6 +8,7 @@ import pytest
 
 from shoal.engine.drafts.lookup import LookupDrafter
 from shoal.engine.plan.drafting import Drafting
+from shoal.engine.run.arenas import Size, arena_in_file
 from shoal.engine.run.batch import Batch
 from shoal.engine.version import Version
 from shoal.errors import BadInput
@@ -92,11 +93,11 @@ class Server:
 
 
 class Sharing(Fleet):
-    def __init__(self, server, seed=0, kv_bytes=1 << 30, most_pages=None, **options):
+    def __init__(self, server, seed=0, kv_bytes=1 << 30, most_pages=None, slots=SLOTS, **options):
         super().__init__(seed, kv_bytes, models=[server.model], **options)
         shape, number = server.model.manifest.architecture, len(server.fleets)
         self.trunk = TrunkClient(
-            shape, Arena(shape, pages_in(shape, kv_bytes)), number, most_pages=most_pages
+            shape, Arena(shape, pages_in(shape, kv_bytes), slots=slots), number, most_pages=most_pages
         )
         self._version = self.engine._chats.versions[server.model.version] = Version(
             server.model, trunk=self.trunk
@@ -193,9 +194,8 @@ def test_an_abandoned_order_writes_no_page_that_is_anothers_by_then():
 
 
 def test_passes_wait_for_slots_and_replies_never_for_prompts(monkeypatch):
-    monkeypatch.setattr(client, "SLOTS", 48)
     monkeypatch.setattr(client, "LOGITS_ROWS", 2)
-    fleet = Sharing(Server(toy(), 0))
+    fleet = Sharing(Server(toy(), 0), slots=48)
     reply = fleet.start(Reply(range(5), 30))
     fleet.run_until(lambda: reply.tokens)
     others = some_replies(fleet, toy(), 20, 5)
@@ -221,7 +221,7 @@ def test_chats_wait_for_a_backends_own_memory():
 def test_free_pages_give_their_memory_back(monkeypatch):
     monkeypatch.setattr(client, "SPARE_BYTES", 0)
     shape = toy().manifest.architecture
-    with client.arena_in_file(shape, 1 << 20) as (in_file, _):
+    with arena_in_file(shape, Size(3, 1)) as (in_file, _):
         for arena in in_file, Arena(shape, 3):
             pool = client.PagePool(arena)
             pages = [pool.take() for _ in range(3)]
@@ -259,6 +259,6 @@ def test_the_kernels_refuse_an_order_that_does_not_fit(change):
 
 def test_a_core_dump_leaves_an_arena_out():
     """It would take memory for every page of the file, and write users' chats to a disk."""
-    with client.arena_in_file(toy().manifest.architecture, 1 << 20) as (arena, _):
+    with arena_in_file(toy().manifest.architecture, Size(3, 1)) as (arena, _):
         own = Path("/proc/self/smaps").read_text().partition(f"{arena.tokens.ctypes.data:x}-")[2]
     assert "dd" in own.partition("VmFlags:")[2].splitlines()[0].split()

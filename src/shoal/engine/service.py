@@ -63,7 +63,7 @@ class EngineService:
             for runner in shared:
                 runner.tick()
             self._engine.is_trunk_silent = any(runner.is_silent for runner in shared)
-            self._engine.tick(now, max([busy, *(runner.busy for runner in shared)]))
+            self._engine.tick(now, max(busy, sum(runner.busy for runner in shared)))
             self._replies.tick(TICK_S)
             self._prompts.tick(TICK_S)
             self._step_soon()
@@ -83,7 +83,7 @@ class EngineService:
         model, settings = self._role.library.model(version), self._role.settings
         runner = SharedRunner(self._commit, self._on_crash) if is_shared(settings, model.manifest) else None
         if runner:
-            trunk = await runner.open(model, settings.kv_cache_bytes)
+            trunk = await runner.open(model, settings.kv_cache_bytes, settings.count("engine"))
         else:
             trunk = await asyncio.to_thread(open_own, model, settings.engine_threads, settings.kv_cache_bytes)
         try:

@@ -266,7 +266,8 @@ def run_role(kind: Kind, main: Callable[[Role], Awaitable[None]]) -> None:
         uvloop.run(run())
     except Exception:
         log.exception("crashed")
-        sys.exit(1)
+        events.close()
+        _die()  # An orderly end would wait for hung threads, and print errors about open sockets.
 
 
 def _die_with_supervisor(supervisor: socket.socket) -> None:

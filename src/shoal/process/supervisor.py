@@ -78,7 +78,7 @@ class Child:
         siblings: Siblings,
         door: Door,
     ) -> None:
-        self._door = {"engine": door.of_engines, "trunk": door.of_trunk}.get(kind)
+        self._door, self._lent_door = door, {"engine": door.of_engines, "trunk": door.of_trunk}.get(kind)
         self.kind, self._index, self._briefing, self._siblings = kind, index, briefing, siblings
         self._settings, self._name = settings, settings.process_name(kind, index)
         self._command = [
@@ -111,28 +111,31 @@ class Child:
     async def _keep_running(self) -> None:
         backoff_s = FIRST_BACKOFF_S
         while True:
-            if self._door and self.kind == "trunk":
-                await trunk_link.until_knocked(self._door)
-            started = time.monotonic()
+            if self.kind == "trunk":
+                await self._door.until_needed()
+            started, status = time.monotonic(), None
             try:
-                outcome = await self._run_once()
+                outcome = f"exited with status {(status := await self._run_once())}"
             except OSError as error:
                 outcome = f"could not start: {error}"
             if self._stopping:
                 return
+            if self.kind == "trunk" and status == 0:  # Its version has retired.
+                backoff_s = FIRST_BACKOFF_S
+                continue
             if time.monotonic() - started > HEALTHY_AFTER_S:
                 backoff_s = FIRST_BACKOFF_S
             log.error("%s %s; starting it again in %g s", self._name, outcome, backoff_s)
             await asyncio.sleep(backoff_s)
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
 
-    async def _run_once(self) -> str:
+    async def _run_once(self) -> int:
         """The role is briefed over its standard input, sends its pulse there, and exits when that closes."""
         ours, theirs = socket.socketpair()
         lending = self._siblings.lending(self._index) if self.kind == "front" else contextlib.nullcontext()
         with ours, theirs, lending as lent:
             ours.sendall(self._briefing)
-            doors = {trunk_link.VARIABLE: self._door.fileno()} if self._door else {}
+            doors = {trunk_link.VARIABLE: self._lent_door.fileno()} if self._lent_door else {}
             self._process = await asyncio.create_subprocess_exec(
                 *self._command,
                 stdin=theirs.fileno(),
@@ -147,7 +150,7 @@ class Child:
             )
             monitor = asyncio.create_task(self._kill_when_hung(self._process, ours))
             try:
-                return f"exited with status {await self._process.wait()}"
+                return await self._process.wait()
             finally:
                 monitor.cancel()
 
@@ -216,13 +219,16 @@ async def _run(config: Path, settings: Settings, briefing: bytes, copies: list[c
         places = ((kind, index) for kind in kinds for index in range(settings.count(kind)))
         children.extend(Child(config, settings, *place, briefing, siblings, door) for place in places)
 
+    def add_trunk(index: int, own: Door) -> None:
+        children.append(Child(config, settings, "trunk", index, briefing, siblings, own))
+
     async def start_all() -> None:
         start(["store"])
         await format_check.until_upgraded(settings)
-        start(kind for kind in MODULES if kind != "store")
-        started = sum(child.kind != "trunk" for child in children)
-        log.info("started %d processes; the API is at %s", started, settings.url)
+        start(kind for kind in MODULES if kind not in ("store", "trunk"))
+        log.info("started %d processes; the API is at %s", len(children), settings.url)
 
+    trunks = asyncio.create_task(trunk_link.pass_on_forever(door, add_trunk))
     pulse = asyncio.create_task(pulse_to_systemd())
     renewals = asyncio.create_task(certificates.follow_forever(copies))
     async with asyncio.TaskGroup() as tasks:
@@ -241,6 +247,7 @@ async def _run(config: Path, settings: Settings, briefing: bytes, copies: list[c
     draining.cancel()
     for kinds in STOP_ORDER:
         await stop(kinds, STOP_GRACE_S)
+        trunks.cancel()
     pulse.cancel()
     renewals.cancel()
     log.info("stopped")

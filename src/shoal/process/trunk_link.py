@@ -1,7 +1,8 @@
 """How engines reach their coordinator's trunk. Nothing here has a name, so no other process can.
 
-The supervisor lends both a door, which is a pair of sockets that outlasts them. For each version, an engine
-passes its arena's file and one end of a new line through it. The trunk's process starts when the first does.
+The supervisor lends engines a door, which is a pair of sockets that outlasts them. For each version, an
+engine passes its arena's file and one end of a new line through it. The supervisor passes both on, through
+the door of that version's own process, which starts with the first. So no version's load can end another.
 The line carries orders to the trunk, which returns them when they are done. It also tells each of the
 other's death.
 """
@@ -11,6 +12,7 @@ import contextlib
 import os
 import socket
 import struct
+from collections.abc import Callable
 
 import msgspec
 
@@ -29,6 +31,7 @@ class TrunkEnded(ConnectionError):
 class Hello(msgspec.Struct):
     version: str
     pages: int  # Of its arena.
+    slots: int
 
 
 class Welcome(msgspec.Struct):
@@ -43,6 +46,30 @@ class Door:
     def __init__(self) -> None:
         self.of_engines, self.of_trunk = socket.socketpair(socket.AF_UNIX, socket.SOCK_DGRAM)
         self.of_trunk.setblocking(False)
+        self.version: str | None = None  # Of the process behind it, from a knock until that has ended.
+
+    async def until_needed(self) -> None:
+        try:
+            self.of_trunk.recv(1, socket.MSG_PEEK)
+        except BlockingIOError:
+            self.version = None
+            await until_knocked(self.of_trunk)
+
+
+async def pass_on_forever(door: Door, add_trunk: Callable[[int, Door], None]) -> None:
+    """Gives each hello to its version's door, or to one that is free."""
+    doors: list[Door] = []
+    while True:
+        hello, file, line = await next_hello(door.of_trunk)
+        fitting = (each for version in (hello.version, None) for each in doors if each.version == version)
+        if not (own := next(fitting, None)):
+            doors.append(own := Door())
+            own.of_engines.setblocking(False)
+            add_trunk(len(doors) - 1, own)
+        own.version = hello.version
+        with line, contextlib.suppress(BlockingIOError):  # The engine finds its line closed, and asks again.
+            socket.send_fds(own.of_engines, [msgspec.json.encode(hello)], [file, line.fileno()])
+        os.close(file)
 
 
 def borrowed_door() -> socket.socket:

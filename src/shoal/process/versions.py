@@ -73,6 +73,8 @@ class Versions:
             self._report(damage)
         except TrunkEnded as error:  # This version may be the cause, so the others go on.
             log.error("%s before it had loaded version %s; trying again", error, version)
+        except MemoryError as error:
+            self._complain(f"version {version} does not fit the memory: {error}; trying again")
         else:
             self._loaded.add((index, version))
             self._deliver()  # It may have retired meanwhile.
@@ -100,6 +102,9 @@ class Versions:
 
     def _report(self, damage: Damaged) -> None:
         self._library.doubt(damage.path)
-        if str(damage) not in self._complaints:
-            self._complaints.add(str(damage))
-            log.error("%s; waiting for its repair", damage)
+        self._complain(f"{damage}; waiting for its repair")
+
+    def _complain(self, complaint: str) -> None:
+        if complaint not in self._complaints:
+            self._complaints.add(complaint)
+            log.error("%s", complaint)

@@ -1,4 +1,4 @@
-"""Loads the versions that engines ask for, and runs their orders, two batches at a time.
+"""Loads the version that engines ask for, and runs their orders, two batches at a time.
 
 It keeps nothing that an engine needs back. If it dies its engines end too, and their chats move.
 """
@@ -17,7 +17,7 @@ import numpy as np
 
 from shoal.config.settings import Settings
 from shoal.config.trunks import is_on_gpu, shared_threads
-from shoal.model.format import Damaged, Model
+from shoal.model.format import Architecture, Damaged, Model
 from shoal.model.trunk.arena import ARENA, ORDER, ROWS, URGENCY, Arena
 from shoal.model.trunk.backend import Backend, on_cpu
 from shoal.model.trunk.forward import Trunk
@@ -25,6 +25,7 @@ from shoal.process import trunk_link
 from shoal.process.role import Role
 from shoal.process.trunk_link import ANSWER, BEAT_S, Hello, Welcome
 from shoal.runtime.threads import WatchedThreads
+from shoal.system.limits import first_to_be_killed
 from shoal.trunk.queue import Orders, Queue
 
 BATCHES_AT_ONCE = 2  # So that each fills the other's gaps, and replies wait for no long batch of prompts.
@@ -42,17 +43,9 @@ def open_backend(model: Model, settings: Settings) -> Backend:
     return on_cpu(Trunk(model, threads), threads)
 
 
-class Loaded:
-    def __init__(self, model: Model, backend: Backend) -> None:
-        self.shape, self.backend = model.manifest.architecture, backend
-        self.queue = Queue(self.shape, backend.most_rows)
-        self.arenas: set[int] = set()  # Those that are attached.
-        self.busy, self.busy_s = 0.0, backend.busy_s()
-
-
 class EngineLink(asyncio.Protocol):
-    def __init__(self, service: "TrunkService", loaded: Loaded, number: int) -> None:
-        self.loaded, self._service, self._number = loaded, service, number
+    def __init__(self, service: "TrunkService", number: int) -> None:
+        self._service, self._number = service, number
         self._rest = b""  # Of an order.
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -62,39 +55,47 @@ class EngineLink(asyncio.Protocol):
         data = self._rest + data
         whole = len(data) - len(data) % ORDER.size
         self._rest = data[whole:]
-        self.loaded.queue.add(data[:whole])
+        self._service.queue.add(data[:whole])
         self._service.step_soon()
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._service.on_lost(self.loaded, self._number)
+        self._service.on_lost(self._number)
 
     def send(self, content: bytes = b"", rows: int = 0, took_s: float = 0.0) -> None:
         """What an engine does not read waits here, and is no more than it has ordered."""
         if not self.transport.is_closing():
-            self.transport.write(ANSWER.pack(len(content), rows, took_s, self.loaded.busy) + content)
+            self.transport.write(ANSWER.pack(len(content), rows, took_s, self._service.busy) + content)
 
 
 class TrunkService:
+    queue: Queue  # These two are set once the version is loaded.
+    _backend: Backend
+
     def __init__(self, role: Role, open_backend: OpenBackend = open_backend) -> None:
+        self.busy = 0.0
         self._role, self._open_backend = role, open_backend
         self._loop = asyncio.get_running_loop()
-        self._loads: dict[str, asyncio.Task[Loaded]] = {}
-        self._versions: dict[str, Loaded] = {}  # That whose turn is next comes first.
+        self._version: str | None = None
+        self._load: asyncio.Task[Architecture] | None = None
+        self._guests = 0  # Engines from their hello until their arena is detached.
         self._links: dict[int, EngineLink] = {}
         self._numbers = itertools.count()
         self._threads = WatchedThreads(BATCHES_AT_ONCE, "batches", waits_s=LONG_BATCH_S)
-        self._flying: list[tuple[Loaded, Orders]] = []
-        self._gone: list[tuple[Loaded, int]] = []  # Arenas that a batch may still use.
-        self._crash: asyncio.Future[None] = self._loop.create_future()
+        self._flying: list[Orders] = []
+        self._gone: list[int] = []  # Arenas that a batch may still use.
+        self._end: asyncio.Future[None] = self._loop.create_future()
         self._is_step_due = False
         self._batches = self._rows = 0
 
     async def serve(self, door: socket.socket) -> None:
+        """Returns once its version has retired."""
         self._role.report_metrics(self._metrics)
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._beat_forever())
-            tasks.create_task(self._welcome_forever(door, tasks))
-            await self._crash
+            chores = self._beat_forever(), self._welcome_forever(door, tasks)
+            running = list(map(tasks.create_task, chores))
+            await self._end
+            for task in running:
+                task.cancel()
 
     def step_soon(self) -> None:
         """After all the orders that have come by now."""
@@ -102,103 +103,93 @@ class TrunkService:
             self._is_step_due = True
             self._loop.call_soon(self._guarded, self._step)
 
-    def on_lost(self, loaded: Loaded, number: int) -> None:
+    def on_lost(self, number: int) -> None:
         self._links.pop(number, None)
-        loaded.queue.drop(number)
-        self._gone.append((loaded, number))
+        self.queue.drop(number)
+        self._gone.append(number)
 
     async def _welcome_forever(self, door: socket.socket, tasks: asyncio.TaskGroup) -> None:
         while True:
-            tasks.create_task(self._welcome(*await trunk_link.next_hello(door)))
+            hello, file, line = await trunk_link.next_hello(door)
+            self._version, self._guests = hello.version, self._guests + 1
+            tasks.create_task(self._welcome(hello, file, line))
 
     async def _welcome(self, hello: Hello, file: int, line: socket.socket) -> None:
+        load = self._load = self._load or asyncio.create_task(asyncio.to_thread(self._open, hello.version))
         try:
-            loaded = await self._loaded(hello.version)
-            arena = Arena(loaded.shape, hello.pages, file)
+            arena = Arena(await load, hello.pages, file, hello.slots)
         except Damaged as damage:  # The engine sees to its repair, and asks again.
+            self._guests -= 1
+            if self._load is load:
+                self._load = None
             refusal = msgspec.json.encode(Welcome(damage=(os.fspath(damage.path), damage.fault)))
             trunk_link.send_last(line, ANSWER.pack(len(refusal), 0, 0, 0) + refusal)
             return
         finally:
             os.close(file)
-        loaded.backend.attach(number := next(self._numbers), arena)
-        loaded.arenas.add(number)
-        self._versions[hello.version] = loaded
-        link, most_pages = EngineLink(self, loaded, number), loaded.backend.most_pages
+        self._backend.attach(number := next(self._numbers), arena)
+        link, most_pages = EngineLink(self, number), self._backend.most_pages
         await self._loop.create_unix_connection(lambda: link, sock=line)
         share = most_pages and max(most_pages // self._role.settings.count("engine"), 1)
         link.send(msgspec.json.encode(Welcome(number, share)))
         if not link.transport.is_closing():
             self._links[number] = link
 
-    async def _loaded(self, version: str) -> Loaded:
-        def load() -> Loaded:
-            model = self._role.library.model(version)
-            return Loaded(model, self._open_backend(model, self._role.settings))
-
-        if version in self._versions:
-            return self._versions[version]
-        if version not in self._loads:
-            self._loads[version] = asyncio.create_task(asyncio.to_thread(load))
-        try:
-            return await self._loads[version]
-        finally:
-            self._loads.pop(version, None)
+    def _open(self, version: str) -> Architecture:
+        model = self._role.library.model(version)
+        with first_to_be_killed():  # And not the version that serves, if both don't fit.
+            self._backend = self._open_backend(model, self._role.settings)
+        self.queue = Queue(model.manifest.architecture, self._backend.most_rows)
+        return model.manifest.architecture
 
     async def _beat_forever(self) -> None:
         while True:
-            began = monotonic()
+            began, busy_s = monotonic(), self._backend.busy_s() if self._links else None
             await asyncio.sleep(BEAT_S)
+            self.busy = 0.0 if busy_s is None else (self._backend.busy_s() - busy_s) / (monotonic() - began)
             self._let_go()
-            for loaded in self._versions.values():
-                before_s, loaded.busy_s = loaded.busy_s, loaded.backend.busy_s()
-                loaded.busy = (loaded.busy_s - before_s) / (monotonic() - began)
             for link in self._links.values():
                 if not link.transport.get_write_buffer_size():
                     link.send()
 
     def _let_go(self) -> None:
-        """A version that is in the map stays for engines that restart."""
-        for loaded, number in self._gone.copy():
-            if not any(number in orders[:, ARENA] for _, orders in self._flying):
-                self._gone.remove((loaded, number))
-                loaded.backend.detach(number)
-                loaded.arenas.remove(number)
-        if cluster := self._role.map:
-            kept = self._versions.items()
-            self._versions = {name: each for name, each in kept if each.arenas or name in cluster.versions}
+        """While its version is in the map, the process stays for engines that restart."""
+        for number in self._gone.copy():
+            if not any(number in orders[:, ARENA] for orders in self._flying):
+                self._gone.remove(number)
+                self._backend.detach(number)
+                self._guests -= 1
+        has_retired = self._role.map and self._version not in self._role.map.versions
+        if has_retired and not (self._guests or self._end.done()):
+            self._end.set_result(None)
 
     def _guarded(self, work: Callable[..., None], *arguments: object) -> None:
         """A batch that is lost would leave its chats hanging."""
         try:
             work(*arguments)
         except Exception as error:
-            if not self._crash.done():
-                self._crash.set_exception(error)
+            if not self._end.done():
+                self._end.set_exception(error)
 
     def _step(self) -> None:
         self._is_step_due = False
-        while len(self._flying) < BATCHES_AT_ONCE:
-            if not (version := next((name for name, each in self._versions.items() if each.queue), None)):
-                return
-            loaded = self._versions[version] = self._versions.pop(version)
-            has_replies = any(not orders[0, URGENCY] for _, orders in self._flying)
-            self._flying.append(batch := (loaded, loaded.queue.take(has_replies, monotonic())))
-            self._threads.submit(self._run, batch)
+        while len(self._flying) < BATCHES_AT_ONCE and self.queue:
+            has_replies = any(not orders[0, URGENCY] for orders in self._flying)
+            self._flying.append(orders := self.queue.take(has_replies, monotonic()))
+            self._threads.submit(self._run, orders)
 
-    def _run(self, batch: tuple[Loaded, Orders]) -> None:
-        began, (loaded, orders) = perf_counter(), batch
+    def _run(self, orders: Orders) -> None:
+        began = perf_counter()
         try:
-            loaded.backend.run(orders.tobytes())
-            finish = partial(self._answer, batch, perf_counter() - began)
+            self._backend.run(orders.tobytes())
+            finish = partial(self._answer, orders, perf_counter() - began)
         except Exception as error:
             finish = partial(_raise, error)
         self._loop.call_soon_threadsafe(self._guarded, finish)
 
-    def _answer(self, batch: tuple[Loaded, Orders], took_s: float) -> None:
-        self._flying = [other for other in self._flying if other is not batch]
+    def _answer(self, orders: Orders, took_s: float) -> None:
+        self._flying = [other for other in self._flying if other is not orders]
         self._step()
-        _, orders = batch
         orders, rows = orders[orders[:, ARENA].argsort(kind="stable")], int(orders[:, ROWS].sum())
         self._batches, self._rows = self._batches + 1, self._rows + rows
         numbers, data, start = orders[:, ARENA], orders.tobytes(), 0
@@ -212,7 +203,7 @@ class TrunkService:
         return {
             "batches_total": self._batches,
             "batched_rows_total": self._rows,
-            "busy_share": min(max((each.busy for each in self._versions.values()), default=0.0), 1.0),
+            "busy_share": min(self.busy, 1.0),
         }
 
 

@@ -68,7 +68,7 @@ def take_slots(trunk: TrunkClient, shape, label: str, spans: list[tuple]) -> lis
     taken = []
     for cache, at, rows in spans:
         slot = trunk.slots.take(rows, True)
-        trunk.arena.tables[slot, : len(cache.pages)] = cache.pages
+        trunk.list_pages(slot, cache.pages)
         trunk.arena.tokens[slot : slot + rows] = (
             noise(f"{label} {slot}", rows, 4).view("u4")[:, 0] % shape.vocab
         )

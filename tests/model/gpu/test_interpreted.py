@@ -13,9 +13,9 @@ from shoal.model.experts.expert import WrongArithmetic
 from shoal.model.format import SigmoidRouter
 from shoal.model.toy_trunk import DEEPSEEK_V3
 from shoal.model.trunk.arena import FOLLOW_MODEL, ORDER, Arena, Order
-from shoal.model.trunk.backend import StepBackend
+from shoal.model.trunk.backend import StepBackend, on_cpu
 from shoal.model.trunk.check import random_weights
-from shoal.model.trunk.forward import BareTrunk
+from shoal.model.trunk.forward import BareTrunk, fastest_kernels
 from shoal.model.trunk.gpu.backend import GpuBackend
 from shoal.model.trunk.gpu.device import Device
 from shoal.model.trunk.gpu.held_pages import HeldPages
@@ -173,6 +173,19 @@ def test_a_bad_order_is_refused(stage, position):
     gpu, _ = both(random_weights("gpu", PLAIN))
     with pytest.raises(BadInput):
         gpu.run(ORDER.pack(client_of(gpu, PLAIN).number, stage, 0, 0, 1, position, 0, 0))
+
+
+def test_a_position_beyond_a_chats_pages_is_refused():
+    """The slot's last pass had a second page, which is still in its table."""
+    numpy = BareTrunk(random_weights("gpu", PLAIN), None, NumpyTrunk)
+    for backend in (*both(numpy), on_cpu(BareTrunk(numpy.weights, None, fastest_kernels))):
+        trunk = client_of(backend, PLAIN)
+        other, own = chat(trunk, PLAIN, "other", 70, 1), chat(trunk, PLAIN, "own", 9, 1)
+        before = trunk.arena.pages[other.pages]
+        trunk.list_pages(0, other.pages)
+        with pytest.raises(BadInput):
+            backend.run(orders_for(trunk, 0, take_slots(trunk, PLAIN, "own", [(own, 64, 1)])))
+        assert np.array_equal(trunk.arena.pages[other.pages], before)
 
 
 @pytest.mark.parametrize(

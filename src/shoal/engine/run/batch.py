@@ -92,8 +92,7 @@ def _take_slots(pass_: Pass, trunk: TrunkClient) -> bool:
         pass_.slot = trunk.slots.take(pass_.rows, pass_.is_reply)
         if pass_.slot < 0:
             return False
-        pages, at = pass_.pages(0), pass_.slot * trunk.table_pages
-        trunk.tables[at : at + len(pages)] = pages
+        trunk.list_pages(pass_.slot, pass_.pages(0))
     return True
 
 

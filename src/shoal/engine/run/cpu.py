@@ -7,17 +7,25 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from shoal.engine.rules import HUNG_FACTOR, HUNG_S
+from shoal.engine.run.arenas import ADDRESS_SHARE, arena_in_file, fitting_size
 from shoal.engine.run.batch import Batch, compute
 from shoal.model.format import Model
-from shoal.model.trunk.client import TrunkClient, arena_in_file, own_trunk
+from shoal.model.trunk.arena import Arena
+from shoal.model.trunk.backend import on_cpu
+from shoal.model.trunk.client import TrunkClient
+from shoal.model.trunk.forward import Trunk
+from shoal.system.limits import address_room_bytes, most_file_bytes
 
 
 def open_own(model: Model, threads: int, kv_bytes: int) -> TrunkClient:
     """Linux counts a file's memory only as it is used, even where it refuses to overcommit."""
-    if sys.platform != "linux":
-        return own_trunk(model, threads, kv_bytes)
-    with arena_in_file(model.manifest.architecture, kv_bytes) as (arena, _):
-        return own_trunk(model, threads, arena=arena)
+    shape, backend = model.manifest.architecture, on_cpu(Trunk(model, threads), threads)
+    size = fitting_size(shape, kv_bytes, ADDRESS_SHARE * address_room_bytes())
+    if sys.platform != "linux" or Arena.size_bytes(shape, *size) > most_file_bytes():
+        arena = Arena(shape, size.pages, slots=size.slots)
+        return TrunkClient(shape, arena, backend=backend, kv_bytes=kv_bytes)
+    with arena_in_file(shape, size) as (arena, _):
+        return TrunkClient(shape, arena, backend=backend, kv_bytes=kv_bytes)
 
 
 class CpuRunner:

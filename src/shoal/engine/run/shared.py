@@ -9,12 +9,14 @@ from typing import cast
 import msgspec
 
 from shoal.engine.rules import SILENT_TRUNK_TICKS
+from shoal.engine.run.arenas import ADDRESS_SHARE, arena_in_file, fitting_size
 from shoal.engine.run.batch import Batch
 from shoal.engine.version import Version
 from shoal.model.format import Damaged, Model
 from shoal.model.trunk.arena import FIELDS, ROWS, URGENCY
-from shoal.model.trunk.client import TrunkClient, arena_in_file
+from shoal.model.trunk.client import TrunkClient
 from shoal.process.trunk_link import ANSWER, Hello, TrunkEnded, Welcome, say_hello
+from shoal.system.limits import address_room_bytes, most_file_bytes
 
 
 class SharedRunner(asyncio.Protocol):
@@ -34,16 +36,22 @@ class SharedRunner(asyncio.Protocol):
     def is_silent(self) -> bool:
         return self._silent_ticks > SILENT_TRUNK_TICKS
 
-    async def open(self, model: Model, kv_bytes: int) -> TrunkClient:
-        """Waits until the trunk has loaded the model. Raises Damaged, or TrunkEnded."""
-        shape = model.manifest.architecture
-        with arena_in_file(shape, kv_bytes) as (arena, file):
-            line = await asyncio.to_thread(say_hello, Hello(model.version, len(arena.pages)), file)
+    async def open(self, model: Model, kv_bytes: int, engines: int) -> TrunkClient:
+        """Waits until the trunk has loaded the model. Raises Damaged, MemoryError or TrunkEnded."""
+        manifest, shape = model.manifest, model.manifest.architecture
+        # The trunk's process has the same limits, and maps the weights and every engine's arena.
+        weights_bytes = sum(
+            file.size_bytes for file in (*manifest.layers, *manifest.draft_layers, manifest.ends)
+        )
+        room_bytes = ADDRESS_SHARE * (address_room_bytes() - weights_bytes) / engines
+        size = fitting_size(shape, kv_bytes, min(room_bytes, most_file_bytes()))
+        with arena_in_file(shape, size) as (arena, file):
+            line = await asyncio.to_thread(say_hello, Hello(model.version, *size), file)
         await self._loop.create_unix_connection(lambda: self, sock=line)
         welcome = await self._welcome
         if welcome.damage:
             raise Damaged(Path(welcome.damage[0]), welcome.damage[1])
-        return TrunkClient(shape, arena, welcome.number, most_pages=welcome.most_pages)
+        return TrunkClient(shape, arena, welcome.number, most_pages=welcome.most_pages, kv_bytes=kv_bytes)
 
     def run(self, batch: Batch) -> None:
         if not batch.is_urgent:

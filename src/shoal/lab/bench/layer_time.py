@@ -35,11 +35,13 @@ def layer_fields(
     # Only the whole run has the same calls on both sides. A few slow ones would outweigh a short way.
     *_, call, any_tick = _means_ms(whole)
     to_devices = call - any_tick - 1000 * emulated.call_s
-    is_known = to_devices >= 0  # Or calls were lost on the way.
     to_dispatchers, lag = away - at_dispatcher - tick, 1000 * emulated.lag_s
+    at_devices = at_dispatcher - queued - tick - to_devices - lag
+    # Else calls were lost, or the ramp's or prompts' calls queued for far longer than the timed replies'.
+    is_known = to_devices >= 0 and at_devices >= 0
     return {
         "layer_ms": away + in_engine,
-        "layer_devices_ms": at_dispatcher - queued - tick - to_devices - lag if is_known else None,
+        "layer_devices_ms": at_devices if is_known else None,
         "layer_coordinators_ms": in_engine + queued + 2 * tick,
         "layer_network_ms": to_dispatchers + to_devices if is_known else None,
         "layer_emulator_ms": lag,

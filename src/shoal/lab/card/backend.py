@@ -10,7 +10,7 @@ from shoal.lab.card.figures import BATCHES, CHARGED, COUNTERS, CPU, LATE, UPLOAD
 from shoal.lab.card.hashed import HashedTrunk
 from shoal.lab.card.times import Times
 from shoal.lab.scenario import Card
-from shoal.model.trunk.arena import SLOTS, STAGE, Arena, as_table, each_order
+from shoal.model.trunk.arena import STAGE, Arena, as_table, each_order
 from shoal.model.trunk.gpu.held_pages import HeldPages
 from shoal.model.trunk.gpu.shapes import MAX_ROWS, pages_that_fit
 
@@ -31,7 +31,7 @@ class EmulatedCard:
 
     def attach(self, number: int, arena: Arena) -> None:
         rows = arena.tokens, arena.tables, arena.hidden, arena.expert_output, arena.routed
-        parts = *rows, arena.pages, arena.logits, np.zeros((SLOTS, 2), np.uint64)
+        parts = *rows, arena.pages, arena.logits, np.zeros((len(arena.tokens), 2), np.uint64)
         self._views[number] = tuple(part.data for part in parts)
         self._held.attach(number, arena)
 

@@ -5,7 +5,8 @@ the KV of two earlier positions. It chooses the row's KV, its values and picks f
 logits, all from tables with a real trunk's distributions.
 
 The share `acceptance` of the logits follow from the token and the position alone. Those are the ones that
-the multi-token module guesses. The last logit always has the state, so a reply's digest shows any mistake.
+the multi-token module guesses. The last logit always has the state, so a reply's digest shows any mistake
+in what the state took in. Of the KV, that is only a sample.
 """
 
 from collections.abc import Sequence
@@ -91,7 +92,10 @@ def embed(tokens: Sequence[int], first: int) -> States:
 
 
 def add_experts(states: States, expert_output: bytes) -> States:
-    return _mix(states + np.frombuffer(expert_output, np.uint64).reshape(len(states), -1).sum(axis=1))
+    """Each word has its own odd factor, so their order counts too."""
+    words: States = np.frombuffer(expert_output, np.uint64).reshape(len(states), -1)
+    sums: States = words.dot(np.arange(1, 2 * words.shape[1], 2, dtype=np.uint64))
+    return _mix(states + sums)
 
 
 class HashedReference(Reference):

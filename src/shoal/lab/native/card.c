@@ -42,7 +42,11 @@ static uint64_t embed(const Arena *arena, int slot, int position) {
 
 static uint64_t add_experts(const Trunk *trunk, const Arena *arena, int slot, uint64_t state) {
     const uint64_t *words = row_of(arena->expert_output, slot);
-    for (int i = 0; i < trunk->hidden / 2; i++) state += words[i];
+    enum { WAYS = 8 }; /* Sums of running sums give each word its factor, with no multiplication in the loop. */
+    uint64_t sums[WAYS] = {0}, later[WAYS] = {0};
+    for (int i = trunk->hidden / 2 - WAYS; i >= 0; i -= WAYS)
+        for (int way = 0; way < WAYS; way++) later[way] += sums[way], sums[way] += words[i + way];
+    for (int way = 0; way < WAYS; way++) state += 2 * WAYS * later[way] + (2 * way + 1) * sums[way];
     return mix(state);
 }
 

@@ -19,6 +19,7 @@ from shoal.model.trunk.kv_cache import PAGE_TOKENS, kv_bytes_per_token
 from shoal.model.trunk.spec import routed_type
 
 SLOTS, LOGITS_ROWS = 1 << 15, 1 << 10  # Memory is taken only as it is first used.
+NO_PAGE = -1  # It ends a table of pages. Backends refuse an order that reaches it.
 
 # The stages that are no layer. A layer's stage is its number.
 STAGES_AT_END = 4
@@ -66,8 +67,8 @@ def as_table(orders: bytes) -> NDArray[np.int32]:
 class Arena:
     """One engine's, for one version. With a file, another process can map it too."""
 
-    def __init__(self, shape: Architecture, pages: int, file: int = -1) -> None:
-        parts = _parts(shape, pages)
+    def __init__(self, shape: Architecture, pages: int, file: int = -1, slots: int = SLOTS) -> None:
+        parts = _parts(shape, pages, slots)
         self._starts = starts = _starts(parts)
         self._is_file = file >= 0
         flags = mmap.MAP_SHARED if self._is_file else mmap.MAP_PRIVATE | _NO_RESERVE
@@ -89,8 +90,8 @@ class Arena:
         self.pages: NDArray[np.uint8] = arrays[7]
 
     @staticmethod
-    def size_bytes(shape: Architecture, pages: int) -> int:
-        return _starts(_parts(shape, pages))[-1]
+    def size_bytes(shape: Architecture, pages: int, slots: int) -> int:
+        return _starts(_parts(shape, pages, slots))[-1]
 
     def discard(self, page: int) -> None:
         """Gives its memory back to the system."""
@@ -102,13 +103,13 @@ class Arena:
             self._memory.madvise(mmap.MADV_REMOVE if is_removable else mmap.MADV_DONTNEED, first, end - first)
 
 
-def _parts(shape: Architecture, pages: int) -> list[tuple[Any, ...]]:
+def _parts(shape: Architecture, pages: int, slots: int) -> list[tuple[Any, ...]]:
     return [
-        ("i4", SLOTS),
-        ("i4", SLOTS, -(-shape.context // PAGE_TOKENS)),
-        ("f4", SLOTS, shape.state_width),
-        ("u1", SLOTS, 4 * shape.hidden),
-        ("u1", SLOTS, routed_type(shape).itemsize),
+        ("i4", slots),
+        ("i4", slots, -(-shape.context // PAGE_TOKENS)),
+        ("f4", slots, shape.state_width),
+        ("u1", slots, 4 * shape.hidden),
+        ("u1", slots, routed_type(shape).itemsize),
         ("f4", LOGITS_ROWS, shape.vocab),
         ("i8", pages),
         ("u1", pages, PAGE_TOKENS * kv_bytes_per_token(shape)),

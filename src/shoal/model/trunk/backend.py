@@ -7,8 +7,9 @@ from typing import Any, Protocol
 
 import numpy as np
 
+from shoal.errors import BadInput
 from shoal.model.arithmetic import Floats
-from shoal.model.trunk.arena import DRAFT_HEAD, FOLLOW_MODEL, HEAD, Arena, Order, each_order
+from shoal.model.trunk.arena import DRAFT_HEAD, FOLLOW_MODEL, HEAD, NO_PAGE, Arena, Order, each_order
 from shoal.model.trunk.forward import BareTrunk
 from shoal.model.trunk.kv_cache import PAGE_TOKENS, KVCache
 from shoal.model.trunk.multi_token import DraftStep
@@ -118,6 +119,8 @@ class StepBackend:
     def _cache(self, order: Order) -> KVCache:
         arena, cache = self._arenas[order.arena], self._trunk.new_cache()
         numbers = arena.tables[order.first, : -(-(order.position + order.rows) // PAGE_TOKENS)]
+        if NO_PAGE in numbers:
+            raise BadInput("an order's rows must fit its chat's pages")
         cache.pages = list[Any](arena.pages[page].data for page in numbers.tolist())
         return cache
 

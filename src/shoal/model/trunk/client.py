@@ -1,22 +1,19 @@
 """An engine's side of one version's trunk. It owns the arena, and hands out its slots and pages."""
 
-import contextlib
 import itertools
-import os
 from array import array
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from shoal.model.format import Architecture, Model
-from shoal.model.trunk.arena import LOGITS_ROWS, SLOTS, Arena
+from shoal.model.trunk.arena import LOGITS_ROWS, NO_PAGE, SLOTS, Arena
 from shoal.model.trunk.backend import Backend, on_cpu
 from shoal.model.trunk.forward import Trunk
 from shoal.model.trunk.kv_cache import PAGE_TOKENS, KVCache, kv_bytes_per_token
-from shoal.system.memory_files import memory_file
 
 SPARE_BYTES = 16 << 20  # Of free pages, which keep their memory.
 MOST_KV_BYTES = 1 << 42
@@ -117,13 +114,19 @@ class TrunkClient:
         number: int = 0,
         backend: Backend | None = None,
         most_pages: int | None = None,
+        kv_bytes: int = 0,
     ) -> None:
-        """Without a backend, its orders go to the trunk's process. Running chats may have `most_pages`."""
+        """Without a backend, its orders go to the trunk's process. Running chats may have `most_pages`.
+
+        If the arena is too small for the engine's `kv_bytes`, each page counts for as much more of those.
+        """
         self.arena, self.number, self.backend, self.most_pages = arena, number, backend, most_pages
         self.multi_token = bool(shape.draft_layers)
         self.kv_bytes_per_token = kv_bytes_per_token(shape)
-        self.page_bytes = PAGE_TOKENS * self.kv_bytes_per_token
-        self.pool, self.slots, self.logits_rows = PagePool(arena), Places(SLOTS), Places(LOGITS_ROWS)
+        slots = len(arena.tokens)
+        share_bytes = kv_bytes and kv_bytes // (len(arena.pages) - slots) + 1
+        self.page_bytes = max(PAGE_TOKENS * self.kv_bytes_per_token, share_bytes)
+        self.pool, self.slots, self.logits_rows = PagePool(arena), Places(slots), Places(LOGITS_ROWS)
         self.open: dict[int, Any] = {}  # The passes that have an order out, by their first slots.
         # Slices of these are much quicker than NumPy's.
         self.tokens, self.tables = arena.tokens.data, arena.tables.reshape(-1).data
@@ -134,25 +137,18 @@ class TrunkClient:
         if backend:
             backend.attach(number, arena)
 
+    def list_pages(self, slot: int, pages: "array[int]") -> None:
+        """For the pass that begins at this slot. The rest of its table may name other chats' pages."""
+        at = slot * self.table_pages
+        self.tables[at : at + len(pages)] = pages
+        if len(pages) < self.table_pages:
+            self.tables[at + len(pages)] = NO_PAGE
+
     def new_cache(self) -> PooledCache:
         return PooledCache(self._shape, self.arena, self.pool)
 
 
-@contextlib.contextmanager
-def arena_in_file(shape: Architecture, kv_bytes: int) -> Iterator[tuple[Arena, int]]:
-    """With the file's descriptor. The arena outlasts that."""
-    pages = pages_in(shape, kv_bytes)
-    file = memory_file("shoal-arena")
-    try:
-        os.ftruncate(file, Arena.size_bytes(shape, pages))
-        yield Arena(shape, pages, file), file
-    finally:
-        os.close(file)
-
-
-def own_trunk(
-    model: Model, threads: int = 1, kv_bytes: int = 1 << 32, arena: Arena | None = None
-) -> TrunkClient:
+def own_trunk(model: Model, threads: int = 1, kv_bytes: int = 1 << 32) -> TrunkClient:
     """One that runs in this process."""
     shape, backend = model.manifest.architecture, on_cpu(Trunk(model, threads), threads)
-    return TrunkClient(shape, arena or Arena(shape, pages_in(shape, kv_bytes)), backend=backend)
+    return TrunkClient(shape, Arena(shape, pages_in(shape, kv_bytes)), backend=backend)

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from shoal.errors import BadInput
 from shoal.model.experts.expert import WrongArithmetic
 from shoal.model.format import Model
-from shoal.model.trunk.arena import SLOTS, Arena, Order, each_order
+from shoal.model.trunk.arena import Arena, Order, each_order
 from shoal.model.trunk.forward import BareTrunk, Trunk
 from shoal.model.trunk.gpu.device import LANES, Device, open_device
 from shoal.model.trunk.gpu.held_pages import HeldPages, pages_seen
@@ -54,7 +54,7 @@ class GpuBackend:
 
     def attach(self, number: int, arena: Arena) -> None:
         """It takes the memory for all its slots' states at once, so that no batch can lack any."""
-        states = torch.empty((SLOTS, self._shape.hidden), dtype=torch.float32, device=self._device.name)
+        states = torch.empty(arena.hidden.shape, dtype=torch.float32, device=self._device.name)
         self._owners[number] = Attached(self._shape, arena, states)
         self._held.attach(number, arena)
 

@@ -6,7 +6,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.model.trunk.arena import Arena, Order
+from shoal.errors import BadInput
+from shoal.model.trunk.arena import NO_PAGE, Arena, Order
 from shoal.model.trunk.kv_cache import PAGE_TOKENS
 
 SPARE_PLACE = 0  # For the rows that fill up a batch.
@@ -42,13 +43,15 @@ class HeldPages:
             stamps.append(arena.stamps.take(own))
             guesses.append(last_places.take(own))
         owners = np.repeat([order.arena for order in orders], list(map(len, pages)))
+        numbers = np.concatenate(pages)
+        if numbers.min() == NO_PAGE:
+            raise BadInput("an order's rows must fit its chat's pages")
         wanted, places = np.concatenate(stamps), np.concatenate(guesses)
         is_held = (self._stamps[places] == wanted) & (self._owners[places] == owners)
         self._looks += 1
         self._used_at[places[is_held]] = self._looks
         uploads: dict[tuple[int, int], int] = {}
         if not is_held.all():
-            numbers = np.concatenate(pages)
             for at in np.flatnonzero(~is_held):
                 if (page := (int(owners[at]), int(numbers[at]))) not in uploads:
                     uploads[page] = self._put(*page, wanted[at])
