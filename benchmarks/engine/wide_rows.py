@@ -2,7 +2,7 @@
 
     taskset -c 0-5 python -m benchmarks.engine.wide_rows --chats 250
 
-Two real engines mirror each other, each on its own core, and the real trunk's process has a third. Its
+Real engines mirror each other, each on its own core, and the real trunk's process has two more. Its
 backend is the emulated card, with the ASSUMED times of whole-server.toml. Each layer has a stand-in
 dispatcher without TLS, so no reply is checked. Replies have a context of about 1,300, most of it shared.
 """
@@ -40,7 +40,7 @@ from shoal.model.toy_trunk import DEEPSEEK_V3 as SHAPE
 from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.model.trunk.spec import routed_type
 from shoal.process import supervisor, trunk_link
-from shoal.system.cores import core_numbers, pin_to
+from shoal.system.cores import core_numbers
 from shoal.trunk.service import main as serve_trunk
 from shoal.wire import peers
 from shoal.wire.chat_messages import FromEngine, Load, Start, Token, Watch
@@ -48,11 +48,12 @@ from shoal.wire.cluster_map import Cell, ClusterMap
 from shoal.wire.row_messages import Attach, CellHealth, ExpertOutput, Health, Rows, ToDispatcher, Verdict
 
 PREFIX_TOKENS, REPLY_S, SPREAD_S, CHECK_S = 1280, 0.02, 0.005, 0.4
+TRUNK_CORES = 2
 ROW_BYTES = routed_type(SHAPE).itemsize
 
 
 async def trunk(model, cluster, settings, counters, slowdown):
-    pin_to(core_numbers()[narrow.ENGINES])
+    os.sched_setaffinity(0, core_numbers()[settings.engines :][:TRUNK_CORES])
     card = EmulatedCard(
         HashedTrunk(SHAPE, [], 0), msgspec.structs.replace(CARD, slowdown=slowdown, cache_gb=129)
     )
@@ -131,8 +132,8 @@ async def chat(model, cluster, options):
     return began
 
 
-def report(samples, began):
-    def grown(name, sources=range(narrow.ENGINES)):
+def report(samples, began, engines):
+    def grown(name, sources=range(engines)):
         spans = [[each for at, each in samples if at == source and each["at"] > began] for source in sources]
         return sum(span[-1][name] - span[0][name] for span in spans)
 
@@ -142,6 +143,7 @@ def report(samples, began):
     )
     trunk_s, card_s, late_s = (grown(name, ["trunk"]) for name in ("cpu_s", CPU, LATE))
     print(
+        f"In all: {engines * rows / grown('at'):,.0f} rows/s.",
         f"An engine: {rows / grown('at'):,.0f} rows/s, {1e6 * cpu_s / rows:.0f} µs a row,",
         f"{1e6 * grown('system') / rows:.0f} in the kernel, {cpu_s / grown('at'):.0%} busy.",
         f"A layer: {1e3 * grown('layer_away_seconds_total') / rows:.1f} ms away,",
@@ -156,22 +158,22 @@ def main(options, folder):
     model, door = make_toy(folder / "toy"), trunk_link.Door()
     model.manifest = SimpleNamespace(**msgspec.structs.asdict(model.manifest) | {"architecture": SHAPE})
     engines, dispatchers = (
-        free_processes("engine", narrow.ENGINES),
+        free_processes("engine", options.engines),
         free_processes("dispatcher", SHAPE.layers),
     )
     cells = [Cell(layer, (process.name,)) for layer, process in enumerate(dispatchers)]
     cluster = ClusterMap(1, 1, "", [], engines, dispatchers, cells, [model.version], model.version)
     rules = Rules(**narrow.OPEN_WINDOW, few_chats=10_000, short_prompt_tokens=2000, most_drafts=0)
-    context, others = multiprocessing.get_context("fork"), core_numbers()[narrow.ENGINES + 1 :]
+    context, others = multiprocessing.get_context("fork"), core_numbers()[options.engines + TRUNK_CORES :]
     counters, processes = context.Queue(), []
-    (settings,) = plan_cluster(folder, [{"engines": narrow.ENGINES, "shared_trunk": True, "kv_cache_gb": 8}])
+    (settings,) = plan_cluster(folder, [{"engines": options.engines, "shared_trunk": True, "kv_cache_gb": 8}])
 
     def start(*work):
         processes.append(context.Process(target=run, args=work, daemon=True))
         processes[-1].start()
 
     os.environ[trunk_link.VARIABLE] = str(door.of_engines.fileno())
-    for index in range(narrow.ENGINES):
+    for index in range(options.engines):
         start(narrow.engine, model, cluster, index, settings, rules, counters)
     os.environ[trunk_link.VARIABLE] = str(door.of_trunk.fileno())
     start(trunk, model, cluster, settings, counters, options.slowdown)
@@ -183,13 +185,14 @@ def main(options, folder):
     samples = [counters.get() for _ in range(counters.qsize())]
     for process in processes:
         process.kill()
-    report(samples, began)
+    report(samples, began, options.engines)
 
 
 if __name__ == "__main__":
     if not supervisor.ENVIRONMENT.keys() <= os.environ.keys():
         os.execve(sys.executable, sys.orig_argv, os.environ | supervisor.ENVIRONMENT)
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--engines", type=int, default=2)
     parser.add_argument("--chats", type=int, default=250, help="at each engine")
     parser.add_argument("--seconds", type=float, default=12)
     parser.add_argument("--slowdown", type=float, default=1.0, help="of the card")
