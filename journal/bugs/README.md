@@ -533,3 +533,4 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [One stranger could end, fill or stall a carrier](strangers-against-a-carrier.md)
 - [A wide version that could not load ended all engines](a-wide-version-ended-all-engines.md)
 - [A prompt depended on the depth of the stack](a-prompt-depended-on-the-stack.md)
+- [A refusal opened an upgraded folder](a-refusal-opened-an-upgraded-folder.md)

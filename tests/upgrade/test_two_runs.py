@@ -7,6 +7,7 @@ import itertools
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -16,10 +17,13 @@ from pymongo.monitoring import CommandListener
 from shoal.cluster import folders
 from shoal.config.settings import load_settings
 from shoal.errors import BadInput
+from shoal.process import format_check
 from shoal.store import formats, mongo, mongo_fence
 from shoal.store.base import StoreAway
 from shoal.upgrade import migrations, procedure
 from shoal.upgrade.procedure import Declined, Upgrade
+from tests.front.scripted import until
+from tests.store.fakes import MemoryStore
 from tests.store.test_backup import lone_coordinator, shoal_store
 from tests.store.test_replacing import server  # noqa: F401
 from tests.upgrade.test_fence import USED, Site, as_old_releases_read
@@ -174,12 +178,39 @@ def test_a_run_that_is_overtaken_behind_the_fence_keeps_no_backup(
     assert site.served().keys() >= site.records.keys() and not list(site.data.glob("before-upgrade*"))
 
 
-def test_a_members_folder_has_one_run_at_a_time(tmp_path):
-    config = lone_coordinator(tmp_path, "a")
+def member(folder):
+    config = lone_coordinator(folder, "a")
     members = (
         f'store_members.{name} = {{host = "127.0.0.1", first_port = {port}}}\n'
         for name, port in (("a", 9000), ("b", 9050), ("c", 9100))
     )
     config.write_text(config.read_text() + "".join(members))
+    return config
+
+
+def test_a_members_folder_has_one_run_at_a_time(tmp_path):
+    config = member(tmp_path)
     with procedure._only_run_in(load_settings(config).dir):
         assert "another run" in shoal_store("upgrade", "--config", config).output
+
+
+async def test_a_run_that_is_paused_as_it_refuses_opens_no_upgraded_members_folder(tmp_path, monkeypatch):
+    async def call_off_and_pause():
+        """Meanwhile another member's run succeeds, and this member sees that."""
+        members.append(asyncio.create_task(format_check.until_upgraded(settings)))
+        await until(lambda: upgraded.called)
+        return True
+
+    settings, members, upgraded = load_settings(member(tmp_path)), [], AsyncMock(return_value=formats.FORMAT)
+    fence = Mock(
+        look_before=AsyncMock(), set_up=AsyncMock(side_effect=BadInput("no")), call_off=call_off_and_pause
+    )
+    monkeypatch.setattr(procedure, "fence_of", lambda _: fence)
+    monkeypatch.setattr(procedure, "open_own_or_shared", lambda _: MemoryStore())
+    monkeypatch.setattr(procedure, "format_of_store", AsyncMock(return_value=formats.FIRST))
+    monkeypatch.setattr(format_check, "format_of_store", upgraded)
+    monkeypatch.setattr(format_check, "is_of_earlier_release", lambda _: True)
+    with pytest.raises(Declined):
+        await Upgrade(settings, print).run()
+    await members[0]
+    assert folders.is_current(settings.dir)

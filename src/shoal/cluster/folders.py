@@ -4,6 +4,7 @@ Every release opens `owner.lock` before it does anything else. Those before 0.4 
 """
 
 import contextlib
+import fcntl
 import os
 import shutil
 from pathlib import Path
@@ -13,6 +14,7 @@ from shoal.store.formats import FORMAT, NEEDS
 from shoal.system.durable import sync_names, write_whole
 
 LOCK, _DRAFT = "owner.lock", "owner.lock.partial"
+UPGRADE_LOCK = "upgrade.lock"  # For a member's folder, which has another owner during an upgrade.
 _INNER_LOCK, _NOTE, _SIGN = "lock", "format", f"this folder {NEEDS}"
 
 
@@ -26,6 +28,15 @@ def is_fenced(folder: Path) -> bool:
 
 def is_current(folder: Path) -> bool:
     return _format(folder) == FORMAT
+
+
+def has_upgrade_at_work(folder: Path) -> bool:
+    try:
+        with (folder / UPGRADE_LOCK).open() as lock:
+            fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
 
 
 def refuse_later(folder: Path) -> None:

@@ -32,9 +32,12 @@ async def until_upgraded(settings: Settings) -> None:
     noted, noted_s = "", 0.0
     while settings.store_members and is_of_earlier_release(settings):
         try:
-            if (found := await format_of_store(settings)) == FORMAT:
+            if (found := await format_of_store(settings)) != FORMAT:
+                level, cause = logging.ERROR, refusal(found)
+            elif folders.has_upgrade_at_work(settings.dir):  # It may yet take the folder's fence down.
+                level, cause = logging.INFO, f"waiting for `shoal store upgrade` to end in {settings.dir}"
+            else:
                 break
-            level, cause = logging.ERROR, refusal(found)
         except StoreAway as error:
             level, cause = logging.INFO, f"cannot tell yet whether the store has been upgraded: {error}"
         if cause != noted or time.monotonic() - noted_s > REPEAT_S:

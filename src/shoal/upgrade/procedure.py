@@ -35,7 +35,7 @@ from shoal.upgrade.fences import Fence, fence_of
 from shoal.upgrade.migrations import migrate
 
 BEGUN = "upgrading"  # This record names the backup, while records may have either format.
-BACKUP_NAME, MEMBERS_LOCK = "before-upgrade.backup", "upgrade.lock"
+BACKUP_NAME = "before-upgrade.backup"
 QUIET_S = 2.0  # A steward writes twice a second. One that sleeps through this meets the fence.
 TIMEOUT_S, LOOK_S = 120.0, 0.25  # For members to start.
 TOO_LATE = "The upgrade has begun, and the old release can no longer use the store."
@@ -131,10 +131,8 @@ class Upgrade:
         except (BadInput, OSError, StoreAway) as error:
             if isinstance(error, StoreAway) and not has_embedded(self.settings):
                 raise  # A command that has timed out may still take effect, so the folder's fence stays.
-            is_fenced = folders.is_fenced(folder)  # A member that waits fences it too, once a run has ended.
             if await fence.call_off():
-                if is_fenced:
-                    folders.unfence(folder)
+                folders.unfence(folder)  # If another run succeeds, the member fences it after this one ends.
                 raise Declined(
                     f"{error}\nThe store is not upgraded, and the old release can use it."
                 ) from None
@@ -211,7 +209,7 @@ def _only_run_in(folder: Path) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         try:
             folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-            lock = stack.enter_context((folder / MEMBERS_LOCK).open("a"))
+            lock = stack.enter_context((folder / folders.UPGRADE_LOCK).open("a"))
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise BadInput(f"another run of `shoal store upgrade` is at work in {folder}") from None
