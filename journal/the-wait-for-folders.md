@@ -4,11 +4,11 @@
 
 **Nobody can know.** To the survivor, "I was cut off, and then both others died" looks just like "both others died". So it can only withhold, or guess.
 
-**The design.** The record `endings/awaited` names each coordinator in the store's state, or in a returning folder's, that has not met the store. While it names any, files and jobs get 503.
+**The design.** The field `wait` of the store's identity names each coordinator in the store's state, or in a returning folder's, that has not met the store. While it names any, files and jobs get 503.
 `reinstate --all` is noted, and carried out by the steward that ends the wait. So the manual's steps work in their old order, and end as before.
-Until the first steward has written the record, readers work it out from the state. That also closes the time in which a running front served a forced store before its own steward had met it.
+Until the first steward has written it, readers work it out from the state. That also closes the time in which a running front served a forced store before its own steward had met it.
 
-**A wrong guess.** I took the state to stay as it was until a steward had met the store. But a leader does not wait for that, and drops all who are not up yet. So it writes the record first. I found that by reading, and a test then showed it.
+**A wrong guess.** I took the state to stay as it was until a steward had met the store. But a leader does not wait for that, and drops all who are not up yet. So it notes the wait first. I found that by reading, and a test then showed it.
 
 **Options.**
 
@@ -25,7 +25,13 @@ Until the first steward has written the record, readers work it out from the sta
 | Run jobs, and charge them only after the wait | A deleted prompt would still go to volunteers, and a cancelled batch would still end as completed |
 | Shut out all devices, or refuse all chats | See [bans](#bans) |
 
-**Cost.** If any coordinator stays away, `--all`, files and jobs wait for one more command, and so does the chat page, whose replies are jobs. A front that is asked for files or jobs reads the identity once a second, and in a store that has ever gone back, this record too.
+**Cost.** If any coordinator stays away, `--all`, files and jobs wait for one more command, and so does the chat page, whose replies are jobs. A front that has jobs, or is asked for files or credit, reads the identity once a second.
+
+## Where it is kept
+
+It was first a record of its own. If that was damaged, even years after the wait, files and jobs could not be read until a repair. Worse, the repair worked the wait out again from the state, from which the leader had dropped all who were away. So it ended early.
+A steward could have rebuilt that record from a copy in its folder, but that is a second witness. The identity already has a copy in every folder, a repair that uses it, and readers in every process. So the wait moved there, and the record is gone.
+A damaged identity needs a repair, as it did before. That now keeps all who were awaited.
 
 ## What the wait first let through
 

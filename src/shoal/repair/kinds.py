@@ -12,7 +12,7 @@ from typing import NamedTuple
 import msgspec
 
 from shoal.cluster import admin_keys, bans, publication, state
-from shoal.cluster.endings import awaited, pages
+from shoal.cluster.endings import pages
 from shoal.config.secrets import in_use
 from shoal.front.accounts import use_records
 from shoal.front.accounts.legacy import PREFIX as OLD_TOTALS
@@ -162,7 +162,6 @@ KINDS = (
     Kind(bans.KEY, _bans, lasts=True, is_logged=True),
     Kind(pages.HEAD, _dropped(), lasts=True, is_logged=True),
     Kind(pages.PREFIX, _dropped(), is_logged=True),
-    Kind(awaited.KEY, _dropped(), is_logged=True),
     Kind(admin_keys.PREFIX, _present, lasts=True),
     Kind(lineage.PREFIX, _lineage, lasts=True),
     Kind(use_records.TOTALS, _from_backup("it may lack use from over two days ago"), lasts=True),

@@ -34,6 +34,15 @@ TRIED = "tried/"  # In `past`, before a name that a forced start stands for. No 
 TRIAL = "trial/"  # In `past`, before a declared trial's identity.
 
 
+class Wait(msgspec.Struct, frozen=True, omit_defaults=True):
+    """For coordinators' folders, after a rollback: see `shoal.cluster.endings.awaited`."""
+
+    store: str = ""  # The identity that it was noted for.
+    away: frozenset[str] = frozenset()  # Coordinators.
+    heard: frozenset[str] = frozenset()
+    reinstates: bool = False  # The operator wants all keys back once the wait is over.
+
+
 class StoreIdentity(msgspec.Struct, frozen=True):
     id: str
     begun: int = 0  # In seconds since 1970, if an operator began it. It only ever orders identities.
@@ -44,6 +53,7 @@ class StoreIdentity(msgspec.Struct, frozen=True):
     owed: bool = False  # The keys must be suspended and the epoch raised before it serves.
     doubted: bool = False  # A coordinator has seen it further on.
     format: int = FORMAT
+    wait: Wait = Wait()  # It is here so that every folder has a copy.
 
     def without_beats(self) -> "StoreIdentity":
         return replace(self, beats={})
@@ -124,7 +134,8 @@ def successor(name: str, *earlier: StoreIdentity | None) -> StoreIdentity:
     known = [identity for identity in earlier if identity]
     begun = max([int(time.time()), *(identity.begun + 1 for identity in known)])
     past = frozenset(each for identity in known for each in (identity.id, *identity.past))
-    return StoreIdentity(name, begun, secret=known[0].secret if known else "", past=past)
+    wait = Wait(away=known[0].wait.away) if known and not known[0].founded else Wait()
+    return StoreIdentity(name, begun, secret=known[0].secret if known else "", past=past, wait=wait)
 
 
 async def read(store: Store) -> StoreIdentity | None:

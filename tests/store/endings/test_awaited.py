@@ -14,10 +14,12 @@ from shoal.cluster.endings.entries import Deleted
 from shoal.cluster.endings.folder import Folder
 from shoal.cluster.state import SAVED_NAME, STATE_KEY
 from shoal.front.accounts.keys import Account
+from shoal.repair.damage import Damage, Remains
+from shoal.repair.plan import plan
 from shoal.steward.planner import FIRST_STATE
 from shoal.steward.service import Steward
 from shoal.store import identity
-from shoal.store.base import upsert
+from shoal.store.base import StoreAway, upsert
 from tests.store.endings.test_copies import SOON_S, no_flushes, works  # noqa: F401
 from tests.store.fakes import MemoryStore
 from tests.store.logs import endings_in
@@ -149,3 +151,25 @@ async def test_neither_a_trial_waits_nor_a_store_that_an_earlier_release_has_ser
     await identity.beat(restored, "a", await identity.read(restored), "")
     await Coordinator(tmp_path, "new", restored).serve()
     assert not await withholds(restored)
+
+
+async def test_the_wait_needs_no_record_that_the_store_could_serve_without(forced):
+    async def all_others_are_damaged(call, key, effect):
+        if key != identity.KEY:
+            raise StoreAway("damaged")
+        return effect()
+
+    store, *_ = forced
+    assert await withholds(damaged := store.client(all_others_are_damaged))
+    await awaited.give_up(damaged)
+    assert not await withholds(damaged)
+
+
+async def test_a_repair_forgets_nobody_who_is_awaited(tmp_path, forced):
+    store, *_ = forced
+    survivor = await Coordinator(tmp_path, "c", store).serve()
+    await upsert(store, STATE_KEY, lambda _: state_of("c"))
+    lost = {key: Remains() for key in store.records if key.startswith((identity.KEY, "endings/"))}
+    for key, value in (await plan(store, Damage(lost), survivor.settings, None)).changes.items():
+        await (store.delete(key) if value is None else upsert(store, key, lambda _, value=value: value))
+    assert (await awaited.read(store, await identity.read(store))).away == set("abc")

@@ -7,24 +7,17 @@ an old copy. So those are withheld until all have met the store, or the operator
 from collections.abc import Callable
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from shoal.cluster.state import STATE_KEY, State, read_saved
 from shoal.cluster.stores import is_embedded
 from shoal.config.settings import Settings
 from shoal.store import identity, keys
-from shoal.store.base import Store, upsert
-from shoal.store.identity import StoreIdentity
-
-KEY = "endings/awaited"
+from shoal.store.base import Store, StoreAway, update
+from shoal.store.identity import StoreIdentity, Wait
 
 
-class Awaited(msgspec.Struct, frozen=True):
-    store: str  # Its identity.
-    away: frozenset[str] = frozenset()  # Coordinators.
-    heard: frozenset[str] = frozenset()
-    reinstates: bool = False  # The operator wants all keys back once the wait is over.
-
+class Awaited(Wait, frozen=True):
     @property
     def withholds(self) -> bool:
         return bool(self.away)
@@ -56,7 +49,7 @@ async def read(store: Store, found: StoreIdentity | None) -> Awaited:
     """Until the first steward has served such a store, it awaits all that its state names."""
     if found is None or not found.begun or found.founded or found.is_trial:
         return Awaited("")
-    noted = _decode(record.value if (record := await store.get(KEY)) else b"")
+    noted = Awaited(**asdict(found.wait))
     if noted.store == found.id:
         return noted
     if found.beats:  # An earlier release has served it.
@@ -94,15 +87,13 @@ async def _change(
 
     def changed(value: bytes) -> bytes:
         nonlocal last
-        last = change(noted if (noted := _decode(value)).store == first.store else first)
-        return msgspec.json.encode(last)
+        if (found := identity.decode(value)).id != first.store:
+            raise StoreAway("another store has taken its place")
+        last = change(Awaited(**asdict(found.wait)) if found.wait.store == found.id else first)
+        return identity.encode(replace(found, wait=last))
 
     if first.store and (is_noted_anyway or last != first):
-        await upsert(store, KEY, changed)
+        await update(store, identity.KEY, changed)
     if last.reinstates and not last.withholds:
         await keys.reinstate_all(store, first.store)
     return last
-
-
-def _decode(value: bytes) -> Awaited:
-    return msgspec.json.decode(value, type=Awaited) if value else Awaited("")
