@@ -64,6 +64,15 @@ async def test_the_key_dialog_does_not_open_under_typing_hands(fronts, page):
     await expect(page.locator("#prompt")).to_have_value("the next message")
 
 
+async def test_a_wrong_key_is_named_while_a_draft_is_typed(fronts, page):
+    fronts.key = "right"
+    await fronts.say(page, "hello", reply(text("hi")))
+    await page.click("#close-key")
+    await page.fill("#prompt", "a draft")
+    await save_key(page, "wrong")
+    await ends_with(page, "does not accept this API key")
+
+
 @pytest.mark.parametrize("is_refused", [False, True], ids=["stopped", "refused"])
 async def test_a_reply_stays_until_its_retry_has_finished(fronts, page, is_refused):
     await fronts.say(page, "hello", reply(text("good")))

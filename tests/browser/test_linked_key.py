@@ -38,6 +38,16 @@ async def test_one_link_lets_a_browser_lend_and_chat_and_its_key_is_in_no_addres
     assert not any(cluster.key in each for each in addresses)
 
 
+async def test_a_tab_that_is_turned_away_takes_the_key_of_a_link_in_another_tab(up, phone):
+    cluster = up("--workers", 0, private=True)
+    lender = await phone.new_page()
+    await lender.goto(f"{cluster.url}/join#key=from_before_a_rotation")
+    await lender.click("#start")
+    await shows(lender, "main", re.compile("this cluster is private", re.IGNORECASE))
+    await (await phone.new_page()).goto(f"{cluster.url}/#key={cluster.key}")
+    await shows(lender, "main", re.compile(r"Serving \d+ slice"))
+
+
 async def test_a_links_key_replaces_only_one_that_the_cluster_refuses(up, phone):
     cluster = up("--workers", 1, private=True, default_max_tokens=4)
     has_key = "key => localStorage['shoal.key'] === JSON.stringify(key)"

@@ -101,7 +101,7 @@ export async function follow(turn, signal, onChange) {
       if (signal.aborted) return;
       if (needsItsKey(turn, error, usedEnd)) return onChange({ wait: "This reply was asked for with another key.", needsKey: true });
       if (error.isFinal) return fail(turn, error);
-      if (error.status === 401) return onChange({ wait: "This needs an API key.", needsKey: true });
+      if (error.status === 401) return onChange({ wait: usedEnd ? "The cluster does not accept this API key." : "This needs an API key.", needsKey: true });
       onChange({ wait: `${error instanceof Refusal ? error.message : "No coordinator answers."} Trying again…` });
       if (turn.after > before) pauseMs = FIRST_RETRY_MS;
       await sleep((error.waitMs ?? 0) + pauseMs * (0.5 + Math.random() / 2));

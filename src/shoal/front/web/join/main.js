@@ -1,6 +1,5 @@
 // The join page's controls.
 
-import { linkedKey } from "../linked-key.js";
 import { byId, count, sleep } from "../page.js";
 import { askToPersist, askTotal, heldIdentity, noteCredit, noteRest, noteSpell, startIdentityCard } from "./identity-card.js";
 import { piecesIn } from "./receipts.js";
@@ -119,7 +118,7 @@ async function start() {
   askToPersist();
   try {
     const end = await lend(stop.signal, limits, {
-      onTurn: () => ({ ...(choices = takeChoices()), identity: heldIdentity(), clusterKey: linkedKey() }),
+      onTurn: () => ({ ...(choices = takeChoices()), identity: heldIdentity() }),
       onSpell() {
         setLending(SERVING);
         noteSpell((earlier = credited));

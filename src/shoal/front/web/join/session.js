@@ -1,5 +1,6 @@
 // Lending, from the tap to Stop: this tab's turn, its spells of serving and its rests, and the wake lock.
 
+import { linkedKey } from "../linked-key.js";
 import { getJson, sleep } from "../page.js";
 import { countTraffic, hasLooked, monthBytes, reasonToRest } from "./rest.js";
 import { startThread, tell } from "./threads.js";
@@ -64,7 +65,7 @@ async function serveThroughOutages(introduction, stop, limits, listener, screen)
       const release = await askRelease();
       if (stop.aborted) continue;
       if (release !== (await ownRelease)) return reload();
-      end = await serve({ ...introduction, release, onlyClaims }, stop, limits, listener);
+      end = await serve({ ...introduction, release, onlyClaims, clusterKey: linkedKey() }, stop, limits, listener);
       if (end.failure && (await askRelease())) return end;
     } catch (error) {
       listener.onAway(error.message);
@@ -115,7 +116,9 @@ function serve(introduction, stop, limits, listener) {
         countTraffic(status.trafficBytes - countedBytes);
         countedBytes = status.trafficBytes;
         tell(thread, "allow", countedBytes + limits.capBytes - monthBytes());
-        if (!isLeaving && reasonToRest(limits)) drain();
+        // Anybody can make a link, so its key never takes the place of one that works.
+        const hasNewKey = !status.connected && status.turnedAway && linkedKey() !== introduction.clusterKey;
+        if (!isLeaving && (hasNewKey || reasonToRest(limits))) drain();
         listener.onStatus(status);
       },
       ended: (end) => resolve({ ...end, outdated }),
