@@ -160,7 +160,8 @@ async def test_the_wait_needs_no_record_that_the_store_could_serve_without(force
         return effect()
 
     store, *_ = forced
-    assert await withholds(damaged := store.client(all_others_are_damaged))
+    damaged = store.client(all_others_are_damaged)
+    assert await withholds(damaged)
     await awaited.give_up(damaged)
     assert not await withholds(damaged)
 
