@@ -2,9 +2,9 @@
 
 import pytest
 
-from shoal.model.experts.work import PROOFS
+from shoal.model.experts.work import PROOFS, SUMS
 from shoal.wire import frames, messages
-from tests.promises.lies import flip_bit
+from tests.promises.lies import add_to_sums, flip_bit
 from tests.promises.rig import Rig
 from tests.store.fakes import Delay, away, direct
 
@@ -52,6 +52,46 @@ def test_work_for_a_cancelled_chat_is_credited_once(rig):
     reply.stop_on(rig.engine, rig.now)
     rig.settle()
     assert reply.tokens == []
+
+
+def leave_with_an_unproved_sum(rig, lie=None):
+    """The only holder answers a sum and leaves, so the chat waits for a proof."""
+    holder = rig.device()
+    rig.warm_up()
+    holder.withholds, holder.lie = lambda wants: wants == SUMS, lie
+    reply = rig.chat([5])
+    rig.run_until(lambda: holder.withheld)
+    holder.wire.listener.say(messages.Goodbye())
+    holder.let_go()
+    return holder, reply
+
+
+@pytest.mark.parametrize("claims", [True, False])
+def test_the_last_holder_is_paid_for_its_sums_when_it_leaves_though_a_chat_still_waits(claims):
+    rig = Rig()
+    holder, reply = leave_with_an_unproved_sum(rig)
+    holder.claims = claims
+    rig.run(rig.rules.proofs_timeout_s + 5)
+    assert (holder.receipts.count == 0) == claims
+    rig.device()
+    rig.finish(reply)
+    rig.run(3)
+    assert rig.balances()[holder.name] == holder.earned_pieces
+    assert not rig.rollbacks
+    assert not set(fates(holder, "unchecked")) & set(fates(holder, "used"))
+    rig.settle()
+
+
+def test_a_wrong_sum_that_was_handed_back_is_still_caught():
+    rig = Rig()
+    holder, reply = leave_with_an_unproved_sum(rig, add_to_sums(1))
+    holder.claims = False
+    rig.run(rig.rules.proofs_timeout_s + 5)
+    assert fates(holder, "unchecked")
+    rig.device()
+    rig.finish(reply)
+    assert rig.station.barred_s(holder)
+    rig.settle()
 
 
 def test_a_result_that_is_sent_again_is_credited_once(rig):

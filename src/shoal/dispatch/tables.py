@@ -161,6 +161,7 @@ class Calls(Table):
     is_probe: Flags = column(bool)
     is_listed: Flags = column(bool)  # The log of credit has it as unpaid.
     is_noted: Flags = column(bool)  # And as paid.
+    is_handed_back: Flags = column(bool)  # Its device was told to claim it, and hears no other fate.
 
     # What was predicted, and what it took. That is 0 once it has been learned from.
     tick_at: Floats = column(float)  # When the tick that sent it began.

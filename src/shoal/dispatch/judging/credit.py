@@ -105,6 +105,8 @@ class Credit:
         self.record_unpaid(is_done & (calls.fate == Fate.SETTLED))
         done = np.flatnonzero(is_done)
         calls.taken[done] = calls.is_probe[done] = calls.is_listed[done] = calls.is_noted[done] = False
+        handed_back = done[calls.is_handed_back[done]]
+        calls.is_handed_back[handed_back] = False
         done = done[calls.fate[done] != Fate.SETTLED]
         if not len(done):
             return
@@ -112,8 +114,8 @@ class Credit:
         seat, fate, run, first, pieces = (
             column[done] for column in (calls.seat, calls.fate, calls.run, calls.first, calls.pieces)
         )
-        follows = (first + pieces)[:-1] == first[1:]
-        for column in seat, fate, run:
+        follows, is_told = (first + pieces)[:-1] == first[1:], np.isin(done, handed_back)
+        for column in seat, fate, run, is_told:
             follows &= column[:-1] == column[1:]
         starts = np.flatnonzero(np.r_[True, ~follows])
         ids, ends = (calls.number[done] % CALL_IDS).tolist(), np.r_[starts[1:], len(done)]
@@ -127,24 +129,32 @@ class Credit:
                 device.need.new_pieces += count
                 device.right_pieces += count
             self.pieces[name] += count
-            self._recent[device, name, its_run] += ids[start:end]
+            if not is_told[start]:
+                self._recent[device, name, its_run] += ids[start:end]
 
     def refuse(self, slot: int, now: float, *, is_probe: bool = False) -> None:
         """The call's result is wrong. A probe's is not recorded, since any new identity can get one."""
         calls = self._tables.calls
         if calls.fate[slot] != Fate.SETTLED:
-            device, pieces = self.settle(slot, "wrong"), calls.pieces.item(slot)
+            device, pieces = self._tell_of(slot, "wrong"), calls.pieces.item(slot)
+            calls.fate[slot] = Fate.SETTLED
             self.pieces["wrong"] += pieces
             if not is_probe:
                 self._writer.refuse(device.id, pieces)
             self._on_lie(device, now)
 
-    def settle(self, slot: int, fate: str) -> ConnectedDevice:
-        """The call earns nothing here. Returns its device, which is told so."""
+    def hand_back(self, slots: Ints) -> None:
+        """Their devices may claim these calls. If one is paid here as well, the ledger counts it once."""
+        calls = self._tables.calls
+        for slot in slots[~calls.is_handed_back[slots] & (calls.fate[slots] != Fate.SETTLED)].tolist():
+            self._tell_of(slot, "unchecked")
+            calls.is_handed_back[slot] = True
+
+    def _tell_of(self, slot: int, fate: str) -> ConnectedDevice:
         calls = self._tables.calls
         device: ConnectedDevice = self._tables.seats.device[calls.seat[slot]]
-        calls.fate[slot] = Fate.SETTLED
-        self.tell(device, fate, calls.number.item(slot) % CALL_IDS)
+        if not calls.is_handed_back[slot]:
+            self.tell(device, fate, calls.number.item(slot) % CALL_IDS)
         return device
 
     def give_up(self, device: ConnectedDevice, call_id: int) -> None:

@@ -16,15 +16,15 @@ def judge_sums(tables: Tables, bundles: Bundles, credit: Credit, now: float) -> 
 
 
 def give_up_sums(tables: Tables, credit: Credit, sent_before: float) -> None:
-    """Those whose proofs never came, and that no bundle wants. Their devices can claim them."""
+    """Devices can claim those whose proofs have not come. Those that a bundle wants are still judged."""
     calls, sums = tables.calls, tables.sums
     is_old = (calls.unjudged_sums > 0) & (calls.sent_at < sent_before)
     if is_old.any():
+        credit.hand_back(np.flatnonzero(is_old))
         waiting = np.flatnonzero(sums.taken)
         is_old[sums.call[waiting[tables.rows.unchecked[sums.row[waiting]] != 0]]] = False
         _release(tables, waiting[is_old[sums.call[waiting]]])
-        for slot in np.flatnonzero(is_old & (calls.fate != Fate.SETTLED)).tolist():
-            credit.settle(slot, "unchecked")
+        calls.fate[is_old] = Fate.SETTLED
 
 
 def _release(tables: Tables, slots: Ints) -> None:
