@@ -77,6 +77,26 @@ def test_a_networks_new_ids_stop_getting_work_that_chats_wait_for(fail, right_pi
     rig.finish(*rig.replies)
 
 
+@pytest.mark.parametrize("ever_answer", [True, False])
+def test_newcomers_that_are_all_late_bring_probation_only_if_they_never_answer(ever_answer):
+    rig = Rig()
+    rig.network = "shared"
+    late = [rig.device() for _ in range(6)]
+    rig.warm_up()
+    for device in late:
+        device.withholds = lambda wants: True
+    reply = rig.chat()
+    rig.run(3 if ever_answer else rig.rules.slow_holder_s + 2)
+    assert all(device.withheld for device in late)
+    if ever_answer:
+        for device in late:
+            device.let_go()
+        rig.finish(reply)
+    rig.phones()
+    rig.warm_up()
+    assert bool(rig.station.dispatcher.metrics()["on_probation"]) != ever_answer
+
+
 def test_a_liars_neighbours_keep_earning_and_a_new_one_gets_real_work():
     rig = Rig()
     rig.network = "shared"

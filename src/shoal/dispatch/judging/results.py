@@ -152,6 +152,8 @@ class Results:
     def review_owed(self, device: ConnectedDevice, now: float) -> None:
         """Calls whose leases have ended can't be used. If they are answered, they are still credited."""
         for call in list(self._owed[device.seat].values()):
+            if self._timeouts.stalled_until < self.sent_at(call) < now - self._rules.slow_holder_s:
+                self._on_dropped(call, now)
             if not device.connected:
                 self._withdraw(call, now)
             elif self.sent_at(call) < now - self._rules.call_timeout_s:
@@ -197,11 +199,14 @@ class Results:
     def _on_missed(self, call: Call, now: float) -> None:
         call.holder.device.conduct.on_missed(call.wants, self.sent_at(call), now)
         call.holder.device.grade(now)
-        self._planner.probation.on_unanswered(call.holder.device, now)
 
-    def _withdraw(self, call: Call, now: float) -> None:
+    def _on_dropped(self, call: Call, now: float) -> None:
+        """A late answer is no drop. Under overload all are late, and probation would make that worse."""
         is_excused = call.holder.carried and self.sent_at(call) <= self._timeouts.stalled_until
         if call.purpose is not PROBE and not is_excused:
             self._planner.probation.on_unanswered(call.holder.device, now)
+
+    def _withdraw(self, call: Call, now: float) -> None:
+        self._on_dropped(call, now)
         self._caller.withdraw(call)
         self._planner.pass_on(call, now)
