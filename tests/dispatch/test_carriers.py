@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import random
 import signal
 from dataclasses import replace
@@ -180,9 +179,9 @@ async def test_a_carrier_turns_other_sites_pages_away(start):
 
 def test_no_sum_is_overwritten_in_the_ring_before_it_is_taken(monkeypatch):
     monkeypatch.setattr(memory, "RING_BYTES", 4096)
-    rng, file, waiting, refused = random.Random(1), memory.new_ring(), [], 0
-    writer, reader = memory.RingWriter(file), memory.RingReader(file)
-    os.close(file)
+    rng, waiting, refused = random.Random(1), [], 0
+    with memory.new_ring() as file:
+        writer, reader = memory.RingWriter(file), memory.RingReader(file)
     for _ in range(5000):
         parts = [
             (rng.randbytes(rng.choice([1, 100, 1500, 4096, 5000])), at) for at in range(rng.randint(1, 3))

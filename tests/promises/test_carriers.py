@@ -30,16 +30,10 @@ class RigCarrier(Actor):
 
     def __init__(self, station):
         super().__init__(station.rig)
-        self.station, self.wires, ring = station, [], memory.new_ring()
-        self.far = carrier.Carrier(
-            self._tell,
-            partial(self.rig.after, HOP_S, self.act),
-            station.rows.file,
-            ring,
-            lambda: self.rig.now,
-        )
-        self.near = remote.RemoteCarrier(self._order, station.rows, ring, self._on_socket)
-        os.close(ring)
+        self.station, self.wires, soon = station, [], partial(self.rig.after, HOP_S, self.act)
+        with memory.new_ring() as ring:
+            self.far = carrier.Carrier(self._tell, soon, station.rows.file, ring, lambda: self.rig.now)
+            self.near = remote.RemoteCarrier(self._order, station.rows, ring, self._on_socket)
         self.near.send(m.Secrets(SECRET, self.rig.ticket_secrets[0]))
 
     def kill(self):

@@ -1,8 +1,10 @@
 """The memory that a dispatcher shares with its carriers. No place is written while it may be read."""
 
+import contextlib
 import mmap
 import os
 import sys
+from collections.abc import Iterator
 
 from shoal.system.memory_files import memory_file
 
@@ -48,9 +50,15 @@ class SharedRows:
         self._slots = slots
 
 
-def new_ring() -> int:
-    os.ftruncate(file := memory_file("shoal-sums"), RING_BYTES)
-    return file
+@contextlib.contextmanager
+def new_ring() -> Iterator[int]:
+    """Its file, for as long as it takes both ends to get that."""
+    file = memory_file("shoal-ring")
+    try:
+        os.ftruncate(file, RING_BYTES)
+        yield file
+    finally:
+        os.close(file)
 
 
 class RingWriter:

@@ -21,6 +21,7 @@ import aiohappyeyeballs
 import msgspec
 
 from shoal.system.addresses import bind_host
+from shoal.wire import doors
 from shoal.wire.names import resolve
 
 log = logging.getLogger(__name__)
@@ -245,15 +246,32 @@ class Link(asyncio.Protocol):
 
 
 async def serve(
-    host: str, port: int, security: Security, accepts: Any, on_message: OnMessage, on_close: OnLink = _ignore
+    host: str,
+    port: int,
+    security: Security,
+    accepts: Any,
+    on_message: OnMessage,
+    on_close: OnLink = _ignore,
+    divert: doors.Divert | None = None,
 ) -> asyncio.Server:
+    """Before anything is read of a connection, `divert` may take it away."""
+
     def accept() -> Link:
         return Link(accepts, on_message, _ignore, on_close, SERVER_TIMEOUT_S, awaited_token=security.token)
 
+    if divert:
+        return await serve_on(doors.open_port(host, port, divert), security, accept)
     loop = asyncio.get_running_loop()
     return await aiofastnet.create_server(
         loop, accept, bind_host(host), port, ssl=security.server_tls, reuse_address=True, backlog=1024
     )
+
+
+async def serve_on(
+    listening: doors.Port | doors.Door, security: Security, accept: Callable[[], Link]
+) -> asyncio.Server:
+    loop = asyncio.get_running_loop()
+    return await aiofastnet.create_server(loop, accept, sock=listening, ssl=security.server_tls, backlog=1024)
 
 
 class Dialer:

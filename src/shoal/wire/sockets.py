@@ -12,7 +12,8 @@ from typing import Any, Protocol
 import picows
 from picows import WSCloseCode, WSFrame, WSMsgType, WSTransport
 
-from shoal.system.addresses import EVERY_ADDRESS, forwarded_for
+from shoal.system.addresses import forwarded_for
+from shoal.wire import doors
 from shoal.wire.connection import Listener
 from shoal.wire.frames import CALL, MAX_FRAME_BYTES
 
@@ -197,30 +198,6 @@ async def dial(
     return connection
 
 
-class _Port(socket.socket):
-    """A listening socket, whose connections may be served elsewhere."""
-
-    divert: Callable[[socket.socket], bool]
-
-    def accept(self) -> tuple[socket.socket, Any]:
-        connection, address = super().accept()
-        if self.divert(connection):
-            raise BlockingIOError
-        return connection, address
-
-
-class _Door(socket.socket):
-    """It passes for a listening socket, but another process sends it the connections."""
-
-    def listen(self, backlog: int = 0, /) -> None:
-        pass
-
-    def accept(self) -> tuple[socket.socket, Any]:
-        if not (files := socket.recv_fds(self, 1, 1)[1]):
-            raise BlockingIOError
-        return socket.socket(fileno=files[0]), None
-
-
 Accept = Callable[[Socket, str, str], Listener]
 PageRefusal = Callable[[str | None], str | None]
 
@@ -231,17 +208,14 @@ async def serve(
     tls: ssl.SSLContext | None,
     accept: Accept,
     page_refusal: PageRefusal = lambda origin: None,
-    divert: Callable[[socket.socket], bool] = lambda connection: False,
+    divert: doors.Divert = lambda connection: False,
 ) -> asyncio.Server:
     """`accept` gets each connection, its peer's address and its X-Forwarded-For header.
 
     Before that, `page_refusal` gets its Origin header, since browsers let any page dial any WebSocket.
     And before anything is read, `divert` may take it away.
     """
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    bound = socket.create_server((host, port), family=family, dualstack_ipv6=host == EVERY_ADDRESS)
-    listening = _Port(fileno=bound.detach())
-    listening.divert = divert
+    listening = doors.open_port(host, port, divert)
     if sys.platform == "linux":
         # Otherwise a herd is accepted while it is still silent, and its handshakes then come all at once.
         listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, int(HANDSHAKE_TIMEOUT_S))
@@ -253,8 +227,8 @@ async def serve(
 async def serve_handed(
     door: int, tls: ssl.SSLContext | None, accept: Accept, page_refusal: PageRefusal
 ) -> asyncio.Server:
-    """The same for diverted connections. Each comes through a Unix socket, with one byte."""
-    return await _serve(_Door(fileno=door), tls, accept, page_refusal)
+    """The same for diverted connections, which come through a Unix socket."""
+    return await _serve(doors.Door(fileno=door), tls, accept, page_refusal)
 
 
 async def _serve(

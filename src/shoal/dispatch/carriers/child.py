@@ -1,31 +1,59 @@
-"""A carrier's process, and the door through which it is handed new connections."""
+"""A dispatcher's child process, and the door through which it is handed new connections."""
 
 import asyncio
 import contextlib
+import gc
 import os
+import signal
 import socket
 import subprocess
 import sys
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any
 
-from shoal.dispatch.carriers.messages import FromCarrier
+import uvloop
+
+from shoal.config import secrets
+from shoal.dispatch import _kernels
 from shoal.dispatch.carriers.pipe import link_over
-from shoal.dispatch.carriers.remote import CarriedSocket, Listener, RemoteCarrier
-from shoal.dispatch.shared_memory import SharedRows, new_ring
+from shoal.process import handover
+from shoal.process.logs import start_logging
+from shoal.system import libc
+from shoal.system.cores import unpin
+from shoal.system.renewal import renew_forever
 
 MODULE = "shoal.dispatch.carriers"
+PR_SET_PDEATHSIG = 1
+GC_THRESHOLDS = 100_000, 10, 100
+
+
+def run_child(main: Callable[..., Awaitable[None]]) -> None:
+    """The child's side. `main` gets the settings, and the numbers of its pipe, its door and its files."""
+    name, (supervisor, *files) = sys.argv[1], map(int, sys.argv[2:])
+
+    async def run() -> None:
+        with socket.socket(fileno=sys.stdin.fileno()) as briefing:
+            settings, secret = handover.receive(briefing)
+        secrets.keep(settings.secret_file, secret)
+        start_logging(name, settings.log_level)
+        if settings.pinned_cores:
+            unpin(supervisor)
+        renewing = asyncio.create_task(renew_forever())
+        await main(settings, *files)
+        renewing.cancel()
+
+    if sys.platform == "linux":  # One that hangs would not see its pipe close.
+        libc.call("prctl", PR_SET_PDEATHSIG, signal.SIGKILL)
+    _kernels.use_huge_pages()
+    gc.freeze()
+    gc.set_threshold(*GC_THRESHOLDS)
+    uvloop.run(run())
 
 
 class Child:
-    def __init__(
-        self,
-        name: str,
-        briefing: bytes,
-        rows: SharedRows,
-        on_socket: Callable[[CarriedSocket, str, str], Listener],
-    ) -> None:
-        """Raises OSError. It exits by itself when its pipe closes."""
+    def __init__(self, module: str, name: str, briefing: bytes, files: Sequence[int], tells: Any) -> None:
+        """Raises OSError. Set its link's `on_frame`. It exits by itself when its pipe closes."""
         self.name, self.unhanded = name, deque[socket.socket]()
         with contextlib.ExitStack() as lent, contextlib.ExitStack() as kept:
 
@@ -34,15 +62,12 @@ class Child:
                 return kept.enter_context(ours), lent.enter_context(theirs)
 
             (pipe, its_pipe), (self._door, its_door), (teller, its_input) = pair(), pair(), pair()
-            lent.callback(os.close, ring := new_ring())
-            files = its_pipe.fileno(), its_door.fileno(), rows.file, ring
-            command = [sys.executable, "-m", MODULE, name, *map(str, (os.getppid(), *files))]
+            files = its_pipe.fileno(), its_door.fileno(), *files
+            command = [sys.executable, "-m", module, name, *map(str, (os.getppid(), *files))]
             self.process = subprocess.Popen(command, stdin=its_input.fileno(), pass_fds=files)
             with teller:
                 teller.sendall(briefing)
-            self.link = link_over(pipe, FromCarrier, blocks=False)
-            self.remote = RemoteCarrier(self.link.send, rows, ring, on_socket)
-            self.link.on_frame = self.remote.hear
+            self.link = link_over(pipe, tells, blocks=False)
             kept.pop_all()
         self._door.setblocking(False)
         self._loop = asyncio.get_running_loop()
@@ -57,7 +82,6 @@ class Child:
         for each in self._door, *self.unhanded:
             each.close()
         self.link.close()
-        self.remote.end()
 
     def _hand_over(self) -> None:
         while self.unhanded:

@@ -13,17 +13,17 @@ import os
 import socket
 import time
 from collections import deque
-from collections.abc import Callable
 
 from shoal.config.settings import Settings
 from shoal.dispatch import clock
+from shoal.dispatch.carriers import child
 from shoal.dispatch.carriers import messages as m
 from shoal.dispatch.carriers.child import Child
-from shoal.dispatch.carriers.remote import CarriedSocket, Listener
+from shoal.dispatch.carriers.remote import OnSocket, RemoteCarrier
 from shoal.dispatch.dispatcher import Dispatcher
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
-from shoal.dispatch.shared_memory import SharedRows
+from shoal.dispatch.shared_memory import SharedRows, new_ring
 from shoal.wire import sockets
 from shoal.wire.cluster_map import ClusterMap
 
@@ -62,8 +62,12 @@ class Arrivals:
 
 
 class Member:
-    def __init__(self, child: Child) -> None:
-        self.child, self.remote, self.arrivals = child, child.remote, Arrivals()
+    def __init__(self, name: str, briefing: bytes, rows: SharedRows, on_socket: OnSocket) -> None:
+        """Raises OSError."""
+        with new_ring() as ring:
+            self.child = Child(child.MODULE, name, briefing, (rows.file, ring), m.FromCarrier)
+            self.remote = RemoteCarrier(self.child.link.send, rows, ring, on_socket)
+        self.child.link.on_frame, self.arrivals = self.remote.hear, Arrivals()
         self.idle_pings, self.counted_cpu_s = 0, 0.0
 
     @property
@@ -82,7 +86,7 @@ class Crew:
         settings: Settings,
         briefing: bytes,
         secrets: m.Secrets,
-        on_socket: Callable[[CarriedSocket, str, str], Listener],
+        on_socket: OnSocket,
         rules: Rules,
     ) -> None:
         self.members: list[Member] = []
@@ -174,7 +178,7 @@ class Crew:
                 if self._rows is None:
                     self._rows = self._share_rows()
                 name = f"{self._name}/carrier-{next(self._numbers)}"
-                member = Member(Child(name, self._briefing, self._rows, self._on_socket))
+                member = Member(name, self._briefing, self._rows, self._on_socket)
             except OSError as error:
                 log.error("cannot start a carrier: %s", error)
                 self._resting_pings = RESTING_PINGS
@@ -221,12 +225,13 @@ class Crew:
             if fault:
                 self._dispatcher.on_carriers(0.0, True, clock.now())
             member.child.kill()
+            member.remote.end()
             self._dying.append(member.child)
 
     def _reap(self) -> None:
-        for child in [child for child in self._dying if child.process.poll() is not None]:
-            log.info("%s has ended with status %d", child.name, child.process.returncode)
-            self._dying.remove(child)
+        for dead in [each for each in self._dying if each.process.poll() is not None]:
+            log.info("%s has ended with status %d", dead.name, dead.process.returncode)
+            self._dying.remove(dead)
 
     def _in_transit(self) -> bytes:
         return b"".join([member.remote.in_transit() for member in self.members])

@@ -85,13 +85,16 @@ class CarriedSocket(Carried):
         self._carrier.keep(items)
 
 
+OnSocket = Callable[[CarriedSocket, str, str], Listener]
+
+
 class RemoteCarrier:
     def __init__(
         self,
         send: Callable[[m.ToCarrier], None],
         rows: SharedRows,
         ring_file: int,
-        on_socket: Callable[[CarriedSocket, str, str], Listener],
+        on_socket: OnSocket,
     ) -> None:
         self.send = send
         self.sockets: dict[int, CarriedSocket] = {}
