@@ -108,6 +108,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [Several fronts on one port](front-processes.md), [one fair queue](one-queue.md), and [what a handshake costs](handshakes.md)
 - [The store decides who pays](charges.md)
 - [Charges go by running time](running-time.md)
+- [A reading has a copy on another coordinator](copies-of-readings.md)
 - [What a request and a token cost a front](front-cost.md)
 - [Replies that outlive their connection](jobs.md)
 - [When a lone coordinator believes its clock](lone-clock.md)

@@ -79,7 +79,7 @@ The disk was the first guess, and wrong: syncing only every tenth append saved n
 **The store** gets no write for a request. An account's round at a front was one linearizable read and one write. It is now a write for each page and one for the total, each after a `peek`, which costs a replica set nothing. A test counts two writes for 1,000 requests.
 An account with one short request a round so takes two writes where it took one, and the sweep later adds a write and a delete for each page. One long reply takes two writes in 30 s where it took three (derived). A page has about 40 bytes for each request, and a round for 5,000 running replies took 60 ms of CPU.
 
-- A lost disk loses up to 30 s of the replies that never finished. A retry then pays for those tokens, once. A finished one's charge is [kept with its answer](bugs/a-finished-reply-lost-its-charge.md).
+- A lost disk lost up to 30 s of the replies that never finished, until [readings got a second copy](copies-of-readings.md). A finished one's charge is [kept with its answer](bugs/a-finished-reply-lost-its-charge.md).
 - A limit may hold the same tokens twice for up to about 10 s, or 30 s if two attempts stream at once, or for as long as the store is away.
 - A request that gets 503 because its id could not be bound counts against its limit only.
 - For a request that is never answered, the fronts' clocks judge which start was the earliest.

@@ -42,7 +42,7 @@ A cluster that is often off keeps its pages for longer by the calendar, and a la
 
 **What is left.**
 
-- A job's attempt that begins over a day of running after its id was bound pays again, as any retry does. That takes an id that was used before the job, or a deadline that reboots have stretched.
+- A job's attempt that began over a day of running after its id was bound paid again. [That is mended](bugs/a-long-job-paid-again.md).
 - Where two attempts truly started a prompt, and the request never got an answer, the fronts' clocks still say whose price counts. It is paid once either way.
 
 **Deadlines do not use it.** It could end a job on a [lone unsynchronised clock](lone-clock.md) after a reboot, as 0.3.1's sweeps did. But it may run a little fast, as above, and a job must never end early.

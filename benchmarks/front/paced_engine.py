@@ -35,7 +35,7 @@ async def main(role: Role) -> None:
     turns: list[dict[tuple[Link, int], Token]] = [{} for _ in range(TURNS)]
     turn_of: dict[tuple[Link, int], int] = {}
     words: list[int] = []
-    fronts: set[Link] = set()
+    fronts: dict[Link, str] = {}
 
     async def load(version: str) -> None:
         words[:] = Text(role.library.model(version)).encode(" the")
@@ -52,12 +52,13 @@ async def main(role: Role) -> None:
         elif isinstance(message, Stop) and (link, message.stream) in turn_of:
             del turns[turn_of.pop((link, message.stream))][link, message.stream]
         elif isinstance(message, GossipMessage) and RELAYS:
-            for front in fronts - {link}:
-                front.send(message)
+            for front, name in fronts.items():
+                if front is not link and message.to in ("", name):
+                    front.send(message)
         elif isinstance(message, FindPrefixes):
             link.send(FoundPrefixes(message.number, {}))
         elif isinstance(message, Watch):
-            fronts.add(link)
+            fronts[link] = message.front
             link.send(Load(0, ROOM, []))
 
     role.load_versions(load)

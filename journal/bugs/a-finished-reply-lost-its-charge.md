@@ -40,4 +40,4 @@ Three paid more, since they [showed another attempt's `cached_tokens`](a-retry-f
 
 **Cost.** No write for a request, and about 70 bytes in its answer's record (derived). A front that starts reads ten minutes of all fronts' answers: 8,000 records at 13 requests a second (derived). A batch's end waits for two writes.
 
-**What is left.** A reply that broke off and is never retried shows no usage. Its last 0.1 s is free after a kill, and up to 30 s after a lost disk. In that run, two accounts that always hung up were 587 of 12,106 and 247 of 13,233 tokens short. Only a replicated write before each token would close that.
+**What is left.** A reply that broke off and is never retried shows no usage. Its last 0.1 s is free after a kill, and up to 30 s after a lost disk. In that run, two accounts that always hung up were 587 of 12,106 and 247 of 13,233 tokens short. We thought that only a replicated write before each token would close that. [A copy that follows the token](../copies-of-readings.md) closes nearly all of it.

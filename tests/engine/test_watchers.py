@@ -1,12 +1,13 @@
 """Most reports say only what has changed, and each watcher still knows what it acts on."""
 
 import random
+from unittest import mock
 
 import msgspec
 from msgspec.structs import asdict
 
 from shoal.engine.watchers import UNHURRIED_AT_FRONTS, UNHURRIED_ELSEWHERE, WHOLE_REPORTS, Watchers
-from shoal.wire.chat_messages import Changes, Load, Watch
+from shoal.wire.chat_messages import Changes, GossipMessage, Load, Watch
 
 
 class Watcher:
@@ -45,6 +46,16 @@ def test_whole_loads_go_to_a_few_at_a_time_and_to_each_in_turn():
     for _ in range(11):
         watchers.report(Load(0, 0, []))
     assert {watcher.wholes for watcher in everybody} == {3}
+
+
+def test_gossip_for_one_front_goes_to_no_other():
+    watchers, links = Watchers(), {name: mock.Mock() for name in ("one", "two")}
+    for name, link in links.items():
+        watchers.add(link, Watch(front=name), Load(0, 0, []))
+    watchers.pass_on(for_one := GossipMessage(b"", "one"))
+    watchers.pass_on(for_all := GossipMessage(b""))
+    heard = [[call.args[0] for call in link.send.call_args_list[1:]] for link in links.values()]
+    assert heard == [[for_one, for_all], [for_all]]
 
 
 def test_changes_name_fields_by_their_places():

@@ -54,7 +54,7 @@ class Watchers:
 
     def pass_on(self, message: GossipMessage) -> None:
         for link, watch in self.watches.items():
-            if watch.gossip:
+            if watch.gossip and message.to in ("", watch.front):
                 link.send(message)
 
     def _changes(self, load: Load, unhurried: set[str]) -> Changes:

@@ -9,7 +9,7 @@ A minute here is one of the cluster's running time, which the store counts. No c
 """
 
 import secrets
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -173,7 +173,7 @@ class Meter:
     has_ended: bool = False
     was_stored: bool = False
     is_contested: bool = False  # It is a retry, or may get one.
-    _changed: "set[Meter] | None" = None
+    _on_change: "Callable[[Meter], None] | None" = None
     _tariffs: dict[int, Tariff] = field(default_factory=dict)  # Of the choices that have yet to start.
     _known: dict[int, Cost] = field(default_factory=dict)  # Paid for, by the store's word or a checkpoint's.
     _share: int = 0  # Its own part of that.
@@ -183,9 +183,9 @@ class Meter:
     def new(cls, account: str, tokens_per_minute: int = 0, limit: Limit | None = None) -> "Meter":
         return cls(Reading(account, tokens_per_minute, secrets.randbits(63)), limit)
 
-    def bind(self, minute: int, request: bytes, changed: set["Meter"]) -> None:
-        """Only now it has a page. It joins that set at each change."""
-        self.reading.minute, self.reading.request, self._changed = minute, request, changed
+    def bind(self, minute: int, request: bytes, on_change: "Callable[[Meter], None]") -> None:
+        """Only now it has a page."""
+        self.reading.minute, self.reading.request, self._on_change = minute, request, on_change
         self._note_news()
 
     def on_request(self) -> None:
@@ -242,8 +242,8 @@ class Meter:
         self._known, self._share = charge.costs, charge.shares.get(self.reading.id, 0)
         self.was_stored, charged = True, self.reading.charged
         self._put_right()
-        if self.reading.charged != charged and self._changed is not None:
-            self._changed.add(self)
+        if self.reading.charged != charged and self._on_change:
+            self._on_change(self)
 
     def waive(self) -> None:
         """All so far was for a reply that nobody will see. Only before it is bound."""
@@ -294,8 +294,8 @@ class Meter:
 
     def _note_news(self) -> None:
         self.has_news = True
-        if self._changed is not None:
-            self._changed.add(self)
+        if self._on_change:
+            self._on_change(self)
 
     def _unpaid(self, index: int) -> int:
         cost, known = self.reading.costs[index], self._known.get(index)

@@ -187,7 +187,8 @@ KINDS = (
     *(
         Kind(prefix, _dropped())
         for prefix in (
-            *(checkpoints.PREFIX, orphans.CLAIMS, contexts.KEY, use_records.RUNNING_KEY),
+            *(checkpoints.PREFIX, orphans.CLAIMS, contexts.KEY),
+            *(use_records.RUNNING_KEY, use_records.SETTLED_KEY, use_records.COPIES),
             *(jobs.CLAIMS, jobs.SWEPT, attestations.UNEARNED),
             *(state.MEMBERS_PREFIX, detour.PREFIX, holds.PREFIX),
         )

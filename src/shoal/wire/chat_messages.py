@@ -22,6 +22,7 @@ class Watch(Message):
 
     gossip: bool = msgspec.field(default=True, name="bulletins")  # Only fronts ask for these.
     takes_changes: bool = False
+    front: str = ""  # Its name, for gossip that is meant for it alone.
 
 
 class Start(Message):
@@ -184,6 +185,7 @@ class GossipMessage(Message, tag="Bulletin"):
     """News for the other fronts. An engine passes it on, unread, to all that watch it."""
 
     data: bytes
+    to: str = ""  # Or only to this front.
 
 
 def _broken(stream: int) -> Failed:

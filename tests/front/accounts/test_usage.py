@@ -1,9 +1,11 @@
 """An account's use is added once, whatever becomes of a write, and also while its front drains."""
 
 import asyncio
+import errno
 import json
 import secrets
 import time
+from pathlib import Path
 
 import pytest
 
@@ -142,6 +144,18 @@ async def test_the_files_and_records_of_earlier_releases_are_added_once(tmp_path
     add(front, requests=1, tokens=1000)
     assert await front.read_all() == {"ada": {"requests": 6 + new, "tokens": 1050 + 10 * new}}
     assert not file.exists()
+
+
+async def test_an_earlier_releases_file_that_cannot_be_read_for_a_moment_is_kept(tmp_path, monkeypatch):
+    def fail(path):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    (tmp_path / "front-0.usage").write_text(json.dumps({"ada": [[FIRST + 1, 1, 70]]}))
+    front = started(MemoryStore(), tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "read_bytes", fail)
+        await front.write()
+    assert await front.read_all() == {"ada": {"requests": 1, "tokens": 70}}
 
 
 async def test_a_file_with_a_flipped_bit_loses_only_that_block(tmp_path):

@@ -85,6 +85,76 @@ async def test_a_job_that_goes_on_after_a_stop_of_days_pays_once(rig, monkeypatc
     assert await used_tokens(rig) == usage.total_tokens - usage.input_tokens_details.cached_tokens
 
 
+async def start_a_job(rig, monkeypatch, client, **more):
+    """It gets two tokens at the first front. Returns its id, and what moves it to the second."""
+
+    async def move():
+        await stopped.stop("its machine was shut down")
+
+    stopped, heir = (front._jobs.runner for front in rig.fronts)
+    monkeypatch.setattr(stopped.roster, "is_mine", lambda entry: True)
+    monkeypatch.setattr(heir.roster, "is_mine", lambda entry: stopped._has_stopped)
+    rig.script(automatic=False)
+    id, had = (await client.responses.create(**job(), **more)).id, rig.fronts[0]._traffic.tokens
+    (await rig.next_stream()).send(2)
+    await until(lambda: rig.fronts[0]._traffic.tokens == had + 2)
+    await until(lambda: any(attempt.heading for attempt in rig.fronts[0]._replies.open))
+    await rig.fronts[0]._usage.write()
+    rig.script(automatic=True)
+    return id, move
+
+
+async def sweep_for(rig, monkeypatch, elapsed_s):
+    """As a front does it, with what it knows of open jobs."""
+
+    async def sweep(store, _, swept_s, *more):
+        await real(store, elapsed_s, swept_s, *more)
+        raise asyncio.CancelledError
+
+    real = use_records.sweep
+    with monkeypatch.context() as patch:
+        patch.setattr(use_records, "sweep", sweep)
+        patch.setattr(server, "SWEEP_PERIOD_S", 0)
+        await asyncio.wait([asyncio.create_task(rig.fronts[0]._sweep_forever())])
+    for front in rig.fronts:
+        front._accounts._by_key.clear()
+        front._usage._minutes.clear()
+
+
+@pytest.mark.parametrize("days", [1, 9])
+async def test_a_job_whose_attempts_are_days_of_running_apart_pays_once(rig, monkeypatch, days):
+    """Reboots can stretch its deadline. Its page stays open for its last readings, and then goes."""
+    await run_for(rig, NINE_DAYS_S)
+    async with sdk(rig.urls[1], key := await rig.fronts[0]._accounts.create(Account("ada"))) as there:
+        async with sdk(rig.urls[0], key) as here:
+            id, move = await start_a_job(rig, monkeypatch, here)
+        await sweep_for(rig, monkeypatch, days * 86_400)
+        async with rig.fronts[1]._usage._writing:
+            await move()
+            usage = (await ended(there, id)).usage
+            await until(lambda: not rig.fronts[1]._jobs.runner.roster.queue_entries)
+            await sweep_for(rig, monkeypatch, 3600)
+    price = usage.total_tokens - usage.input_tokens_details.cached_tokens
+    assert await used_tokens(rig) == price
+    await sweep_for(rig, monkeypatch, NINE_DAYS_S)
+    assert not await rig.store.scan(use_records.PAGES) and await used_tokens(rig) == price
+
+
+async def test_a_job_that_came_on_the_last_minute_of_its_ids_day_pays_once(rig, monkeypatch):
+    key, named = await rig.fronts[0]._accounts.create(Account("ada")), {"Idempotency-Key": "one"}
+    rig.script(automatic=False)
+    async with sdk(rig.urls[0], key) as here, sdk(rig.urls[1], key) as there:
+        async with await here.responses.create(**job(background=False), stream=True, extra_headers=named):
+            await rig.next_stream()
+        await rig.until_metric("open_requests", 0)
+        await run_for(rig, 86_400 - 60)
+        id, move = await start_a_job(rig, monkeypatch, here, extra_headers=named)
+        await run_for(rig, 120)
+        await move()
+        usage = (await ended(there, id)).usage
+    assert await used_tokens(rig) == usage.total_tokens - usage.input_tokens_details.cached_tokens
+
+
 async def test_a_job_under_an_id_that_is_days_old_is_not_free(rig, monkeypatch):
     key, named = await rig.fronts[0]._accounts.create(Account("ada")), {"Idempotency-Key": "one"}
     rig.script(automatic=False)

@@ -28,7 +28,7 @@ async def add_file(store: Store, coordinator: str, path: Path) -> None:
     """What a front had yet to add when it stopped. This may be repeated."""
     try:
         accounts = msgspec.json.decode(path.read_bytes(), type=dict[str, list[_Batch]])
-    except (OSError, msgspec.DecodeError):
+    except (FileNotFoundError, msgspec.DecodeError):
         return
     for account, batches in accounts.items():
         await upsert(store, PREFIX + account, partial(_added, f"batch of {coordinator}/{path.stem}", batches))

@@ -33,8 +33,12 @@ def append(path: Path, data: bytes) -> None:
 
 
 def read(path: Path) -> dict[int, Reading]:
+    return parse(path.read_bytes())
+
+
+def parse(data: bytes) -> dict[int, Reading]:
     """The last state of each by its id, from the blocks that are whole."""
-    data, at, found = path.read_bytes(), 0, dict[int, Reading]()
+    at, found = 0, dict[int, Reading]()
     while at + _HEAD.size <= len(data):
         length, checksum = _HEAD.unpack_from(data, at)
         at += _HEAD.size + length

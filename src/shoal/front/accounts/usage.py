@@ -6,7 +6,7 @@ import hashlib
 import itertools
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
 from shoal.errors import BadInput
@@ -39,6 +39,7 @@ def _name(request: str) -> bytes:
 class Usage:
     def __init__(self, store: Store, front: str, folder: Path) -> None:
         self.minute = 0  # Of the cluster's running time, as last read.
+        self.on_change: Callable[[Meter], None] = lambda meter: None
         self._minutes = Cache[int](MINUTE_KEPT_S, ahead_s=MINUTE_KEPT_S / 2, is_strict=True)
         self._store, self._pages = store, Cache[Page](READ_KEPT_S, MOST_PAGES_READ)
         self._coordinator, _, name = front.rpartition("/")
@@ -52,6 +53,11 @@ class Usage:
         self._has_file = False  # One that ends with a whole block of this process's.
         self._adopted: list[Path] = []  # Other files. Those of readings go once its own has all of theirs.
         self._writing, self._saving = asyncio.Lock(), asyncio.Lock()
+
+    @property
+    def meters(self) -> Collection[Meter]:
+        """A live view of those that the store may lack."""
+        return self._meters.keys()
 
     def inherit(self, index: int, count: int, limit_of: Callable[[Account], Limit]) -> None:
         """Takes on the file of its last process, and its share of those of fronts that no longer run."""
@@ -88,11 +94,15 @@ class Usage:
         """The minute in which the running time's present day began."""
         return minute_of(0, await self.read_minute())
 
-    async def paid_prompts(self, account: str, bound_minute: int, request: str) -> dict[int, Cost]:
+    def page_of(self, bound_minute: int, job_minute: int | None) -> int:
+        """A job is one use of its id, made when it was accepted, however late its attempts come."""
+        return minute_of(bound_minute, self.minute if job_minute is None else job_minute)
+
+    async def paid_prompts(self, account: str, minute: int, request: str) -> dict[int, Cost]:
         """By choice, for a retry. If it finds them cached, that must not take their price back."""
         if account == ANONYMOUS.name:
             return {}
-        place = account, minute_of(bound_minute, self.minute)
+        place = account, minute
         page = await self._pages.get(lambda: use_records.read_page(self._store, *place), place)
         return {index: Cost(cost.prompt) for index, cost in page.charge_of(_name(request)).costs.items()}
 
@@ -102,7 +112,11 @@ class Usage:
     def _follow(self, meter: Meter, minute: int, request: bytes) -> None:
         if meter.reading.account != ANONYMOUS.name:
             self._meters[meter] = None
-            meter.bind(minute, request, self._unsaved)
+            meter.bind(minute, request, self._note)
+
+    def _note(self, meter: Meter) -> None:
+        self._unsaved.add(meter)
+        self.on_change(meter)
 
     def count_request(self, account: str) -> None:
         if account not in self._counters:
@@ -142,8 +156,9 @@ class Usage:
         await self._write(lambda meter: with_running or meter.is_due)
         with contextlib.suppress(StoreAway):
             for path in [each for each in self._adopted if each.suffix == legacy.SUFFIX]:
-                await legacy.add_file(self._store, self._coordinator, path)
-                await self._drop(path)
+                with contextlib.suppress(OSError), use_records.passing_damage():  # It is tried again.
+                    await legacy.add_file(self._store, self._coordinator, path)
+                    await self._drop(path)
 
     async def save(self) -> None:
         """After the last write, so that the file holds just what the store lacks."""

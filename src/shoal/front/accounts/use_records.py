@@ -10,19 +10,21 @@ from typing import TypeVar
 import msgspec
 
 from shoal.errors import BadInput
-from shoal.front.accounts import legacy
+from shoal.front.accounts import legacy, readings
 from shoal.front.charges import RETRIED_FOR_MINUTES, Charge, Page, Reading, Total
 from shoal.store.base import Store, StoreAway, scan_all
 from shoal.store.sound import damaged_key, scan_sound, sound_page
 
 PAGES, TOTALS = "charges/", "use/"
 RUNNING_KEY = "clock/charges"  # The cluster's running time in seconds. Each sweep adds to it.
+SETTLED_KEY = "clock/settled"  # A running time from before which no job is still open. Pages close by it.
+COPIES = "readings/"  # By front, while it has no keeper: a block of readings for each of its processes.
 FIRST_MINUTE = 1  # The ids of releases before 0.4 count as bound in the one before.
 PAGE_KEPT_S = 2 * 60 * RETRIED_FOR_MINUTES  # So every reading has at least a day to reach its page.
 SWEPT_AT_ONCE = 8
 UNUSED = {"requests": 0, "tokens": 0}
 
-Kept = TypeVar("Kept", Page, Total, float)
+Kept = TypeVar("Kept", Page, Total, float, dict[str, bytes])
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -71,13 +73,11 @@ async def read_page(store: Store, account: str, minute: int) -> Page:
     return Page()
 
 
-async def merge(
-    store: Store, account: str, minute: int, readings: list[Reading]
-) -> tuple[Page, list[Charge]]:
+async def merge(store: Store, account: str, minute: int, own: list[Reading]) -> tuple[Page, list[Charge]]:
     charges: list[Charge] = []
 
     def merging(page: Page) -> Page:
-        charges[:] = map(page.merge, readings)
+        charges[:] = map(page.merge, own)
         return page
 
     return await _change(store, _page_key(account, minute), Page, merging), charges
@@ -87,15 +87,33 @@ async def count(store: Store, account: str, pages: dict[int, Page]) -> None:
     await _change(store, TOTALS + account, Total, partial(_counting, Total.count, pages))
 
 
-async def make_sure_of(store: Store, readings: Iterable[Reading]) -> None:
+async def make_sure_of(store: Store, found: Iterable[Reading]) -> None:
     """That the store has these, which their own fronts may have lost. If it has, nothing is written."""
     pages = defaultdict[tuple[str, int], list[Reading]](list)
-    for each in readings:
+    for each in found:
         pages[each.account, each.minute].append(each)
     for (account, minute), own in pages.items():
         with passing_damage(), contextlib.suppress(BadInput):  # The page may be full.
             page, _ = await merge(store, account, minute, own)
             await count(store, account, {minute: page})
+
+
+async def put_copy(store: Store, front: str, owner: str, block: bytes) -> None:
+    await _change(store, COPIES + front, dict[str, bytes], lambda blocks: blocks | {owner: block})
+
+
+async def charge_copies(store: Store) -> None:
+    """Each block then goes, unless its owner has written it again meanwhile."""
+
+    def without(charged: dict[str, bytes], blocks: dict[str, bytes]) -> dict[str, bytes]:
+        return {owner: block for owner, block in blocks.items() if block != charged.get(owner)}
+
+    async for key, record in scan_sound(store, COPIES):
+        if blocks := msgspec.msgpack.decode(record.value, type=dict[str, bytes]):
+            await make_sure_of(
+                store, (each for block in blocks.values() for each in readings.parse(block).values())
+            )
+            await _change(store, key, dict[str, bytes], partial(without, blocks))
 
 
 async def running_s(store: Store) -> float | None:
@@ -124,8 +142,10 @@ async def read_all(store: Store) -> dict[str, dict[str, int]]:
     return {account: dict(zip(UNUSED, amounts, strict=True)) for account, amounts in used.items()}
 
 
-async def sweep(store: Store, elapsed_s: float, swept_s: float = math.inf) -> float:
-    """Deletes the old pages, and returns the running time.
+async def sweep(
+    store: Store, elapsed_s: float, swept_s: float = math.inf, job_minute: float = math.inf
+) -> float:
+    """Deletes the old pages, and returns the running time. The oldest open job came in `job_minute`.
 
     `elapsed_s` of uptime has passed since the caller's last sweep, which returned `swept_s`. It counts from
     there, so that time which another sweeper has counted meanwhile is not added again.
@@ -133,7 +153,16 @@ async def sweep(store: Store, elapsed_s: float, swept_s: float = math.inf) -> fl
     last_s = await running_s(store) or 60.0 * await last_minute(store)
     own_s = max(last_s, min(last_s, swept_s) + elapsed_s)
     now_s = await _change(store, RUNNING_KEY, float, lambda stored_s: max(stored_s, own_s))
-    until, after = (now_s - PAGE_KEPT_S) // 60, ""
+    # It catches up at twice the pace, so the last readings of a job that held it have half a day to come.
+    most_s, settled_s = min(now_s, 60 * job_minute), 0.0
+    with passing_damage():
+        settled_s = await _change(
+            store,
+            SETTLED_KEY,
+            float,
+            lambda was_s: max(was_s, min((was_s or now_s) + 2 * elapsed_s, most_s), 1.0),
+        )
+    until, after = (settled_s - PAGE_KEPT_S) // 60, ""
     while found := await sound_page(store, PAGES, after, SWEPT_AT_ONCE):
         for after, record in found:
             minute, _, account = after.removeprefix(PAGES).partition("/")

@@ -1,18 +1,20 @@
-"""What fronts tell each other: what clients saw, which hung up, unsaved answers, jobs.
+"""What fronts tell each other: what clients saw, which hung up, unsaved answers and readings, jobs.
 
-Any engine passes it on. Losing any of it costs only time, or an answer's second copy.
+Any engine passes it on. Losing any of it costs only time, or the second copy of an answer or a reading.
 """
 
 import asyncio
 import contextlib
+import hashlib
 import time
 import uuid
 from collections.abc import Callable, Iterator
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 
-from shoal.front.engines.links import Engines
+from shoal.front.engines.links import Engines, RemoteEngine
 from shoal.front.ids.answers import Successor
 from shoal.front.ids.orphans import Orphan, Orphans
 from shoal.front.traffic import RecentTraffic
@@ -35,10 +37,24 @@ class _News(msgspec.Struct, omit_defaults=True, rename={"handoff": "bequest"}):
     handoff: _Handoff | None = None
     inherited: bytes = b""  # The id of a handoff that is safe with its successor.
     jobs: bytes = b""
+    keeper: str = ""  # The front that is to keep
+    copy: bytes = b""  # these readings.
+
+
+class Route(NamedTuple):
+    front: str
+    engine: RemoteEngine
 
 
 def coordinator_of(front: str) -> str:
     return front.partition("/")[0]
+
+
+def _route(front: str, ranked: list[RemoteEngine]) -> Route:
+    """By that front's own engine if it can, so that no third coordinator's freeze loses a message."""
+    return Route(
+        front, next((each for each in ranked if each.coordinator == coordinator_of(front)), ranked[0])
+    )
 
 
 class Gossip:
@@ -50,6 +66,8 @@ class Gossip:
         # It gets an answer, and what to call once that is safe.
         self.on_handoff: Callable[[bytes, Callable[[], None]], None] = lambda unsaved, confirm: None
         self.on_jobs: Callable[[bytes], None] = lambda news: None
+        self.on_copy: Callable[[bytes], None] = lambda copy: None
+        self._keeper: Route | None = None  # Until the next tick.
         engines.on_gossip = self._hear
 
     @property
@@ -88,7 +106,27 @@ class Gossip:
             del self._handoffs[handoff.id]
         return inherited.is_set()
 
+    def route_to_keeper(self) -> Route | None:
+        """To the same front of another coordinator for as long as that is heard, and its engine reached."""
+
+        def rank(route: Route) -> tuple[bool, bytes]:
+            is_direct = route.engine.coordinator == coordinator_of(route.front)
+            return is_direct, hashlib.blake2s(f"{self._front} {route.front}".encode()).digest()
+
+        if not (self._keeper and self._keeper.engine.up):
+            own, now_s = coordinator_of(self._front), time.monotonic()
+            heard = [name for name, (expiry_s, _) in self._windows.items() if expiry_s > now_s]
+            others = [name for name in heard if coordinator_of(name) != own]
+            ranked = self._engines.ranked(self._front.encode()) if others else []
+            self._keeper = max((_route(name, ranked) for name in others), key=rank) if ranked else None
+        return self._keeper
+
+    def send_copy(self, route: Route, copy: bytes) -> None:
+        news = _News(self._front, keeper=route.front, copy=copy)
+        route.engine.send(GossipMessage(msgspec.msgpack.encode(news), route.front))
+
     def tick(self, window: RecentTraffic, now_s: float) -> None:
+        self._keeper = None
         self._orphans.expire(now_s)
         self._tell(_News(self._front, window=window))
 
@@ -96,11 +134,9 @@ class Gossip:
         self._tell(_News(self._front, jobs=news))
 
     def _tell(self, news: _News) -> None:
-        """A handoff goes by its successor's own engine, so that no third coordinator's freeze can lose it."""
         if ranked := self._engines.ranked(self._front.encode()):
-            successor = news.handoff and coordinator_of(news.handoff.successor)
-            engine = next((each for each in ranked if each.coordinator == successor), ranked[0])
-            engine.send(GossipMessage(msgspec.msgpack.encode(news)))
+            to, engine = _route(news.handoff.successor if news.handoff else "", ranked)
+            engine.send(GossipMessage(msgspec.msgpack.encode(news), to))
 
     def _hear(self, data: bytes) -> None:
         news, now_s = msgspec.msgpack.decode(data, type=_News), time.monotonic()
@@ -115,6 +151,8 @@ class Gossip:
             self.on_handoff(handoff.unsaved, lambda: self._tell(confirmation))
         if inherited := self._handoffs.get(news.inherited):
             inherited.set()
+        if news.keeper == self._front:
+            self.on_copy(news.copy)
         if news.jobs:
             self.on_jobs(news.jobs)
         if news.window:

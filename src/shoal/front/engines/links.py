@@ -49,7 +49,12 @@ class StreamListener(Protocol):
 
 class RemoteEngine(EngineLoad):
     def __init__(
-        self, process: Process, security: Security, on_gossip: Callable[[bytes], None], on_found: OnFound
+        self,
+        process: Process,
+        security: Security,
+        on_gossip: Callable[[bytes], None],
+        on_found: OnFound,
+        front: str = "",
     ) -> None:
         super().__init__(process.name, process.coordinator)
         self.work_tokens = 0  # Since this front began to watch it.
@@ -58,7 +63,7 @@ class RemoteEngine(EngineLoad):
         self.is_stranded = False  # It has for long been behind.
         self.has_long_lacked = False  # A layer of the serving version, which it might have but for a link.
         self._behind_s = self._lacking_s = math.inf  # Since when.
-        self._on_gossip, self._on_found = on_gossip, on_found
+        self._on_gossip, self._on_found, self._front = on_gossip, on_found, front
         self._is_unmapped = False
         self._numbers = itertools.count()
         self._listeners: dict[int, StreamListener] = {}
@@ -106,7 +111,7 @@ class RemoteEngine(EngineLoad):
         return self._listeners.pop(stream, None)
 
     def _on_open(self, link: Link) -> None:
-        link.send(Watch(takes_changes=True))
+        link.send(Watch(takes_changes=True, front=self._front))
 
     def _on_close(self, link: Link) -> None:
         self.up = False
@@ -156,12 +161,12 @@ class RemoteEngine(EngineLoad):
 
 
 class Engines:
-    def __init__(self, coordinator: str, security: Security) -> None:
+    def __init__(self, coordinator: str, security: Security, front: str = "") -> None:
         self.on_gossip: Callable[[bytes], None] = lambda data: None
         self.on_found: OnFound = lambda engine, found: None
         # By engine and version, also of those that have left the map. None until the store has said.
         self.remembered: dict[str, dict[str, int]] | None = None
-        self._coordinator = coordinator
+        self._coordinator, self._front = coordinator, front
         self._security = security
         self._engines: dict[Process, RemoteEngine] = {}
         self._serving: str | None = None
@@ -175,7 +180,9 @@ class Engines:
                 self.remembered[gone.name] = gone.contexts
         for process in cluster_map.engines:
             if process not in self._engines:
-                self._engines[process] = RemoteEngine(process, self._security, self.on_gossip, self.on_found)
+                self._engines[process] = RemoteEngine(
+                    process, self._security, self.on_gossip, self.on_found, self._front
+                )
 
     def tick(self, now_s: float) -> None:
         said = [engine.load.lacking_layers for engine in self.reached]

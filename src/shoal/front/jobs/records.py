@@ -64,6 +64,7 @@ class QueueEntry(msgspec.Struct, frozen=True, gc=False):
     version: str = ""  # That its id is bound to, which must not retire.
     due: Uptime | None = None
     chat: str = ""  # What all attempts at its id count under, among their account's chats.
+    minute: int = 0  # A response's.
 
     def after(self, earlier: "QueueEntry") -> "QueueEntry":
         """News may come in any order."""
@@ -139,6 +140,7 @@ class ResponseJob(Job, frozen=True, kw_only=True):
     unseen_answer: ChoiceAnswer | None = None  # 0.3.1 wrote this in its place for some answers,
     unseen_queued: bytes = b""  # and then this in place of `queued`.
     timing: str = ""  # With `final`: the `Server-Timing` of the front that ran it to its end.
+    minute: int = 0  # Of the cluster's running time, when it was accepted. All its attempts pay as of then.
 
     @property
     def weight(self) -> int:

@@ -81,7 +81,9 @@ def attempt_at(
 
 def _attempt_of(job: ResponseJob, account: Account, trace: Trace) -> Attempt:
     request = _parse(job.body, "response")
-    return attempt_at(account, job.request_id, request, job.body, trace, False)
+    attempt = attempt_at(account, job.request_id, request, job.body, trace, False)
+    attempt.job_minute = job.minute
+    return attempt
 
 
 class Requester:
@@ -140,7 +142,7 @@ class Requester:
         if plan is None:
             return None
         meter = Meter.new(job.account)
-        self._replies.charge_as_stored(plan, meter)
+        self._replies.charge_as_stored(plan, meter, job.minute)
         meter.on_ended(is_whole=True)
         return Reply(plan.heading, plan.stored)
 

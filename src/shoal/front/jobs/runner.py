@@ -255,6 +255,7 @@ class Runner:
             head.weight,
             due=head.due,
             chat=quota_key(Account(head.account), head.request_id) if isinstance(head, ResponseJob) else "",
+            minute=head.minute if isinstance(head, ResponseJob) else 0,
         )
 
     def _notice(self, name: Name) -> None:

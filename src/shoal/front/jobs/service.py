@@ -1,5 +1,6 @@
 """Puts the jobs' parts together, with their routes."""
 
+import math
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -78,6 +79,11 @@ class Jobs:
         self.runner.tick()
         self._requester.tick()
         self.responses.tick(time.monotonic())
+
+    async def oldest_minute(self) -> float:
+        """In which an account's response was accepted that is still open. Its page must stay open too."""
+        entries = await self.storage.queue_entries("response/")
+        return min((each.minute for each in entries if each.account != ANONYMOUS.name), default=math.inf)
 
     async def hand_over(self) -> None:
         """A front that stops need not wait for its jobs: the others go on with them at once."""

@@ -72,6 +72,7 @@ class Attempt:
         self.weight = Weight(0, 0)  # and so is this.
         self.meter: Meter | None = None  # Once it runs.
         self.minute = 0  # Of the cluster's running time, when it began to run.
+        self.job_minute: int | None = None  # The same, when its job was accepted.
         self.line_id = ""  # Of a batch's line, each of whose attempts has a request id of its own.
         self.is_under_way = False  # An engine has started an earlier attempt at its job.
         self.is_replay = False  # Its answer was stored.

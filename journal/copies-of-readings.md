@@ -1,0 +1,40 @@
+# A reading has a copy on another coordinator
+
+## The problem
+
+A running reply's [reading](charges.md) reached its front's disk in 0.1 s, but the store only every 30 s. A finished reply's charge is [kept with its answer](bugs/a-finished-reply-lost-its-charge.md).
+One that never finished had a single disk, so losing that made up to 30 s of it free. The manual listed this as a limit, and a test was expected to fail.
+
+## The design
+
+Readings can be merged by anyone, late and twice. So a second copy needs no agreement on who owns it, and no confirmation.
+
+- Each front has a **keeper**: a front of another coordinator, chosen by a hash among those that it hears. It sends changed readings there at once, and then at most every 10 ms. They go as gossip, by the keeper's own engine, which now passes such a message to that front alone.
+- Once a second it sends all that the store lacks. That makes up for lost messages, drops what the store has, and shows that it lives.
+- The keeper appends the bytes to a file, unread. If their owner is silent for 5 s, it merges them into the pages. A wrong guess adds nothing.
+- A copy is named by its owner's process, so a front that comes back with an empty disk replaces none.
+- A front that hears no other coordinator writes its copy into one record of the store, at most every 0.1 s, and the sweep merges that. This is for a lone coordinator under `store_uri`. With SQLite the store shares its disk, so nothing is written.
+
+While all is well, the store gets no call for any of this but one scan in each sweep, and no token waits.
+
+## Options that were not built
+
+These were reasoned through, not measured.
+
+| Option | Why not |
+| --- | --- |
+| Write pages more often | Two writes for each account and round: 1,000 a second for 500 accounts at a round a second, and still a second lost |
+| Readings in the checkpoints' record, which is written anyway | That comes every 2 s at best, and more rarely as replies grow. Nothing is kept while the store is away |
+| Only the record in the store | Ten writes a second for each front, and the same gap while the store is away |
+| The chat's mirror charges what it has | It knows computed tokens, and not delivered ones. Scored replies have no mirror, and engines would need tariffs and the store |
+| An engine holds the copy, and passes it on when the front's link closes | One hop less, but only in memory. A loss of power everywhere, with one disk lost, would lose it |
+| Each token waits until its keeper confirms | A round trip for each token, and chats stop in a cut. It then charges for a token that was never written, so it is not exact either |
+| Charge the whole `max_tokens` ahead, and pay back | A lost disk then charges too much, which is worse |
+
+## What is left
+
+[No rule is exact](admitted.md#no-fix-is-possible) for a machine that is lost between a token and the news of it. A keeper that dies is replaced within 4 s, and at once if its engine's link ends. Until then the owner's disk is the only one.
+
+## Tests
+
+`tests/front/accounts/test_copies.py`. Its first test replaces the one that was expected to fail. That one never took its front away, so no keeper would have had a cause to charge.
