@@ -104,6 +104,20 @@ def fuzz_results(spoiler, numbers):
             spoiler.call(expert_kernels.mix_totals, small, hidden)
 
 
+def fuzz_packing(spoiler, numbers):
+    """A failing GPU's values may have any width, and any spread."""
+    for bits in range(1, 65):
+        length = spoiler.rng.choice([16, 32, 48, 1024])
+        values = numbers.integers(-(2**63), 2**63, 2 * length) >> 64 - bits
+        values = values >> spoiler.rng.choice([0, 0, numbers.integers(0, bits, len(values))])
+        values[numbers.random(len(values)) < spoiler.rng.choice([0, 0.5, 0.9])] = 0
+        try:
+            spoiler.call(lambda each, size: expert_kernels.pack_all(np.array(each), size), values, length)
+        except BadInput:
+            assert bits > SUM_BITS
+            spoiler.refused += 1
+
+
 def fuzz_compact_proofs(spoiler, numbers):
     slices = random_slices(numbers, 32, spoiler.rng.choice([16, 48, 64, 80]))
     checker, keys = checker_for(slices)
@@ -127,5 +141,6 @@ def fuzz(seed):
     for path in expert_kernels.paths():
         expert_kernels.use_path(path)
         fuzz_results(spoiler, np.random.default_rng(seed))
+        fuzz_packing(spoiler, np.random.default_rng(seed))
         fuzz_compact_proofs(spoiler, np.random.default_rng(seed))
     return spoiler.refused

@@ -3,9 +3,10 @@ import math
 import numpy as np
 import pytest
 
+from shoal.errors import BadInput
 from shoal.model.arithmetic import hadamard
 from shoal.model.experts.expert_native import kernels
-from shoal.model.experts.packing import HEADER, SUM_BITS, pack, split, unpack
+from shoal.model.experts.packing import HEADER, SUM_BITS, pack, pack_all, split, unpack
 from shoal.model.experts.proof import Checker, add_up, mix_totals
 from tests.model.expert_backends import backend, path  # noqa: F401
 
@@ -53,6 +54,16 @@ def test_every_kind_of_vector_is_read_back(length):
 def test_c_writes_the_bytes_of_numpy(length):
     vectors = list(vectors_of_every_kind(length))
     assert kernels.pack_all(np.array(vectors), length) == b"".join(map(pack, vectors))
+
+
+@pytest.mark.usefixtures("backend")
+@pytest.mark.parametrize("value", [2 ** (SUM_BITS - 1), -(2 ** (SUM_BITS - 1)) - 1, 2**63 - 1, -(2**63)])
+def test_values_that_no_sum_can_have_are_refused(value):
+    one_value, noise = np.zeros(4096, np.int64), np.random.default_rng(0).integers(-(2**63), 2**63, 4096)
+    one_value[-1] = value
+    for values in one_value, noise:
+        with pytest.raises(BadInput, match="too large"):
+            pack_all(values, 1024)
 
 
 @pytest.mark.usefixtures("backend")

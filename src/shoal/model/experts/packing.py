@@ -17,6 +17,7 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
+from shoal.errors import BadInput
 from shoal.model.experts import expert_native
 
 Vector = NDArray[np.int64]
@@ -102,7 +103,12 @@ def unpack_all(data: bytes, count: int, length: int, max_bits: int) -> list[tupl
 
 
 def pack_all(values: Vector, length: int) -> bytes:
-    """Packs the vectors that lie back to back in `values`, which it may spoil."""
+    """Packs the vectors that lie back to back in `values`, which it may spoil.
+
+    Raises BadInput if a value has more than SUM_BITS bits, as a failing GPU's may.
+    """
     if expert_native.BUILT:
         return expert_native.kernels.pack_all(values, length)
+    if _magnitudes(values).max(initial=0) >> (SUM_BITS - 1):
+        raise BadInput("a value is too large for a sum")
     return b"".join(map(pack, values.reshape(-1, length)))

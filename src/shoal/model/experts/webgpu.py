@@ -14,6 +14,7 @@ import numpy as np
 import wgpu
 from wgpu.backends.wgpu_native.extras import set_instance_extras
 
+from shoal.errors import BadInput
 from shoal.model.experts.expert_numpy import find_expert, read_call, rounding_shift, squared_length
 from shoal.model.experts.packing import Vector, pack_all
 from shoal.model.experts.slices import ExpertRange, Tensors
@@ -135,7 +136,10 @@ class Gpu:
         size = sums_at + (2 * len(call.rows) * hidden if call.wants & SUMS else 0)
         words = self._run(slices, call, sums_at, size) if sums_at else np.zeros(size, np.int32)
         sums: Vector = words[sums_at:].view(np.int64).copy()
-        return pack_all(sums, hidden), pack_all(words[:sums_at].astype(np.int64), 2 * intermediate)
+        try:
+            return pack_all(sums, hidden), pack_all(words[:sums_at].astype(np.int64), 2 * intermediate)
+        except BadInput as error:  # The GPU is at fault, and not the call.
+            raise RuntimeError(str(error)) from None
 
     def _run(self, slices: list[Uploaded], call: Work, sums_at: int, size: int) -> Any:
         """The `size` words of the results."""

@@ -169,7 +169,7 @@ typedef struct {
     /* Packs the total of `count` sums at `total`, which is followed by a vector's room. Returns its size, or
      * 0 if one is malformed. */
     size_t (*add)(const ShoalBytes *sums, size_t count, size_t hidden, int64_t *total);
-    /* Packs a vector in place, and returns its size. */
+    /* Packs a vector in place, and returns its size, or 0 if a value is too large for a sum. */
     size_t (*pack)(int64_t *vector, size_t length, uint8_t *room);
     /* mixed = f32(H . the first sum in `data`), by way of the room at `vector`. Returns as read_sum does. */
     size_t (*mix)(const uint8_t *data, size_t size, size_t hidden, int64_t *vector, float *mixed);

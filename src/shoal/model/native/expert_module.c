@@ -411,9 +411,10 @@ static PyObject *pack_each(const Py_buffer *vectors, size_t length) {
     const size_t count = (size_t)vectors->len / (length * sizeof(int64_t));
     uint8_t *room = allocate(shoal_room_bytes(length));
     if (!room) return NULL;
-    for (size_t i = 0; i < count; i++) path->pack((int64_t *)vectors->buf + i * length, length, room);
+    size_t done = 0;
+    while (done < count && path->pack((int64_t *)vectors->buf + done * length, length, room)) done++;
     PyMem_Free(room);
-    return gather(vectors->buf, count, length);
+    return done == count ? gather(vectors->buf, count, length) : refuse("a value is too large for a sum");
 }
 
 static PyObject *pack_all(PyObject *Py_UNUSED(module), PyObject *args) {
@@ -421,7 +422,9 @@ static PyObject *pack_all(PyObject *Py_UNUSED(module), PyObject *args) {
     Py_ssize_t length;
     if (!PyArg_ParseTuple(args, "w*n", &vectors, &length)) return NULL;
     const bool fits = is_width(length) || (length % 2 == 0 && is_width(length / 2));
-    PyObject *packed = fits ? pack_each(&vectors, (size_t)length) : refuse("vectors cannot have that length");
+    const bool is_whole = fits && vectors.len % (length * 8) == 0 && (uintptr_t)vectors.buf % 8 == 0;
+    PyObject *packed =
+        is_whole ? pack_each(&vectors, (size_t)length) : refuse("those are not vectors of that length");
     PyBuffer_Release(&vectors);
     return packed;
 }

@@ -131,9 +131,11 @@ SHOAL_INLINE size_t finish_packing(Encoding encoding, uint64_t *rests, const uin
 SHOAL_DEFINE_PACKER(pack_u32, uint32_t)
 SHOAL_DEFINE_PACKER(pack_u64, uint64_t)
 
-/* Puts the encoding in the vector's place, and returns its size. Values have at most SHOAL_SUM_BITS bits. */
+/* Puts the encoding in the vector's place, and returns its size. It returns 0 if a value has more than
+ * SHOAL_SUM_BITS bits, since the encoding might then not fit. */
 TARGET static size_t pack(int64_t *restrict vector, size_t length, uint8_t *restrict room) {
-    return pack_u64(encoding_of(vector, length), (uint64_t *)vector, length, room);
+    const Encoding encoding = encoding_of(vector, length);
+    return encoding.value_bits > SHOAL_SUM_BITS ? 0 : pack_u64(encoding, (uint64_t *)vector, length, room);
 }
 
 #endif
