@@ -1,10 +1,13 @@
-"""Tiny FP8 checkpoints of Qwen3-Coder and Kimi K2, from their folders to calls through a cluster."""
+"""Tiny quantized checkpoints of the large families, from their folders to calls through a cluster."""
 
 import json
+import re
 import subprocess
+from functools import partial
 
 import openai
 import pytest
+from tokenizers import Tokenizer
 
 from shoal.api.request import parse_request
 from shoal.deploy.local import SHOAL
@@ -13,8 +16,10 @@ from shoal.model.text.request import resolve
 from shoal.model.text.tokenizer import Text
 from tests.clusters import Cluster
 from tests.model import test_kimi, test_parameters
-from tests.model.checkpoints import FAMILIES, make_checkpoint
+from tests.model.checkpoints import FAMILIES, SPARSE_FAMILIES, make_checkpoint
+from tests.model.test_four_bits import INT4, NVFP4, store_in_four_bits
 from tests.model.test_fp8 import store_as
+from tests.model.test_tagged_calls import FORMS
 
 ARGUMENTS = {"s": '"a"\n7', "n": 65}
 
@@ -26,10 +31,56 @@ def body(most, strict=True):
     return {"model": "any", "messages": [{"role": "user", "content": "Go."}], "tools": tools, **sampling}
 
 
-def make_coder(folder):
-    peer, _ = make_checkpoint(folder, FAMILIES["qwen with yarn"])
-    (folder / "chat_template.jinja").write_text(test_parameters.CODER)
+def make_with(settings, template, folder, marks=()):
+    peer, _ = make_checkpoint(folder, settings | {"max_position_embeddings": 2048})
+    (folder / "chat_template.jinja").write_text(template)
+    tokenizer = Tokenizer.from_file(str(folder / "tokenizer.json"))
+    tokenizer.add_special_tokens(list(marks))
+    tokenizer.save(str(folder / "tokenizer.json"))
     return peer
+
+
+# Without its instructions, which would make the teaching ten times as long.
+SHORT_DSML = re.sub("## Tools.*?<functions>", "", FORMS["deepseek"].template, flags=re.DOTALL)
+GLM_MARKS = [f"<{slash}{tag}>" for slash in ("", "/") for tag in ("tool_call", "arg_key", "arg_value")]
+# Each is made, stored, and taught a reply. Those with an indexer choose among some of a prompt's positions.
+SERVED = {
+    "qwen3-coder": (
+        partial(make_with, FAMILIES["qwen with yarn"], test_parameters.CODER),
+        partial(store_as, "compressed channels"),
+        test_parameters.call(**ARGUMENTS),
+    ),
+    "kimi-k2": (
+        test_kimi.make_kimi,
+        partial(store_as, "blocks"),
+        test_kimi.BEGIN + test_kimi.call("f:0", json.dumps(ARGUMENTS)) + test_kimi.END,
+    ),
+    "deepseek-v3.2": (
+        partial(make_with, SPARSE_FAMILIES["deepseek"] | {"index_topk": 224}, SHORT_DSML, marks=["｜DSML｜"]),
+        partial(store_as, "blocks"),
+        FORMS["deepseek"](**ARGUMENTS),
+    ),
+    "glm-5": (
+        partial(
+            make_with,
+            SPARSE_FAMILIES["glm that reuses choices"] | {"index_topk": 192},
+            FORMS["glm-5"].template,
+            marks=GLM_MARKS,
+        ),
+        partial(store_in_four_bits, settings=INT4),
+        FORMS["glm-5"](**ARGUMENTS),
+    ),
+    "glm-4.5": (
+        partial(make_with, FAMILIES["glm with biases and norms"], FORMS["glm-4.5"].template, marks=GLM_MARKS),
+        partial(store_in_four_bits, settings=NVFP4),
+        FORMS["glm-4.5"](**ARGUMENTS),
+    ),
+    "minimax-m2": (
+        partial(make_with, FAMILIES["minimax"], FORMS["minimax"].template),
+        partial(store_as, "blocks"),
+        FORMS["minimax"](**ARGUMENTS),
+    ),
+}
 
 
 def teach(peer, model, reply):
@@ -48,25 +99,14 @@ def teach(peer, model, reply):
 
 
 @pytest.mark.cluster
-@pytest.mark.parametrize(
-    ("make", "layout", "reply"),
-    [
-        (make_coder, "compressed channels", test_parameters.call(**ARGUMENTS)),
-        (
-            test_kimi.make_kimi,
-            "blocks",
-            test_kimi.BEGIN + test_kimi.call("f:0", json.dumps(ARGUMENTS)) + test_kimi.END,
-        ),
-    ],
-    ids=["qwen3-coder", "kimi-k2"],
-)
-def test_its_call_is_streamed_as_the_reference_gives_it(tmp_path, make, layout, reply):
+@pytest.mark.parametrize(("make", "store", "reply"), SERVED.values(), ids=SERVED)
+def test_its_call_is_streamed_as_the_reference_gives_it(tmp_path, make, store, reply):
     peer = make(folder := tmp_path / "checkpoint")
     teach(peer, import_model(folder, tmp_path / "untaught"), reply)
     config = (folder / "config.json").read_bytes()
     peer.save_pretrained(folder)
     (folder / "config.json").write_bytes(config)
-    store_as(layout, folder)
+    store(folder)
     with Cluster(tmp_path / "up", "--model", folder, "--workers", 2) as cluster:
         completions = openai.OpenAI(base_url=f"{cluster.url}/v1", api_key="none").chat.completions
         chunks = list(completions.create(**body(99), stream=True))

@@ -51,7 +51,11 @@ def store_as(layout, folder):
         stored |= {} if path.suffix == ".json" else safetensors.torch.load_file(path)
         path.unlink()
     meant = {name: weight.float() for name, weight in stored.items()}
-    for name in [name for name in stored if name.endswith(("_proj.weight", "_linear.weight"))]:
+    for name in [
+        name
+        for name in stored
+        if name.endswith(("_proj.weight", "_linear.weight", ".w1.weight", ".w2.weight", ".w3.weight"))
+    ]:
         *stack, rows, columns = (weight := meant[name]).shape
         scales = 1 + 7 * torch.rand(*stack, -(-rows // block[0]), -(-columns // block[1]))
         scales = (scales * weight.abs().max() / 440).bfloat16().float()

@@ -11,6 +11,7 @@ from shoal.model.format import Indexer, Latent
 from shoal.model.importing import import_model
 from shoal.model.importing.config import read_config
 from shoal.model.reference import Reference
+from shoal.model.text.tokenizer import Text
 from shoal.model.trunk.check import random_weights
 from shoal.model.trunk.gpu.shapes import check_shape
 from shoal.model.trunk.indexer import Index
@@ -122,6 +123,28 @@ def test_an_abandoned_pass_may_find_any_bytes(build):
     assert (np.diff(chosen) > 0).all() and chosen.min() >= 0 and (chosen[:, -1] <= np.arange(150, 200)).all()
     chosen[:, :4] = np.nan, -1, 1e30, 200
     assert trunk.advance([sequence.step(1, 50)])[0]
+
+
+def test_deepseeks_checkpoint_gets_the_template_that_it_lacks(tmp_path):
+    make_checkpoint(tmp_path / "checkpoint", SPARSE_FAMILIES["deepseek"])
+    (tmp_path / "checkpoint" / "chat_template.jinja").unlink()
+    text = Text(import_model(tmp_path / "checkpoint", tmp_path / "model"))
+    call = {"function": {"name": "f", "arguments": {"a": 1}}}
+    turns = [
+        {"role": "user", "content": "A?"},
+        {"role": "assistant", "content": "A.", "reasoning_content": "Dropped."},
+        {"role": "user", "content": "B?"},
+        {"role": "assistant", "content": "", "reasoning_content": "Kept.", "tool_calls": [call]},
+        {"role": "tool", "content": "R"},
+    ]
+    assert text.render(turns, {"thinking": True}) == (
+        "<｜begin▁of▁sentence｜><｜User｜>A?<｜Assistant｜></think>A.<｜end▁of▁sentence｜>"
+        "<｜User｜>B?<｜Assistant｜><think>Kept.</think>\n\n"
+        '<｜DSML｜function_calls>\n<｜DSML｜invoke name="f">\n'
+        '<｜DSML｜parameter name="a" string="false">1</｜DSML｜parameter>\n'
+        "</｜DSML｜invoke>\n</｜DSML｜function_calls><｜end▁of▁sentence｜>"
+        "\n\n<function_results>\n<result>R</result>\n</function_results>\n\n<think>"
+    )
 
 
 def test_the_gpu_trunk_refuses_it_by_name():

@@ -13,7 +13,7 @@ from shoal.model.reference import generate
 from shoal.model.sweep import Swept
 from shoal.model.text.grammar import Vocabulary
 from shoal.model.text.markup import Splitter, TextPart
-from shoal.model.text.parameters import as_parameters
+from shoal.model.text.parameters import TAGS
 from shoal.model.text.request import Resolved
 from shoal.model.text.transcript import ChoiceAnswer, Transcript
 
@@ -49,10 +49,8 @@ class Replay:
         resolved, text = self._resolved, self._vocabulary.text
         tokens = max(tokens, [*resolved.prompt, *resolved.options.dictated], key=len)
         spelled = b"".join(map(text.spell, tokens[resolved.prompt_tokens :]))
-        is_xml = resolved.markup.style == "xml"
-        texts = [
-            as_parameters(said) if is_xml and kind == "arguments" else said for kind, said in self._recorded
-        ]
+        tags = TAGS.get(resolved.markup.style)
+        texts = [tags.write(said) if tags and kind == "arguments" else said for kind, said in self._recorded]
         if resolved.echo is not None:
             texts = [each.removeprefix(resolved.echo) for each in texts]
         rest = _unsaid(texts, codecs.getincrementaldecoder("utf-8")("replace").decode(spelled))

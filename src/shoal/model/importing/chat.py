@@ -1,6 +1,7 @@
 """A checkpoint's tokenizer and chat template, as `transformers` would load them."""
 
 import datetime
+from importlib import resources
 from pathlib import Path
 from typing import Any
 
@@ -70,9 +71,11 @@ def _kimi_tokenizer(folder: Path) -> Tokenizer:
     return read_tiktoken(folder / RANKS_FILE, named)
 
 
-def read_chat(folder: Path, date: datetime.date) -> ChatTemplate:
+def read_chat(folder: Path, date: datetime.date, own_file: str = "") -> ChatTemplate:
+    """`own_file` names a template of this package, in case the checkpoint has none."""
     templates = _templates(folder)
-    template = templates.get("default") or _NO_TEMPLATE
+    own = resources.files(__package__).joinpath(own_file).read_text(encoding="utf-8") if own_file else ""
+    template = templates.get("default") or own or _NO_TEMPLATE
     if "tool_use" in templates:
         template = _either("tools is not none", templates["tool_use"], template)
     chat = ChatTemplate(

@@ -30,6 +30,7 @@ class Config(NamedTuple):
     router_name: str = "gate.weight"  # Within that.
     choice_bias_name: str = "gate.e_score_correction_bias"
     expert_parts: tuple[str, ...] = SWIGLU_PARTS
+    template: str = ""  # A file of this package, for a checkpoint that has no chat template.
     has_pictures: bool = False  # Its tensors are named as a part of a larger model.
     embedding_factor: float = 1.0
     residual_factor: float = 1.0
@@ -249,6 +250,9 @@ class _DeepSeek32(_DeepSeek, kw_only=True):
     def _indexer(self) -> Indexer:
         return Indexer(heads=self.index_n_heads, key_dim=self.index_head_dim, positions=self.index_topk)
 
+    def config(self) -> Config:
+        return super().config()._replace(template="deepseek_v32.jinja")
+
 
 class _Glm5(_DeepSeek32, kw_only=True):
     rms_norm_eps: Positive = 1e-5
@@ -280,7 +284,7 @@ class _Glm5(_DeepSeek32, kw_only=True):
         return msgspec.structs.replace(super()._indexer(), reusing_layers=reusing)
 
     def config(self) -> Config:
-        return super().config()._replace(index_rope_in_pairs=True)
+        return super().config()._replace(index_rope_in_pairs=True, template="")
 
 
 class _Glm4(_SharedExperts, kw_only=True):

@@ -71,7 +71,7 @@ def import_model(
     checkpoint = Checkpoint(origin)
     shape = checkpoint.config.architecture
     tokenizer, tokenizer_file = read_tokenizer(origin.folder, shape.vocab)
-    chat = read_chat(origin.folder, date or datetime.date.today())
+    chat = read_chat(origin.folder, date or datetime.date.today(), checkpoint.config.template)
     generation = read_generation(origin.folder, tokenizer, chat)
     per_slice = _experts_per_slice(shape, slice_mb)
 

@@ -36,7 +36,7 @@ def was_read_right(model: Model, source: str) -> bool:
 def _agrees(model: Model, source: FolderSource) -> bool:
     manifest, config = model.manifest, Checkpoint(source).config
     tokenizer, tokenizer_file = read_tokenizer(source.folder, config.architecture.vocab)
-    chat = read_chat(source.folder, datetime.date.fromisoformat(manifest.chat.date))
+    chat = read_chat(source.folder, datetime.date.fromisoformat(manifest.chat.date), config.template)
     stop_tokens, max_tokens, sampling = read_generation(source.folder, tokenizer, chat)
     lengths = {max_tokens, _EARLIER_MAX_TOKENS} if max_tokens == DEFAULT_MAX_TOKENS else {max_tokens}
     shape = replace(config.architecture, draft_layers=manifest.architecture.draft_layers)

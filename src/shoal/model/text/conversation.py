@@ -10,7 +10,7 @@ import msgspec
 from shoal.model.text.body import Extras, Tools
 from shoal.model.text.chat_types import Arguments, Function, Message
 from shoal.model.text.continuing import encode_continued
-from shoal.model.text.dialect import BARE, LISTED, NUMBERED, TAGGED, XML, Dialect, dialect_of
+from shoal.model.text.dialect import BARE, LISTED, NUMBERED, TAGGED, Dialect, dialect_of
 from shoal.model.text.fields import Json, RequestError, is_too_deep
 from shoal.model.text.limits import Fields, outline
 from shoal.model.text.results import with_numbered_ids, with_results_in_order
@@ -35,10 +35,10 @@ def encode_conversation(
     template = text.chat_template
     dialect = dialect_of(template)
     is_tagged = dialect is TAGGED and TAGGED.openers[0] in template
-    lists_tools = dialect in (LISTED, NUMBERED, XML) or is_tagged
+    lists_tools = dialect in (LISTED, NUMBERED) or bool(dialect.tags) or is_tagged
     messages = with_results_in_order(messages)
     formless = last_formless_reply(messages, extras)
-    if dialect in (NUMBERED, XML):
+    if dialect is NUMBERED or dialect.tags:
         messages = as_template_takes(messages, text)
     elif any("tool_calls" in message for message in messages) and not _writes_calls(text, dialect):
         messages = [_with_calls_as_content(message, dialect, text) for message in messages]
@@ -140,18 +140,20 @@ def _with_form_at_end(messages: list[Message], form: str, may_call: bool, text: 
 def as_template_takes(messages: list[Message], text: Text) -> list[Message]:
     """Most take calls as clients send them."""
     dialect = dialect_of(text.chat_template)
-    if dialect is XML:
-        return [_with_arguments_parsed(each, text) if "tool_calls" in each else each for each in messages]
+    if dialect.tags:
+        return [
+            _with_arguments_parsed(each, dialect, text) if "tool_calls" in each else each for each in messages
+        ]
     return with_numbered_ids(messages) if dialect is NUMBERED else messages
 
 
-def _with_arguments_parsed(message: Message, text: Text) -> Message:
+def _with_arguments_parsed(message: Message, dialect: Dialect, text: Text) -> Message:
     calls = []
     for call in message["tool_calls"]:
         arguments = call["function"]["arguments"]
         arguments = arguments.parsed() if isinstance(arguments, Arguments) else arguments
         if isinstance(arguments, str):
-            return _with_calls_as_content(message, XML, text)
+            return _with_calls_as_content(message, dialect, text)
         calls.append(call | {"function": call["function"] | {"arguments": arguments}})
     return message | {"tool_calls": calls}
 

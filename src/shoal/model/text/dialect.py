@@ -6,9 +6,10 @@ from collections.abc import Callable, Iterable
 import msgspec
 
 from shoal.model.text.markup import CALL_BEGIN, KIMI_ARGUMENTS, KIMI_CALL, SEPARATOR, CallStyle
-from shoal.model.text.parameters import END_FUNCTION, FUNCTION, PARAMETER, as_parameters
+from shoal.model.text.parameters import DSML, END_FUNCTION, FUNCTION, TAGS, Tags
 
 _MARK = re.compile("<[^>=]+>")
+_INNER_MARKS = {"keyed": ("<arg_key>", "</arg_key>", "<arg_value>", "</arg_value>"), "typed": (DSML,)}
 
 
 class Dialect(msgspec.Struct, frozen=True, kw_only=True):
@@ -24,10 +25,16 @@ class Dialect(msgspec.Struct, frozen=True, kw_only=True):
     after_arguments: str = "}"
 
     @property
+    def tags(self) -> Tags | None:
+        """Around each argument, unless those are JSON."""
+        return TAGS.get(self.style)
+
+    @property
     def marks(self) -> tuple[str, ...]:
         """Any of them may be a token."""
-        parts = self.before_name + self.before_arguments + self.after_arguments + self.between + self.last
-        return *self.openers, *_MARK.findall(parts)
+        parts = self.before_name, self.before_arguments, self.after_arguments, self.between, self.last
+        inner = _INNER_MARKS.get(self.style, ())
+        return *self.openers, *(mark for part in parts for mark in _MARK.findall(part)), *inner
 
     def head(self, name: str, number: int = 0) -> str:
         return (
@@ -37,7 +44,7 @@ class Dialect(msgspec.Struct, frozen=True, kw_only=True):
         )
 
     def call(self, name: str, arguments: str, number: int = 0, shield: Callable[[str], str] = str) -> str:
-        written = as_parameters(arguments) if self.style == "xml" else arguments
+        written = self.tags.write(arguments) if self.tags else arguments
         return self.head(shield(name), number) + shield(written) + self.after_arguments
 
     def write(self, calls: Iterable[tuple[str, str]], shield: Callable[[str], str]) -> str:
@@ -88,12 +95,45 @@ NUMBERED = Dialect(
 XML = msgspec.structs.replace(
     TAGGED, style="xml", before_name=FUNCTION, before_arguments=">\n", after_arguments=END_FUNCTION
 )
+# GLM-4.5 and later.
+KEYED = Dialect(
+    openers=("<tool_call>",),
+    between="</tool_call><tool_call>",
+    last="</tool_call>",
+    style="keyed",
+    before_name="",
+    before_arguments="",
+    after_arguments="",
+)
+
+
+def _invoking(style: CallStyle, group: str, call: str) -> Dialect:
+    return Dialect(
+        openers=(f"<{group}>",),
+        first=f"\n<{call}",
+        between=f"</{call}>\n<{call}",
+        last=f"</{call}>\n</{group}>",
+        style=style,
+        before_name=' name="',
+        before_arguments='">\n',
+        after_arguments="",
+    )
+
+
+INVOKED = _invoking("invoked", "minimax:tool_call", "invoke")  # MiniMax M2.
+TYPED = _invoking("typed", f"{DSML}function_calls", f"{DSML}invoke")  # DeepSeek V3.2.
 
 
 def dialect_of(template: str) -> Dialect:
+    if DSML in template and "function_calls>" in template:
+        return TYPED
+    if INVOKED.openers[0] in template:
+        return INVOKED
+    if KEYED.openers[0] in template and "<arg_key>" in template:
+        return KEYED
     if NUMBERED.openers[0] in template:
         return NUMBERED
-    if all(mark in template for mark in (XML.openers[0], FUNCTION, PARAMETER)):
+    if all(mark in template for mark in (XML.openers[0], FUNCTION, TAGS["xml"].before_key)):
         return XML
     if _CALLS_BEGIN in template:
         return FENCED if "```" in template else BARE

@@ -208,7 +208,8 @@ class Facts:
         if dialect.style != "json" and before.endswith("<"):  # So far, it might have closed a named tag.
             before, after = before[:-1], b"<"
         openers = tuple(filter(None, [*dialect.openers, "".join(dialect.between.split())]))
-        return before.removesuffix("[").endswith(openers) and after.startswith((b"{", b"[", b"<"))
+        starts = b"{", b"[", b"<", dialect.before_name.strip()[:1].encode()
+        return before.removesuffix("[").endswith(openers) and after.startswith(starts)
 
     def _shown(self, tokens: list[int]) -> str:
         return b"".join(map(self._vocabulary.spell, tokens)).decode(errors="replace")

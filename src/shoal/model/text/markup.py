@@ -7,13 +7,13 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from shoal.model.text.envelope import ARGUMENTS, CLOSING, PLAIN_MEMBER, Envelope
-from shoal.model.text.parameters import FUNCTION, OTHER_KEYS, Kinds, ParameterReader
+from shoal.model.text.parameters import DSML, FUNCTION, OTHER_KEYS, TAGS, Kinds, ParameterReader
 
 THINK, END_THINK = "<think>", "</think>"
 CALL_BEGIN, SEPARATOR = "<｜tool▁call▁begin｜>", "<｜tool▁sep｜>"
 KIMI_CALL, KIMI_ARGUMENTS = "<|tool_call_begin|>", "<|tool_call_argument_begin|>"
 
-CallStyle = Literal["json", "fenced", "bare", "numbered", "xml"]
+CallStyle = Literal["json", "fenced", "bare", "numbered", "xml", "keyed", "invoked", "typed"]
 
 # The grammar leaves a model no other way to begin a call, but for JSON, which is read as an `Envelope`.
 _CALL_HEADS = {
@@ -22,6 +22,8 @@ _CALL_HEADS = {
     "bare": re.compile(rf"{CALL_BEGIN}\s*([^\s<]+)\s*{SEPARATOR}"),
     "numbered": re.compile(rf"functions\.([^\s<]+):[0-9]+\s*{re.escape(KIMI_ARGUMENTS)}"),
     "xml": re.compile(f"{FUNCTION}([^>]+)>"),
+    "keyed": re.compile(r"([^\s<]+)(?=\s*<)"),
+    **dict.fromkeys(["invoked", "typed"], re.compile(r'name\s*=\s*"([^"]+)"\s*>')),
 }
 _ENVELOPE = re.compile(r"\{")
 _ENVELOPE_OF_6 = re.compile(r'\{(?=\s*"arguments"\s*:\s*\{)')  # Any other call was found by its head.
@@ -29,7 +31,8 @@ XML_TAG = re.compile(r"</?\w+>")  # Words may name such an opener.
 # After an opener, for the grammar too: what shows that it was only named, and an empty list of calls.
 NO_CALL = r"[ \t\r\n]*([^ \t\r\n{\[<]|<\/)"
 NO_CALLS = r"[ \t\r\n]*\[[ \t\r\n]*\]"
-_NO_CALL, _NO_CALLS = re.compile(NO_CALL), re.compile(NO_CALLS)
+NO_NAME = "[^0-9A-Za-z_]"  # In the style "keyed", a tool's name follows its opener at once.
+_NO_CALL, _NO_CALLS, _NO_NAME = map(re.compile, [NO_CALL, NO_CALLS, NO_NAME])
 _NO_CALL_OF_5 = re.compile(r"\s*[^\s{[<]")
 _FENCES = ("```json", "```JSON")
 _UNDECIDED = re.compile(r"[ \t\r\n]*(<|\[[ \t\r\n]*)?")
@@ -38,6 +41,10 @@ _END_OF_CALLS = re.compile(
     r"[\s}`]*+(?:(?:<｜tool▁call▁end｜>|<\|tool_call_end\|>)\s*)?"
     r"(?:\]|</tool_call>|<｜tool▁calls▁end｜>|<\|tool_calls_section_end\|>)"
 )
+_ENDS_OF_CALLS = {
+    "invoked": re.compile(r"\s*</minimax:tool_call>"),
+    "typed": re.compile(rf"\s*</{DSML}function_calls>"),
+}
 
 
 class Markup(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -50,7 +57,7 @@ class Markup(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     style: CallStyle = "json"
     is_mid_thought: bool = False  # The thinking that has begun has words already.
     may_draft_calls: bool = False  # In its thinking. Answers of before revision 2 were split without.
-    parameters: dict[str, Kinds] = {}  # By tool, in the style "xml".
+    parameters: dict[str, Kinds] = {}  # By tool, in a style with tags.
     drops_cut_mark: bool = False  # The part of `END_THINK` that ends a cut reply. Since revision 5.
     has_preface: bool = False  # Words before a required call or the JSON answer. They count as thinking.
     brackets: str = ""  # Any of these ends the preface, and begins the answer.
@@ -77,7 +84,7 @@ class Splitter:
         """If it `is_verbatim`, words after a call have just the white space that the model wrote."""
         self.calls = 0
         self.content_spans: list[range] = []  # Where in the text the content so far stands.
-        self.parameters: ParameterReader | None = None  # Of the last call, in the style "xml".
+        self.parameters: ParameterReader | None = None  # Of the last call, in a style with tags.
         self.envelopes: list[Envelope] = []  # The closed ones, in the style "json". One for each call.
         self._envelope: Envelope | None = None
         self._fed = 0
@@ -208,9 +215,9 @@ class Splitter:
         return words if words[0].isspace() else gap + words
 
     def _before_call(self) -> Iterator[TextPart]:
-        if self.calls and self._markup.as_of != 5 and (end := _END_OF_CALLS.match(self._held)):
-            self._held, self._state = self._held[end.end() :], Splitter._content
-            self._trims = not (self.content_spans or self._is_verbatim)
+        ending = _ENDS_OF_CALLS.get(self._markup.style, _END_OF_CALLS)
+        if self.calls and self._markup.as_of != 5 and (end := ending.match(self._held)):
+            self._end_calls(end.end())
             return
         markup = self._markup
         head = _CALL_HEADS[markup.style].search(self._held)
@@ -224,11 +231,15 @@ class Splitter:
         elif head:
             yield self._begin_call(head[1], head.end())
 
+    def _end_calls(self, end: int) -> None:
+        self._held, self._state = self._held[end:], Splitter._content
+        self._trims = not (self.content_spans or self._is_verbatim)
+
     def _begin_call(self, name: str, start: int) -> TextPart:
         self._held, self._state, self._trims = self._held[start:], Splitter._arguments, True
-        if self._markup.style == "xml":
+        if tags := TAGS.get(self._markup.style):
             kinds = self._markup.parameters.get(name, {OTHER_KEYS: ("string",)})
-            self._state, self.parameters = Splitter._parameters, ParameterReader(kinds)
+            self._state, self.parameters = Splitter._parameters, ParameterReader(tags, kinds)
         self.calls += 1
         return TextPart("call", name)
 
@@ -240,6 +251,8 @@ class Splitter:
         arguments, self._held = self.parameters.read(self._held)
         if self.parameters.state == "over":
             self._state = Splitter._before_call
+            if self._markup.style == "keyed":  # Each call stands alone.
+                self._end_calls(0)
         yield TextPart("arguments", arguments)
 
     def _members(self) -> Iterator[TextPart]:
@@ -312,19 +325,20 @@ class Splitter:
     def _text_before(self, at: int, mark: str) -> str:
         """An opener is passed only once it is known whether calls follow. Otherwise it is text."""
         held, end, may_be_none = self._held, at + len(mark), self._markup.as_of != 5
+        is_keyed = self._markup.style == "keyed"
         if mark == END_THINK:
             self._state, self._trims = Splitter._before_content, True
         elif mark in self._markup.brackets:
             self._state = Splitter._content
             return _before_fence(self._take(at))
-        elif may_be_none and (empty := _NO_CALLS.match(held, end)):
+        elif may_be_none and not is_keyed and (empty := _NO_CALLS.match(held, end)):
             end = empty.end()
             if self.is_thinking and not self._markup.as_of:
                 return self._take(end)
         elif (
             may_be_none
             and XML_TAG.fullmatch(mark)
-            and (_NO_CALL.match(held, end) or self._ends_with_words(end))
+            and ((_NO_NAME if is_keyed else _NO_CALL).match(held, end) or self._ends_with_words(end))
         ):
             return self._take(end)
         elif not self._is_over and (

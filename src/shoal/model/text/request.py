@@ -246,7 +246,7 @@ def _markup(request: Request, prompt: list[int], text: Text) -> Markup:
         return NO_MARKUP
     tools, dialect = request.extras.tools if request.extras.may_call else None, dialect_of(text.chat_template)
     thought = thought_of(request.messages[-1], text) if request.extras.continues else None
-    typed = _shapes(request.extras)[1] if tools and dialect.style == "xml" else {}
+    typed = _shapes(request.extras)[1] if tools and dialect.tags else {}
     budget = Rules()
     return Markup(
         parameters={

@@ -15,7 +15,7 @@ from shoal.model.text.markup import END_THINK, THINK
 from shoal.model.text.template import SHIELD, compile_template, with_shields_unescaped
 
 _END = "\ud801"  # Of an unfinished message.
-_LOOKS_LIKE_A_MARK = re.compile(r"<.+>|\[.+\]")
+_LOOKS_LIKE_A_MARK = re.compile(r"<.+>|\[.+\]|｜DSML｜")
 
 
 class Shielded(str):

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from shoal.model.text.constraints import Constraint, Shape
 from shoal.model.text.envelope import STRAY_KEY
-from shoal.model.text.markup import END_THINK, NO_CALL, NO_CALLS, THINK, XML_TAG
-from shoal.model.text.parameters import OTHER_KEYS
+from shoal.model.text.markup import END_THINK, NO_CALL, NO_CALLS, NO_NAME, THINK, XML_TAG
+from shoal.model.text.parameters import Tags
 from shoal.model.text.parsing.parameters import Parameters
 from shoal.model.text.parsing.rules import LIMITS, Rules, TooIntricate, Unsupported, exactly
 from shoal.model.text.parsing.schemas import Document
@@ -116,6 +116,11 @@ class _ReplyGrammar:
     def _opener(self) -> str:
         return f"({' | '.join(map(exactly, self._constraint.markup.openers))})"
 
+    @property
+    def _is_keyed(self) -> bool:
+        """No bracket or tag stands between an opener and the tool's name."""
+        return self._constraint.dialect.style == "keyed"
+
     def _opening_of_thought(self) -> str:
         name = self._rules.new_name()
         self._rules.define(f"{name}[lazy]", rf"/[\s\x1c-\x1f]*/ {exactly(THINK)}")
@@ -143,7 +148,9 @@ class _ReplyGrammar:
         opener = self._text_until(openers, text)
         may_end = "?" * ("TEXT" in ends)
         ways = [*ends, f"{opener} {calls(name)}"]
-        if self._constraint.is_loose:
+        if self._constraint.is_loose and self._is_keyed:
+            ways.append(f"{opener} (/{NO_NAME}/ {name}{may_end}){may_end}")
+        elif self._constraint.is_loose:
             ways.append(f"{opener} /{NO_CALLS}/ {name}{may_end}")
             if tags := list(filter(XML_TAG.fullmatch, openers)):
                 more = f"/{NO_CALL}/ {name}"
@@ -160,6 +167,7 @@ class _ReplyGrammar:
         if not constraint.may_add_words:
             return "" if constraint.is_parallel else f"{self._opener}?"
         undecided = r"/[ \t\r\n]*(<|\[[ \t\r\n]*)|[ \t\r\n]+/?"  # Where a second call shows, it may end.
+        undecided = "" if self._is_keyed else undecided
         return (
             self._words(lambda words: self._calls(f"{words}?") if constraint.is_parallel else undecided) + "?"
         )
@@ -175,13 +183,15 @@ class _ReplyGrammar:
         if not constraint.is_parallel:
             mark, closed, _ = dialect.before_name.partition(">")
             ends.append(self._spaced(dialect.between + (mark + closed if closed else "")))
+        if dialect.tags and not dialect.after_arguments:  # Its closing tag begins whatever comes next.
+            return f"{first} {call} {more} ({' | '.join(ends)} | {self._spaced(dialect.tags.closing)})"
         return f"{first} {call} {more} ({' | '.join(ends)})?"
 
     @functools.cached_property
     def _call(self) -> str:
         constraint, dialect = self._constraint, self._constraint.dialect
         arguments = {
-            name: self._parameters(name, shape) if dialect.style == "xml" else self._json(shape)
+            name: self._parameters(name, shape, dialect.tags) if dialect.tags else self._json(shape)
             for name, shape in constraint.tools.items()
         }
         if dialect.style == "json":
@@ -192,23 +202,26 @@ class _ReplyGrammar:
 
     def _head(self, name: str) -> str:
         dialect = self._constraint.dialect
+        if self._is_keyed:
+            return exactly(name)
         if dialect.style != "numbered":
             return self._spaced(dialect.head(name))
         mark, prefix = dialect.before_name.split(">")
         named = f"SPACE {exactly(mark + '>')} SPACE {exactly(f'{prefix}{name}:')} /[0-9]{{1,9}}/"
         return self._rules.terminal(f"{named} {self._spaced(dialect.before_arguments)}")
 
-    def _parameters(self, name: str, shape: Shape) -> str:
+    def _parameters(self, name: str, shape: Shape, tags: Tags) -> str:
         read_as, order, schema = (
             self._constraint.markup.parameters[name],
             self._constraint.key_order,
             shape.schema,
         )
         if not shape.is_strict:  # Its keys are still read by their types.
-            schema = {"type": "object", "properties": {key: True for key in read_as if OTHER_KEYS not in key}}
+            keys = [key for key in read_as if set(tags.not_in_keys).isdisjoint(key)]
+            schema = {"type": "object", "properties": dict.fromkeys(keys, True)}
         document = Document(schema, True, self._rules)
         inner = Values(document, self._rules, self._strings, order, self._constraint.is_loose)
-        return _possible(Parameters(document, self._rules, order, inner, read_as).meeting([schema]))
+        return _possible(Parameters(document, self._rules, order, inner, tags, read_as).meeting([schema]))
 
     def _in_envelopes(self, arguments: dict[str, str]) -> list[str]:
         """A name and arguments in either order, up to the closing brace. `doubt_about` judges any more."""
