@@ -237,3 +237,11 @@ def test_prompts_keep_their_pace_though_their_last_checks_are_slow():
     allowance, fleet = engines.budgets[0].allowances[Kind.LONG], engines.fleet
     settling_s = LAYERS * RULES.flight_units * fleet.unit_s + 0.6
     assert allowance.opens_at(allowance.tokens_per_s * settling_s) < math.inf
+
+
+@pytest.mark.parametrize("sharers", [1, 2])
+def test_batch_work_has_its_share_of_all_replies_at_an_engine_that_has_none(sharers):
+    budget, full = Budget(RULES), FleetUnits(LAYERS, 3 * ROW_S, ROW_S, CAPACITY, fullness=1.0)
+    others = [Load(50, 1, [], replies_per_s=500.0, batch_chats=count) for count in (0, sharers - 1)]
+    budget.review(full, Usage(), others, 1.0)
+    assert budget.owed_batch_tokens == pytest.approx(1000 * RULES.batch_of_replies / sharers)

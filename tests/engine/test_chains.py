@@ -261,8 +261,8 @@ def test_chains_are_not_split_and_joined_in_turn_by_the_load_of_their_own_bundle
 
     drafting = Drafting(Rules(), None, [])
     assert list(shares(0.65, 0.9))[-4:] == pytest.approx([0.25] * 4, abs=0.01)
-    assert min(shares(0.25, 0.45)) == 1
-    assert max(shares(0.8, 1.0)) == 0
+    assert list(shares(0.25, 0.45))[-4:] == pytest.approx([1] * 4, abs=0.01)
+    assert list(shares(0.8, 1.0))[-4:] == pytest.approx([0] * 4, abs=0.02)
 
 
 @pytest.mark.parametrize(("chats", "load", "drafts"), [(100, 0.1, 6), (100, 0.5, 2), (2, 0.5, 6)])
@@ -270,3 +270,11 @@ def test_many_chats_on_a_half_full_fleet_get_short_chains_though_no_queue_shows(
     drafting = Drafting(Rules(), None, range(chats))
     drafting.review(Conditions(6.0, 1.0, 1.0, 0.0, 0.0, 0.0, load))
     assert sum(0.7**length >= drafting.bar for length in range(1, 7)) == drafts
+
+
+def test_the_share_of_split_chains_settles_where_splitting_adds_much_load():
+    drafting, shares = Drafting(Rules(), None, []), []
+    for _ in range(32):
+        drafting.review(Conditions(6.0, 1.0, 1.0, 0.0, 0.0, 0.55 * (1 + 0.7 * drafting.split_share)))
+        shares.append(drafting.split_share)
+    assert max(shares[-4:]) - min(shares[-4:]) < 0.05

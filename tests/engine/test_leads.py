@@ -47,6 +47,7 @@ def test_on_a_loaded_fleet_only_a_short_lead_gets_unlikely_drafts(load, drafts):
 def test_where_bundles_are_dear_only_a_short_lead_has_one_for_each_draft():
     fleet, split, whole = drafted_fleet(chance=1.0), set(), set()
     fleet.health["busy"] = 0.75
+    fleet.run(4)
     ahead = fleet.start(Reply([5], 900))
     fleet.run_until(lambda: len(ahead.tokens) > 300)
     new = fleet.start(Reply([6, 6], 900))

@@ -54,7 +54,7 @@ class Reply:
         self.clock, self.heard_at, self.waits_s, self.waited_s = clock, [], [], 0.0
         self.mirror, self.timeout_s, self.options, self.retry_after_s = None, math.inf, b"", None
         self.tenant, self.owner, self.read_tokens = "", "", 0
-        self.may_go_on, self.is_batch, self.prompt_id = False, False, b""
+        self.may_go_on, self.is_batch, self.prompt_id, self.repeats = False, False, b"", []
 
     @property
     def done(self):
@@ -77,6 +77,7 @@ class Reply:
             may_go_on=self.may_go_on,
             is_batch=self.is_batch,
             prompt_id=self.prompt_id,
+            repeats=self.repeats,
         )
         engine.handle(self, request, now)
         return self

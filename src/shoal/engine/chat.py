@@ -108,6 +108,7 @@ class Chat:
         self.request, self.sequence = request, sequence
         self.token_buffer, self.version = sequence.token_buffer, sequence.version
         self.most_tokens = len(request.prompt) + request.max_tokens
+        self.repeats_until = len(request.prompt) + len(request.reply) + len(request.repeats)
         self.sampler = Sampler(
             self.version.vocabulary,
             len(request.prompt),
@@ -139,7 +140,7 @@ class Chat:
     @property
     def is_under_way(self) -> bool:
         """Whether its reader has had, or can have, some of the reply."""
-        return self.token_buffer.checked > len(self.sequence.given)
+        return max(self.token_buffer.checked, self.repeats_until) > len(self.sequence.given)
 
     @property
     def sampled_all(self) -> bool:

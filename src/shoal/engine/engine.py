@@ -163,6 +163,7 @@ class Engine:
             stalled=sorted({chat.version.id for chat in chats.by_key.values() if chat.waiting_for}),
             batch_chats=len(chats.by_key) - len(chats.interactive),
             is_starved=self.starvation.is_bad,
+            replies_per_s=self._budget.replies_per_s,
         )
 
     def metrics(self) -> dict[str, float]:

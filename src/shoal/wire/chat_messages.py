@@ -52,6 +52,8 @@ class Start(Message):
     owner: str = ""  # Within a tenant, the accounts of one owner take their turns as one.
     # Shared by the chats whose work on this prompt is no cache hit for each other. Otherwise it is the key.
     prompt_id: bytes = b""
+    # What the reader has after `reply`. It must be made again, for its scores or its digest.
+    repeats: list[int] = msgspec.field(default_factory=list)
 
     @property
     def in_queue_as(self) -> str:
@@ -129,6 +131,7 @@ class Load(Message):
     batch_chats: int = 0  # Running or waiting. The other counts and waits leave them out.
     of_idle: float = 0.0  # What its replies, if any, take at a layer, over what they would on an idle fleet.
     is_starved: bool = False  # Its machine keeps it from running for much of the time.
+    replies_per_s: float = 0.0  # Their passes.
 
 
 class Changes(Message):

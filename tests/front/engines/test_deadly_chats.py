@@ -179,3 +179,12 @@ async def test_an_engine_that_leaves_the_map_is_no_loss(rig: Rig):
     rig.unmap(stream.engine)
     (await rig.next_stream()).send()
     assert (await asked)[0] == 200
+
+
+async def test_the_next_engine_is_told_what_a_scored_replys_reader_has(rig: Rig):
+    rig.script(automatic=False)
+    asked = asyncio.create_task(rig.ask(chat(logprobs=True)))
+    (stream := await rig.next_stream()).send(3)
+    await restart(stream)
+    (stream := await rig.next_stream()).send()
+    assert (len(stream.start.repeats), stream.start.reply, (await asked)[0]) == (3, [], 200)

@@ -353,7 +353,8 @@ class Admission:
     def _kind(self, chat: Chat) -> Kind:
         if chat.request.is_batch:
             return Kind.BATCH
-        return Kind.LONG if chat.uncomputed_tokens > self._rules.short_prompt_tokens else Kind.SHORT
+        is_short = chat.is_under_way or chat.uncomputed_tokens <= self._rules.short_prompt_tokens
+        return Kind.SHORT if is_short else Kind.LONG
 
     def _chats_queues(self) -> list[WaitingQueue]:
         return [queue for short, long, _ in self._queues.values() for queue in (short, long)]

@@ -68,6 +68,7 @@ class Budget:
         self.fleet = FleetUnits()
         self.allowances = {kind: Allowance(rules) for kind in Kind}
         self.owed_batch_tokens = 0.0  # What is left of its share of replies' tokens.
+        self.replies_per_s = 0.0  # Their passes.
         self.drafts_a_pass = float(rules.most_drafts)
         self.slowdown = 0.0  # Its replies' time at a layer, over an idle fleet's. 0 without replies.
         self._held_reviews = 0  # Through so many in a row, prompts have waited for it here,
@@ -75,7 +76,7 @@ class Budget:
         self._rules = rules
         self._was_free = True
         self._usage = Usage()
-        self._replies_per_s = 0.0
+        self._owed_batch_per_s = 0.0
         self._is_beside_replies = False  # At any engine.
         self._drafts_load = 0.0
         self._crowd = Crowd(rules)
@@ -93,6 +94,7 @@ class Budget:
         self.fleet, self._was_free = fleet, False
         elapsed_s = max(elapsed_s, self._rules.prefill_budget_s)
         self._note_replies(usage, elapsed_s)
+        self._note_owed_batch(others, elapsed_s)
         self._allow_drafts(max(fleet.load * self._urgent_share(), usage.busy), elapsed_s)
         if fleet.unit_s and fleet.tokens_per_s:
             self._allow_tokens(self._spare(usage, others, elapsed_s), elapsed_s)
@@ -103,9 +105,7 @@ class Budget:
         last, self._usage, layers = self._usage, usage, self.fleet.layers
         bundles = usage.reply_bundles - last.reply_bundles
         bundles_s = usage.reply_bundles_s - last.reply_bundles_s
-        self._replies_per_s = bundles / layers / elapsed_s if layers else 0.0
-        earned_tokens = self._rules.batch_of_replies * self._replies_per_s * elapsed_s
-        self.owed_batch_tokens = min(self.owed_batch_tokens + earned_tokens, self._rules.chunk_tokens)
+        self.replies_per_s = bundles / layers / elapsed_s if layers else 0.0
         if bundles and usage.idle_decode_s:
             idle_decode_s = max(usage.idle_decode_s, self._rules.least_idle_decode_s)
             slowdown = min(layers * bundles_s / bundles / idle_decode_s, PAUSE_DECODES)
@@ -114,6 +114,14 @@ class Budget:
             self.slowdown += (1 - self.slowdown) * elapsed_s / (elapsed_s + 2 * FELT_S)
         else:
             self.slowdown = 0.0
+
+    def _note_owed_batch(self, others: Collection[Load], elapsed_s: float) -> None:
+        """The engines that have batch work share what all replies earn it, since theirs may have none."""
+        replies_per_s = self.replies_per_s + sum(other.replies_per_s for other in others)
+        sharers = 1 + sum(other.batch_chats > 0 for other in others)
+        self._owed_batch_per_s = self._rules.batch_of_replies * replies_per_s / sharers
+        owed_tokens = self.owed_batch_tokens + self._owed_batch_per_s * elapsed_s
+        self.owed_batch_tokens = min(owed_tokens, self._rules.chunk_tokens)
 
     def _spare(self, usage: Usage, others: Collection[Load], elapsed_s: float) -> dict[Kind, float]:
         """By what share of the fleet each kind may grow here. Below 0, it must shrink."""
@@ -144,16 +152,16 @@ class Budget:
     def _allow_tokens(self, spare: dict[Kind, float], elapsed_s: float) -> None:
         rules, fleet = self._rules, self.fleet
         flight_s = (fleet.layers * rules.flight_units + rules.check_units) * fleet.unit_s
-        least_per_s = max(rules.long_of_replies * self._replies_per_s, rules.chunk_tokens / flight_s)
+        least_per_s = max(rules.long_of_replies * self.replies_per_s, rules.chunk_tokens / flight_s)
         # Replies may be slow whatever prompts do. So a queue that lasts gets more, while devices have room.
         lasting = np.interp(self._held_s, rules.long_waits_s[1:], (0.0, rules.lasting_of_replies))
         room = np.interp(fleet.devices_load, (rules.long_ceilings[0], 1.0), (1.0, 0.0))
-        lasting_per_s = float(lasting * room) * self._replies_per_s
+        lasting_per_s = float(lasting * room) * self.replies_per_s
         beside_short_per_s = rules.long_share * self.allowances[Kind.SHORT].spent_per_s
         floors_per_s = {
             Kind.SHORT: least_per_s / rules.long_share,
             Kind.LONG: max(least_per_s, lasting_per_s, beside_short_per_s),
-            Kind.BATCH: rules.batch_of_replies * self._replies_per_s,
+            Kind.BATCH: self._owed_batch_per_s,
         }
         delay_s = max(fleet.delay_s, FELT_S) if self._is_beside_replies else fleet.delay_s
         for kind, allowance in self.allowances.items():
@@ -162,7 +170,7 @@ class Budget:
             if (
                 self._is_beside_replies
             ):  # Then it is believed only as far as the fleet has been seen to carry.
-                seen_per_s = self.engines * (allowance.spent_per_s + self._replies_per_s)
+                seen_per_s = self.engines * (allowance.spent_per_s + self.replies_per_s)
                 capacity_per_s = min(
                     rules.most_of_seen * seen_per_s + rules.least_believed * capacity_per_s, capacity_per_s
                 )
@@ -176,7 +184,7 @@ class Budget:
         """Of what it has lately spent: that of replies and short prompts."""
         short_per_s, long_per_s, batch_per_s = (self.allowances[kind].spent_per_s for kind in Kind)
         later_per_s = long_per_s + batch_per_s
-        return 1 - later_per_s / (self._replies_per_s + short_per_s + later_per_s + 1)
+        return 1 - later_per_s / (self.replies_per_s + short_per_s + later_per_s + 1)
 
     def _allow_drafts(self, load: float, elapsed_s: float) -> None:
         """They fade and never switch off at once, since every reader would then wait for a whole pass."""

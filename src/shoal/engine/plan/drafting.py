@@ -63,6 +63,7 @@ class Drafting:
         self._record = GuessRecord()
         self._drafts_a_pass = float(rules.most_drafts)
         self._most_chats = math.inf
+        self._bundles_load = 0.0
         self._slowing = Slope()  # The share by which each draft lengthens a decode.
 
     @property
@@ -80,7 +81,9 @@ class Drafting:
         self._most_chats = rules.computing_chats if seen.batch_share > rules.computing_share else math.inf
         # A chain in one bundle waits for its slowest row at every layer, even if its first draft is wrong.
         may_split = seen.row_share < rules.split_trunk_share and seen.of_idle < rules.split_slowdown
-        self.split_share = may_split * float(np.interp(seen.bundles_load, rules.split_loads, (1, 0)))
+        # Splitting raises this load, so a share that followed it at once would swing.
+        self._bundles_load += rules.split_gain * (seen.bundles_load - self._bundles_load)
+        self.split_share = may_split * float(np.interp(self._bundles_load, rules.split_loads, (1, 0)))
 
     def add_decode(self, chat: Chat, of_usual: float) -> None:
         self._slowing.add(chat.drafts.count, min(of_usual, self._rules.most_drafts + 1))

@@ -30,8 +30,10 @@ class OutputStreamer:
         token_buffer = chat.token_buffer
         is_complete = token_buffer.checked == token_buffer.sampled and chat.sampled_all
         checked = token_buffer.checked
-        unpaced = checked if chat.request.is_batch else min(len(chat.sequence.given), checked)
-        if token_buffer.released < unpaced:  # Nobody reads along with batch work, or with a prompt's scores.
+        unread = max(len(chat.sequence.given), chat.repeats_until)
+        unpaced = checked if chat.request.is_batch else min(unread, checked)
+        # Nobody reads along with batch work, a prompt's scores, or what is made again.
+        if token_buffer.released < unpaced:
             token_buffer.released = unpaced
             chat.tell()
         while token_buffer.released < token_buffer.checked:

@@ -53,7 +53,8 @@ class Passes:
         """A chat is let in. Admission feeds its prompt, unless that is little enough to go as a reply."""
         settled = chat.sequence.settled
         chat.fed, chat.said_read, chat.new_tokens = settled, settled, chat.uncomputed_tokens
-        is_reply = chat.new_tokens <= (self._rules.chunk_tokens if chat.is_under_way else 1)
+        is_resumed = chat.token_buffer.checked > len(chat.sequence.given)
+        is_reply = chat.new_tokens <= (self._rules.chunk_tokens if is_resumed else 1)
         chat.prefill_until = settled if is_reply else min(chat.sequence.known, chat.most_tokens - 1)
         chat.feed_until = chat.prefill_until
         chat.timing.mean_burst = self._cadence.mean_burst
@@ -150,12 +151,22 @@ class Passes:
             return
         chat.timing.decode_start = now, token_buffer.sampled
         chat.timing.usual_decode_s = self._cadence.decode_s
-        if self._drafting.is_wanted:
+        if token_buffer.sampled < chat.repeats_until:
+            self._draft_repeats(chat)
+        elif self._drafting.is_wanted:
             chat.timing.lead_rank = self._cadence.rank_lead(chat, now)
             self._drafting.ask(
                 chat, partial(self._take_guesses, chat, token_buffer.sampled), self._module, now
             )
         self._start_chain(chat)
+
+    def _draft_repeats(self, chat: Chat) -> None:
+        """What its reader has already is the best guess, and is judged like any."""
+        token_buffer = chat.token_buffer
+        end = min(chat.fed + self._rules.chunk_tokens, chat.repeats_until, chat.most_tokens - 1)
+        if token_buffer.sampled == token_buffer.drafted < end and self._pages.promise(chat.sequence, end):
+            first = chat.repeats_until - len(chat.request.repeats)
+            token_buffer.tokens += chat.request.repeats[token_buffer.sampled - first : end - first]
 
     def _take_guesses(self, chat: Chat, position: int, guesses: Sequence[Guess]) -> None:
         token_buffer = chat.token_buffer
@@ -207,7 +218,7 @@ class Passes:
             self._cut_back(chat, pass_.end, token_buffer.sampled)
             if rejected:
                 self.bundles.keep(pass_, rejected)
-            if pass_.is_reply:
+            if pass_.is_reply and pass_.start + 1 >= chat.repeats_until:
                 self._end_decode(chat, now)
         elif pass_.following:
             self._let_follow(pass_.following, pass_.layer)

@@ -164,7 +164,8 @@ class RemoteChat:
             start.timeout_s, start.waited_s = math.inf, now_s - self._taken_s
         if self._can_resume:
             start.reply, start.digest, start.mirror = self.tokens[: self._digested], self._digest, mirror
-        self._stream = _Stream(engine, start.stream, start.max_tokens, len(self.tokens) - len(start.reply))
+        start.repeats = self.tokens[len(start.reply) :]
+        self._stream = _Stream(engine, start.stream, start.max_tokens, len(start.repeats))
         self.status, self.placement.copies = Status.SENT, [engine.name, start.mirror]
         self._losses.on_moved(now_s)
         self._around.search.note_sent(self._sought, engine.name)
