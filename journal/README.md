@@ -85,6 +85,8 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [Real checkpoints, and the trunk that runs them](real-checkpoints.md)
 - [DeepSeek-V3's architecture, and an importer for 700 GB](deepseek.md)
 - [FP8, YaRN, Qwen3-Coder and Kimi K2](more-models.md)
+- [GLM, MiniMax, DeepSeek V3.2 and Kimi K2.5](newer-families.md)
+- [Sparse attention](sparse-attention.md)
 - [A CPU trunk near the processor's limit](cpu-trunk.md)
 - [One trunk for all engines](shared-trunk.md)
 - [An emulated card, and whether batches should mix layers](emulated-card.md)

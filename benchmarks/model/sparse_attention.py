@@ -3,6 +3,7 @@
     taskset -c 0-7 python -m benchmarks.model.sparse_attention [--rows N]... [--position N]...
 
 The weights and the cache are random, so the chosen positions are scattered. Each row is of another chat.
+The runs are in journal/sparse-attention.md.
 """
 
 import itertools

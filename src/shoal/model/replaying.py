@@ -48,14 +48,17 @@ class Replay:
     def _draft(self, tokens: list[int]) -> list[int]:
         resolved, text = self._resolved, self._vocabulary.text
         tokens = max(tokens, [*resolved.prompt, *resolved.options.dictated], key=len)
-        spelled = b"".join(map(text.spell, tokens[resolved.prompt_tokens :]))
+        spelled = b"".join(map(self._vocabulary.spell, tokens[resolved.prompt_tokens :]))
         tags = TAGS.get(resolved.markup.style)
         texts = [tags.write(said) if tags and kind == "arguments" else said for kind, said in self._recorded]
         if resolved.echo is not None:
             texts = [each.removeprefix(resolved.echo) for each in texts]
         rest = _unsaid(texts, codecs.getincrementaldecoder("utf-8")("replace").decode(spelled))
         room = resolved.prompt_tokens + resolved.max_tokens - 1 - len(tokens)
-        return tokens + text.encode(rest)[: max(room, 0)]
+        marked = text.shield(rest)
+        for mark in self._vocabulary.marks:  # The model writes these as tokens.
+            marked = marked.replace(text.shield(mark), mark)
+        return tokens + text.encode_rendered(marked)[: max(room, 0)]
 
 
 def replay_all(replays: Sequence[Replay], sweep: Callable[[list[list[int]]], list[Swept]]) -> None:
