@@ -22,6 +22,7 @@ which of those may know of which. `model/text/` also held OpenAI's formats, and 
 `cluster/` keeps the eight modules that coordinators share. The linter now orders all these packages, and the split needed no new exception to its rules.
 
 The parsed `Request`, and the types of messages and tools, stay in `model/text/`. Chat templates and grammars read them, so in `api/` they would have made a cycle.
+`text/` later left `model/`, so that the arithmetic imports nothing about requests. `importing/` and `reference/` need both, and went with it.
 
 ## Words
 

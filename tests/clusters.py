@@ -20,9 +20,9 @@ from shoal.cli.resuming import KEY_NAME
 from shoal.config.ports import PAGE_PORTS
 from shoal.deploy.local import SHOAL, ProcessGroup, wait_for_status
 from shoal.model.format import Model
-from shoal.model.reference import Reference
-from shoal.model.text.request import resolve
 from shoal.process.supervisor import MODULES
+from shoal.reference import Reference
+from shoal.text.request import resolve
 from shoal.wire.tls import client_context
 
 TIMEOUT_S = 120  # Only ends a test that would hang. Nothing is timed against it.

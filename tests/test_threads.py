@@ -3,8 +3,8 @@
 import threading
 
 from shoal.front.requests.grammars import Grammars
-from shoal.model.text.grammar import MAX_LOSSES, TIMEOUT_S
 from shoal.runtime.threads import WatchedThreads
+from shoal.text.grammar import MAX_LOSSES, TIMEOUT_S
 
 
 def test_only_a_job_that_outlasts_its_looks_counts():

@@ -53,10 +53,10 @@ from shoal.api.request import parse_request
 from shoal.deploy.local import LocalCoordinator
 from shoal.model.experts.work import read_rows
 from shoal.model.format import Model
-from shoal.model.reference import Reference
-from shoal.model.text.request import resolve
 from shoal.model.toy import make_toy
 from shoal.model.trunk.forward import Trunk
+from shoal.reference import Reference
+from shoal.text.request import resolve
 from shoal.wire.row_messages import Priority
 from shoal.wire.tls import client_context
 

@@ -28,8 +28,8 @@ from shoal.api.request import parse_request
 from shoal.client import Client
 from shoal.deploy.local import ProcessGroup
 from shoal.model.format import Model
-from shoal.model.text.request import resolve
 from shoal.system.cores import usable_cores
+from shoal.text.request import resolve
 from tests.clusters import Cluster, status_when
 
 PROMPTS = tomllib.loads(Path(__file__).with_suffix(".toml").read_text())

@@ -25,11 +25,11 @@ import click
 
 from shoal.model.experts import expert
 from shoal.model.format import Model
-from shoal.model.reference import Reference
-from shoal.model.text.request import Resolved
-from shoal.model.text.tokenizer import Text
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
+from shoal.reference import Reference
 from shoal.system.cores import usable_cores
+from shoal.text.request import Resolved
+from shoal.text.tokenizer import Text
 from tests.clusters import Cluster
 
 

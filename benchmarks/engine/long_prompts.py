@@ -22,7 +22,7 @@ import click
 import numpy as np
 
 from shoal.model.format import Model
-from shoal.model.text.tokenizer import Text
+from shoal.text.tokenizer import Text
 from tests.clusters import Cluster
 
 PASSES_ON = {"ignore_unknown_options": True}

@@ -32,11 +32,11 @@ from shoal.engine import service
 from shoal.engine.rules import Rules
 from shoal.model.experts.expert import Slice, compute
 from shoal.model.experts.work import SUMS, Work, encode_work, read_rows
-from shoal.model.reference import Reference
 from shoal.model.toy import make_toy
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
 from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.process.role import ROW_GC_THRESHOLDS
+from shoal.reference import Reference
 from shoal.system.cores import core_numbers, pin_to
 from shoal.wire import peers
 from shoal.wire.chat_messages import FromEngine, Load, Start, Token, Watch

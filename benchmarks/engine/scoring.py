@@ -17,8 +17,8 @@ import click
 import numpy as np
 
 from shoal.model.format import Model
-from shoal.model.text.tokenizer import Text
 from shoal.system.cores import usable_cores
+from shoal.text.tokenizer import Text
 from tests.clusters import Cluster
 
 QUESTION_TOKENS, ENDING_TOKENS, ENDINGS, EXAMPLE_TOKENS = 60, 20, 4, (0, 400)

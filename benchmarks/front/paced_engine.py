@@ -8,8 +8,8 @@ import itertools
 import os
 import random
 
-from shoal.model.text.tokenizer import Text
 from shoal.process.role import Role, run_role
+from shoal.text.tokenizer import Text
 from shoal.wire.chat_messages import (
     FindPrefixes,
     FoundPrefixes,

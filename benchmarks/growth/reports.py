@@ -27,7 +27,7 @@ from shoal.front.engines.links import Engines
 from shoal.front.engines.prefix_search import PrefixSearch
 from shoal.front.jobs.roster import Roster
 from shoal.front.traffic import Traffic
-from shoal.model.page_hashes import HASH_BYTES
+from shoal.text.page_hashes import HASH_BYTES
 from shoal.wire import peers
 from shoal.wire.chat_messages import Load
 from shoal.wire.cluster_map import Cell, ClusterMap, cells_by_id

@@ -9,8 +9,8 @@ import numpy as np
 import safetensors.numpy
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
-from shoal.model.importing.config import read_config
-from shoal.model.importing.tensor_names import EMBEDDING, end_sizes, in_layer, layer_sizes
+from shoal.importing.config import read_config
+from shoal.importing.tensor_names import EMBEDDING, end_sizes, in_layer, layer_sizes
 
 CONFIG = {
     "architectures": ["DeepseekV3ForCausalLM"],

@@ -18,8 +18,8 @@ from pathlib import Path
 from benchmarks.model.doubt_prompts import NUMBERS, TEXTS
 from benchmarks.model.facts import load, plain_mask, written_value
 from shoal.api.request import parse_request
-from shoal.model.text.facts import ValueRefused
-from shoal.model.text.request import resolve
+from shoal.text.facts import ValueRefused
+from shoal.text.request import resolve
 
 MAX_TOKENS = 70
 CALL = re.compile(r'(?i)<\W*(\w*(tool|function|call)|get_price|turn_on)|"(arguments|parameters)"')

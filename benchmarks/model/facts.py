@@ -19,12 +19,12 @@ from benchmarks.model.fact_prompts import PROMPTS
 from shoal.api.request import parse_request
 from shoal.model.experts import expert
 from shoal.model.format import Model
-from shoal.model.reference import Reference
-from shoal.model.text.facts import ValueRefused
-from shoal.model.text.grammar import Vocabulary
-from shoal.model.text.markup import Splitter
-from shoal.model.text.request import resolve
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
+from shoal.reference import Reference
+from shoal.text.facts import ValueRefused
+from shoal.text.grammar import Vocabulary
+from shoal.text.markup import Splitter
+from shoal.text.request import resolve
 
 MAX_TOKENS = 120
 

@@ -28,8 +28,8 @@ from transformers import AutoModelForCausalLM
 
 from shoal.model.experts import expert
 from shoal.model.format import Model
-from shoal.model.reference import Reference
 from shoal.model.trunk.forward import fastest_kernels
+from shoal.reference import Reference
 
 TEXTS = {  # Half English and half code, all of which come with Python.
     "English: the data model": topics["types"],

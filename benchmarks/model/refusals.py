@@ -20,8 +20,8 @@ from benchmarks.model.ordinary_prompts import SETS
 from benchmarks.model.tools import called
 from benchmarks.model.unseen_prompts import PRONE, UNSEEN
 from shoal.api.request import parse_request
-from shoal.model.text.facts import ValueRefused
-from shoal.model.text.request import resolve
+from shoal.text.facts import ValueRefused
+from shoal.text.request import resolve
 
 PROMPTS = {
     name: [prompt for group in groups for prompt in group]

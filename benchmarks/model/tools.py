@@ -18,9 +18,9 @@ from msgspec.structs import replace
 from shoal.api.request import parse_request
 from shoal.model.experts import expert
 from shoal.model.format import Model
-from shoal.model.reference import Reference
-from shoal.model.text.request import resolve
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
+from shoal.reference import Reference
+from shoal.text.request import resolve
 
 TEXT, FLAG, WHOLE = {"type": "string"}, {"type": "boolean"}, {"type": "integer"}
 CITIES = ["Zürich", "São Paulo", "Málaga", "Kraków", "Malmö", "Montréal", "Düsseldorf", "Bogotá"]

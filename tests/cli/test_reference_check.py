@@ -7,8 +7,8 @@ import pytest
 from click.testing import CliRunner
 
 from shoal.cli.main import main
-from shoal.model.sweep import Sweeper
 from shoal.model.toy import make_toy
+from shoal.reference.sweep import Sweeper
 from tests.clusters import chat_body
 
 SCHEMA = {"type": "object", "properties": {"ok": {"type": "boolean"}}, "required": ["ok"]}

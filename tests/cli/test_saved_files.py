@@ -9,7 +9,7 @@ from shoal.config.secrets import read_private
 from shoal.config.settings import load_settings
 from shoal.errors import BadInput
 from shoal.lab.scenario import load_scenario
-from shoal.model.text.fields import decode_body
+from shoal.text.fields import decode_body
 from tests.cli.test_mistakes import SMOKE, shoal
 from tests.model.checkpoints import COMMON, QWEN
 from tests.model.test_tools import toy  # noqa: F401

@@ -5,9 +5,9 @@ from functools import cache
 
 from shoal.engine.drafter import Guess
 from shoal.model.experts.expert import compute
-from shoal.model.reference import Reference
 from shoal.model.trunk.native import BEST_BUILD, NativeTrunk
 from shoal.model.trunk.sampling import sample
+from shoal.reference import Reference
 from tests.promises.toys import toy
 
 

@@ -6,9 +6,9 @@ import json
 import numpy as np
 import pytest
 
-from shoal.model.text.facts import ValueRefused
-from shoal.model.text.request import Resolved
 from shoal.model.trunk.sampling import FIRST_DIGEST
+from shoal.text.facts import ValueRefused
+from shoal.text.request import Resolved
 from shoal.wire.chat_messages import Token
 from tests.engine.drafters import KnowingGuesser, Oracle
 from tests.engine.fleet import Fleet

@@ -2,7 +2,7 @@
 
 import pytest
 
-from shoal.model.text.options import Options
+from shoal.text.options import Options
 from tests.engine.fleet import Fleet
 from tests.engine.test_admission import ask
 from tests.engine.test_chains import passes

@@ -3,10 +3,10 @@
 import pytest
 
 from shoal.engine.version import Version
-from shoal.model.text.grammar import Follower, GrammarFailed
-from shoal.model.text.options import Options
-from shoal.model.text.sampler import Sampler
 from shoal.model.trunk.sampling import FIRST_DIGEST
+from shoal.text.grammar import Follower, GrammarFailed
+from shoal.text.options import Options
+from shoal.text.sampler import Sampler
 from shoal.wire.chat_messages import Token
 from tests.engine.drafters import KnowingGuesser, Oracle
 from tests.engine.fleet import Fleet

@@ -1,9 +1,9 @@
 """What an engine tells a front that asks how much of a prompt it has."""
 
 from shoal.engine.rules import Rules
-from shoal.model import page_hashes
-from shoal.model.text.options import PLAIN
 from shoal.model.trunk.kv_cache import PAGE_TOKENS
+from shoal.text import page_hashes
+from shoal.text.options import PLAIN
 from shoal.wire.chat_messages import FindPrefixes
 from tests.engine.fleet import Fleet
 from tests.engine.test_memory import pages_bytes

@@ -8,8 +8,8 @@ import pytest
 
 from shoal.deploy.local import SHOAL
 from shoal.engine.rules import Rules
-from shoal.model.text.tokenizer import Text
 from shoal.model.toy import toy_words
+from shoal.text.tokenizer import Text
 from tests.engine.fleet import Fleet, Pair
 from tests.promises.toys import LAYERS, Reply, toy
 

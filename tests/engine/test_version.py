@@ -1,6 +1,6 @@
 from shoal.engine.version import Version
-from shoal.model.text.tokenizer import Text
 from shoal.model.toy import make_toy
+from shoal.text.tokenizer import Text
 from tests.model.grammars import grammar_of
 
 

@@ -25,13 +25,7 @@ from shoal.front.ids.sealing import Seal, Sealing
 from shoal.front.requests.admission import CONFIRMING_REVISION
 from shoal.front.server import Front
 from shoal.ledger.writer import CreditWriter
-from shoal.model import page_hashes
 from shoal.model.format import Model
-from shoal.model.text.body import Defaults
-from shoal.model.text.options import PLAIN, Options
-from shoal.model.text.request import lowest_revision
-from shoal.model.text.scores import Scores
-from shoal.model.text.tokenizer import Text
 from shoal.model.toy import toy_words
 from shoal.model.trunk.kv_cache import PAGE_TOKENS
 from shoal.model.trunk.sampling import FIRST_DIGEST
@@ -40,6 +34,12 @@ from shoal.store import identity
 from shoal.store.base import StoreAway
 from shoal.store.sqlite import SqliteStore
 from shoal.system.durable import write_private
+from shoal.text import page_hashes
+from shoal.text.body import Defaults
+from shoal.text.options import PLAIN, Options
+from shoal.text.request import lowest_revision
+from shoal.text.scores import Scores
+from shoal.text.tokenizer import Text
 from shoal.wire.chat_messages import (
     Failed,
     FindPrefixes,

@@ -21,7 +21,7 @@ from shoal.front.pages import WEB
 from shoal.ledger.balances import Balances
 from shoal.ledger.writer import CreditWriter
 from shoal.model.format import Model
-from shoal.model.text.request import MAX_BODY_BYTES
+from shoal.text.request import MAX_BODY_BYTES
 from tests.front.fuzzing import send_any_request, send_spoiled_app_request
 from tests.front.openai_types import check_chunks
 from tests.front.scripted import Rig, chat

@@ -10,9 +10,9 @@ from shoal.api.request import parse_request
 from shoal.lab.load.audit import audit
 from shoal.lab.load.records import Conversation, Stream, Turn
 from shoal.model.format import Model
-from shoal.model.reference import Reference
-from shoal.model.text.request import resolve
 from shoal.model.toy import make_toy, toy_words, vary_toy
+from shoal.reference import Reference
+from shoal.text.request import resolve
 
 TOKENS = 6
 

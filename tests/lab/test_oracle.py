@@ -1,9 +1,9 @@
 from shoal.lab import folded
 from shoal.lab.oracle import Oracle, Question
 from shoal.model.experts.expert_numpy import MAX_CALL_VALUES
-from shoal.model.reference import Reference
 from shoal.model.toy import make_toy
 from shoal.model.trunk.forward import fastest_kernels
+from shoal.reference import Reference
 
 HIDDEN, INTERMEDIATE, TOP_K = 64, 2048, 8
 

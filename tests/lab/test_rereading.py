@@ -9,8 +9,8 @@ from shoal.api.request import parse_request
 from shoal.engine.kv.prefixes import common_length
 from shoal.lab.load.records import Conversation, Reading, Timing, Turn
 from shoal.lab.load.timing import reread_fields
-from shoal.model.reference import Reference
 from shoal.model.toy import make_toy, toy_words
+from shoal.reference import Reference
 
 
 @pytest.fixture(scope="module")

@@ -2,15 +2,15 @@
 
 import numpy as np
 
-from shoal.model.text.constraints import Constraint, Shape, key_order
-from shoal.model.text.dialect import TAGGED
-from shoal.model.text.facts import Facts, ValueRefused
-from shoal.model.text.grammar import Follower, Vocabulary
-from shoal.model.text.markup import NO_MARKUP
-from shoal.model.text.options import Options
-from shoal.model.text.request import Resolved
-from shoal.model.text.sampler import Sampler
 from shoal.model.toy_text import toy_words
+from shoal.text.constraints import Constraint, Shape, key_order
+from shoal.text.dialect import TAGGED
+from shoal.text.facts import Facts, ValueRefused
+from shoal.text.grammar import Follower, Vocabulary
+from shoal.text.markup import NO_MARKUP
+from shoal.text.options import Options
+from shoal.text.request import Resolved
+from shoal.text.sampler import Sampler
 from tests.promises.toys import reference, toy
 
 

@@ -5,12 +5,12 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from shoal.model.text.constraints import Constraint, Shape
-from shoal.model.text.dialect import LISTED, TAGGED, XML
-from shoal.model.text.facts import ValueRefused
-from shoal.model.text.markup import Markup
-from shoal.model.text.options import Options
-from shoal.model.text.transcript import ChoiceAnswer
+from shoal.text.constraints import Constraint, Shape
+from shoal.text.dialect import LISTED, TAGGED, XML
+from shoal.text.facts import ValueRefused
+from shoal.text.markup import Markup
+from shoal.text.options import Options
+from shoal.text.transcript import ChoiceAnswer
 from tests.model.grammars import allows, script
 from tests.model.test_facts import DOSE, TEXT, closed
 from tests.model.test_parameters import CODER, arguments_of, call, offering

@@ -6,10 +6,10 @@ import psutil
 import pytest
 
 from shoal.model.format import Damaged, Model
-from shoal.model.reference import Reference
-from shoal.model.text.tokenizer import Text
 from shoal.model.toy import make_toy
 from shoal.model.trunk.forward import Trunk
+from shoal.reference import Reference
+from shoal.text.tokenizer import Text
 
 PARTS = {
     "layer": lambda manifest: manifest.layers[-1],

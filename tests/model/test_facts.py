@@ -9,13 +9,13 @@ import jsonschema
 import pytest
 
 from shoal.api.request import parse_request
-from shoal.model.reference import Reference
-from shoal.model.text.constraints import Constraint, Shape
-from shoal.model.text.dialect import BARE, FENCED, LISTED, TAGGED
-from shoal.model.text.facts import ValueRefused
-from shoal.model.text.markup import Markup
-from shoal.model.text.options import Options
-from shoal.model.text.request import Resolved, resolve
+from shoal.reference import Reference
+from shoal.text.constraints import Constraint, Shape
+from shoal.text.dialect import BARE, FENCED, LISTED, TAGGED
+from shoal.text.facts import ValueRefused
+from shoal.text.markup import Markup
+from shoal.text.options import Options
+from shoal.text.request import Resolved, resolve
 from tests.model.grammars import generate, grammar_of, script, spelled
 from tests.promises.toys import reference, toy
 

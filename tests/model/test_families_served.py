@@ -11,9 +11,9 @@ from tokenizers import Tokenizer
 
 from shoal.api.request import parse_request
 from shoal.deploy.local import SHOAL
-from shoal.model.importing import import_model
-from shoal.model.text.request import resolve
-from shoal.model.text.tokenizer import Text
+from shoal.importing import import_model
+from shoal.text.request import resolve
+from shoal.text.tokenizer import Text
 from tests.clusters import Cluster
 from tests.model import test_kimi, test_parameters
 from tests.model.checkpoints import FAMILIES, SPARSE_FAMILIES, make_checkpoint

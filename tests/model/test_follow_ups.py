@@ -5,9 +5,9 @@ import json
 import pytest
 
 from shoal.api.request import parse_request
-from shoal.model.text.conversation import last_formless_reply
-from shoal.model.text.fields import MAX_DEPTH
-from shoal.model.text.request import lowest_revision
+from shoal.text.conversation import last_formless_reply
+from shoal.text.fields import MAX_DEPTH
+from shoal.text.request import lowest_revision
 from tests.model.test_tools import LISTS, TAGS, TURNS, prepare
 from tests.promises.toys import toy
 

@@ -6,9 +6,9 @@ import shutil
 import pytest
 
 from shoal.errors import BadInput
-from shoal.model.importing import import_model
-from shoal.model.importing.config import read_config
-from shoal.model.reference import Reference
+from shoal.importing import import_model
+from shoal.importing.config import read_config
+from shoal.reference import Reference
 from tests.model.checkpoints import COMMON, DEEPSEEK, QWEN, edit_json, make_checkpoint
 from tests.model.test_fp8 import compressed
 from tests.model.test_importing import LIMITS, assert_logits_match

@@ -5,9 +5,9 @@ import json
 import pytest
 
 from shoal.api.request import parse_request
-from shoal.model.text.fields import RequestError
-from shoal.model.text.request import lowest_revision
-from shoal.model.text.transcript import Transcript
+from shoal.text.fields import RequestError
+from shoal.text.request import lowest_revision
+from shoal.text.transcript import Transcript
 from tests.model.grammars import spelled
 from tests.model.test_tools import ALWAYS_THINKS, HELLO, LISTS, TAGS, THINKS, TOOLS, TURNS, prepare, toy  # noqa: F401
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from shoal.model.text.fields import RequestError
-from shoal.model.text.markup import Splitter
+from shoal.text.fields import RequestError
+from shoal.text.markup import Splitter
 from tests.model.test_deepseek_chat import (
     ASSISTANT,
     CALL,

@@ -11,9 +11,9 @@ from numpy._core._multiarray_umath import __cpu_dispatch__, __cpu_features__
 from safetensors.numpy import load_file, save_file
 
 from shoal.errors import BadInput
-from shoal.model.importing import import_model
-from shoal.model.importing.config import read_config
-from shoal.model.importing.quantization import read_quantization
+from shoal.importing import import_model
+from shoal.importing.config import read_config
+from shoal.importing.quantization import read_quantization
 from shoal.model.trunk.rope import rope_frequencies, rope_table
 from tests.model.checkpoints import COMMON, GRANITE, QWEN, make_checkpoint
 from tests.model.test_import_runs import SAME

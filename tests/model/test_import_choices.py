@@ -7,9 +7,9 @@ import pytest
 import safetensors.numpy
 
 from shoal.errors import BadInput
-from shoal.model.importing import import_model
-from shoal.model.text.template import compile_template
-from shoal.model.text.tokenizer import Text
+from shoal.importing import import_model
+from shoal.text.template import compile_template
+from shoal.text.tokenizer import Text
 from tests.model.checkpoints import edit_json
 
 INDEX = "model.safetensors.index.json"

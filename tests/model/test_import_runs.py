@@ -21,11 +21,11 @@ from obstore.store import S3Store
 
 from shoal.deploy.local import SHOAL
 from shoal.errors import BadInput
+from shoal.importing import find_or_import, import_model, importer
+from shoal.importing.calibration import calibrate
+from shoal.importing.checkpoint import Checkpoint
+from shoal.importing.families import Config
 from shoal.model.format import Model
-from shoal.model.importing import find_or_import, import_model, importer
-from shoal.model.importing.calibration import calibrate
-from shoal.model.importing.checkpoint import Checkpoint
-from shoal.model.importing.families import Config
 from shoal.model.picks import read_slice_picks
 from shoal.model.slice_store import SliceStore
 from tests.model.checkpoints import DEEPSEEK, edit_json, make_checkpoint
@@ -35,7 +35,7 @@ SAME = {"name": "tiny", "date": datetime.date(2030, 2, 3)}
 SAME_OPTIONS = ["--name", "tiny", "--date", "2030-02-03"]
 KILLED_AT_THE_THIRD_LAYER = """
 import os, sys
-from shoal.model.importing import calibration, import_model
+from shoal.importing import calibration, import_model
 fit = calibration.Calibration.fit
 def fit_once(*given):
     calibration.Calibration.fit = lambda *_: os.kill(os.getpid(), 9)
@@ -120,7 +120,7 @@ def test_a_refused_key_costs_no_finished_layer(deepseek, tmp_path, opened, monke
     out, target = tmp_path / "model", "s3://models"
     with seaweedfs(tmp_path / "store", monkeypatch):
         with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-            patch.setattr("shoal.model.importing.importer.write_picks", Mock(side_effect=KeyboardInterrupt))
+            patch.setattr("shoal.importing.importer.write_picks", Mock(side_effect=KeyboardInterrupt))
             import_model(deepseek, out, upload=target)
         with monkeypatch.context() as patch, pytest.raises(BadInput, match="will resume it"):
             patch.setenv("AWS_SECRET_ACCESS_KEY", "another")
@@ -139,7 +139,7 @@ def test_an_earlier_releases_wrong_theta_is_not_kept(deepseek, tmp_path, monkeyp
         earlier.setattr(importer, "IMPORTER_GENERATION", 0)
         earlier.setattr(Config, "rope", lambda self: rope(self._replace(rope_theta=7.0)))
         if not is_finished:
-            earlier.setattr("shoal.model.importing.importer.write_picks", Mock(side_effect=KeyboardInterrupt))
+            earlier.setattr("shoal.importing.importer.write_picks", Mock(side_effect=KeyboardInterrupt))
         find_or_import(str(source), tmp_path / "old", print)
     again, fresh = (
         Model.open(find_or_import(str(source), tmp_path / name, print)) for name in ("old", "new")
@@ -276,7 +276,7 @@ class Silent(Hub):
 
 @pytest.mark.timeout(120)
 def test_a_hub_that_never_answers_is_given_up(deepseek, tmp_path):
-    script = "from shoal.model.importing import source as s; s.QUESTION_S = 1; s.HubSource('sea/tiny', None)"
+    script = "from shoal.importing import source as s; s.QUESTION_S = 1; s.HubSource('sea/tiny', None)"
     with ThreadingHTTPServer(("127.0.0.1", 0), Silent) as hub:
         hub.folder, hub.watched, hub.downloads = deepseek, tmp_path, []
         threading.Thread(target=hub.serve_forever, daemon=True).start()

@@ -7,8 +7,8 @@ from tokenizers import Tokenizer
 
 from benchmarks.model.deepseek_checkpoint import CONFIG as DEEPSEEK
 from shoal.errors import BadInput
-from shoal.model.importing.config import read_config
-from shoal.model.importing.generation import read_generation
+from shoal.importing.config import read_config
+from shoal.importing.generation import read_generation
 from shoal.model.toy_text import CHAT, toy_tokenizer
 from tests.model import checkpoints
 

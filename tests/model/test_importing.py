@@ -12,12 +12,12 @@ import safetensors.numpy
 
 from shoal.deploy.local import SHOAL
 from shoal.errors import BadInput
+from shoal.importing import import_model
+from shoal.importing.config import read_config
 from shoal.model.format import Model
-from shoal.model.importing import import_model
-from shoal.model.importing.config import read_config
-from shoal.model.reference import Reference
 from shoal.model.toy import toy_words
 from shoal.model.trunk.rope import rope_frequencies
+from shoal.reference import Reference
 from tests.model.checkpoints import DEEPSEEK, FAMILIES, edit_json, make_checkpoint, store_in_fp8
 
 # Granite's multipliers damp what each layer adds. DeepSeek's sharper attention and larger gates amplify it:

@@ -8,11 +8,11 @@ import jsonschema
 import numpy as np
 import pytest
 
-from shoal.model.reference import generate
-from shoal.model.text.dialect import LISTED, TAGGED
-from shoal.model.text.facts import ValueRefused
-from shoal.model.text.request import Resolved
-from shoal.model.text.transcript import Transcript
+from shoal.reference import generate
+from shoal.text.dialect import LISTED, TAGGED
+from shoal.text.facts import ValueRefused
+from shoal.text.request import Resolved
+from shoal.text.transcript import Transcript
 from tests.model import grammars
 from tests.model.test_facts import DOSE, INTEGER, NUMBER, PIECES, TEXT, calling, held_to, merging
 
@@ -167,6 +167,6 @@ def outcome(seed):
 
 @pytest.mark.parametrize("group", range(4))
 def test_an_answer_has_the_facts_that_the_model_wanted_or_is_refused(monkeypatch, group):
-    monkeypatch.setattr("shoal.model.text.grammar.Vocabulary.means_values", True)
+    monkeypatch.setattr("shoal.text.grammar.Vocabulary.means_values", True)
     outcomes = list(map(outcome, range(100 * group, 100 * group + 100)))
     assert min(map(outcomes.count, ["same", "refused"])) >= 10

@@ -6,9 +6,9 @@ import json
 import pytest
 
 from shoal.errors import BadInput
-from shoal.model.importing import import_model
-from shoal.model.importing.chat import read_tokenizer
-from shoal.model.reference import Reference
+from shoal.importing import import_model
+from shoal.importing.chat import read_tokenizer
+from shoal.reference import Reference
 from tests.model.checkpoints import DEEPSEEK, YARN, edit_json, make_checkpoint
 from tests.model.test_importing import LIMITS, assert_logits_match
 from tests.model.test_tools import ARGUMENTS, AUTO, DEEP, HELLO, NONE, answer_if_allowed, prepare, toy  # noqa: F401

@@ -8,11 +8,11 @@ from msgspec.structs import replace
 
 from shoal.api.request import parse_request
 from shoal.cli.reference import command
-from shoal.model.reference import Reference
-from shoal.model.text.body import Defaults
-from shoal.model.text.fields import RequestError
-from shoal.model.text.markup import Splitter
-from shoal.model.text.request import lowest_revision, resolve_batch
+from shoal.reference import Reference
+from shoal.text.body import Defaults
+from shoal.text.fields import RequestError
+from shoal.text.markup import Splitter
+from shoal.text.request import lowest_revision, resolve_batch
 from tests.model.grammars import script
 from tests.model.test_heeded_values import ask  # noqa: F401
 from tests.model.test_tools import ALWAYS_THINKS, HELLO, JSON, THINKS, TURNS, toy  # noqa: F401

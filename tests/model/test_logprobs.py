@@ -8,11 +8,11 @@ import pytest
 
 from shoal.api.completion import Completion, Heading
 from shoal.api.request import parse_request
-from shoal.model.text.grammar import Vocabulary
-from shoal.model.text.request import lowest_revision, resolve_batch
-from shoal.model.text.scores import score
-from shoal.model.text.transcript import ChoiceAnswer, Transcript
 from shoal.model.toy import make_toy
+from shoal.text.grammar import Vocabulary
+from shoal.text.request import lowest_revision, resolve_batch
+from shoal.text.scores import score
+from shoal.text.transcript import ChoiceAnswer, Transcript
 from tests.model.grammars import spelled
 from tests.model.test_tools import AUTO, CALL, THINKS, prepare
 

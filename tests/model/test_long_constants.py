@@ -5,7 +5,7 @@ import json
 import pytest
 
 from shoal.api.request import parse_request
-from shoal.model.text.facts import ValueRefused
+from shoal.text.facts import ValueRefused
 from tests.model.grammars import generate, script
 from tests.model.test_facts import held_to
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from shoal.model.text.dialect import TAGGED
+from shoal.text.dialect import TAGGED
 from tests.model.grammars import generate, script
 from tests.model.test_facts import NUMBER, calling, closed, held_to, refusal
 

@@ -12,12 +12,12 @@ from shoal.api.adapters import format_of
 from shoal.api.completion import Heading
 from shoal.api.request import parse_request
 from shoal.model.format import Model
-from shoal.model.text.fields import RequestError
-from shoal.model.text.grammar import Vocabulary
-from shoal.model.text.request import resolve_batch
-from shoal.model.text.transcript import Transcript
 from shoal.model.toy import make_toy
 from shoal.model.toy_text import CHAT
+from shoal.text.fields import RequestError
+from shoal.text.grammar import Vocabulary
+from shoal.text.request import resolve_batch
+from shoal.text.transcript import Transcript
 from tests.model.grammars import spelled
 from tests.model.test_tools import ALWAYS_THINKS, DEPTH, HELLO, TAGS, THINKS, TURNS
 

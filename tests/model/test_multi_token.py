@@ -5,13 +5,13 @@ import copy
 import numpy as np
 import pytest
 
+from shoal.importing import import_model
 from shoal.model.experts.slices import Slice
-from shoal.model.importing import import_model
 from shoal.model.picks import read_slice_picks
-from shoal.model.reference import Reference, run_experts
 from shoal.model.toy import make_toy, vary_toy
 from shoal.model.trunk.forward import Trunk
 from shoal.model.trunk.multi_token import DraftStep
+from shoal.reference import Reference, run_experts
 from tests.model.checkpoints import FAMILIES, make_checkpoint_with_module, store_in_fp8
 
 TOKENS = np.random.default_rng(0).integers(400, size=150).tolist()

@@ -7,10 +7,10 @@ import pytest
 
 from shoal.api.request import parse_request
 from shoal.model.format import Model
-from shoal.model.text.fields import RequestError
-from shoal.model.text.grammar import Vocabulary
-from shoal.model.text.request import check_grammar, resolve_batch
 from shoal.model.toy import make_toy
+from shoal.text.fields import RequestError
+from shoal.text.grammar import Vocabulary
+from shoal.text.request import check_grammar, resolve_batch
 
 SCHEMA = {"type": "object", "properties": {"ok": {"const": True}}}
 BODIES = {"chat": {"messages": [{"role": "user", "content": "hi"}]}, "response": {"input": "hi"}}

@@ -9,8 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from shoal.errors import BadInput
+from shoal.importing import find_or_import, reuse
 from shoal.model.format import MANIFEST_NAME, Model
-from shoal.model.importing import find_or_import, reuse
 from tests.model import test_import_runs
 from tests.model.test_import_runs import Hub, edit_json, import_name_with_wrong_theta
 

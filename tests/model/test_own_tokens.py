@@ -11,13 +11,13 @@ import jsonschema
 import numpy as np
 import pytest
 
-from shoal.model.reference import generate
-from shoal.model.text.constraints import Constraint
-from shoal.model.text.facts import ValueRefused
-from shoal.model.text.grammar import Vocabulary
-from shoal.model.text.request import Resolved
-from shoal.model.text.transcript import Transcript
 from shoal.model.trunk.sampling import sample_numpy
+from shoal.reference import generate
+from shoal.text.constraints import Constraint
+from shoal.text.facts import ValueRefused
+from shoal.text.grammar import Vocabulary
+from shoal.text.request import Resolved
+from shoal.text.transcript import Transcript
 from tests.model.grammars import spelled
 from tests.model.test_facts import _drawn, closed, held_to
 from tests.model.test_words_and_calls import DIALECTS, offering, split

@@ -6,10 +6,10 @@ import random
 import jsonschema
 import pytest
 
-from shoal.model.reference import Reference
-from shoal.model.text.facts import ValueRefused
-from shoal.model.text.fields import RequestError
-from shoal.model.text.markup import Splitter
+from shoal.reference import Reference
+from shoal.text.facts import ValueRefused
+from shoal.text.fields import RequestError
+from shoal.text.markup import Splitter
 from tests.model import schema_fuzzing
 from tests.model.grammars import allows, script
 from tests.model.test_tools import HELLO, NONE, answer_if_allowed, prepare, toy  # noqa: F401

@@ -13,13 +13,13 @@ import pytest
 from msgspec.structs import replace
 
 from shoal.errors import BadInput
-from shoal.model.text import grammar as grammar_module
-from shoal.model.text.body import REPLY_REVISION
-from shoal.model.text.grammar import Follower, GrammarFailed, ParsersLost, Vocabulary
-from shoal.model.text.options import Options
-from shoal.model.text.parsing.messages import Tokens
-from shoal.model.text.parsing.pool import Lost
 from shoal.model.toy import make_toy
+from shoal.text import grammar as grammar_module
+from shoal.text.body import REPLY_REVISION
+from shoal.text.grammar import Follower, GrammarFailed, ParsersLost, Vocabulary
+from shoal.text.options import Options
+from shoal.text.parsing.messages import Tokens
+from shoal.text.parsing.pool import Lost
 from tests.model.grammars import allows, grammar_of, spelled
 from tests.model.schema_fuzzing import monsters
 
@@ -207,5 +207,5 @@ def test_a_replys_process_has_bounded_memory_and_stack(toy, parsers):
 
 def test_a_parser_does_not_load_numpy():
     """On 32 cores its buffers pass a parser's limit of memory, and every schema fails."""
-    code = "import sys, shoal.model.text.parsing.process; sys.exit('numpy' in sys.modules)"
+    code = "import sys, shoal.text.parsing.process; sys.exit('numpy' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", code]).returncode == 0

@@ -7,10 +7,10 @@ import pytest
 
 from shoal.api.request import parse_request
 from shoal.model.format import Model
-from shoal.model.reference import Reference
-from shoal.model.text.request import resolve
 from shoal.model.trunk.forward import fastest_kernels
 from shoal.model.trunk.spec import NumpyTrunk
+from shoal.reference import Reference
+from shoal.text.request import resolve
 
 BODY = {"messages": [{"role": "user", "content": "the deep blue sea " * 12}], "seed": 5, "max_tokens": 40}
 

@@ -12,13 +12,13 @@ from shoal.api.completion import Completion, Heading
 from shoal.api.request import parse_request
 from shoal.errors import BadInput
 from shoal.model.format import Model
-from shoal.model.text.markup import NO_MARKUP
-from shoal.model.text.reply import Reply
-from shoal.model.text.request import MAX_BODY_BYTES, RequestError, Resolved, resolve
-from shoal.model.text.tokenizer import Text
-from shoal.model.text.transcript import ChoiceAnswer
 from shoal.model.toy import make_toy
 from shoal.model.toy_text import toy_vocabulary
+from shoal.text.markup import NO_MARKUP
+from shoal.text.reply import Reply
+from shoal.text.request import MAX_BODY_BYTES, RequestError, Resolved, resolve
+from shoal.text.tokenizer import Text
+from shoal.text.transcript import ChoiceAnswer
 
 HELLO = {"messages": [{"role": "user", "content": "the sea"}]}
 USER, ASSISTANT = (toy_vocabulary().index(f"<|{role}|>") for role in ("user", "assistant"))

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from shoal.api.request import parse_request
-from shoal.model.text.request import lowest_revision
+from shoal.text.request import lowest_revision
 from tests.promises.toys import reference, toy
 
 TOOLS = {"tools": [{"type": "function", "function": {"name": "pay"}}]}

@@ -11,14 +11,14 @@ import transformers
 from pydantic import BaseModel, ConfigDict, Field
 
 from shoal.api.request import parse_request
-from shoal.model.text.facts import ValueRefused
-from shoal.model.text.grammar import Vocabulary
-from shoal.model.text.options import Options
-from shoal.model.text.request import resolve_batch
-from shoal.model.text.sampler import Sampler
-from shoal.model.text.scores import score
 from shoal.model.toy import make_toy
 from shoal.model.trunk.sampling import FIRST_DIGEST, chain, sample, sample_numpy
+from shoal.text.facts import ValueRefused
+from shoal.text.grammar import Vocabulary
+from shoal.text.options import Options
+from shoal.text.request import resolve_batch
+from shoal.text.sampler import Sampler
+from shoal.text.scores import score
 
 PROMPT, REPLY = [5, 6, 7], [7, 8, 8, 8]
 

@@ -13,10 +13,10 @@ import numpy as np
 import pytest
 
 from shoal.errors import BadInput
-from shoal.model.text.grammar import Follower, Vocabulary
-from shoal.model.text.options import Options
-from shoal.model.text.sampler import Sampler
 from shoal.model.toy import make_toy
+from shoal.text.grammar import Follower, Vocabulary
+from shoal.text.options import Options
+from shoal.text.sampler import Sampler
 from tests.model import schema_fuzzing as fuzzing
 from tests.model.grammars import allows, grammar_of, spelled
 

@@ -7,13 +7,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from shoal.model.text.constraints import Constraint, Shape
-from shoal.model.text.dialect import BARE, FENCED, LISTED, NUMBERED, TAGGED
-from shoal.model.text.facts import ValueRefused
-from shoal.model.text.limits import Fields
-from shoal.model.text.markup import Markup, Splitter
-from shoal.model.text.options import Options
-from shoal.model.text.request import Resolved, with_preface
+from shoal.text.constraints import Constraint, Shape
+from shoal.text.dialect import BARE, FENCED, LISTED, NUMBERED, TAGGED
+from shoal.text.facts import ValueRefused
+from shoal.text.limits import Fields
+from shoal.text.markup import Markup, Splitter
+from shoal.text.options import Options
+from shoal.text.request import Resolved, with_preface
 from tests.model.grammars import generate, script, spelled, steer_with
 from tests.model.test_facts import (
     DOSE,

@@ -7,17 +7,17 @@ import pytest
 from msgspec.structs import replace
 
 from shoal.errors import BadInput
+from shoal.importing import import_model
+from shoal.importing.config import read_config
 from shoal.model.format import Indexer, Latent
-from shoal.model.importing import import_model
-from shoal.model.importing.config import read_config
-from shoal.model.reference import Reference
-from shoal.model.text.tokenizer import Text
 from shoal.model.trunk.check import random_weights
 from shoal.model.trunk.gpu.shapes import check_shape
 from shoal.model.trunk.indexer import Index
 from shoal.model.trunk.kv_cache import kv_bytes_per_token
 from shoal.model.trunk.native import BUILDS, NativeTrunk
 from shoal.model.trunk.spec import NumpyTrunk
+from shoal.reference import Reference
+from shoal.text.tokenizer import Text
 from tests.model.checkpoints import COMMON, GLM_5, SPARSE_FAMILIES, make_checkpoint
 from tests.model.test_importing import LIMITS, MESSAGES, assert_logits_match
 from tests.model.test_trunk import Sequence, every_build, make_trunk, random_shape

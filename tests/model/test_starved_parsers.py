@@ -1,9 +1,9 @@
 """A parser's limits are in its processor's time, so one that computes for long is not taken for frozen."""
 
-from shoal.model.text import grammar
-from shoal.model.text.options import Options
-from shoal.model.text.parsing import pool
 from shoal.model.toy import make_toy
+from shoal.text import grammar
+from shoal.text.options import Options
+from shoal.text.parsing import pool
 from tests.model.test_parsers import GRAMMAR, REPLY, until
 
 

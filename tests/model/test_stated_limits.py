@@ -6,14 +6,14 @@ import pytest
 
 from shoal.api.legacy import parse_as_before
 from shoal.api.request import parse_request
-from shoal.model.text import limits
-from shoal.model.text.body import Defaults
-from shoal.model.text.fields import RequestError
-from shoal.model.text.limits import Fields, outline
-from shoal.model.text.parsing import schemas
-from shoal.model.text.parsing.parameters import parameter_kinds
-from shoal.model.text.parsing.rules import Rules
-from shoal.model.text.request import lowest_revision
+from shoal.text import limits
+from shoal.text.body import Defaults
+from shoal.text.fields import RequestError
+from shoal.text.limits import Fields, outline
+from shoal.text.parsing import schemas
+from shoal.text.parsing.parameters import parameter_kinds
+from shoal.text.parsing.rules import Rules
+from shoal.text.request import lowest_revision
 from tests.model.grammars import allows, grammar_of
 from tests.model.test_facts import DOSE, INTEGER, TEXT, closed
 from tests.model.test_tools import HELLO, TURNS, prepare

@@ -5,11 +5,11 @@ import re
 import pytest
 import regex
 
-from shoal.model.text.constraints import Constraint
-from shoal.model.text.dialect import LISTED, TAGGED
-from shoal.model.text.facts import ValueRefused
-from shoal.model.text.markup import NO_MARKUP, Markup
-from shoal.model.text.options import Options
+from shoal.text.constraints import Constraint
+from shoal.text.dialect import LISTED, TAGGED
+from shoal.text.facts import ValueRefused
+from shoal.text.markup import NO_MARKUP, Markup
+from shoal.text.options import Options
 from tests.model.grammars import generate, script
 
 NO_CALLS = Options(grammar=Constraint(None, {}, False, [], LISTED, NO_MARKUP).pack(), uncalled=("get_tide",))

@@ -8,10 +8,10 @@ from typing import NamedTuple
 import jsonschema
 import pytest
 
-from shoal.model.reference import Reference
-from shoal.model.text.facts import ValueRefused
-from shoal.model.text.fields import RequestError
-from shoal.model.text.markup import Splitter
+from shoal.reference import Reference
+from shoal.text.facts import ValueRefused
+from shoal.text.fields import RequestError
+from shoal.text.markup import Splitter
 from tests.model import schema_fuzzing
 from tests.model.grammars import allows, script
 from tests.model.test_parameters import FLAG, INTEGER, TEXT, TEXTS, UNIT, arguments_of, offering, taking
@@ -79,7 +79,7 @@ FORMS = {
         "\n\n<｜DSML｜function_calls>\n{}</｜DSML｜function_calls>",
         '<｜DSML｜invoke name="{name}">\n{members}</｜DSML｜invoke>\n',
         '<｜DSML｜parameter name="{key}" string="{kind}">{text}</｜DSML｜parameter>\n',
-        resources.files("shoal.model.importing").joinpath("deepseek_v32.jinja").read_text(encoding="utf-8"),
+        resources.files("shoal.importing").joinpath("deepseek_v32.jinja").read_text(encoding="utf-8"),
     ),
 }
 

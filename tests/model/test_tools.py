@@ -12,14 +12,14 @@ from shoal.api.adapters import format_of
 from shoal.api.completion import Heading
 from shoal.api.request import parse_request
 from shoal.model.format import Model
-from shoal.model.reference import Reference
-from shoal.model.text.fields import RequestError
-from shoal.model.text.grammar import Follower, Vocabulary
-from shoal.model.text.markup import Markup, Splitter
-from shoal.model.text.request import check_grammar, resolve_batch
-from shoal.model.text.transcript import Transcript
 from shoal.model.toy import make_toy
 from shoal.model.toy_text import CHAT
+from shoal.reference import Reference
+from shoal.text.fields import RequestError
+from shoal.text.grammar import Follower, Vocabulary
+from shoal.text.markup import Markup, Splitter
+from shoal.text.request import check_grammar, resolve_batch
+from shoal.text.transcript import Transcript
 from tests.model.grammars import spelled, writes
 
 TURNS = "{% for turn in messages %}<|user|>{{ turn.role }}:{{ turn.content }}{% endfor %}<|assistant|>"

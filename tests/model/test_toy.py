@@ -8,17 +8,17 @@ import numpy as np
 import pytest
 from click.testing import CliRunner
 
+from shoal import reference as reference_module
 from shoal.cli.main import main
 from shoal.errors import BadInput
-from shoal.model import reference as reference_module
 from shoal.model.experts.slices import Slice
 from shoal.model.experts.work import read_rows
 from shoal.model.format import Model
-from shoal.model.reference import Reference, run_experts
-from shoal.model.text.request import Resolved
 from shoal.model.toy import make_toy, toy_words, vary_toy
 from shoal.model.trunk.forward import Trunk
 from shoal.model.trunk.sampling import FIRST_DIGEST, chain, sample
+from shoal.reference import Reference, run_experts
+from shoal.text.request import Resolved
 
 # If these change, so does every answer: raise ARITHMETIC_LEVEL.
 GOLDEN_VERSION = "95c81fe5aca4e7e4a6163a169fd823813731f8ad5d664f5091704cae6cea00f3"

@@ -7,16 +7,16 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from shoal.model.text.constraints import Constraint, Shape
-from shoal.model.text.dialect import BARE, FENCED, LISTED, NUMBERED, TAGGED, XML
-from shoal.model.text.facts import ValueRefused
-from shoal.model.text.markup import Markup, Splitter
-from shoal.model.text.options import Options
-from shoal.model.text.parsing.parameters import parameter_kinds
-from shoal.model.text.parsing.rules import Rules
-from shoal.model.text.request import with_preface
-from shoal.model.text.sampler import Sampler
-from shoal.model.text.thinking import ThinkingBudget
+from shoal.text.constraints import Constraint, Shape
+from shoal.text.dialect import BARE, FENCED, LISTED, NUMBERED, TAGGED, XML
+from shoal.text.facts import ValueRefused
+from shoal.text.markup import Markup, Splitter
+from shoal.text.options import Options
+from shoal.text.parsing.parameters import parameter_kinds
+from shoal.text.parsing.rules import Rules
+from shoal.text.request import with_preface
+from shoal.text.sampler import Sampler
+from shoal.text.thinking import ThinkingBudget
 from tests.model.grammars import generate, script, spelled
 from tests.model.test_facts import DOSE, closed, held_to
 from tests.promises.toys import reference, toy

@@ -2,8 +2,8 @@
 
 import pytest
 
-from shoal.model.text.dialect import LISTED
-from shoal.model.text.facts import ValueRefused
+from shoal.text.dialect import LISTED
+from shoal.text.facts import ValueRefused
 from tests.model.grammars import allows, script
 from tests.model.test_calls_as_written import tools
 from tests.model.test_facts import DOSE, closed

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from shoal.model.text.validity import Validity
+from shoal.text.validity import Validity
 from tests.model.grammars import generate, script
 from tests.model.test_facts import held_to
 

@@ -6,9 +6,9 @@ from functools import cache
 from pathlib import Path
 
 from shoal.model.experts.expert import Slice
-from shoal.model.reference import Reference
 from shoal.model.toy import make_toy, vary_toy
 from shoal.model.trunk.sampling import FIRST_DIGEST
+from shoal.reference import Reference
 from shoal.wire.chat_messages import Failed, Queued, Start, Started, Stop, Token, Waiting
 
 LAYERS, SLICES, TOP_K, HIDDEN = 3, 4, 4, 32

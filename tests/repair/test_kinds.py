@@ -16,10 +16,10 @@ from shoal.front.accounts.keys import Account, Accounts
 from shoal.front.errors import ApiError, IdLost
 from shoal.front.ids.records import IdempotencyRecord, Records
 from shoal.ledger import attestations
-from shoal.model.text.body import Defaults
 from shoal.repair.kinds import UNKNOWN, kind_of
 from shoal.store import backup, election, formats, identity
 from shoal.store.base import StoreAway
+from shoal.text.body import Defaults
 from tests.repair.rig import spoil
 from tests.store.test_backup import shoal_store
 

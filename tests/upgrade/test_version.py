@@ -22,10 +22,10 @@ from shoal.front.jobs import records as jobs
 from shoal.ledger import records as ledger
 from shoal.model import format as model_format
 from shoal.model.experts import work
-from shoal.model.text import transcript
-from shoal.model.text.body import REPLY_REVISION
 from shoal.store import election, identity, watermark
 from shoal.store.formats import FORMAT
+from shoal.text import transcript
+from shoal.text.body import REPLY_REVISION
 from shoal.version import __version__
 from shoal.wire import frames, messages
 from shoal.worker import identity as device_identity

@@ -6,10 +6,10 @@ from typing import NamedTuple, Protocol
 from shoal.api.completion import Completion, Heading
 from shoal.api.message import Message, error_object
 from shoal.api.response import Response
-from shoal.model.text.body import Kind
-from shoal.model.text.fields import Json
-from shoal.model.text.markup import Markup
-from shoal.model.text.transcript import ChoiceAnswer, Scored
+from shoal.text.body import Kind
+from shoal.text.fields import Json
+from shoal.text.markup import Markup
+from shoal.text.transcript import ChoiceAnswer, Scored
 
 
 class Format(Protocol):

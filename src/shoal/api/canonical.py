@@ -2,7 +2,7 @@
 
 import msgspec
 
-from shoal.model.text.body import Kind
+from shoal.text.body import Kind
 
 _MAY_CHANGE = {"stream", "stream_options", "model", "background"}  # In a retry.
 

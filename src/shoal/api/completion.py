@@ -8,10 +8,10 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-from shoal.model.text.body import REPLY_REVISION, Request
-from shoal.model.text.fields import Json
-from shoal.model.text.markup import Markup, Splitter, TextPart
-from shoal.model.text.transcript import ChoiceAnswer, Scored, characters_begun
+from shoal.text.body import REPLY_REVISION, Request
+from shoal.text.fields import Json
+from shoal.text.markup import Markup, Splitter, TextPart
+from shoal.text.transcript import ChoiceAnswer, Scored, characters_begun
 
 _TEXT_FIELDS = {"reasoning": "reasoning_content", "content": "content"}
 

@@ -4,8 +4,8 @@ from msgspec.structs import replace
 
 from shoal.api.request import continued_thought, parse_as_sent, parse_fields, with_long_decimals
 from shoal.api.response_request import CHAT_NAMES, as_chat_body, has_chat_names
-from shoal.model.text.body import Kind, Request
-from shoal.model.text.fields import Json, convert, decode_body
+from shoal.text.body import Kind, Request
+from shoal.text.fields import Json, convert, decode_body
 
 LAST_REVISION = 8  # That of 0.3.1. A later id is known by its body, and needs no earlier reading.
 

@@ -6,9 +6,9 @@ from dataclasses import dataclass, field
 import msgspec
 
 from shoal.api.completion import Heading, TokenUsage
-from shoal.model.text.fields import Json, TooLong
-from shoal.model.text.markup import NO_MARKUP, Markup, Splitter, TextPart
-from shoal.model.text.transcript import ChoiceAnswer, Scored
+from shoal.text.fields import Json, TooLong
+from shoal.text.markup import NO_MARKUP, Markup, Splitter, TextPart
+from shoal.text.transcript import ChoiceAnswer, Scored
 
 _DELTAS = {
     "reasoning": ("thinking_delta", "thinking"),

@@ -6,8 +6,8 @@ from typing import Any, Literal
 
 import msgspec
 
-from shoal.model.text.fields import Json, RequestError, check_nested, convert
-from shoal.model.text.thinking import BudgetTokens
+from shoal.text.fields import Json, RequestError, check_nested, convert
+from shoal.text.thinking import BudgetTokens
 
 OWN_NAMES = {
     "stop": "stop_sequences",

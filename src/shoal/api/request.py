@@ -9,8 +9,8 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from shoal.api import message_request, response_request
-from shoal.model.text.body import REPLY_REVISION, Extras, Kind, Request, Tools, Verbosity, with_options
-from shoal.model.text.chat_types import (
+from shoal.text.body import REPLY_REVISION, Extras, Kind, Request, Tools, Verbosity, with_options
+from shoal.text.chat_types import (
     ResponseFormat,
     SentMessage,
     Tool,
@@ -18,10 +18,10 @@ from shoal.model.text.chat_types import (
     check_places,
     is_read_anew,
 )
-from shoal.model.text.exact_bounds import with_exact_bounds, with_exact_nested
-from shoal.model.text.fields import Json, RequestError, check_fields, convert, decode_body
-from shoal.model.text.options import Options
-from shoal.model.text.thinking import BudgetTokens, with_plain_names
+from shoal.text.exact_bounds import with_exact_bounds, with_exact_nested
+from shoal.text.fields import Json, RequestError, check_fields, convert, decode_body
+from shoal.text.options import Options
+from shoal.text.thinking import BudgetTokens, with_plain_names
 
 MAX_MESSAGES = 2048
 MAX_STOPS = 4

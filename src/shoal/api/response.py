@@ -6,12 +6,12 @@ from dataclasses import dataclass, field
 import msgspec
 
 from shoal.api.completion import Heading, TokenUsage
-from shoal.model.text.body import Tools
-from shoal.model.text.chat_types import Function
-from shoal.model.text.exact_bounds import has_notes, without_notes
-from shoal.model.text.fields import Json
-from shoal.model.text.markup import NO_MARKUP, Markup, Splitter, TextPart
-from shoal.model.text.transcript import ChoiceAnswer, Scored
+from shoal.text.body import Tools
+from shoal.text.chat_types import Function
+from shoal.text.exact_bounds import has_notes, without_notes
+from shoal.text.fields import Json
+from shoal.text.markup import NO_MARKUP, Markup, Splitter, TextPart
+from shoal.text.transcript import ChoiceAnswer, Scored
 
 _EVENTS = {"reasoning": "reasoning_text", "content": "output_text", "call": "function_call_arguments"}
 _ID_PREFIXES = {"reasoning": "rs", "content": "msg", "call": "fc"}

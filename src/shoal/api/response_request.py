@@ -5,7 +5,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from shoal.model.text.fields import Json, RequestError, check_nested, convert
+from shoal.text.fields import Json, RequestError, check_nested, convert
 
 _STATELESS = "this server keeps no responses: send the whole conversation as 'input', with 'store' false"
 _REFUSED = ("messages", "n", "logprobs", "top_logprobs")

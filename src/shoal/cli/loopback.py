@@ -225,14 +225,14 @@ class LoopbackCluster:
         )
 
     def _find_model(self, source: str) -> Path:
-        from shoal.model.importing import find_or_import  # Slow to load.
+        from shoal.importing import find_or_import  # Slow to load.
 
         return find_or_import(source, self._folder / "models", self._say)
 
     def _last_model(self, model_dir: str) -> str:
         if (place := Path(model_dir := followed(model_dir, self._folder))).parent != self._folder / "models":
             return model_dir
-        from shoal.model.importing import reuse  # Slow to load.
+        from shoal.importing import reuse  # Slow to load.
 
         return str(reuse(place, self._say))
 

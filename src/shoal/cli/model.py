@@ -14,17 +14,17 @@ from shoal.cli.numbers import Number
 from shoal.cli.paths import GivenPath
 from shoal.config.ports import check_free
 from shoal.errors import BadInput
+from shoal.importing import import_model
+from shoal.importing.calibration import MAX_TEXT_CHARACTERS, calibrate
 from shoal.lab.seeded_store import seeded_store
 from shoal.model.format import MANIFEST_NAME, Model
-from shoal.model.importing import import_model
-from shoal.model.importing.calibration import MAX_TEXT_CHARACTERS, calibrate
-from shoal.model.text.probes import has_known_calls
-from shoal.model.text.tokenizer import Text
 from shoal.model.toy import make_seeded, make_toy
 from shoal.model.toy_text import toy_sample
 from shoal.model.toy_trunk import DEEPSEEK_V3
 from shoal.model.uploading import Uploader
 from shoal.system.texts import NOT_TEXT, decoded
+from shoal.text.probes import has_known_calls
+from shoal.text.tokenizer import Text
 
 _SHARE = Number(0, 1)
 _FOLDER = GivenPath(file_okay=False)

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from shoal.model.text.markup import TextPart
+from shoal.text.markup import TextPart
 
 
 class _Function(msgspec.Struct):

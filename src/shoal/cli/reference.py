@@ -25,19 +25,19 @@ from shoal.errors import BadInput
 from shoal.model.experts import expert, expert_numpy
 from shoal.model.experts.slices import Slice, view_tensors
 from shoal.model.format import Model, SliceInfo
-from shoal.model.reference import Reference
-from shoal.model.replaying import Replay, replay_all
 from shoal.model.slice_store import SliceStore
-from shoal.model.sweep import Kernels, Sweeper
-from shoal.model.text.body import Kind, Request
-from shoal.model.text.facts import ValueRefused
-from shoal.model.text.fields import MAX_BODY_BYTES
-from shoal.model.text.grammar import GrammarFailed, ParsersLost, Vocabulary
-from shoal.model.text.request import Resolved, check_grammar, choices, resolve_batch
 from shoal.model.toy_slices import ToySlice, is_seeded
 from shoal.model.trunk.forward import fastest_kernels
 from shoal.model.trunk.spec import NumpyTrunk
+from shoal.reference import Reference
+from shoal.reference.replaying import Replay, replay_all
+from shoal.reference.sweep import Kernels, Sweeper
 from shoal.system.cores import usable_cores
+from shoal.text.body import Kind, Request
+from shoal.text.facts import ValueRefused
+from shoal.text.fields import MAX_BODY_BYTES
+from shoal.text.grammar import GrammarFailed, ParsersLost, Vocabulary
+from shoal.text.request import Resolved, check_grammar, choices, resolve_batch
 
 MAX_RECORD_BYTES = 1 << 28
 

@@ -52,7 +52,7 @@ def command(
 
 def _find_drafter(source: str, folder: Path) -> Path:
     from shoal.engine.drafts.small_model import require_dense  # These are slow to load.
-    from shoal.model.importing import find_or_import
+    from shoal.importing import find_or_import
 
     found = find_or_import(source, folder / "models", click.echo)
     require_dense(Model.open(found))

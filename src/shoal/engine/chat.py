@@ -14,8 +14,8 @@ from shoal.engine.kv.sequence import Sequence, pages_for
 from shoal.engine.link import Link
 from shoal.engine.version import Version
 from shoal.model.arithmetic import Floats
-from shoal.model.text.sampler import Pick, Sampler
 from shoal.model.trunk.forward import PAGE_TOKENS
+from shoal.text.sampler import Pick, Sampler
 from shoal.wire.chat_messages import Start, Started, Token, Waiting
 from shoal.wire.peers import Message
 

@@ -1,7 +1,7 @@
 """A request's tokens, and how sure each is."""
 
-from shoal.model.text.sampler import Pick
 from shoal.model.trunk.sampling import FIRST_DIGEST
+from shoal.text.sampler import Pick
 
 
 class TokenBuffer:

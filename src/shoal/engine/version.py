@@ -3,10 +3,10 @@ from collections.abc import Iterable
 from itertools import takewhile
 
 from shoal.model.format import Model
-from shoal.model.text.fields import RequestError
-from shoal.model.text.grammar import Vocabulary
-from shoal.model.text.tokenizer import Text
 from shoal.model.trunk.client import TrunkClient, own_trunk
+from shoal.text.fields import RequestError
+from shoal.text.grammar import Vocabulary
+from shoal.text.tokenizer import Text
 
 log = logging.getLogger(__name__)
 

@@ -17,11 +17,11 @@ from shoal.front import errors
 from shoal.front.errors import ApiError
 from shoal.ingress.sites import Sites
 from shoal.model.format import Damaged
-from shoal.model.text.fields import MAX_BODY_BYTES, Json, RequestError
 from shoal.process.logs import without_quotes
 from shoal.runtime.silence import silence_timeout
 from shoal.runtime.tracebacks import drop_locals
 from shoal.store.base import StoreAway
+from shoal.text.fields import MAX_BODY_BYTES, Json, RequestError
 
 log = logging.getLogger(__name__)
 

@@ -10,8 +10,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from shoal.model.text.fields import RequestError
-from shoal.model.text.transcript import ChoiceAnswer
+from shoal.text.fields import RequestError
+from shoal.text.transcript import ChoiceAnswer
 
 MAX_REQUEST_BYTES, MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES = 128 << 20, 256 << 20, 1 << 30
 PROMPT_TOKEN_BYTES, TOKEN_BYTES, SCORE_BYTES, ALTERNATIVE_BYTES = 40, 120, 250, 20

@@ -15,9 +15,9 @@ from shoal.lab.folded import compute_sums, read_slice
 from shoal.model.arithmetic import Floats
 from shoal.model.expert_layers import ExpertLayers
 from shoal.model.format import Model
-from shoal.model.reference import ROWS_PER_PASS, run_experts
 from shoal.model.trunk.forward import KVCache, Trunk
 from shoal.model.trunk.sampling import sample
+from shoal.reference import ROWS_PER_PASS, run_experts
 
 KEPT_TURNS = 256
 

@@ -5,8 +5,8 @@ from importlib import resources
 
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
+from shoal.model.alphabet import byte_alphabet
 from shoal.model.format import ChatTemplate
-from shoal.model.text.tokenizer import byte_alphabet
 from shoal.model.trunk.noise import shuffled
 
 _SAMPLE_WORDS = 1024

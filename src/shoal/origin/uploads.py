@@ -18,7 +18,6 @@ from shoal.config.secrets import admin_key
 from shoal.errors import BadInput
 from shoal.model.format import MAX_MANIFEST_BYTES, Damaged, Manifest, Model
 from shoal.model.slice_store import SliceStore, SliceStoreAway
-from shoal.model.text.tokenizer import Text
 from shoal.model.trunk.weights import load_draft_layer, load_ends, load_layer
 from shoal.origin.library_writer import CHUNK_BYTES, Interrupted, LibraryWriter
 from shoal.origin.replicator import Replicator
@@ -27,6 +26,7 @@ from shoal.origin.slice_routes import FILE
 from shoal.process.role import Role
 from shoal.runtime.silence import silence_timeout
 from shoal.store.base import StoreAway
+from shoal.text.tokenizer import Text
 
 VERSION = "{version:[0-9a-f]{64}}"
 COMMIT_BODY_S = 30.0

@@ -17,11 +17,11 @@ from shoal.cluster.state import (
 )
 from shoal.config.settings import WORKING_KINDS, Address, Kind, load_settings
 from shoal.errors import BadInput
-from shoal.model.text.body import REPLY_REVISION
 from shoal.process.role import Role
 from shoal.steward.hub import Hub
 from shoal.steward.reachability import Reachability
 from shoal.store.base import Store
+from shoal.text.body import REPLY_REVISION
 from shoal.wire.chat_messages import FromEngine, Load, Watch
 from shoal.wire.cluster_map import Coordinator, Process
 from shoal.wire.peers import Dialer, Link

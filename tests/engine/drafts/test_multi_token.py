@@ -5,13 +5,13 @@ import pytest
 from shoal.engine.drafts.confidence import Confidence
 from shoal.engine.drafts.lookup import LookupDrafter
 from shoal.engine.plan.drafting import Drafting
-from shoal.model.reference import run_experts
-from shoal.model.text.options import Options
-from shoal.model.text.tokenizer import Text
 from shoal.model.toy import make_toy
 from shoal.model.trunk.forward import Trunk
 from shoal.model.trunk.multi_token import DraftStep
 from shoal.model.trunk.sampling import sample
+from shoal.reference import run_experts
+from shoal.text.options import Options
+from shoal.text.tokenizer import Text
 from tests.engine.fleet import Fleet, Pair
 from tests.promises.toys import HIDDEN, TEMPERATURE, TOP_K, TOP_P, Reply, weights
 

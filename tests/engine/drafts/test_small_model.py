@@ -10,9 +10,9 @@ from shoal.engine.drafts.background import ModelDrafter
 from shoal.engine.drafts.lookup import Lookup
 from shoal.engine.drafts.small_model import Reader, SmallModel
 from shoal.engine.drafts.translation import Spelled, Translator
+from shoal.importing import import_model
 from shoal.model.format import Model
-from shoal.model.importing import import_model
-from shoal.model.text.tokenizer import Text
+from shoal.text.tokenizer import Text
 from tests.clusters import TIMEOUT_S, chat, chat_body, eventually
 from tests.promises.toys import toy
 

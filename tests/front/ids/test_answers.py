@@ -14,8 +14,8 @@ from shoal.front.ids.answers import ANSWER_KEPT_S, Answers
 from shoal.front.ids.records import IdempotencyRecord
 from shoal.front.ids.sealing import Seal
 from shoal.front.traffic import Traffic
-from shoal.model.text.transcript import ChoiceAnswer
 from shoal.store.base import MAX_VALUE_BYTES
+from shoal.text.transcript import ChoiceAnswer
 from tests.front.scripted import TIMEOUT_S, Rig, chat, events, until
 
 ID_RECORD, SEAL = IdempotencyRecord(b"content", "version", "toy", 1, 0.0, "engine", None), Seal(bytes(64))

@@ -10,8 +10,8 @@ from shoal.front.engines.links import RemoteEngine
 from shoal.front.ids import records
 from shoal.front.ids.records import IdempotencyRecord, Records
 from shoal.front.requests import replies
-from shoal.model.text.body import Defaults
 from shoal.store.base import StoreAway, update
+from shoal.text.body import Defaults
 from shoal.wire.chat_messages import Start
 from tests.front.ids.test_request_ids import essence
 from tests.front.scripted import Rig, chat, events, until

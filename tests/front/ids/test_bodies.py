@@ -11,7 +11,7 @@ from shoal.api.canonical import canonical
 from shoal.api.request import parse_request
 from shoal.front.ids.sealing import Seal, Sealing
 from shoal.front.requests import completions
-from shoal.model.text.fields import RequestError
+from shoal.text.fields import RequestError
 from tests.front.ids.test_binding import hold
 from tests.front.scripted import Rig, chat, until
 

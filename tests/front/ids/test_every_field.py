@@ -3,7 +3,7 @@
 import itertools
 
 from shoal.api import request
-from shoal.model.text.chat_types import SentMessage
+from shoal.text.chat_types import SentMessage
 from tests.front.scripted import Rig, chat
 
 USER, SAID = {"role": "user", "content": "hello"}, {"role": "assistant", "content": "so"}

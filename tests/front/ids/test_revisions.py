@@ -8,7 +8,7 @@ import pytest
 
 from shoal.api.request import parse_request
 from shoal.front.requests import admission
-from shoal.model.text.body import Defaults
+from shoal.text.body import Defaults
 from tests.front.scripted import Rig, chat
 
 TOOLS = [{"type": "function", "function": {"name": "f"}}]

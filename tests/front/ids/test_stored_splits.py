@@ -5,11 +5,11 @@ import pytest
 from msgspec.structs import replace
 
 from shoal.front.ids.answers import Answers
-from shoal.model.text.body import Defaults
-from shoal.model.text.dialect import TAGGED
-from shoal.model.text.markup import Splitter
-from shoal.model.text.transcript import ChoiceAnswer
 from shoal.store.base import update
+from shoal.text.body import Defaults
+from shoal.text.dialect import TAGGED
+from shoal.text.markup import Splitter
+from shoal.text.transcript import ChoiceAnswer
 from tests.front.ids.test_answers import ID_RECORD, SEAL, kept  # noqa: F401
 from tests.front.scripted import TIMEOUT_S
 from tests.model.grammars import generate, script

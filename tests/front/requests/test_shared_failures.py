@@ -10,10 +10,10 @@ from shoal.front.errors import ApiError
 from shoal.front.ids import records
 from shoal.front.requests import grammars
 from shoal.front.requests.grammars import Grammars
-from shoal.model.text.grammar import ParsersLost
-from shoal.model.text.options import Options
 from shoal.runtime.tracebacks import drop_locals
 from shoal.store.base import StoreAway
+from shoal.text.grammar import ParsersLost
+from shoal.text.options import Options
 from tests.front.scripted import TIMEOUT_S, Rig, chat
 
 

@@ -21,9 +21,9 @@ from shoal.front.ids.records import Records
 from shoal.front.ids.sealing import Seal
 from shoal.front.requests import admission, events, prompts, replies, senders
 from shoal.front.weights import MAX_ACCOUNT_BYTES, MAX_FRONT_BYTES, Weight
-from shoal.model.text.fields import RequestError
-from shoal.model.text.grammar import Vocabulary
-from shoal.model.text.request import resolve_batch
+from shoal.text.fields import RequestError
+from shoal.text.grammar import Vocabulary
+from shoal.text.request import resolve_batch
 from tests.front.jobs.test_one_id import charges  # noqa: F401
 from tests.front.scripted import TIMEOUT_S, chat, until
 

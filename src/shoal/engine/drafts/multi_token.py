@@ -16,8 +16,8 @@ from shoal.engine.remote.bundles import Bundles
 from shoal.engine.remote.routes import Routes
 from shoal.engine.rules import MODULE_CHANCES
 from shoal.model.arithmetic import Floats
-from shoal.model.text.sampler import Pick
 from shoal.model.trunk.sampling import sample
+from shoal.text.sampler import Pick
 
 
 class Chain(Pass, kw_only=True):

@@ -15,7 +15,7 @@ from shoal.engine.drafter import Guess
 from shoal.engine.rules import SAME_WORD_CHANCE
 from shoal.errors import BadInput
 from shoal.model.format import Model
-from shoal.model.text.template import compile_template
+from shoal.text.template import compile_template
 
 _SAID = "\uf8ff"  # Stands for a message's text in a template.
 

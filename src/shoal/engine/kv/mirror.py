@@ -13,7 +13,7 @@ from shoal.engine.kv.sequence import FirstStart, Sequence
 from shoal.engine.link import Link
 from shoal.engine.rules import Rules
 from shoal.engine.version import Version
-from shoal.model.text.sampler import Pick
+from shoal.text.sampler import Pick
 from shoal.wire.peers import Message
 
 

@@ -6,10 +6,10 @@ from operator import attrgetter
 
 from shoal.engine.kv.sequence import Sequence, SharedPage, pages_for
 from shoal.engine.rules import LEAST_AWAITED_TOKENS
-from shoal.model import page_hashes
-from shoal.model.text.sampler import Pick
 from shoal.model.trunk.forward import PAGE_TOKENS
 from shoal.model.trunk.sampling import FIRST_DIGEST
+from shoal.text import page_hashes
+from shoal.text.sampler import Pick
 from shoal.wire.chat_messages import FindPrefixes, FoundPrefixes, Match
 
 _tokens_of = attrgetter("tokens")

@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 from shoal.engine.token_buffer import TokenBuffer
 from shoal.engine.version import Version
-from shoal.model import page_hashes
-from shoal.model.text.options import PLAIN, Options
 from shoal.model.trunk.forward import PAGE_TOKENS
+from shoal.text import page_hashes
+from shoal.text.options import PLAIN, Options
 
 
 class SharedPage:

@@ -18,8 +18,8 @@ from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.remote.routes import Routes
 from shoal.engine.rules import Rules
 from shoal.engine.version import Version
-from shoal.model.text.options import Options
-from shoal.model.text.sampler import Pick
+from shoal.text.options import Options
+from shoal.text.sampler import Pick
 from shoal.wire.chat_messages import Failed, Load, Mirror, Queued, Start, Started, Stop
 
 

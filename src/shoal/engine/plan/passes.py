@@ -19,8 +19,8 @@ from shoal.engine.remote.bundles import Bundles
 from shoal.engine.remote.routes import Routes
 from shoal.engine.rules import Rules
 from shoal.engine.run.batch import Batch, take_back
-from shoal.model.text.sampler import Pick
 from shoal.model.trunk.forward import PAGE_TOKENS
+from shoal.text.sampler import Pick
 
 
 class Events(Protocol):

@@ -11,11 +11,11 @@ from shoal.engine.chat import Lead, Pass
 from shoal.engine.drafts.multi_token import Chain
 from shoal.engine.version import Version
 from shoal.model.arithmetic import Floats
-from shoal.model.text.facts import ValueRefused
-from shoal.model.text.grammar import GrammarFailed
-from shoal.model.text.sampler import Pick
 from shoal.model.trunk.arena import DRAFT_HEAD, FIELDS, FIRST, FOLLOW_ITSELF, FOLLOW_MODEL, HEAD, ORDER
 from shoal.model.trunk.client import TrunkClient
+from shoal.text.facts import ValueRefused
+from shoal.text.grammar import GrammarFailed
+from shoal.text.sampler import Pick
 
 log = logging.getLogger(__name__)
 

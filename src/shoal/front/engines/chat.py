@@ -24,11 +24,11 @@ from shoal.front.engines.prefix_search import FRESH_S, PrefixSearch, PromptHashe
 from shoal.front.ids import legacy
 from shoal.front.ids.checkpoints import ReplyProgress
 from shoal.front.traffic import Traffic
-from shoal.model.text.fields import RequestError, TooLong
-from shoal.model.text.grammar import GrammarFailed
-from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
 from shoal.model.trunk.sampling import FIRST_DIGEST
 from shoal.runtime.chores import Chores
+from shoal.text.fields import RequestError, TooLong
+from shoal.text.grammar import GrammarFailed
+from shoal.text.transcript import ChoiceAnswer, Scored, Transcript
 from shoal.wire.chat_messages import Failed, Match, Mirror, Start, Started, Token
 
 OnPiece = Callable[[str, Scored | None], None]

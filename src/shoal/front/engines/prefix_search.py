@@ -17,10 +17,10 @@ import msgspec
 
 from shoal.front.engines.choice import POPULAR_CHATS, Wish
 from shoal.front.engines.links import Engines, RemoteEngine
-from shoal.model import page_hashes
-from shoal.model.text.body import Request
-from shoal.model.text.request import Resolved
 from shoal.model.trunk.kv_cache import PAGE_TOKENS
+from shoal.text import page_hashes
+from shoal.text.body import Request
+from shoal.text.request import Resolved
 from shoal.wire.chat_messages import FindPrefixes, FoundPrefixes, Match
 
 OPENING_LENGTH = 1024  # Of a plain prompt, in characters or tokens.

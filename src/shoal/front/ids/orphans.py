@@ -10,9 +10,9 @@ import secrets
 
 import msgspec
 
-from shoal.model.text.body import REPLY_REVISION
 from shoal.store.base import Store, StoreAway
 from shoal.store.sound import scan_sound
+from shoal.text.body import REPLY_REVISION
 
 KEPT_S = 60.0
 MAX_ORPHANS = 10_000

@@ -13,7 +13,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
 from shoal.front.ids.signed import SIGNATURE_BYTES, SignedId
-from shoal.model.text.body import Request
+from shoal.text.body import Request
 
 SEED_BITS = 53  # JavaScript holds no larger integer.
 

@@ -11,7 +11,7 @@ from shoal.front.charges import Meter
 from shoal.front.errors import ApiError, Unreadable
 from shoal.front.http import as_api_error
 from shoal.front.requests.trace import Trace
-from shoal.model.text.transcript import Transcript
+from shoal.text.transcript import Transcript
 
 STARTING, ACCOUNT_STARTING = 16, 4  # Attempts at once that no engine has taken yet.
 FIRST_PAUSE_S, MAX_PAUSE_S = 1.0, 8.0

@@ -20,7 +20,7 @@ from shoal.front.jobs.records import BatchJob, Content, File, QueueEntry
 from shoal.front.jobs.requester import Reply, Requester
 from shoal.front.jobs.runner import Runner
 from shoal.front.jobs.storage import PART_BYTES, Storage, file_gone, not_found, persistently
-from shoal.model.text.body import Kind
+from shoal.text.body import Kind
 
 MAX_RUNNING_LINES = 256  # Of one account, if its limit on chats is no lower.
 # Results are stored this often, and ever less often: each write lists all of the batch's parts.

@@ -24,7 +24,7 @@ from shoal.front.jobs.records import CANCELLED, BatchJob, File, Name, key_of, ke
 from shoal.front.jobs.runner import MAX_JOBS
 from shoal.front.jobs.storage import even_if_cancelled, not_found
 from shoal.front.requests.exchange import deadline_of, id_of
-from shoal.model.text.fields import RequestError
+from shoal.text.fields import RequestError
 
 DEFAULT_PAGE = 20
 CLOSING_SHARE, MAX_CLOSING_S = 0.25, 120.0  # Of its deadline, kept for the errors of the lines that are left.

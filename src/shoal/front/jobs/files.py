@@ -24,8 +24,8 @@ from shoal.front.jobs.lines import MAX_FILE_BYTES, Splitter, check_format
 from shoal.front.jobs.records import BatchJob, Claim, Content, File, Name, key_of, keys_of, new_id
 from shoal.front.jobs.storage import PART_BYTES, YIELD_POLL_S, YIELD_S, Storage, even_if_cancelled, not_found
 from shoal.ingress.fair_queue import has_room
-from shoal.model.text.fields import RequestError, convert
 from shoal.store.base import StoreAway
+from shoal.text.fields import RequestError, convert
 
 KEPT_S = 7 * 86_400
 MAX_STORED_BYTES = 2 << 30  # Of all files. An account may hold as much as it leaves free.

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from shoal.api.canonical import raw_fields
 from shoal.front.errors import ApiError
-from shoal.model.text.fields import MAX_BODY_BYTES, Json, RequestError, decode_body
+from shoal.text.fields import MAX_BODY_BYTES, Json, RequestError, decode_body
 
 MAX_FILE_BYTES = 200 << 20
 MAX_LINES = 50_000

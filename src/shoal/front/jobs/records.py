@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.client import MAX_DEADLINE_S
-from shoal.model.text.transcript import ChoiceAnswer
+from shoal.text.transcript import ChoiceAnswer
 
 JOB_BYTES = 64 << 10
 CANCELLED = "cancelled"

@@ -26,10 +26,10 @@ from shoal.front.requests.admission import Admission
 from shoal.front.requests.attempt import Attempt, Listener
 from shoal.front.requests.replies import Replies
 from shoal.front.requests.trace import Trace
-from shoal.model.text.body import Kind, Request
-from shoal.model.text.fields import RequestError
-from shoal.model.text.transcript import ChoiceAnswer, Transcript
 from shoal.process.role import Role
+from shoal.text.body import Kind, Request
+from shoal.text.fields import RequestError
+from shoal.text.transcript import ChoiceAnswer, Transcript
 
 CHATS_POLL_S, KEY_POLL_S = 0.1, 0.5
 

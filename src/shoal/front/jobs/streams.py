@@ -18,7 +18,7 @@ from shoal.front.jobs.records import ResponseJob
 from shoal.front.jobs.runner import Runner
 from shoal.front.requests.events import EventStream
 from shoal.ingress.fair_queue import has_room
-from shoal.model.text.transcript import ChoiceAnswer, Transcript
+from shoal.text.transcript import ChoiceAnswer, Transcript
 
 MAX_STREAMS = 20_000  # An account may have as many as it leaves free.
 MAX_JOB_STREAMS = 8

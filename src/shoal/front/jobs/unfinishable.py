@@ -20,10 +20,10 @@ from shoal.front.jobs.batch_runs import KINDS
 from shoal.front.jobs.lines import Entries, Splitter
 from shoal.front.jobs.records import BatchJob, ResponseJob
 from shoal.front.jobs.storage import Storage
-from shoal.model.text.body import Kind, Request
-from shoal.model.text.fields import RequestError
-from shoal.model.text.request import REVISION_OF_SHIELD, revision_of_tools
 from shoal.store.base import Store
+from shoal.text.body import Kind, Request
+from shoal.text.fields import RequestError
+from shoal.text.request import REVISION_OF_SHIELD, revision_of_tools
 
 _LIKE_A_SPECIAL_TOKEN = re.compile(r"<[^\s<>]+>|\[/?\w+\]")  # Only its model knows the real ones.
 

@@ -14,9 +14,9 @@ from shoal.front.ids.records import request_key
 from shoal.front.ids.signed import NONCE_BYTES, SignedId, new_nonce
 from shoal.front.requests.trace import Trace
 from shoal.front.weights import Weight
-from shoal.model.text.body import Request
-from shoal.model.text.fields import RequestError
-from shoal.model.text.transcript import ChoiceAnswer, Transcript
+from shoal.text.body import Request
+from shoal.text.fields import RequestError
+from shoal.text.transcript import ChoiceAnswer, Transcript
 
 
 class Step(enum.Enum):

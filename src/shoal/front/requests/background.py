@@ -5,7 +5,7 @@ import contextlib
 import msgspec
 
 from shoal.api.canonical import raw_fields
-from shoal.model.text.fields import RequestError
+from shoal.text.fields import RequestError
 
 
 def without_background(body: bytes) -> bytes | None:

@@ -33,10 +33,10 @@ from shoal.front.requests.senders import StreamSender, WholeSender
 from shoal.front.requests.trace import Trace
 from shoal.front.weights import Weight, weigh_body
 from shoal.ingress.strangers import Visit
-from shoal.model.text.body import Kind, Request
-from shoal.model.text.fields import RequestError
 from shoal.process.role import Role
 from shoal.runtime.tracebacks import drop_locals
+from shoal.text.body import Kind, Request
+from shoal.text.fields import RequestError
 
 MAX_OPEN_REQUESTS = 20_000
 

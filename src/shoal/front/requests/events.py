@@ -19,8 +19,8 @@ from aiohttp.http import StreamWriter
 
 from shoal.ingress.arrival import taken_bytes, untaken_bytes
 from shoal.ingress.port import UNREAD_S
-from shoal.model.text.fields import Json
 from shoal.runtime.silence import silence_timeout
+from shoal.text.fields import Json
 
 KEEP_ALIVE_TICKS = 2
 MAX_UNREAD_BYTES = 4 << 20

@@ -23,7 +23,7 @@ from shoal.front.requests.attempt import Attempt
 from shoal.front.requests.events import EventStream, OpenResponse
 from shoal.front.requests.trace import TIMING_HEADER, Trace
 from shoal.ingress.strangers import Visit
-from shoal.model.text.fields import Json
+from shoal.text.fields import Json
 
 # The error has to reach the client before the deadline, and a busy front's timers are late by a turn.
 EARLY_SHARE, MIN_EARLY_S, MAX_EARLY_S = 0.1, 0.25, 1.0

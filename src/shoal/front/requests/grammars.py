@@ -7,11 +7,11 @@ from functools import partial
 
 from shoal.front import errors
 from shoal.front.cache import Cache
-from shoal.model.text.body import Request
-from shoal.model.text.fields import RequestError
-from shoal.model.text.grammar import MAX_LOSSES, TIMEOUT_S, ParsersLost, Vocabulary
-from shoal.model.text.request import Resolved, check_grammar
 from shoal.runtime.threads import WatchedThreads
+from shoal.text.body import Request
+from shoal.text.fields import RequestError
+from shoal.text.grammar import MAX_LOSSES, TIMEOUT_S, ParsersLost, Vocabulary
+from shoal.text.request import Resolved, check_grammar
 
 AT_ONCE = 32
 AT_ONCE_FOR_AN_ACCOUNT = 8

@@ -16,11 +16,11 @@ from shoal.front.cache import Cache
 from shoal.front.engines.links import Engines
 from shoal.front.engines.prefix_search import PromptHashes, hashes_of
 from shoal.front.requests.grammars import Grammars
-from shoal.model.text.body import Request
-from shoal.model.text.fields import TooLong
-from shoal.model.text.grammar import Vocabulary
-from shoal.model.text.request import Resolved, resolve_batch
 from shoal.runtime.threads import WatchedThreads
+from shoal.text.body import Request
+from shoal.text.fields import TooLong
+from shoal.text.grammar import Vocabulary
+from shoal.text.request import Resolved, resolve_batch
 
 INLINE_BYTES = 2048
 ORDINARY_BYTES = 32 << 10  # Larger bodies have threads of their own, so that these never wait behind them.

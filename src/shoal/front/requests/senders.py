@@ -12,8 +12,8 @@ from shoal.front.http import json_response
 from shoal.front.requests.attempt import Attempt, Listener
 from shoal.front.requests.events import TEXT_PLACE, EventStream, PaddedJson
 from shoal.front.requests.exchange import Exchange
-from shoal.model.text.markup import NO_MARKUP
-from shoal.model.text.transcript import ChoiceAnswer, Scored, Transcript
+from shoal.text.markup import NO_MARKUP
+from shoal.text.transcript import ChoiceAnswer, Scored, Transcript
 
 SILENT_S = 45.0  # How long a whole reply's headers wait. nginx gives up on silence after 60 s.
 LARGE_BYTES = 256 << 10  # A whole reply that weighs more is sent as it is made.

@@ -6,12 +6,12 @@ from pathlib import Path
 from shoal.cluster.library import Library
 from shoal.config.secrets import Secrets
 from shoal.config.settings import Settings
+from shoal.importing.calibration import calibrate
 from shoal.lab import folded
 from shoal.lab.scenario import Publish, Scenario
 from shoal.model.experts.proof import Checker
 from shoal.model.experts.slices import view_tensors
 from shoal.model.format import Model
-from shoal.model.importing.calibration import calibrate
 from shoal.model.toy import make_toy, vary_toy
 from shoal.model.toy_text import toy_sample
 

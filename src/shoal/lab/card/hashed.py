@@ -19,7 +19,6 @@ from numpy.typing import NDArray
 from shoal.lab.folded import compute_sums, read_slice
 from shoal.model.arithmetic import Floats, hadamard_block, sigmoid_table
 from shoal.model.format import Architecture, Model
-from shoal.model.reference import Reference, run_experts
 from shoal.model.toy_text import toy_words
 from shoal.model.toy_trunk import HEAD_GAIN, NEVER, ROUTER_GAIN
 from shoal.model.trunk.forward import fastest_kernels
@@ -29,6 +28,7 @@ from shoal.model.trunk.primitives import sigmoid
 from shoal.model.trunk.routing import sigmoid_picks
 from shoal.model.trunk.spec import depths_of, routed_type
 from shoal.model.trunk.weights import Weights
+from shoal.reference import Reference, run_experts
 
 WINDOWS, PICKS = 1 << 20, 1 << 12  # As in native/card.c.
 VALUE_RMS = 33  # Of Gaussian values, where a row's largest is 127.

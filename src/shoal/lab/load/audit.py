@@ -13,10 +13,10 @@ from shoal.lab.folded import compute_sums, read_slice
 from shoal.lab.load.records import Conversation, Findings, Stream, Turn
 from shoal.lab.scenario import Card
 from shoal.model.format import Model
-from shoal.model.reference import Reference
-from shoal.model.text.request import Request
 from shoal.model.toy import toy_words
 from shoal.model.trunk.forward import fastest_kernels
+from shoal.reference import Reference
+from shoal.text.request import Request
 
 MAX_EXAMPLES = 10
 # NumPy would take hours over a larger or wider trunk, so the C kernels stand in for it.
