@@ -9,13 +9,27 @@ One that never finished had a single disk, so losing that made up to 30 s of it 
 
 Readings can be merged by anyone, late and twice. So a second copy needs no agreement on who owns it, and no confirmation.
 
-- Each front has a **keeper**: a front of another coordinator, chosen by a hash among those that it hears. It sends changed readings there at once, and then at most every 10 ms. They go as gossip, by the keeper's own engine, which now passes such a message to that front alone.
+- Each front has a **keeper**: a front of another coordinator, chosen by a hash among those that it hears. It sends changed readings there in the loop's next turn. They go as gossip, by the keeper's own engine, which now passes such a message to that front alone.
 - Once a second it sends all that the store lacks. That makes up for lost messages, drops what the store has, and shows that it lives.
 - The keeper appends the bytes to a file, unread. If their owner is silent for 5 s, it merges them into the pages. A wrong guess adds nothing.
 - A copy is named by its owner's process, so a front that comes back with an empty disk replaces none.
 - A front that hears no other coordinator writes its copy into one record of the store, at most every 0.1 s, and the sweep merges that. This is for a lone coordinator under `store_uri`. With SQLite the store shares its disk, so nothing is written.
 
 While all is well, the store gets no call for any of this but one scan in each sweep, and no token waits.
+
+## What it gains and costs
+
+`benchmarks.front.lost_disk` has three real coordinators on MongoDB, with engines that compute nothing. One front has 600 streams and 1,000 tokens a second, evenly spread, so that few share a message. After about 25 s its coordinator is killed for good.
+These are two alternating runs of each, on four cores of a crowded machine.
+
+| Copies | Tokens not charged, of about 25,500 | That front, cores | The other two fronts | All three engines |
+| --- | --- | --- | --- | --- |
+| None | 2,025 and 2,551 | 0.22, 0.20 | 0.04, 0.03 | 0.27, 0.24 |
+| At most every 10 ms | 2 and 9, and 13 in an earlier run | 0.20, 0.19 | 0.07, 0.07 | 0.25, 0.22 |
+| **At once** | **0 and 0** | 0.24, 0.24 | 0.12, 0.12 | 0.29, 0.29 |
+
+The first version paused for 10 ms. Sending at once costs about 150 µs a token in all, where the pause cost 30, most of it at the keeper. A real token takes 60 rows of 450 µs, so that is 0.6% (derived).
+And a cluster with 64 fronts has about one token in 10 ms at each, so the pause would have saved it little. It was deleted.
 
 ## Options that were not built
 

@@ -3,6 +3,7 @@
 Its keeper is a front of another coordinator, which charges it if its owner falls silent. Without such a
 front it is one record in the store, which the sweep charges. No token waits for either. A copy that is
 charged needlessly adds nothing, since pages take each reading only as far as it is news.
+See journal/copies-of-readings.md.
 """
 
 import asyncio
@@ -27,7 +28,6 @@ from shoal.system.durable import write_private
 
 log = logging.getLogger(__name__)
 
-SEND_PAUSE_S = 0.01  # Between messages to a keeper. journal/copies-of-readings.md has what they cost.
 WRITE_PAUSE_S, WRITTEN_BYTES_PER_S = 0.1, 1 << 20  # Between writes, to a keeper's disk or to the store.
 SILENT_S = 5.0  # An owner sends its whole copy every second.
 SUFFIX = ".copy"
@@ -48,15 +48,14 @@ class Copier:
         self._unsent: set[Meter] = set()
         self._route: Route | None = None  # By which its keeper has had a whole copy since the last tick.
         self._has_copy = False  # A keeper has some of its readings.
-        self._is_due, self._sent_s = False, 0.0
+        self._is_due = False  # The changes of one turn of the loop share a message.
         self._is_unkept = asyncio.Event()  # Some change has gone to no keeper.
 
     def note(self, meter: Meter) -> None:
         self._unsent.add(meter)
         if not self._is_due:
             self._is_due = True
-            wait_s = self._sent_s + SEND_PAUSE_S - time.monotonic()
-            asyncio.get_running_loop().call_later(max(wait_s, 0.0), self._send_news)
+            asyncio.get_running_loop().call_soon(self._send_news)
 
     def tick(self) -> None:
         """A whole copy makes up for lost messages, and drops what the store has."""
@@ -78,7 +77,6 @@ class Copier:
         self._send()
 
     def _send(self) -> None:
-        self._sent_s = time.monotonic()
         if route := self._gossip.route_to_keeper():
             is_whole = route != self._route
             block = readings.block(each.reading for each in (self._meters if is_whole else self._unsent))
