@@ -27,6 +27,7 @@ from shoal.deploy.local import SHOAL, ProcessGroup
 from shoal.front.accounts import legacy, use_records
 from shoal.front.charges import Cost, Page
 from shoal.front.ids import checkpoints, records
+from shoal.front.ids.answers import _answer_key
 from shoal.front.ids.legacy import PAID_PROMPT
 from shoal.front.ids.records import request_key
 from shoal.front.requests.admission import _chat_key
@@ -59,6 +60,8 @@ def _left_of(account: str, file: Path) -> str:
     value = backup.read(file, records.PREFIX + key)
     if not value or not (bound := records._decode(value)).version:
         return "no bound id"
+    if backup.read(file, _answer_key(key, bound.created_s)):
+        return "an answer"
     kept = (msgspec.msgpack.decode(each) for each in _records(file, checkpoints.PREFIX).values())
     has_checkpoint = any(_chat_key(key, bound, 0) in each["replies"] for each in kept)
     return "a checkpoint" if has_checkpoint else "no checkpoint"
@@ -189,6 +192,7 @@ class Payers(Story):
             wrong += charged[name] != old + cost.price or (cost.tokens > 0 and claimed + cost.price < price)
             left = _left_of(name, before)
             wrong += left == "a checkpoint" and cost.tokens > 0 and cost.prompt != PAID_PROMPT
+            wrong += left == "an answer" and cost.price > 0
             if charged[name] != price:
                 print(f"{name}, {when}: {charged[name] - price:+} of {price}; 0.3.1 counted {old}", end=" ")
                 print(f"and called {claimed} paid, with {left}; since then {cost.price}")
