@@ -148,6 +148,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 
 - [Membership, the map, and placing cells](membership.md)
 - [Failover](failover.md)
+- [Fleets: several models and regions on one store](fleets.md)
 - [Damaged files and hung roles](damage-and-hangs.md)
 - [Evening out the engines](slow-engines.md)
 - [Work leaves a coordinator that limps](limping-coordinators.md)

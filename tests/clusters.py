@@ -204,6 +204,7 @@ class Cluster:
             time.sleep(0.05)
         index = json.loads(index_file.read_text())
         self.model_dir = Path(index["model_dir"])
+        self.model_dirs = list(map(Path, index.get("model_dirs", [self.model_dir])))
         self.coordinators, self.workers = index["coordinators"], index["workers"]
         self.urls = [coordinator["url"] for coordinator in self.coordinators]
         self.url = self.urls[0]

@@ -4,7 +4,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from shoal.cli import loopback
+from shoal.cli import local_fleet, loopback
 from shoal.cli.loopback import LoopbackCluster, Wishes
 from shoal.cli.resuming import read_choices
 from shoal.config.ports import reserve_ports
@@ -58,11 +58,11 @@ async def test_a_model_that_was_not_published_is_not_the_next_runs_choice(tmp_pa
     monkeypatch.setattr(LocalCoordinator, "pgid", 0)
     monkeypatch.setattr(loopback, "Reaper", Mock())
     monkeypatch.setattr(loopback, "wait_until_ready", AsyncMock(return_value={"wanted": None}))
-    monkeypatch.setattr(loopback, "publish", AsyncMock(side_effect=BadInput("the disk is full")))
+    monkeypatch.setattr(local_fleet, "publish", AsyncMock(side_effect=BadInput("the disk is full")))
     other = make_toy(tmp_path / "other").files.parent
-    for model in None, str(other):
+    for models in [], [str(other)]:
         with pytest.raises(BadInput, match="disk is full"):
-            await LoopbackCluster(tmp_path / "up", Wishes(port=0, workers=0, model=model), print).start()
+            await LoopbackCluster(tmp_path / "up", Wishes(port=0, workers=0, models=models), print).start()
     assert read_choices(tmp_path / "up" / "choices.json").model_dir == str(tmp_path / "up" / "model")
 
 

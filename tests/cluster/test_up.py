@@ -6,7 +6,7 @@ import subprocess
 import aiohttp
 import pytest
 
-from shoal.cli.loopback import worker_budget_bytes
+from shoal.cli.local_fleet import worker_budget_bytes
 from shoal.config.ports import reserve_ports
 from shoal.config.settings import load_settings
 from shoal.deploy.local import SHOAL

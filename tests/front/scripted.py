@@ -351,6 +351,8 @@ class Rig:
             counts=SharedCounts(),
             map=None,
             uncovered=[],
+            fleets=(),
+            neighbours={},
             confirmed_at=-math.inf,
             bans=Bans(),
             hand_over=None,

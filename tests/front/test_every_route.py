@@ -28,6 +28,7 @@ NOTHING_TO_HOLD = {
     "/v1/batches/{id}/cancel",
     "/v1/deeds/{device}/{key}",
     "/v1/job-pause",
+    "/fleets/use",
 }
 
 

@@ -50,7 +50,7 @@ async def test_a_publish_counts_only_if_its_operator_waits_for_the_keys(store, t
     model = make_toy(tmp_path / "toy", layers=1)
     request = Mock(match_info={"version": model.version}, read=AsyncMock(return_value=b""))
     request.transport.is_closing.return_value = False
-    role = SimpleNamespace(store=store, settings=SimpleNamespace(slice_store=""))
+    role = SimpleNamespace(store=store, settings=SimpleNamespace(slice_store="", fleet="main"))
     writer = SimpleNamespace(verify=AsyncMock(), library=SimpleNamespace(model=lambda version: model))
     uploads = Uploads(role, writer, SimpleNamespace(install=install))
     uploads._authorize = AsyncMock()

@@ -45,7 +45,10 @@ async def test_a_publish_changes_only_the_cluster_that_it_is_for(
     monkeypatch.setattr(uploads, "is_replaced", AsyncMock(return_value=False))
     for route in "_offer", "_commit":
         monkeypatch.setattr(uploads.Uploads, route, take)
-    role, app = SimpleNamespace(store=store, settings=SimpleNamespace(dir=tmp_path)), web.Application()
+    role, app = (
+        SimpleNamespace(store=store, settings=SimpleNamespace(dir=tmp_path, fleet="main")),
+        web.Application(),
+    )
     app.add_subapp("/publish", uploads.Uploads(role, Mock(), Mock()).app)
     async with TestServer(app) as origin:
         url = str(origin.make_url("/publish"))

@@ -128,7 +128,7 @@ def test_under_any_cuts_a_successor_keeps_the_lead(world):
 
 def test_it_calls_no_slice_uncovered_while_one_that_it_does_not_hear_is_alive(world):
     market = SimpleNamespace(uncovered=lambda version: [SimpleNamespace(name="a slice")])
-    leader = Leader(SimpleNamespace(settings=SimpleNamespace(name="a")), None, 1, market, None)
+    leader = Leader(SimpleNamespace(settings=SimpleNamespace(name="a", fleet="main")), None, 1, market, None)
     leader._planner, leader._market_rebuilt = world.planner, True
     leader._followed = SimpleNamespace(serving="v1")
     assert leader.uncovered() == ["a slice"]

@@ -9,7 +9,9 @@ from shoal.wire.chat_messages import Load
 def test_a_version_stays_busy_while_the_engine_that_ran_it_restarts_and_loads_it_again(monkeypatch):
     monkeypatch.setattr(CoordinatorHeartbeat, "_processes", lambda self, kind: [])
     heartbeat = CoordinatorHeartbeat(
-        SimpleNamespace(settings=SimpleNamespace(name="a", origin_gbit=1), security=None), None, None
+        SimpleNamespace(settings=SimpleNamespace(name="a", fleet="main", origin_gbit=1), security=None),
+        None,
+        None,
     )
     busy = []
     for versions, context in [(["old"], {"old": 9}), ([], {}), ([], {"new": 9}), ([], {"new": 9, "old": 9})]:

@@ -17,12 +17,12 @@ class Steward:
         self.hear, self.told = {}, {"view": [], "state": []}
         monkeypatch.setattr(hub, "StewardLink", self._dial)
         settings = SimpleNamespace(name="a", store_members=self.addresses)
-        self.hub = hub.Hub(SimpleNamespace(settings=settings, security=None), None, None, None)
+        self.hub = hub.Hub(SimpleNamespace(settings=settings, stewards_security=None), None, None, None)
         for audience, told in self.told.items():
             self.hub._receive(type("Link", (), {"send": staticmethod(told.append)})(), Follow(audience))
 
     def follow(self, leader):
-        self.hub.dial_peers(SimpleNamespace(map=SimpleNamespace(leader=leader), addresses=self.addresses))
+        self.hub.dial_peers(SimpleNamespace(map=SimpleNamespace(leader=leader), all_addresses=self.addresses))
 
     def _dial(self, host, port, security, follow, hear):
         self.hear[host] = hear

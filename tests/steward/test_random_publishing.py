@@ -41,7 +41,7 @@ class Records(dict):
             self[key] = Record(value, edition + 1)
         return is_current
 
-    async def scan(self, prefix):
+    async def scan(self, prefix, after="", limit=None):
         return [(key, record) for key, record in self.items() if key.startswith(prefix)]
 
 
@@ -57,8 +57,10 @@ class Phones(Bazaar):
 
 
 def manifest(version):
-    shape = SimpleNamespace(layers=1, draft_layers=0)
-    return SimpleNamespace(slices=MODELS[version], arithmetic=1, draft_layers=[], architecture=shape)
+    shape = SimpleNamespace(layers=1, draft_layers=0, context=8)
+    return SimpleNamespace(
+        name="toy", slices=MODELS[version], arithmetic=1, draft_layers=[], architecture=shape
+    )
 
 
 class Cluster:

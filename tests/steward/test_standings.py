@@ -45,7 +45,8 @@ async def test_a_dispatcher_hears_of_folded_and_recent_work_and_of_no_other_devi
     market = MarketService(7, SECURITY, lambda: True)
     cluster_map = ClusterMap(7, 1, "c", [], [], [await dispatcher.start("0")], [Cell(0, ("0",))], ["a"], "a")
     market.follow(cluster_map, {"a": SimpleNamespace(draft_layers=[], slices=layers(1, 2), arithmetic=1)})
-    term = asyncio.create_task(Leader(None, store.client(network), 7, market, None).run())
+    role = SimpleNamespace(settings=SimpleNamespace(fleet="main"))
+    term = asyncio.create_task(Leader(role, store.client(network), 7, market, None).run())
     async with asyncio.timeout(TIMEOUT_S):
         assert await dispatcher.inbox.get() == Lead(7)
         while dispatcher.inbox.empty():

@@ -312,6 +312,7 @@ def state_in_epoch(version, epoch, serial, begun=0):
 
 async def steward_without_its_store(folder, epoch):
     steward = Steward.__new__(Steward)
+    steward._role = SimpleNamespace(settings=SimpleNamespace(fleet="main"))
     steward._saved, steward._state, steward._store_answers = SavedState(folder), None, False
     steward._identity_sync = (await used_store(folder))[1]._identity_sync
     steward._adopt_stored(state_in_epoch("serving", epoch, 11))

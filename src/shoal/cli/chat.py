@@ -41,6 +41,7 @@ NOT_UTF8 = "the text is not UTF-8. Convert it first, for example with iconv"
     metavar="KEY",
     help="An API key. That of your own `shoal up` on this machine is found.",
 )
+@click.option("--model", help="Where the cluster has several.")
 @click.option("--system", help="A system prompt.")
 @click.option("--max-tokens", type=int, help="Longest reply.")
 @click.option("--temperature", type=Number(0, 2), help="[default: 1]")
@@ -59,7 +60,7 @@ def command(
     system: str | None,
     deadline: float | None,
     verbose: bool,
-    **sampling: float | None,
+    **sampling: float | str | None,
 ) -> None:
     """Answer PROMPT, or chat line by line until Ctrl-D. A reply survives the loss of its coordinator."""
     check_one_login(url, key)

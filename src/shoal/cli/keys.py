@@ -92,7 +92,9 @@ def _given(limits: dict[str, int | None]) -> dict[str, int]:
 def _standing(account: dict[str, Any]) -> str:
     if account.get("suspended"):
         return "suspended"
-    return "revoked" if account["revoked"] else "valid"
+    if account["revoked"]:
+        return "revoked"
+    return "closed only" if account.get("closed_only") else "valid"
 
 
 def _limits(action: Callable[..., None]) -> Callable[..., None]:
@@ -105,6 +107,11 @@ def _limits(action: Callable[..., None]) -> Callable[..., None]:
     return action
 
 
+_closed_option = click.option(
+    "--closed-only/--any-fleet", default=None, help="Whether only closed fleets may see its requests."
+)
+
+
 @click.group("keys")
 def command() -> None:
     """Manage the accounts' API keys. A key is shown once: the store has only its hash."""
@@ -113,6 +120,7 @@ def command() -> None:
 @command.command()
 @click.argument("account")
 @_limits
+@_closed_option
 @as_admin
 def create(send: Send, account: str, **limits: int | None) -> None:
     """Create ACCOUNT, and print its key. By default it gets 16 chats and 120 requests a minute."""
@@ -141,6 +149,7 @@ def list_accounts(send: Send, as_json: bool) -> None:
 @command.command()
 @click.argument("account")
 @_limits
+@_closed_option
 @as_admin
 def rotate(send: Send, account: str, **limits: int | None) -> None:
     """Replace ACCOUNT's key, and any limits given. Its request ids stay valid."""

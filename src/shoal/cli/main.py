@@ -24,6 +24,7 @@ COMMANDS = {
     "reference": "Answer requests on this machine alone.",
     "init": "Write the settings, secrets and certificates of a deployment.",
     "coordinator": "Run one coordinator of a deployment.",
+    "fleet": "Invite devices to a closed fleet, or forget one that is gone.",
     "keys": "Manage the accounts' API keys.",
     "jobs": "Pause background responses and batches before an upgrade.",
     "devices": "List devices, with their addresses, speeds and offences.",

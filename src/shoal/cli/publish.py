@@ -9,7 +9,7 @@ import click
 from tqdm import tqdm
 
 from shoal.cli.paths import GivenPath
-from shoal.cli.remote import admin_key_option, ca_option, check_one_login, url_option
+from shoal.cli.remote import admin_key_option, ca_option, check_one_login, url_of_fleet, url_option
 from shoal.market.forecast import forecast
 from shoal.model.format import Manifest, Model
 from shoal.origin.publishing import Status, publish
@@ -23,6 +23,12 @@ LINE_EVERY_S = 10.0  # Where there is no terminal for a bar.
 @url_option
 @ca_option
 @admin_key_option
+@click.option(
+    "--fleet",
+    "fleets",
+    multiple=True,
+    help="Where there are several.  [default: all that serve a model of its name]",
+)
 @click.option("--no-wait", is_flag=True, help="Return once the coordinators have it, before it serves.")
 @click.option(
     "--stage", is_flag=True, help="Only get the fleet ready. To switch, publish it again without this."
@@ -38,10 +44,8 @@ def command(
     url: str,
     admin_key: str | None,
     ca: Path | None,
-    no_wait: bool,
-    stage: bool,
-    dry_run: bool,
-    drop_retired: bool,
+    fleets: tuple[str, ...],
+    **options: bool,
 ) -> None:
     """Roll the model in DIR out. If this is stopped, run it again: it resumes.
 
@@ -49,6 +53,44 @@ def command(
     """
     check_one_login(url, admin_key)
     manifest = Model.open(folder, with_slices=False).manifest
+    statuses: list[Status] = []
+    asyncio.run(publish(folder, url, ca=ca, dry_run=True, on_status=statuses.append, proxy_for=proxy_for))
+    status = statuses[-1]
+    for name in fleets or _fleets_for(manifest, status):
+        if len(status.fleets) > 1:
+            click.echo(f"The fleet {name}:")
+        _publish(
+            folder,
+            manifest,
+            url if name == status.fleet else url_of_fleet(status.fleets, name),
+            admin_key,
+            ca,
+            **options,
+        )
+
+
+def _fleets_for(manifest: Manifest, status: Status) -> list[str]:
+    """It must not replace another model just because its URL is of that one's fleet."""
+    if len(status.fleets) < 2:
+        return [status.fleet]
+    alike = [each for each in status.fleets if each["model"] == manifest.name]
+    if not alike or any(each["own_name"] == manifest.name != each["model"] for each in status.fleets):
+        names = ", ".join(f"{each['name']} ({each['model'] or 'no model'})" for each in status.fleets)
+        raise click.UsageError(f"say with --fleet where {manifest.name} is to serve: {names}")
+    return [each["name"] for each in alike]
+
+
+def _publish(
+    folder: Path,
+    manifest: Manifest,
+    url: str,
+    admin_key: str | None,
+    ca: Path | None,
+    no_wait: bool,
+    stage: bool,
+    dry_run: bool,
+    drop_retired: bool,
+) -> None:
     latest: Status | None = None
     with tqdm(unit_scale=True, unit="", disable=None, leave=False) as bar:
         said, said_at = "", -math.inf

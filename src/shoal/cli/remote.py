@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import random
 import re
 from pathlib import Path
 from typing import Any
@@ -115,6 +116,18 @@ def call(
     except (aiohttp.ClientError, OSError) as error:
         cause = str(error) or "it did not answer in time"
         raise click.ClickException(f"no coordinator answers at {url}: {cause}") from None
+
+
+fleet_option = click.option("--fleet", help="Where the cluster has several.")
+
+
+def url_of_fleet(fleets: list[dict[str, Any]], name: str) -> str:
+    """`fleets` is from a status. Their dead coordinators stay listed for a while, so this picks at random."""
+    if not (named := [each for each in fleets if each["name"] == name]):
+        raise click.ClickException(printable(f"the fleets are {', '.join(each['name'] for each in fleets)}"))
+    if not (named[0]["live"] and named[0]["urls"]):
+        raise click.ClickException(printable(f"the fleet {name} is away"))
+    return str(random.choice(named[0]["urls"]))
 
 
 def echo_table(headings: list[str], rows: list[list[object]]) -> None:

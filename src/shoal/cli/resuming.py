@@ -19,6 +19,14 @@ class Choices(msgspec.Struct):
     coordinators: int
     workers: int
     model_dir: str
+    other_model_dirs: list[str] = []
+
+    @property
+    def model_dirs(self) -> list[str]:
+        return [self.model_dir, *self.other_model_dirs]
+
+    def with_models(self, model_dirs: list[str]) -> "Choices":
+        return Choices(self.coordinators, self.workers, model_dirs[0], model_dirs[1:])
 
 
 def read_choices(path: Path) -> Choices:

@@ -8,7 +8,16 @@ from typing import Any
 
 import click
 
-from shoal.cli.remote import admin_key_option, ca_option, call, echo_table, json_option, url_option
+from shoal.cli.remote import (
+    admin_key_option,
+    ca_option,
+    call,
+    echo_table,
+    fleet_option,
+    json_option,
+    url_of_fleet,
+    url_option,
+)
 from shoal.system.terminal import printable
 
 SHORT_VERSION = 12
@@ -17,19 +26,30 @@ SHORT_VERSION = 12
 @click.command("status")
 @url_option
 @ca_option
+@fleet_option
 @json_option
 @click.option("--top", type=click.IntRange(min=0), default=10, help="How many slices and networks to list.")
 @click.option("--name-networks", is_flag=True, help="In place of numbers. This needs the admin key.")
 @admin_key_option
 def command(
-    url: str, ca: Path | None, as_json: bool, top: int, name_networks: bool, admin_key: str | None
+    url: str,
+    ca: Path | None,
+    fleet: str | None,
+    as_json: bool,
+    top: int,
+    name_networks: bool,
+    admin_key: str | None,
 ) -> None:
     """Show how chats are doing and why, and then coverage, slices, devices, coordinators and versions."""
     query, key = ("?name_networks", admin_key) if name_networks else ("", None)
     status = call("GET", f"{url}/v1/status{query}", ca, "uncovered_slices", key)
+    if fleet and fleet != status.get("fleet"):
+        url = url_of_fleet(status.get("fleets", []), fleet)
+        status = call("GET", f"{url}/v1/status{query}", ca, "uncovered_slices", key)
     if as_json:
         click.echo(json.dumps(status))
         return
+    _show_fleets(status)
     for sentence in status["chats"]["summary"]:
         click.secho(sentence, fg="yellow" if sentence == status["chats"]["bottleneck"] else None)
     _show_coverage(status)
@@ -62,6 +82,30 @@ def command(
         if rows:
             click.echo()
             echo_table(list(headings), rows)
+
+
+def _show_fleets(status: dict[str, Any]) -> None:
+    if len(fleets := status.get("fleets", [])) > 1:
+        rows = [[each["name"], each["model"] or None, each["devices"], _fleet_state(each)] for each in fleets]
+        echo_table(["fleet", "model", "devices", "state"], rows)
+        click.echo(
+            printable(f"\nThe rest is of the fleet {status['fleet']}. For another, give --fleet.", keep="\n")
+        )
+    for each in fleets:
+        if each["live"] and each["is_spread"]:
+            apart = printable(f"The coordinators of {each['name']} are {each['spread_ms']:.0f} ms apart")
+            click.secho(
+                f"{apart}, which slows every token. Give each site a `fleet` of its own.", fg="yellow"
+            )
+    if names := ", ".join(status.get("differing_in_closed", [])):
+        click.secho(printable(f"Left out, since they differ from the leader in `closed`: {names}."), fg="red")
+
+
+def _fleet_state(fleet: dict[str, Any]) -> str:
+    state = "serving" if fleet["serving"] else "no model"
+    if fleet["serving"] and fleet["uncovered_slices"]:
+        state = f"slices without a holder: {fleet['uncovered_slices']:,}"
+    return (state if fleet["live"] else "away") + (", closed" if fleet["closed"] else "")
 
 
 def _show_coverage(status: dict[str, Any]) -> None:

@@ -19,9 +19,16 @@ from shoal.process.supervisor import own_folder
 @click.option(
     "--port", type=click.IntRange(0, 65535), help="The first front's; 0 finds one.  [default: 8600]"
 )
-@click.option("--coordinators", type=click.IntRange(1, 64), help="Several need `mongod`.  [default: 1]")
-@click.option("--workers", type=click.IntRange(0, 1024), help="[default: 8]")
-@click.option("--model", help="A model folder, or a Hugging Face name.  [default: a toy]")
+@click.option(
+    "--coordinators", type=click.IntRange(1, 64), help="For each model. Several need `mongod`.  [default: 1]"
+)
+@click.option("--workers", type=click.IntRange(0, 1024), help="For each model.  [default: 8]")
+@click.option(
+    "--model",
+    "models",
+    multiple=True,
+    help="A model folder, or a Hugging Face name. Several need `mongod`.  [default: a toy]",
+)
 # It doubles a lone chat's speed with workers 15 ms away (journal/drafters.md). Here it takes the workers'
 # cores, and gained 3% (journal/drafts-under-load.md). Use it when the workers are elsewhere.
 @click.option("--drafter", help="A small dense model whose guesses speed replies up, named in the same way.")
@@ -34,7 +41,7 @@ def command(
     port: int | None,
     coordinators: int | None,
     workers: int | None,
-    model: str | None,
+    models: tuple[str, ...],
     drafter: str | None,
     fail_jobs: bool,
     assignments: tuple[str, ...],
@@ -44,7 +51,7 @@ def command(
     with own_folder(folder) as lock:
         if drafter:
             settings["drafter"] = str(_find_drafter(drafter, folder.absolute()))
-        wishes = Wishes(port, coordinators, workers, model, settings, fail_jobs)
+        wishes = Wishes(port, coordinators, workers, models, settings, fail_jobs)
         cluster = LoopbackCluster(folder.absolute(), wishes, click.echo, [lock.fileno()])
         with contextlib.suppress(asyncio.CancelledError):
             asyncio.run(_run(cluster))

@@ -114,6 +114,7 @@ def _find_identity(folder: Path, device_id: str | None, installs: bool) -> Ident
 @click.option("--identity", "device_id", metavar="ID", help="Wait until the folder has it, and make none.")
 @click.option("--name", callback=_check_name, help="Shown beside this device's credit. It is kept.")
 @click.option("--owner", callback=_check_name, help="Devices of one owner add up. It is kept.")
+@click.option("--fleet", help="Join this one.  [default: the nearest of those that the cluster offers]")
 @click.option("--cores", type=click.IntRange(min=1), help="Cores to compute on.  [default: half]")
 @click.option("--cpu-share", type=_percent, metavar="PERCENT", help="Most of all cores' time: 25%.")
 @click.option(
@@ -172,6 +173,7 @@ def command(
     device_id: str | None,
     name: str | None,
     owner: str | None,
+    fleet: str | None,
     cores: int | None,
     cpu_share: float | None,
     priority: str,
@@ -223,6 +225,7 @@ def command(
         cpu_percent=cpu_share,
         on_battery=on_battery,
         ca=ca,
+        fleet=fleet,
         cluster_key=kept_cluster_key(folder, next(filter(None, map(linked_key, urls)), None)),
     )
     if install_service:

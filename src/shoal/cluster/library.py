@@ -4,6 +4,7 @@ files/<hash>      slices, trunk weights and manifests, shared by all versions
 keys/<hash>       a slice's check keys, after a seal that ties them to that slice and to the secret
 keys/<hash>.2     the same for a retired slice of arithmetic 2, as 0.3.1 hid it from 0.2.1
 retired/<hash>    a retired slice, for late claims; empty if it is not kept here, as with a slice store
+asked/<hash>      empty; a dispatcher lacks that slice's keys, which another fleet may have
 ready/<version>   empty; says that the version was whole when it was checked
 """
 
@@ -31,12 +32,13 @@ class Library:
         self.files, self.keys_dir, self.ready = root / "files", root / "keys", root / "ready"
         self.borrowed = root / "borrowed"  # Names the keys that rest on one peer's word.
         self.retired = root / "retired"
+        self.asked = root / "asked"
         self._missed_keys: set[str] | None = None
         self._saving = threading.Lock()  # The same keys may come from two sides at once.
         self.make_folders()
 
     def make_folders(self) -> None:
-        for folder in (self.files, self.keys_dir, self.ready, self.borrowed):
+        for folder in (self.files, self.keys_dir, self.ready, self.borrowed, self.asked):
             folder.mkdir(parents=True, exist_ok=True)
 
     def model(self, version: str) -> Model:
@@ -69,6 +71,13 @@ class Library:
             self.doubt(path)
             if self._missed_keys is not None:
                 self._missed_keys.add(slice_hash)
+        return keys
+
+    def keys_or_ask(self, slice_hash: str) -> bytes | None:
+        """A device that has changed its fleet claims its last work at the new one."""
+        if (keys := self.keys(slice_hash)) is None:
+            with contextlib.suppress(OSError):
+                (self.asked / slice_hash).touch()
         return keys
 
     @contextlib.contextmanager

@@ -7,9 +7,11 @@ from typing import Literal
 
 import msgspec
 
+from shoal.cluster.fleets import CARDS_PREFIX, Card, Entrance, Fleet, decode_card
 from shoal.cluster.publication import PUBLICATIONS_PREFIX, Publication, choice_records
 from shoal.config.settings import Address
-from shoal.store.base import Store
+from shoal.store import election, fleets
+from shoal.store.base import Store, scan_all
 from shoal.wire.cluster_map import ClusterMap, Coordinator, Process
 from shoal.wire.peers import Message
 
@@ -45,10 +47,14 @@ class CoordinatorRecord(msgspec.Struct, frozen=True):
     reaches: tuple[str, ...] = ()  # The coordinators whose stewards it hears.
     slice_store: str | None = None  # Not said before 0.3.1.
     hindered: dict[str, str] = {}  # Like `lost`, for causes that may pass, such as a store that is away.
+    entrance: Entrance | None = None
+    is_closed: bool = False
+    context: int = 0  # The longest chat that its engines hold, of the serving version.
+    spread_ms: float = 0.0  # Its round trip to the farthest coordinator of its fleet.
 
 
 class State(Message):
-    """Written by the leader alone. `map.serial` rises with each change."""
+    """Of one fleet, and written by its leader alone. `map.serial` rises with each change."""
 
     map: ClusterMap
     members: list[str]  # The coordinators in the map.
@@ -58,6 +64,18 @@ class State(Message):
     begun: int = 0  # As the identity of its store has it. A steward adds this as it reads the state.
     is_hearsay: bool = False  # A steward has it from a peer, whose folder may be a clone's.
     is_staged: bool = False  # The wanted version waits for the operator's word to serve.
+    fleet: str = fleets.MAIN
+    fleets: tuple[Fleet, ...] = ()  # All of the cluster's, in order. The serial ignores these.
+
+    @property
+    def all_addresses(self) -> dict[str, Address]:
+        """Of every fleet."""
+        others = (each for each in self.fleets if each.name != self.fleet)
+        return {name: at for each in others for name, at in each.addresses.items()} | self.addresses
+
+    @property
+    def all_members(self) -> set[str]:
+        return set(self.members).union(*(each.members for each in self.fleets if each.name != self.fleet))
 
     def supersedes(self, other: "State") -> bool:
         """Only within one store. A later one may be a drill's, and an earlier one has been replaced."""
@@ -67,10 +85,15 @@ class State(Message):
 
 def without_hosts(key: str, value: bytes) -> bytes | None:
     """For a restored store. A backup's coordinators may be at work elsewhere, and must not be dialled."""
+    if key.startswith(CARDS_PREFIX):
+        return msgspec.msgpack.encode(Card(decode_card(value).fleet.without_hosts()))
+    _, key = fleets.split(key)
     if key == STATE_KEY:
         state = msgspec.msgpack.decode(value, type=State)
         bare = msgspec.structs.replace(state.map, leader="", coordinators=[], engines=[], dispatchers=[])
-        return msgspec.msgpack.encode(State(bare, state.members, {}, state.wanted, is_staged=state.is_staged))
+        kept = State(bare, state.members, {}, state.wanted, is_staged=state.is_staged, fleet=state.fleet)
+        listed = tuple(each.without_hosts() for each in state.fleets)
+        return msgspec.msgpack.encode(msgspec.structs.replace(kept, fleets=listed))
     return None if key.startswith(MEMBERS_PREFIX) else value
 
 
@@ -79,6 +102,26 @@ def read_saved(folder: Path) -> State | None:
     with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
         return msgspec.msgpack.decode((folder / SAVED_NAME).read_bytes(), type=State)
     return None
+
+
+def saved_of(fleet: str, saved: State | None) -> State | None:
+    """What one coordinator's saved state knows of any fleet's. That fleet's leader places the cells again."""
+    if saved is None or saved.fleet == fleet:
+        return saved
+    if (told := next((each for each in saved.fleets if each.name == fleet), None)) is None:
+        return None
+    bare = ClusterMap(told.epoch, told.serial, "", [], [], [], [], list(told.versions), told.serving)
+    members = list(told.members)
+    return State(bare, members, {}, told.wanted, is_staged=told.is_staged, fleet=fleet, fleets=saved.fleets)
+
+
+async def read_all_members(store: Store) -> set[str]:
+    """Of every fleet's state."""
+    others = [
+        record async for key, record in scan_all(store, fleets.PREFIX) if fleets.split(key)[1] == STATE_KEY
+    ]
+    records = filter(None, [await store.get(STATE_KEY), *others])
+    return {name for record in records for name in msgspec.msgpack.decode(record.value, type=State).members}
 
 
 def shares_a_host(stored: bytes, saved: State) -> bool:
@@ -109,6 +152,34 @@ def published_since(
     return records | {key: msgspec.msgpack.encode(Publication(saved.is_staged, picks))}
 
 
+def all_published_since(
+    backed_up: Callable[[str], bytes | None],
+    saved: State | None,
+    is_on_disk: Callable[[str], bool] | None = None,
+) -> dict[str, bytes]:
+    """For every fleet that `saved` knows of. Its disk tells only of its own fleet's versions."""
+    if saved is None:
+        return {}
+
+    def since(fleet: str) -> dict[str, bytes]:
+        prefix = fleets.prefix_of(fleet)
+        records = published_since(
+            backed_up(prefix + STATE_KEY),
+            saved_of(fleet, saved),
+            is_on_disk if fleet == saved.fleet else None,
+            lambda key: backed_up(prefix + key),
+        )
+        if records and backed_up(prefix + election.KEY) is None:  # The restore leaps it past that state's.
+            records[election.KEY] = election.VACANT
+        return {prefix + key: value for key, value in records.items()}
+
+    records = since(saved.fleet)
+    for each in saved.fleets:
+        if later := since(each.name):
+            records |= later | {CARDS_PREFIX + each.name: msgspec.msgpack.encode(Card(each))}
+    return records
+
+
 class Follow(Message):
     """Asks for the `State`, or for a `View`, now and on each change."""
 
@@ -120,6 +191,18 @@ class View(Message):
 
     map: ClusterMap
     unfit: list[str]
+    fleets: tuple[Fleet, ...] = ()
+
+
+class Neighbour(msgspec.Struct, frozen=True, array_like=True):
+    round_trip_ms: int
+    is_ready: bool  # Its fleet has every slice, and a short queue.
+
+
+class Neighbours(Message):
+    """The other fleets' coordinators that answer."""
+
+    by_name: dict[str, Neighbour]
 
 
 class Confirmed(Message):
@@ -146,7 +229,7 @@ class Metrics(Message):
     hindered: dict[str, str] = msgspec.field(default_factory=dict)  # The origin's, for the same.
 
 
-Question = Literal["status", "metrics", "copy", "copy everywhere", "keep"]
+Question = Literal["status", "metrics", "ready", "copy", "copy everywhere", "keep"]
 
 
 class Ask(Message):
@@ -163,7 +246,7 @@ class Answer(Message):
 
 
 ToSteward = Follow | Metrics | Ask
-FromSteward = State | View | Confirmed | Uncovered | Banned | Answer
+FromSteward = State | View | Confirmed | Uncovered | Banned | Neighbours | Answer
 
 
 def round_s(state: State | None) -> float:

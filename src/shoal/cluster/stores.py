@@ -9,11 +9,12 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from shoal.cluster import folders, trials
+from shoal.cluster.fleets import CARDS_PREFIX
 from shoal.cluster.state import MEMBERS_PREFIX, SAVED_NAME
 from shoal.config.secrets import derive, in_use
 from shoal.config.settings import GATE, MONGOD, Settings
 from shoal.errors import BadInput
-from shoal.store import election, forcing, formats, identity, sqlite_file
+from shoal.store import election, fleets, forcing, formats, identity, sqlite_file
 from shoal.store.base import Store, StoreAway, closing
 from shoal.store.guard import Expectation, Guarded
 from shoal.store.identity import Witness
@@ -33,7 +34,11 @@ EMBEDDED_NAME, MEMBER_FOLDER = "store.sqlite", "store"
 RESTORE_NOTE = "restore-begun"
 EMBEDDED_SPARE_BYTES, MEMBER_SPARE_BYTES = 64 << 20, 2 * MIN_FREE_BYTES
 GLANCE_S = 2.0
-BEATS = identity.KEY, election.KEY, MEMBERS_PREFIX
+
+
+def beats_of(fleet: str) -> tuple[str, ...]:
+    own = fleets.prefix_of(fleet)
+    return identity.KEY, CARDS_PREFIX, own + election.KEY, own + MEMBERS_PREFIX
 
 
 def open_store(settings: Settings) -> Store:
@@ -90,7 +95,7 @@ def open_guarded(settings: Settings, *, may_name: bool, process: str = "command"
         forced_start=lambda: forcing.named_by(store),
         watermark=None
         if is_embedded(settings)
-        else Watermark(store, settings.dir, settings.name, process, BEATS),
+        else Watermark(store, settings.dir, settings.name, process, beats_of(settings.fleet)),
         traces=lambda: in_use(settings.secret_file).traces if settings.store_uri else (),
     )
     guarded = Guarded(store, expected, may_name=may_name)

@@ -9,13 +9,21 @@ from pathlib import Path
 from shoal.config.secrets import derive, read_private
 from shoal.config.settings import Settings
 from shoal.errors import BadInput
+from shoal.store.fleets import prefix_of
 from shoal.store.formats import label
 from shoal.system import renewal
 from shoal.wire.peers import Security
 
 
+def stewards_token(settings: Settings) -> bytes:
+    """Stewards are linked across fleets."""
+    return derive(settings.secret_file, label("peers"))
+
+
 def peer_security(settings: Settings) -> Security:
-    token = derive(settings.secret_file, label("peers"))
+    """Good within one fleet. So no stale map can lead rows to another's devices, or out of a closed one."""
+    purpose = prefix_of(settings.fleet) + "closed " * settings.closed + "peers"
+    token = derive(settings.secret_file, label(purpose))
     if not settings.uses_tls:
         return Security(token)
     client = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)

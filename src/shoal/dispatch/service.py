@@ -199,7 +199,7 @@ async def main(
     replaced = role.secrets.derive_all("check")[1:]
     earlier = [Keyring(secret, Library(settings.library_dir, secret).keys) for secret in replaced]
     corrected_at = role.library.corrected_at()
-    keyring = Keyring(role.secret("check"), role.library.keys, earlier)
+    keyring = Keyring(role.secret("check"), role.library.keys_or_ask, earlier)
     writer = CreditWriter(store := role.open_store())
     trial = await trials.path_once_known(settings.dir, store)
     unstored = Unstored(settings.dir, writer, role.index, settings.count("dispatcher"))
@@ -209,7 +209,7 @@ async def main(
         fronts=lambda: [each.url for each in role.map.coordinators] if role.map else [],
         cluster=role.secrets.cluster_name + trial,
         banned_devices=lambda: role.bans.devices,
-        cluster_key=role.cluster_key,
+        cluster_key=role.devices_key,
     )
     dispatcher = Dispatcher(
         writer,

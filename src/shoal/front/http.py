@@ -48,7 +48,7 @@ def json_response(body: object, status: int = 200, headers: dict[str, str] | Non
 
 
 def error_body(request: web.Request, error: ApiError) -> Json:
-    return adapter_at(request.path).error_object(error.body())
+    return error.shown or adapter_at(request.path).error_object(error.body())
 
 
 def as_last_response(error: ApiError) -> bytes:

@@ -1,6 +1,7 @@
 """Coordinators pass on the check keys of retired slices, which nobody can make again.
 
-Without them, one that is new or was away would defer every late claim for that work.
+Without them, one that is new or was away would defer every late claim for that work. The keys of another
+fleet's slices are fetched for the same reason, but only once a claim needs them.
 """
 
 import asyncio
@@ -39,10 +40,28 @@ class RetiredKeys:
         in_use = self._in_use()
         for name, age_s in ages.items():
             if age_s < DAY_S and name not in in_use and await asyncio.to_thread(self._lacks, name):
-                async with self._session.get(f"{url}/keys/{name}") as got:
-                    keys = self._library.unseal(name, await got.read())
-                if keys is not None:
-                    await asyncio.to_thread(self._save, name, keys, age_s)
+                await self._fetch(url, name, age_s)
+
+    async def fetch_asked(self, urls: list[str]) -> None:
+        """From other fleets' origins. A claim that is still deferred asks again."""
+        asked = await asyncio.to_thread(lambda: list(self._library.asked.iterdir()))
+        in_use = self._in_use() if asked else set()
+        for path in asked:
+            if path.name not in in_use and await asyncio.to_thread(self._lacks, path.name):
+                for url in list(urls):
+                    try:
+                        if await self._fetch(url, path.name, 0):
+                            break
+                    except (aiohttp.ClientError, TimeoutError):
+                        urls = [each for each in urls if each != url]
+            path.unlink(missing_ok=True)
+
+    async def _fetch(self, url: str, name: str, age_s: float) -> bool:
+        async with self._session.get(f"{url}/keys/{name}") as got:
+            keys = self._library.unseal(name, await got.read())
+        if keys is not None:
+            await asyncio.to_thread(self._save, name, keys, age_s)
+        return keys is not None
 
     def _lacks(self, name: str) -> bool:
         if name in self._held and self._library.keys_file(name).exists():

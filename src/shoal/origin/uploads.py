@@ -26,6 +26,7 @@ from shoal.origin.slice_routes import FILE
 from shoal.process.role import Role
 from shoal.runtime.silence import silence_timeout
 from shoal.store.base import StoreAway
+from shoal.store.fleets import FleetStore
 from shoal.text.tokenizer import Text
 
 VERSION = "{version:[0-9a-f]{64}}"
@@ -37,7 +38,7 @@ class Uploads:
 
     def __init__(self, role: Role, writer: LibraryWriter, replicator: Replicator) -> None:
         self._writer, self._replicator, self._store = writer, replicator, role.store
-        self._settings = role.settings
+        self._settings, self._fleet_store = role.settings, FleetStore(role.store, role.settings.fleet)
         self.local_key = os.urandom(32).hex()
         guard = require_key(self._keys, "the admin key: give it with --admin-key")
         self.app = web.Application(middlewares=[_refuse_pages, guard, _explain])
@@ -98,7 +99,7 @@ class Uploads:
         await self._authorize(request)
         version, manifest = request.match_info["version"], self._manifest(request)
         publication = _read_publication(body, manifest)
-        commit = await Commit.begin(self._store, version)
+        commit = await Commit.begin(self._fleet_store, version)
         for name in self._sent_files(manifest):
             if not await self._writer.verify(name):
                 raise Interrupted(f"the file {name} has not arrived")
@@ -113,7 +114,7 @@ class Uploads:
             await self._check_slice_store(SliceStore(self._settings.slice_store), version, manifest)
         else:
             await self._replicator.install(version)
-        state = await self._store.get(STATE_KEY)
+        state = await self._fleet_store.get(STATE_KEY)
         serving = msgspec.msgpack.decode(state.value, type=State).map.serving if state else None
         if publication.is_staged and serving is None:
             raise BadInput("no version serves yet, so there is nothing to stage beside")

@@ -55,6 +55,7 @@ _OF_FRONTS = {
     "open_requests": "Requests for a reply that this front has read, and not yet ended.",
     "engines_reached": "How many of the cluster's engines this front has a link to.",
     "ready": "1 if this front can answer requests. Otherwise /readyz says why not.",
+    "takes_chats": "1 if its fleet has every slice and a short queue, so others may send it chats.",
     "room": "How many more chats the engines that this front reaches would take.",
     "streamed_tokens_total": "Tokens that this front has passed on to replies, streamed or whole.",
     "moved_streams_total": "Times that a chat left an engine, because that refused it or was lost.",

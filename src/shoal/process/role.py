@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import gc
 import logging
 import math
@@ -22,8 +23,20 @@ import uvloop
 
 from shoal.cluster.admin_keys import note_replaced_forever
 from shoal.cluster.bans import Bans, read_bans
+from shoal.cluster.fleets import Fleet
 from shoal.cluster.library import Library
-from shoal.cluster.state import STATE_KEY, Banned, Confirmed, Follow, Metrics, State, Uncovered, View
+from shoal.cluster.state import (
+    STATE_KEY,
+    Banned,
+    Confirmed,
+    Follow,
+    Metrics,
+    Neighbour,
+    Neighbours,
+    State,
+    Uncovered,
+    View,
+)
 from shoal.cluster.stores import open_guarded
 from shoal.config import secrets, tls
 from shoal.config.ports import bind
@@ -38,6 +51,7 @@ from shoal.process.steward_link import News, StewardLink
 from shoal.process.versions import Versions
 from shoal.runtime.threads import LOOK_S, look_at_threads
 from shoal.store.base import Store, StoreAway
+from shoal.store.fleets import FleetStore
 from shoal.system.cores import pin_to
 from shoal.system.renewal import renew_forever
 from shoal.wire.cluster_map import ClusterMap
@@ -64,8 +78,11 @@ class Role:
         self.settings, self.secrets = settings, secret
         self.name = self.settings.process_name(kind, index)
         self.security = tls.peer_security(self.settings)
+        self.stewards_security = dataclasses.replace(self.security, token=tls.stewards_token(settings))
         self.library = Library(self.settings.library_dir, self.secret("check"))
         self.uncovered: list[str] = []
+        self.fleets: tuple[Fleet, ...] = ()
+        self.neighbours: dict[str, Neighbour] = {}
         self.bans = Bans()
         self.on_bans: Callable[[], None] = lambda: None
         self.lost: dict[str, str] = {}  # The origin's: versions that it cannot make whole, and why.
@@ -118,6 +135,13 @@ class Role:
     def cluster_key(self) -> str | None:
         return self.secrets.cluster_key if self.settings.private else None
 
+    @property
+    def devices_key(self) -> str | None:
+        """What a device must have to join here."""
+        return self.cluster_key or (
+            self.secrets.invitation(self.settings.fleet) if self.settings.closed else None
+        )
+
     def secret(self, purpose: str) -> bytes:
         """The same on every coordinator. A rotation changes it, but for `secrets.LASTING_PURPOSES`."""
         return self.secrets.derive(purpose)
@@ -131,7 +155,7 @@ class Role:
 
     def dial_steward(self, follow: Follow, on_news: Callable[[News], None]) -> StewardLink:
         port = self.settings.peer_port("steward")
-        return StewardLink(self.settings.local_host, port, self.security, follow, on_news)
+        return StewardLink(self.settings.local_host, port, self.stewards_security, follow, on_news)
 
     def follow_map(self, callback: Callable[[ClusterMap], None]) -> None:
         """Calls back now if there is a map, and on each change. The same map may come again.
@@ -151,7 +175,7 @@ class Role:
         """The version for a new request. A map that the steward has not confirmed may name a retired one."""
         if time.monotonic() - self.confirmed_at < MAP_TRUSTED_S:
             return self.map.serving if self.map else None
-        record = await self.store.get(STATE_KEY)
+        record = await FleetStore(self.store, self.settings.fleet).get(STATE_KEY)
         serving = msgspec.msgpack.decode(record.value, type=State).map.serving if record else None
         return serving if self.map and serving in self.map.versions else None
 
@@ -229,8 +253,10 @@ class Role:
             self.on_bans()
         elif isinstance(news, Confirmed):
             self.confirmed_at = news.at_s
+        elif isinstance(news, Neighbours):
+            self.neighbours = news.by_name
         elif isinstance(news, View):
-            self._unfit = news.unfit
+            self._unfit, self.fleets = news.unfit, news.fleets
             self._report_due.set()
             if news.map != self.map:
                 self._versions.follow(news.map)

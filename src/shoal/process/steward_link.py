@@ -15,6 +15,7 @@ from shoal.cluster.state import (
     Confirmed,
     Follow,
     FromSteward,
+    Neighbours,
     Question,
     State,
     ToSteward,
@@ -27,7 +28,7 @@ from shoal.wire.peers import Dialer, Link, Security
 TIMEOUT_S = 5.0
 ANSWER_TIMEOUT_S = 3.0
 
-News = State | View | Confirmed | Uncovered | Banned
+News = State | View | Confirmed | Uncovered | Banned | Neighbours
 
 
 class StewardLink:

@@ -13,6 +13,7 @@ import msgspec
 
 from shoal.cluster import admin_keys, bans, publication, state
 from shoal.cluster.endings import pages
+from shoal.cluster.fleets import CARDS_PREFIX
 from shoal.config.secrets import in_use
 from shoal.front.accounts import use_records
 from shoal.front.accounts.legacy import PREFIX as OLD_TOTALS
@@ -25,7 +26,7 @@ from shoal.ledger import attestations
 from shoal.ledger import records as ledger
 from shoal.market import detour
 from shoal.repair.mending import Mending
-from shoal.store import backup, election, formats, holds, identity, keys, lineage, watermark
+from shoal.store import backup, election, fleets, formats, holds, identity, keys, lineage, watermark
 from shoal.upgrade.procedure import BEGUN
 
 ANSWERS = "answer/"
@@ -112,29 +113,33 @@ async def _answers_clock(mending: Mending, key: str) -> bytes:
 
 
 async def _leader(mending: Mending, key: str) -> bytes:
-    return election.leapt(msgspec.json.encode(election.Leadership(0, "", "")))
+    return election.leapt(election.VACANT)
 
 
 async def _state(mending: Mending, key: str) -> bytes | None:
-    saved = state.read_saved(mending.settings.dir)
+    saved = state.saved_of(fleets.split(key)[0], state.read_saved(mending.settings.dir))
     return msgspec.msgpack.encode(saved) if saved else None
 
 
 async def _choice(mending: Mending, key: str) -> bytes | None:
     mending.tell(key, "if `shoal status` shows another version than you want, publish that again")
-    if (value := await mending.get(state.STATE_KEY) or await _state(mending, key)) is None:
+    fleet, own = fleets.split(key)
+    if (
+        value := await mending.get(fleets.prefix_of(fleet) + state.STATE_KEY) or await _state(mending, key)
+    ) is None:
         return None
     last = msgspec.msgpack.decode(value, type=state.State)
     beside = last.map.serving if last.is_staged else None
-    return publication.choice_records(last.wanted, beside)[key] if last.wanted else None
+    return publication.choice_records(last.wanted, beside)[own] if last.wanted else None
 
 
 async def _publication(mending: Mending, key: str) -> bytes:
     """A version that was staged must not begin to serve."""
-    staged = await mending.get(publication.STAGED_KEY)
-    if publication.STAGED_KEY in mending.lost:
-        staged = await _choice(mending, publication.STAGED_KEY)
-    version, earlier = key.removeprefix(publication.PUBLICATIONS_PREFIX), mending.earlier(key)
+    fleet, own = fleets.split(key)
+    staged = await mending.get(staged_key := fleets.prefix_of(fleet) + publication.STAGED_KEY)
+    if staged_key in mending.lost:
+        staged = await _choice(mending, staged_key)
+    version, earlier = own.removeprefix(publication.PUBLICATIONS_PREFIX), mending.earlier(key)
     picks = msgspec.msgpack.decode(earlier, type=publication.Publication).picks if earlier else []
     return msgspec.msgpack.encode(publication.Publication(version.encode() in (staged or b""), picks))
 
@@ -190,10 +195,16 @@ KINDS = (
             *(checkpoints.PREFIX, orphans.CLAIMS, contexts.KEY),
             *(use_records.RUNNING_KEY, use_records.SETTLED_KEY, use_records.COPIES),
             *(jobs.CLAIMS, jobs.SWEPT, attestations.UNEARNED),
-            *(state.MEMBERS_PREFIX, detour.PREFIX, holds.PREFIX),
+            *(state.MEMBERS_PREFIX, CARDS_PREFIX, detour.PREFIX, holds.PREFIX),
         )
     ),
 )
+_OF_EACH_FLEET = [
+    kind
+    for kind in KINDS
+    if kind.mend in (_leader, _state, _choice, _publication)
+    or kind.prefix in (state.MEMBERS_PREFIX, detour.PREFIX, contexts.KEY)
+]
 _FORMS = {
     **dict.fromkeys((ledger.RUNS, ledger.DATES), "([0-9a-f]{2}){16,21}"),
     ledger.SHARDS: "[0-9]{3}",
@@ -204,7 +215,8 @@ UNKNOWN = Kind("", None)
 
 def kind_of(key: str) -> Kind:
     """A key may itself be damaged, so it must have the form that its mending relies on."""
-    for kind in KINDS:
+    fleet, key = fleets.split(key)
+    for kind in KINDS if fleet == fleets.MAIN else _OF_EACH_FLEET:
         rest = _FORMS.get(kind.prefix, ".+" if kind.prefix.endswith("/") else "")
         if key.startswith(kind.prefix) and re.fullmatch(rest, key.removeprefix(kind.prefix)):
             return kind

@@ -4,6 +4,7 @@ from pathlib import Path
 
 from msgspec.structs import asdict, replace
 
+from shoal.cluster.state import read_saved
 from shoal.cluster.stores import is_embedded, secret_tag
 from shoal.config.settings import Settings
 from shoal.ledger import records as ledger
@@ -11,7 +12,7 @@ from shoal.repair import credit
 from shoal.repair.damage import Damage, Remains
 from shoal.repair.kinds import KINDS, UNKNOWN, kind_of
 from shoal.repair.mending import Mending
-from shoal.store import backup, election, formats, identity
+from shoal.store import backup, election, fleets, formats, identity
 from shoal.store.base import Store
 from shoal.store.identity import StoreIdentity
 from shoal.upgrade.procedure import BEGUN
@@ -31,7 +32,9 @@ async def plan(store: Store, damage: Damage, settings: Settings, file: Path | No
     if file and _is_earlier_state(file, own):
         mending.history = file
         await _note_vanished(mending, file)
-    for key in (identity.KEY, election.KEY, ledger.HEAD, ledger.CLOCK) if damage.has_unnamed else ():
+    known = saved.fleets if (saved := read_saved(settings.dir)) else ()
+    leaderships = [fleets.prefix_of(each.name) + election.KEY for each in known] or [election.KEY]
+    for key in (identity.KEY, *leaderships, ledger.HEAD, ledger.CLOCK) if damage.has_unnamed else ():
         if await mending.get(key) is None:
             damage.records.setdefault(key, Remains())
     for key, remains in damage.records.items():
@@ -72,10 +75,10 @@ def _is_earlier_state(file: Path, own: StoreIdentity | None) -> bool:
 
 
 async def _note_vanished(mending: Mending, file: Path) -> None:
-    for kind in (kind for kind in KINDS if kind.lasts):
-        present = {key async for key, _ in mending.items(kind.prefix)}
-        for key, _ in mending.earlier_items(kind.prefix):
-            if key not in present and kind_of(key) == kind:
+    for prefix in (*(kind.prefix for kind in KINDS if kind.lasts), fleets.PREFIX):
+        present = {key async for key, _ in mending.items(prefix)}
+        for key, _ in mending.earlier_items(prefix):
+            if key not in present and kind_of(key).lasts:
                 mending.damage.records.setdefault(key, Remains())
 
 

@@ -7,6 +7,7 @@ from functools import partial
 import msgspec
 
 from shoal.cluster import trials
+from shoal.cluster.fleets import Entrance
 from shoal.cluster.state import (
     MEMBERS_PREFIX,
     MISSING_DISK_METRIC,
@@ -15,12 +16,13 @@ from shoal.cluster.state import (
     State,
     overwrite,
 )
-from shoal.config.settings import WORKING_KINDS, Address, Kind, load_settings
+from shoal.config.settings import WORKING_KINDS, Address, Kind, load_settings, make_url
 from shoal.errors import BadInput
 from shoal.process.role import Role
 from shoal.steward.hub import Hub
 from shoal.steward.reachability import Reachability
 from shoal.store.base import Store
+from shoal.store.fleets import prefix_of
 from shoal.text.body import REPLY_REVISION
 from shoal.wire.chat_messages import FromEngine, Load, Watch
 from shoal.wire.cluster_map import Coordinator, Process
@@ -31,9 +33,10 @@ class CoordinatorHeartbeat:
     def __init__(self, role: Role, store: Store, hub: Hub) -> None:
         self._role, self._store, self._hub = role, store, hub
         self._reachability = Reachability(role.settings.name, role.security)
-        self._key = MEMBERS_PREFIX + role.settings.name
+        self._key = prefix_of(role.settings.fleet) + MEMBERS_PREFIX + role.settings.name
         self._origin_gbit = role.settings.origin_gbit
         self._running: dict[int, list[str]] = {}  # By engine: the versions that have chats.
+        self._contexts: dict[int, dict[str, int]] = {}  # By engine and version.
         self._is_trial: bool | None = None
         self._watchers = [
             Dialer(
@@ -47,12 +50,12 @@ class CoordinatorHeartbeat:
             for index, engine in enumerate(self._processes("engine"))
         ]
 
-    async def beat(self, state: State | None) -> None:
+    async def beat(self, state: State | None, spread_s: float = 0.0) -> None:
         if self._is_trial is None:
             self._is_trial = await trials.is_trial(self._role.settings.dir, self._store)
-        await overwrite(self._store, self._key, msgspec.msgpack.encode(self._member(state)))
+        await overwrite(self._store, self._key, msgspec.msgpack.encode(self._member(state, spread_s)))
 
-    def _member(self, state: State | None) -> CoordinatorRecord:
+    def _member(self, state: State | None, spread_s: float = 0.0) -> CoordinatorRecord:
         settings = self._role.settings
         with contextlib.suppress(BadInput):  # The file may be in the middle of an edit.
             self._origin_gbit = load_settings(self._role.config).origin_gbit
@@ -66,10 +69,12 @@ class CoordinatorHeartbeat:
         busy.update(version for each in working for version in each.busy)
         unfit = self._hub.unfit(serving) + ([] if origin else settings.process_names(["origin"]))
         limit_gbit = origin.values.get(ORIGIN_LIMIT_METRIC) if origin else None
+        url = (settings.front_url or settings.url).rstrip("/") if settings.count("front") else ""
+        inner_url = make_url("http", settings.uses_tls, settings.peer_host, settings.port)
         return CoordinatorRecord(
             coordinator=Coordinator(
                 settings.name,
-                (settings.front_url or settings.url).rstrip("/") if settings.count("front") else "",
+                url,
                 (settings.origin_url or settings.slice_store or own_origin_url).rstrip("/"),
             ),
             address=Address(settings.peer_host, settings.first_port),
@@ -89,6 +94,10 @@ class CoordinatorHeartbeat:
             revision=REPLY_REVISION,
             reaches=tuple(sorted(set(self._hub.reached()) - self._reachability.cut_from(state))),
             slice_store=(settings.slice_store or "").rstrip("/"),
+            entrance=Entrance(settings.name, url, inner_url, settings.public_host) if url else None,
+            is_closed=settings.closed,
+            context=max((each.get(serving or "", 0) for each in self._contexts.values()), default=0),
+            spread_ms=round(1000 * spread_s, 1),
         )
 
     def _processes(self, kind: Kind) -> list[Process]:
@@ -111,3 +120,4 @@ class CoordinatorHeartbeat:
             # The chats of an engine that has restarted wait for it to load their versions again.
             awaited = [version for version in self._running.get(engine, []) if version not in message.context]
             self._running[engine] = [*message.versions, *awaited]
+            self._contexts[engine] = message.context or self._contexts.get(engine, {})

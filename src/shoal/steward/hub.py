@@ -18,6 +18,8 @@ from shoal.cluster.state import (
     Confirmed,
     Follow,
     Metrics,
+    Neighbour,
+    Neighbours,
     State,
     ToSteward,
     Uncovered,
@@ -56,12 +58,15 @@ class Hub:
     async def serve(self) -> asyncio.Server:
         role = self._role
         return await serve(
-            role.settings.listen, role.peer_port, role.security, ToSteward, self._receive, self._lose
+            role.settings.listen, role.peer_port, role.stewards_security, ToSteward, self._receive, self._lose
         )
 
     @property
     def hears_leader(self) -> bool:
         return self._leader is not None and self._leader.open
+
+    def links(self) -> dict[str, StewardLink]:
+        return {name: self._peers[address] for name, address in self._addresses.items()}
 
     def reached(self) -> tuple[str, ...]:
         return tuple(sorted(name for name, address in self._addresses.items() if self._peers[address].open))
@@ -73,13 +78,16 @@ class Hub:
         serving = state.map.serving if state.map.serving in versions else None
         own = self._role.settings.process_names(WORKING_KINDS)
         unfit = [name for name in state.unfit if name not in own] + self.unfit(state.map.serving)
-        self._tell("view", View(replace(state.map, versions=versions, serving=serving), unfit))
+        self._tell("view", View(replace(state.map, versions=versions, serving=serving), unfit, state.fleets))
 
     def confirm(self, at_s: float) -> None:
         self._tell("view", Confirmed(at_s))
 
     def announce_bans(self, stored: bytes) -> None:
         self._tell("view", Banned(stored))
+
+    def announce_neighbours(self, by_name: dict[str, Neighbour]) -> None:
+        self._tell("view", Neighbours(by_name))
 
     def announce_uncovered(self, names: list[str]) -> None:
         for audience in ("state", "view"):
@@ -103,13 +111,13 @@ class Hub:
         ]
 
     def dial_peers(self, state: State | None) -> None:
-        """Keep links to the other coordinators. The store's members are known even to an empty disk."""
+        """Keep links to all fleets' coordinators. The store's members are known even to an empty disk."""
         settings = self._role.settings
-        self._addresses = addresses = settings.store_members | (state.addresses if state else {})
+        self._addresses = addresses = settings.store_members | (state.all_addresses if state else {})
         leader = state.map.leader if state else ""
         addresses.pop(settings.name, None)
         # While members serve, a second machine is up. Only a forced start leaves one alone in the state.
-        is_alone = state is not None and state.addresses.keys() == {settings.name}
+        is_alone = state is not None and state.all_addresses.keys() == {settings.name}
         self._fewest_copies = COPIES if len(settings.store_members) > 1 and not is_alone else 1
         for address in self._peers.keys() - addresses.values():
             self._peers.pop(address).close()
@@ -131,7 +139,7 @@ class Hub:
                     self._tell("view", news)
 
         link = StewardLink(
-            address.host, address.first_port + STEWARD, self._role.security, Follow("state"), hear
+            address.host, address.first_port + STEWARD, self._role.stewards_security, Follow("state"), hear
         )
         return link
 
@@ -194,6 +202,8 @@ class Hub:
         peers = list(self._peers.values()) if is_own else []
         if question.what == "metrics":
             answer = msgspec.json.encode(self.metrics())
+        elif question.what == "ready":
+            answer = msgspec.json.encode(any(values.get("takes_chats") for values in self.metrics().values()))
         elif question.what in ("copy", "copy everywhere"):
             copies = await self._copies(self._copier.copy(question.stamp), question, peers)
             answer = msgspec.json.encode(copies >= (self._fewest_copies if is_own else 1))

@@ -12,6 +12,7 @@ from shoal.cluster.stores import is_embedded, secret_tag
 from shoal.config.settings import Settings
 from shoal.store import cadence, election, identity
 from shoal.store.base import Record, Store, StoreAway
+from shoal.store.fleets import FleetStore
 from shoal.store.identity import StoreIdentity, Witness
 from shoal.system.disk import Disk
 
@@ -74,7 +75,7 @@ class IdentitySync:
                 if (wait := await awaited.hear(self._store, self._settings)).withholds:
                     log.warning("%s", wait.advice)
             if found.begun and self._epoch:
-                await election.outrank(self._store, self._epoch)
+                await election.outrank(FleetStore(self._store, self._settings.fleet), self._epoch)
             await self._save(found)
 
     async def run(self) -> None:

@@ -1,13 +1,16 @@
-"""One term as leader: keeps the cluster's state in the store, and runs the market and the folding."""
+"""One term as a fleet's leader: keeps its state in the store, and runs the market and the folding."""
 
 import asyncio
 import logging
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
+from shoal.cluster.fleets import Card, Figures, Fleet, does_chores
 from shoal.cluster.publication import read_choice, read_publication
 from shoal.cluster.state import MEMBERS_PREFIX, STATE_KEY, CoordinatorRecord, State, round_s
 from shoal.ledger.balances import Balances
@@ -16,15 +19,20 @@ from shoal.market.service import MarketService
 from shoal.model.format import Manifest
 from shoal.model.picks import Picks
 from shoal.process.role import Role
+from shoal.steward.cards import Cards
+from shoal.steward.membership import Membership
 from shoal.steward.planner import FIRST_STATE, Planner, as_dialled
 from shoal.store import cadence
 from shoal.store.base import Store, StoreAway
+from shoal.store.fleets import FleetStore
 
 log = logging.getLogger(__name__)
 
 # A round that took longer was held up by the store or by a pause, and so were the heartbeats.
 MAX_COUNTED_ROUND_S = 1.0
 WAIT_LOGGED_EVERY_S = 10.0
+CHORES_LOOK_S = 0.5
+MOST_SPREAD_MS = 10.0  # Between a fleet's coordinators. A token may make that trip at every layer.
 MARKET_STATUS_KEPT_S = 0.25  # Every front asks for it, and it lists every slice.
 
 
@@ -33,7 +41,9 @@ class Leader:
         self, role: Role, store: Store, epoch: int, market: MarketService, on_state: Callable[[State], None]
     ) -> None:
         self.epoch = epoch
-        self._role, self._store, self._market, self._on_state = role, store, market, on_state
+        self._role, self._shared, self._market, self._on_state = role, store, market, on_state
+        self._store = FleetStore(store, role.settings.fleet)
+        self._cards: Cards | None = None
         self._planner: Planner | None = None
         self._state = FIRST_STATE
         self._followed = FIRST_STATE.map
@@ -47,8 +57,8 @@ class Leader:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._market.run())
             tasks.create_task(self._market.answer_detours(self._store))
-            tasks.create_task(self._market.standings.run(Balances(self._store).totals))
-            tasks.create_task(fold_forever(self._store))
+            tasks.create_task(self._market.standings.run(Balances(self._shared).totals))
+            tasks.create_task(self._fold_while_first())
             last = time.monotonic()
             while True:
                 elapsed_s, last = time.monotonic() - last, time.monotonic()
@@ -57,6 +67,19 @@ class Leader:
                 except StoreAway as error:
                     log.debug("the store is away: %s", error)
                 await cadence.rest(round_s(self._state))
+
+    async def _fold_while_first(self) -> None:
+        def is_first() -> bool:
+            return self._state is not FIRST_STATE and does_chores(self._state.fleet, self._state.fleets)
+
+        while True:
+            async with asyncio.TaskGroup() as tasks:
+                while not is_first():
+                    await asyncio.sleep(CHORES_LOOK_S)
+                folding = tasks.create_task(fold_forever(self._shared))
+                while is_first():
+                    await asyncio.sleep(CHORES_LOOK_S)
+                folding.cancel()
 
     @property
     def successor(self) -> str | None:
@@ -106,7 +129,57 @@ class Leader:
             "serving": state.map.serving,
             "wanted": state.wanted,
             "staged": state.is_staged,
+            "fleet": state.fleet,
+            "fleets": [self._summary(card, roster) for card in (self._cards.all if self._cards else [])],
+            "differing_in_closed": self._planner.misfits,
         }
+
+    def _summary(self, card: Card, roster: Membership) -> dict[str, Any]:
+        fleet = card.fleet
+        figures = self._figures(roster) if fleet.name == self._state.fleet else card.figures
+        return {
+            "name": fleet.name,
+            "model": fleet.model,
+            "own_name": fleet.own_name,
+            "serving": fleet.serving,
+            "live": not fleet.is_away,
+            "closed": fleet.is_closed,
+            "device_share": fleet.device_share,
+            "coordinators": fleet.members,
+            "urls": [each.url for each in fleet.entrances],
+            "is_spread": figures.spread_ms > MOST_SPREAD_MS,
+        } | msgspec.structs.asdict(figures)
+
+    def _figures(self, roster: Membership) -> Figures:
+        status = self._market_status()
+        spreads_ms = [each.spread_ms for name, each in roster.members.items() if name in roster.live]
+        return Figures(status["devices"], status["uncovered_slices"], max(spreads_ms, default=0.0))
+
+    def _card_for(self, planned: State, roster: Membership) -> Fleet:
+        settings, serving = self._role.settings, planned.map.serving
+        members = [roster.members[name] for name in planned.members]
+        last = next((each for each in planned.fleets if each.name == settings.fleet), Fleet(settings.fleet))
+        name, context = (last.own_name, last.context) if serving == last.serving else ("", 0)
+        if manifest := serving and self._role.library.manifest(serving):  # An empty disk has none yet.
+            name, most = manifest.name, manifest.architecture.context
+            context = min(max((each.context for each in members), default=0) or most, most)
+        return Fleet(
+            name=settings.fleet,
+            epoch=self.epoch,
+            serial=planned.map.serial,
+            is_closed=settings.closed,
+            device_share=settings.device_share,
+            model=name and (settings.served_model_name or name),
+            own_name=name,
+            context=context,
+            versions=tuple(planned.map.versions),
+            serving=serving,
+            wanted=planned.wanted,
+            is_staged=planned.is_staged,
+            members=tuple(planned.members),
+            addresses=planned.addresses,
+            entrances=tuple(each.entrance for each in members if each.entrance),
+        )
 
     def _market_status(self) -> dict[str, Any]:
         if self._kept_status is None or time.monotonic() - self._kept_status[0] > MARKET_STATUS_KEPT_S:
@@ -115,11 +188,15 @@ class Leader:
 
     async def _round(self, elapsed_s: float) -> None:
         record = await self._store.get(STATE_KEY)
-        record = record or await self._store.put_if_absent(STATE_KEY, msgspec.msgpack.encode(FIRST_STATE))
+        first = replace(FIRST_STATE, fleet=self._role.settings.fleet)
+        record = record or await self._store.put_if_absent(STATE_KEY, msgspec.msgpack.encode(first))
         state = msgspec.msgpack.decode(record.value, type=State)
         if state.map.epoch > self.epoch:
             return
-        choice, members = await asyncio.gather(read_choice(self._store), self._store.scan(MEMBERS_PREFIX))
+        cards = self._cards = self._cards or Cards(self._shared, first.fleet, state.fleets)
+        choice, members, _ = await asyncio.gather(
+            read_choice(self._store), self._store.scan(MEMBERS_PREFIX), cards.read(elapsed_s)
+        )
         wanted, has_staging = choice
         is_staged = await self._read_publications(state, wanted) or (
             has_staging and wanted != state.map.serving
@@ -136,13 +213,16 @@ class Leader:
                 self._role.settings, self.epoch, state, self._layers_of, self._carries, self._draft_layers_of
             )
         planned = self._planner.step(state, beats, wanted, elapsed_s, is_staged)
-        if planned is not state:
+        roster = self._planner.roster
+        if not await cards.write(self._card_for(planned, roster), partial(self._figures, roster)):
+            return
+        planned = replace(planned, fleets=tuple(card.fleet for card in cards.all))
+        if planned != state:
             if not await self._store.cas(STATE_KEY, record.edition, msgspec.msgpack.encode(planned)):
                 return
             _log_changes(state, planned)
         self._state = planned
         self._on_state(planned)
-        roster = self._planner.roster
         gbit = sum(member.origin_gbit for name, member in roster.members.items() if name in roster.live)
         self._inform_market(gbit or self._role.settings.origin_gbit, self._planner.unused)
         for name in roster.gone:

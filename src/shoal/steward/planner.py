@@ -45,6 +45,7 @@ class Planner:
         self._settled_s = self._outdone_s = 0.0
         # Who should lead instead, since it has long reached more of the others.
         self.successor: str | None = None
+        self.misfits: list[str] = []  # They differ from the leader in `closed`.
 
     @property
     def unused(self) -> frozenset[str]:
@@ -62,6 +63,9 @@ class Planner:
         before, roster = state.map, self.roster
         if is_embedded(self._settings):  # Nobody else can beat in it, so other records came with a copy.
             beats = {name: beat for name, beat in beats.items() if name == self._settings.name}
+        # No link joins a closed coordinator and an open one.
+        self.misfits = [name for name, (_, each) in beats.items() if each.is_closed != self._settings.closed]
+        beats = {name: beat for name, beat in beats.items() if name not in self.misfits}
         roster.observe(beats, before.serving, elapsed_s)
         rival = roster.better_linked_than(self._settings.name)
         self._outdone_s = self._outdone_s + elapsed_s if rival else 0.0
@@ -96,6 +100,7 @@ class Planner:
         addresses = {name: member.address for name, member in roster.members.items()}
         is_staged = is_staged and wanted != serving
         planned = State(after, names, addresses, wanted, tuple(roster.unfit(names)), is_staged=is_staged)
+        planned = replace(planned, fleet=self._settings.fleet, fleets=state.fleets)
         if planned == state:
             return state
         if planned == replace(state, unfit=planned.unfit):  # A new serial is news for every device.

@@ -35,10 +35,12 @@ from shoal.steward.hub import Hub
 from shoal.steward.identity_sync import IdentitySync
 from shoal.steward.leader import Leader
 from shoal.steward.planner import as_dialled
+from shoal.steward.ranging import Ranging
 from shoal.steward.saved_state import SavedState
 from shoal.store import cadence
 from shoal.store.base import StoreAway
 from shoal.store.election import Election
+from shoal.store.fleets import FleetStore, prefix_of
 from shoal.wire.cluster_map import ClusterMap
 
 log = logging.getLogger(__name__)
@@ -57,14 +59,17 @@ class Steward:
     def __init__(self, role: Role, market_factory: Callable[..., Market]) -> None:
         self._role, self._market_factory = role, market_factory
         self._store = role.open_store()
-        self._election = Election(self._store, role.settings.name)
-        self._saved, self._state = SavedState(role.settings.dir), read_saved(role.settings.dir)
+        self._fleet_store = FleetStore(self._store, role.settings.fleet)
+        self._election = Election(self._fleet_store, role.settings.name)
+        self._saved, saved = SavedState(role.settings.dir), read_saved(role.settings.dir)
+        self._state = saved if saved and saved.fleet == role.settings.fleet else None
         self._identity_sync = IdentitySync(
             self._store, role.settings, self._state.map.epoch if self._state else 0
         )
         self._copier = Copier(self._store, role.settings.dir, lambda: self._identity_sync.greeted)
         self._hub = Hub(role, self._hear_rumour, self._status, self._copier)
         self._heartbeat = CoordinatorHeartbeat(role, self._store, self._hub)
+        self._ranging = Ranging(self._hub.links)
         self._leader: Leader | None = None
         self._store_answers = False
         self._hub.announce_bans(saved_bans(role.settings.dir))
@@ -79,6 +84,7 @@ class Steward:
                 tasks.create_task(self._save_state_forever())
                 tasks.create_task(self._copier.run())
                 tasks.create_task(self._spread_news())
+                tasks.create_task(self._ranging.run())
                 tasks.create_task(self._lead_when_elected())
                 tasks.create_task(self._stand_in_when_leaderless())
                 tasks.create_task(self._read_leaders_reach())
@@ -86,7 +92,7 @@ class Steward:
     async def _visit_store(self) -> None:
         while True:
             try:
-                await self._heartbeat.beat(self._state)
+                await self._heartbeat.beat(self._state, self._ranging.spread_s)
                 if not await self._follow_store():
                     continue
             except StoreAway as error:
@@ -98,7 +104,8 @@ class Steward:
     async def _follow_store(self) -> bool:
         """False if the store was new to this folder, and must be read again."""
         known, asked_at = self._state, time.monotonic()
-        if (records := await self._identity_sync.read([STATE_KEY, bans.KEY])) is None:
+        state_key = prefix_of(self._role.settings.fleet) + STATE_KEY
+        if (records := await self._identity_sync.read([state_key, bans.KEY])) is None:
             return False
         record, banned = records
         if not self._store_answers:
@@ -113,6 +120,8 @@ class Steward:
 
     def _hear_rumour(self, state: State) -> None:
         """A peer's word counts only without the store's."""
+        if state.fleet != self._role.settings.fleet:
+            return
         if not self._store_answers and (self._state is None or state.supersedes(self._state)):
             self._adopt(msgspec.structs.replace(state, is_hearsay=True))
 
@@ -134,13 +143,15 @@ class Steward:
 
     def _announce(self) -> None:
         if self._state:
-            self._identity_sync.coordinators = self._state.members
+            self._identity_sync.coordinators = self._state.all_members
             self._hub.announce(self._state, self._role.library.ready_versions())
 
     async def _spread_news(self) -> None:
         while True:
             self._hub.dial_peers(self._state)
+            self._ranging.own_fleet = self._state.addresses if self._state else ()
             self._announce()
+            self._hub.announce_neighbours(self._ranging.neighbours)
             if (leader := self._sure_leader()) and (uncovered := leader.uncovered()) is not None:
                 self._hub.announce_uncovered(uncovered)
             await asyncio.sleep(TICK_S)
@@ -194,7 +205,7 @@ class Steward:
             await asyncio.sleep(REACH_READ_EVERY_S)
             if self._state and not self._leader:
                 with contextlib.suppress(StoreAway):
-                    beat = await self._store.peek(MEMBERS_PREFIX + self._state.map.leader)
+                    beat = await self._fleet_store.peek(MEMBERS_PREFIX + self._state.map.leader)
                     said = (
                         msgspec.msgpack.decode(beat.value, type=CoordinatorRecord).reaches if beat else None
                     )
@@ -218,7 +229,7 @@ class Steward:
             name: manifest for name in cluster_map.versions if (manifest := role.library.manifest(name))
         }
         offering = Offering.of(cluster_map, manifests)
-        return StandIn(cluster_map, offering, dispatchers, role.security, is_cut, self._store)
+        return StandIn(cluster_map, offering, dispatchers, role.security, is_cut, self._fleet_store)
 
     def _sure_leader(self) -> Leader | None:
         return self._leader if self._leader and self._election.epoch == self._leader.epoch else None

@@ -156,7 +156,7 @@ async def restore(
     def after_rollback(key: str, value: bytes) -> bytes | None:
         if key == identity.KEY:
             return None
-        if key == election.KEY:
+        if election.is_key(key):
             return election.leapt(value)
         return keys.suspended(value, new.id) if key.startswith(keys.PREFIX) else change(key, value)
 
@@ -168,8 +168,12 @@ async def restore(
         yield {identity.KEY: identity.encode(msgspec.structs.replace(new, past=past))}
 
     finish = partial(migrate, store, format_of(path)) if migrate else None
-    await _fill(store, batches, (keys.PREFIX, election.KEY, identity.KEY), finish)
+    await _fill(store, batches, _depends_on_the_try, finish)
     return count_in(path)
+
+
+def _depends_on_the_try(key: str) -> bool:
+    return key.startswith((keys.PREFIX, identity.KEY)) or election.is_key(key)
 
 
 def verify(path: Path) -> str:
@@ -261,17 +265,17 @@ async def is_held(store: Store, path: Path) -> bool:
 async def _fill(
     store: Store,
     batches: Callable[[], Iterable[Batch]],
-    rewritten: tuple[str, ...] = (),
+    is_rewritten: Callable[[str], bool] = lambda key: False,
     finish: Callable[[], Awaitable[None]] | None = None,
 ) -> None:
-    """What an earlier try wrote stays, but for keys that begin with one of `rewritten`.
+    """What an earlier try wrote stays, unless it `is_rewritten`.
 
     A forced start may lose writes at any time. So each batch, and the claim's end, depend on its last
     renewal: records without a claim would pass for a whole store.
     """
 
     async def rewrite(key: str, value: bytes) -> None:
-        while key.startswith(rewritten) and (record := await store.get(key)) and record.value != value:
+        while is_rewritten(key) and (record := await store.get(key)) and record.value != value:
             if await store.get(RESTORING) != claim:  # Another try may have ended, and the store be in use.
                 raise StoreAway(_LOST)
             if await store.cas(key, record.edition, value):

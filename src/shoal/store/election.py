@@ -1,4 +1,4 @@
-"""One leader at a time, by compare-and-swap on one record. No two machines' clocks are compared.
+"""One leader of a fleet at a time, by compare-and-swap on one record. No two machines' clocks are compared.
 
 The leader renews the record twice a second, and is sure of itself for 2.5 s from before its last renewal. A
 rival takes over, under the next epoch, after six beats with no change. A leader may leave the leadership to
@@ -13,7 +13,8 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from shoal.store.base import Record, Store, StoreAway, update
+from shoal.store import fleets
+from shoal.store.base import Record, Store, StoreAway, scan_all, update
 
 log = logging.getLogger(__name__)
 
@@ -30,6 +31,18 @@ class Leadership(msgspec.Struct, omit_defaults=True, rename={"successor": "heir"
     name: str
     candidate: str  # Tells a process from its predecessor of the same name.
     successor: str | None = None
+
+
+VACANT = msgspec.json.encode(Leadership(0, "", ""))
+
+
+def is_key(key: str) -> bool:
+    """Of any fleet's leadership."""
+    return fleets.split(key)[1] == KEY
+
+
+async def all_keys(store: Store) -> list[str]:
+    return [KEY, *[key async for key, _ in scan_all(store, fleets.PREFIX) if is_key(key)]]
 
 
 def leapt(leadership: bytes) -> bytes:
@@ -50,7 +63,7 @@ async def outrank(store: Store, epoch: int) -> None:
             return leadership
         return leapt(msgspec.json.encode(Leadership(epoch, old.name, old.candidate)))
 
-    await store.put_if_absent(KEY, msgspec.json.encode(Leadership(0, "", "")))
+    await store.put_if_absent(KEY, VACANT)
     await update(store, KEY, raised)
 
 

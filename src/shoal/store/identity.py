@@ -209,7 +209,8 @@ async def settle(store: Store) -> None:
     while (owing := await store.get(KEY)) and (identity := decode(owing.value)).owed:
         suspend: Callable[[bytes], bytes] = partial(keys.suspended, rollback=identity.id)
         changes = {key: suspend async for key, _ in scan_all(store, keys.PREFIX)}
-        for key, change in (changes | {election.KEY: election.leapt}).items():
+        changes |= dict.fromkeys(await election.all_keys(store), election.leapt)
+        for key, change in changes.items():
             while (record := await store.get(key)) and (changed := change(record.value)) != record.value:
                 # Once another has finished, this may be a key that the operator has reinstated.
                 if await store.get(KEY) != owing or await store.cas(key, record.edition, changed):

@@ -25,6 +25,10 @@ Verbosity = Literal["low", "medium", "high"]
 _VERSION = re.compile(r"[0-9a-f]{12,64}")
 
 
+def version_in(name: str) -> str | None:
+    return name.lower() if _VERSION.fullmatch(name.lower()) else None
+
+
 class Tools(msgspec.Struct, frozen=True):
     functions: list[Function]
     callable: list[str]  # The names of those that the reply may call.
@@ -104,8 +108,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def pinned_version(self) -> str | None:
         """The version's hash, or its beginning, if that stands in place of the model's name."""
-        name = (self.model or "").lower()
-        return name if _VERSION.fullmatch(name) else None
+        return version_in(self.model or "")
 
     @property
     def prompt_param(self) -> str:

@@ -157,6 +157,10 @@ class Directory(msgspec.Struct, omit_defaults=True):
     trial_dispatchers: list[str] | None = None  # In place of both, in the trial of a restore.
     cluster: str = ""  # Its first name, which no rotation changes.
     renamed: str = ""  # Its name in welcomes, if a rotation has changed that.
+    fleet: str = ""  # That these belong to, if the cluster has several.
+    offered: list[
+        list[str]
+    ] = []  # If a `device` or a `fleet` was named: the fronts of each that it may join.
 
 
 class KeyRequest(msgspec.Struct):

@@ -62,6 +62,7 @@ class Terms:
     on_battery: bool = False
     ca: Path | None = None
     cluster_key: str | None = None  # For a private cluster that is not its owner's own, on this machine.
+    fleet: str | None = None  # In place of the one that the cluster offers.
 
 
 def advice_to_move(terms: Terms) -> str:
@@ -101,6 +102,7 @@ class Lending:
             most_cores,
             self._find_cluster_key,
         )
+        self._machine.device, self._machine.wished_fleet = identity.id, terms.fleet or ""
         if not set(memory.urls) & set(terms.urls):  # It may be another cluster.
             memory.fronts = []
         memory.urls, self._machine.earlier_fronts = terms.urls, memory.fronts
@@ -110,6 +112,7 @@ class Lending:
         self._writer = ThreadPoolExecutor(1)
         self._display = Display(self._slice_cache, self.receipts)
         self._stopping, self._hurried = asyncio.Event(), asyncio.Event()
+        self._moving = asyncio.Event()  # To another fleet.
 
     def stop(self) -> None:
         """The first time, it settles the credit. The second time, it doesn't wait for that."""
@@ -158,7 +161,7 @@ class Lending:
         async def rest_begins() -> None:
             self._display.resting = await self._rest.other_reason("")
 
-        await _race(rest_begins(), self._stopping.wait())
+        await _race(rest_begins(), self._stopping.wait(), self._moving.wait())
 
     async def _claim_at_rest(self) -> None:
         pause_s = FIRST_CLAIM_PAUSE_S
@@ -232,6 +235,7 @@ class Lending:
             await asyncio.sleep(REVIEW_RECEIPTS_EVERY_S)
 
     async def _serve(self) -> None:
+        self._moving.clear()
         await _race(self._fill_slice_cache(), self._end_is_due())
         if not (self._display.resting or self._stopping.is_set()):
             worker = self._display.worker = self._new_worker()
@@ -372,11 +376,14 @@ class Lending:
             await asyncio.sleep(ASK_CREDIT_AGAIN_S)
 
     async def _follow_fronts(self) -> None:
-        """A worker that keeps a dispatcher never looks for one, and so would hear of no new coordinator."""
+        """A worker that keeps a dispatcher looks for none, and so would hear of no new front or fleet."""
         while True:
             await asyncio.sleep(ASK_FRONTS_EVERY_S)
             with contextlib.suppress(OSError, BadInput):
+                fronts = set(self._machine.fronts)
                 await self._machine.find_dispatchers()
+                if self._machine.fleet and fronts.isdisjoint(self._machine.fronts):
+                    self._moving.set()
 
     def _is_settling(self) -> bool:
         return self.receipts.count > len(self.receipts.stranded)

@@ -9,6 +9,7 @@ import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
+from urllib.parse import urlencode
 
 import aiohttp
 import msgspec
@@ -20,6 +21,7 @@ from shoal.system.proxies import is_on_loopback, proxy_for
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.frames import CLAIM, MAX_FRAME_BYTES, PART
 from shoal.wire.messages import Directory, Offer
+from shoal.worker import fleet_choice
 from shoal.worker.backend import Compute
 from shoal.worker.checked_gpu import CheckedGpu
 from shoal.worker.cpu import Paced
@@ -138,7 +140,8 @@ class Uplink:
 
 
 class Machine:
-    cluster = name_in_welcomes = ""  # As the last directory had them.
+    cluster = name_in_welcomes = fleet = ""  # As the last directory had them.
+    device = wished_fleet = ""  # Either decides which fleets it is offered, where there are several.
 
     def __init__(
         self,
@@ -181,6 +184,8 @@ class Machine:
             directory = await self._read_directory(url)
             if directory.trial_dispatchers is not None and await self._knows_live_cluster():
                 raise OSError(f"{url} runs the trial of a restore, where work earns nothing")
+            if directory.fleet or (self.wished_fleet and directory.trial_dispatchers is None):
+                url, directory = await self._choose_fleet(url, directory.cluster)
         except OSError:
             self.fronts = self.fronts or self.earlier_fronts
             raise
@@ -191,13 +196,21 @@ class Machine:
         if not directory.cluster and any(map(is_on_loopback, directory.dispatchers + directory.coordinators)):
             raise ConnectionError(f"{url} lists addresses on loopback, but names no cluster. Upgrade it")
         self.cluster, self.name_in_welcomes = directory.cluster, directory.renamed or directory.cluster
+        self.fleet = directory.fleet
         self.fronts = directory.coordinators or self.fronts  # A restored map begins with none.
         if self._enrol:
             await self._enrol(url)
         return directory.dispatchers
 
-    async def _read_directory(self, url: str) -> Directory:
-        directory = await get_json(self._session, f"{url}/v1/directory", Directory)
+    async def _choose_fleet(self, url: str, cluster: str) -> tuple[str, Directory]:
+        query = urlencode({"device": self.device, "fleet": self.wished_fleet})
+        offered = (await self._read_directory(url, f"?{query}")).offered
+        self.cluster = cluster
+        _, url, directory = await fleet_choice.nearest(offered or [[url]], self.fleet, self._read_directory)
+        return url, directory
+
+    async def _read_directory(self, url: str, query: str = "") -> Directory:
+        directory = await get_json(self._session, f"{url}/v1/directory{query}", Directory)
         is_given = url in (each.rstrip("/") for each in self._urls)
         if not is_given and is_stranger(url, directory.cluster, self.cluster):
             raise ConnectionError(f"another cluster answers at {url}")

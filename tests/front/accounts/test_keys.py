@@ -71,6 +71,7 @@ async def test_request_ids_belong_to_the_account_and_outlive_its_key(rig: Rig):
             "chats": 3,
             "requests_per_minute": 120,
             "tokens_per_minute": 0,
+            "closed_only": False,
             "revoked": True,
             "requests": 2,
             "tokens": ANY,  # The retry may come before the answer is stored.
@@ -80,6 +81,7 @@ async def test_request_ids_belong_to_the_account_and_outlive_its_key(rig: Rig):
             "chats": 16,
             "requests_per_minute": 120,
             "tokens_per_minute": 0,
+            "closed_only": False,
             "revoked": False,
             "requests": 1,
             "tokens": 10,

@@ -14,7 +14,7 @@ from shoal.cli.store.common import VOIDS, backup_argument, config_option, run, w
 from shoal.cluster import admin_keys, legacy, trials
 from shoal.cluster.endings import effects
 from shoal.cluster.library import Library
-from shoal.cluster.state import STATE_KEY, published_since, read_saved, shares_a_host, without_hosts
+from shoal.cluster.state import STATE_KEY, all_published_since, read_saved, shares_a_host, without_hosts
 from shoal.cluster.stores import (
     EMBEDDED_NAME,
     begin_restore,
@@ -159,8 +159,7 @@ def restore(file: Path, config: Settings, trial: bool, replaces: bool, yes: bool
     ousted = run(replacing.present_identity(config))
 
     def later() -> dict[str, bytes]:
-        read = partial(backup.read, file)
-        since = partial(published_since, read(STATE_KEY), saved := read_saved(config.dir), backed_up=read)
+        since = partial(all_published_since, partial(backup.read, file), saved := read_saved(config.dir))
         if seen and backup.is_of(file, seen):
             return since()
         if saved and backup.may_precede(file, seen):

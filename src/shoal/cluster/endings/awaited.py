@@ -6,10 +6,9 @@ an old copy. So those are withheld until all have met the store, or the operator
 
 from collections.abc import Callable
 
-import msgspec
 from msgspec.structs import asdict, replace
 
-from shoal.cluster.state import STATE_KEY, State, read_saved
+from shoal.cluster.state import read_all_members, read_saved
 from shoal.cluster.stores import is_embedded
 from shoal.config.settings import Settings
 from shoal.store import identity, keys
@@ -34,7 +33,7 @@ class Awaited(Wait, frozen=True):
         """With those that this coordinator last knew. No wait that is over begins again."""
         if not (self.withholds and (saved := read_saved(settings.dir))):
             return self
-        return replace(self, away=self.away.union(saved.members) - self.heard)
+        return replace(self, away=self.away.union(saved.all_members) - self.heard)
 
     def with_folder(self, settings: Settings) -> "Awaited":
         """Once this coordinator's entries have been applied."""
@@ -46,7 +45,7 @@ class Awaited(Wait, frozen=True):
 
 
 async def read(store: Store, found: StoreIdentity | None) -> Awaited:
-    """Until the first steward has served such a store, it awaits all that its state names."""
+    """Until the first steward has served such a store, it awaits all that its fleets' states name."""
     if found is None or not found.begun or found.founded or found.is_trial:
         return Awaited("")
     noted = Awaited(**asdict(found.wait))
@@ -54,9 +53,7 @@ async def read(store: Store, found: StoreIdentity | None) -> Awaited:
         return noted
     if found.beats:  # An earlier release has served it.
         return Awaited("")
-    state = await store.get(STATE_KEY)
-    members = msgspec.msgpack.decode(state.value, type=State).members if state else []
-    return Awaited(found.id, noted.away.union(members))
+    return Awaited(found.id, noted.away.union(await read_all_members(store)))
 
 
 async def begin(store: Store, settings: Settings) -> None:

@@ -45,7 +45,7 @@ def rebound(device: str) -> TurnedAway:
 
 
 def keyless(device: str) -> TurnedAway:
-    reason = "this cluster is private. Use the link that `shoal up` printed, which has its key"
+    reason = "this cluster is private, or its fleet closed. Use the link from `shoal up` or from its operator"
     return TurnedAway(device, "without the key", messages.Refusal(reason, BANNED_RETRY_S))
 
 
@@ -57,7 +57,9 @@ class Venue(NamedTuple):
     fronts: Callable[[], Collection[str]] = tuple  # The URLs of those that may relay to it.
     cluster: str = ""  # Its name, which stays for as long as its tickets are honoured.
     banned_devices: Callable[[], Collection[str]] = tuple
-    cluster_key: str | None = None  # Of a private cluster. Only devices that have it are admitted.
+    cluster_key: str | None = (
+        None  # Of a private cluster or a closed fleet. Only devices that have it are admitted.
+    )
 
 
 class Greeting(msgspec.Struct):

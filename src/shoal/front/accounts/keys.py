@@ -46,6 +46,7 @@ class Account(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     chats: Limit = 16
     requests_per_minute: Limit = 120
     tokens_per_minute: TokenLimit = 0
+    closed_only: bool = False  # Only closed fleets may see its requests.
 
 
 class VolunteerAccount(Account, frozen=True):
@@ -64,6 +65,7 @@ class Limits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     chats: Limit | None = None
     requests_per_minute: Limit | None = None
     tokens_per_minute: TokenLimit | None = None
+    closed_only: bool | None = None
 
 
 class _Stored(msgspec.Struct, omit_defaults=True):
@@ -78,7 +80,11 @@ class _Stored(msgspec.Struct, omit_defaults=True):
         if self.credit is None:
             return self.account
         limits = terms.limits(self.credit) if terms else None
-        return VolunteerAccount(self.account.name, **limits, owner=self.owner) if limits else None
+        return (
+            msgspec.structs.replace(VolunteerAccount(self.account.name, owner=self.owner), **limits)
+            if limits
+            else None
+        )
 
 
 # Whoever needs no key, or has a private cluster's. No account can be created under this name.
@@ -222,7 +228,13 @@ class Accounts:
                 ended = await self.endings.append(KeyEnded(name, by_operator=False, has_successor=True))
                 await self.endings.save(ended, everywhere=False)
             since = await self.endings.last_stamp()
-            stored = _Stored(Account(name, **limits), _hash(key), credit=credit, owner=owner, since=since)
+            stored = _Stored(
+                msgspec.structs.replace(Account(name), **limits),
+                _hash(key),
+                credit=credit,
+                owner=owner,
+                since=since,
+            )
             value = msgspec.json.encode(stored)
             if (
                 await self._store.cas(f"account/{name}", record.edition, value)

@@ -28,6 +28,7 @@ SAVE_S, SAVE_S_PER_PART = 2.0, 0.1
 LOOK_S = 30.0  # In case the news of its cancelling was lost.
 OTHERS_POLL_S, DAMAGE_POLL_S = 0.05, 5.0
 REREAD_S_PER_PART = 0.2  # Before a file is read again, for the lines that gave way.
+LINES_LOOKED_AT = 100
 TURN_S = 0.005  # Of the loop.
 KINDS: dict[str, Kind] = {
     "/v1/chat/completions": "chat",
@@ -57,6 +58,15 @@ async def _read_lines(storage: Storage, file: File, may_wait: bool) -> AsyncIter
     for part in (*file.content.parts, None):
         for line in splitter.feed(await read(part) if part else b""):
             yield line
+
+
+async def first_body(storage: Storage, file: File, endpoint: str) -> bytes:
+    """Of the first line that has one, among the first few."""
+    entries = Entries(endpoint)
+    async for line in _read_lines(storage, file, may_wait=False):
+        if (body := entries.read(line).body) or line.number > LINES_LOOKED_AT:
+            return body
+    return b""
 
 
 class BatchRuns:

@@ -13,17 +13,20 @@ from msgspec import Meta
 from shoal.client import MAX_DEADLINE_S
 from shoal.front.accounts.keys import Account
 from shoal.front.cache import Cache
-from shoal.front.errors import ApiError
+from shoal.front.errors import ApiError, fleets_away
+from shoal.front.fleets import choice
 from shoal.front.http import json_response, read_json
 from shoal.front.ids.records import IdempotencyRecord, patiently
 from shoal.front.jobs import objects
 from shoal.front.jobs.attempts import Progress
-from shoal.front.jobs.batch_runs import BatchRuns
+from shoal.front.jobs.batch_runs import BatchRuns, first_body
 from shoal.front.jobs.files import LEAST_BYTES, Expiry, Files
 from shoal.front.jobs.records import CANCELLED, BatchJob, File, Name, key_of, keys_of, new_id
 from shoal.front.jobs.runner import MAX_JOBS
 from shoal.front.jobs.storage import even_if_cancelled, not_found
+from shoal.front.requests.background import outline_of
 from shoal.front.requests.exchange import deadline_of, id_of
+from shoal.front.requests.router import Router
 from shoal.text.fields import RequestError
 
 DEFAULT_PAGE = 20
@@ -56,11 +59,12 @@ def _check_deadline(file: File, deadline_s: float) -> None:
 
 
 class Batches:
-    def __init__(self, runs: BatchRuns, files: Files) -> None:
+    def __init__(self, runs: BatchRuns, files: Files, router: Router) -> None:
+        self._router = router
         self._runs, self._storage, self._runner, self._files = runs, runs.storage, runs.runner, files
         self._closing: Cache[BatchJob | None] = Cache(0.0, MAX_JOBS["batch"])
 
-    async def create(self, request: web.Request, account: Account) -> web.Response:
+    async def create(self, request: web.Request, account: Account) -> web.StreamResponse:
         order, request_id, deadline_s = await read_json(request, _Order), id_of(request), deadline_of(request)
         order.output_expires_after = order.output_expires_after or Expiry()
         admission, content = self._runs.requester.admission, msgspec.json.encode(order, order="sorted")
@@ -72,6 +76,11 @@ class Batches:
         is_new = False
         if not batch:
             file = await self._input(account.name, order, deadline_s)
+            if (
+                self._router.may_forward(request)
+                and (far := await self._pass_on(request, account, order, file)) is not None
+            ):
+                return far
             now_s = self._runner.clock.now()
             id = new_id("batch_", now_s)
             if request_id:
@@ -88,6 +97,7 @@ class Batches:
                 deadline_at_s=now_s + deadline_s,
                 ends_s=now_s + runs_s,
                 due=self._runner.clock.uptime_in(runs_s),
+                fleet=self._router.fleets.own,
             )
             batch = await self._runner.accept("batch", own)
             is_new = batch.name == own.name
@@ -131,6 +141,20 @@ class Batches:
         await self._files.make_room(account, LEAST_BYTES)
         self._runner.check_room("batch", account)
         return file
+
+    async def _pass_on(
+        self, request: web.Request, account: Account, order: _Order, file: File
+    ) -> web.StreamResponse | None:
+        """A batch runs in one fleet, which its first line decides. None if that is this one."""
+        fleets, outline = (
+            self._router.fleets,
+            outline_of(await first_body(self._storage, file, order.endpoint)),
+        )
+        able = choice.for_new(await fleets.wish(outline.model, account), fleets.all)
+        far = await self._router.pass_on(request, able, msgspec.json.encode(order))
+        if far is None and able and all(fleet.name != fleets.own for fleet in able):
+            raise fleets_away(fleet.name for fleet in able)
+        return far
 
     async def _hold_file(self, batch: BatchJob, is_new: bool) -> BatchJob:
         """Afterwards, any delete of its file sees the batch. If a delete was first, the batch is refused."""

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from shoal.front.accounts.keys import Account
 from shoal.front.errors import ApiError, Unreadable
+from shoal.front.fleets.directory import Fleets
 from shoal.front.folder_wait import Withheld
 from shoal.front.ids.records import patiently
 from shoal.front.jobs.attempts import Progress
@@ -60,8 +61,10 @@ class Runner:
         clock: Clock,
         tell: Callable[[bytes], None],
         obstacle: Callable[[], str | None],
+        fleets: Fleets,
     ) -> None:
         self.roster, self.obstacle = Roster(front, secrets.randbits(52)), obstacle
+        self.fleets, self._kept_fleets = fleets, [fleets.own]
         self.works: dict[Kind, Work] = {}
         self.tasks: dict[Name, asyncio.Task[None]] = {}
         self.writing = asyncio.Semaphore(WRITES_AT_ONCE)
@@ -163,6 +166,8 @@ class Runner:
 
         Returns its head, which is read again if its queue entry is gone.
         """
+        if not self.fleets.keeps(head.fleet):
+            return head
         known = self.roster.queue_entries.get(head.name)
         if known and (known.has_started or kind == "batch"):
             return head
@@ -207,6 +212,10 @@ class Runner:
 
     def tick(self) -> None:
         is_hindered, now_s = bool(self.obstacle()), time.monotonic()
+        kept = [fleet.name for fleet in self.fleets.all if self.fleets.keeps(fleet.name)] or [self.fleets.own]
+        if kept != self._kept_fleets:
+            self._kept_fleets = kept
+            self.roster.doubt()
         self.clock.tick(not is_hindered)
         self.roster.tick(self.roster.stays_fit(is_hindered, now_s) and not self._has_stopped, now_s)
         self._tell()
@@ -232,7 +241,7 @@ class Runner:
         while True:
             if self.roster.begin_scan(time.monotonic()):
                 try:
-                    self.roster.end_scan(await self._storage.queue_entries())
+                    self.roster.end_scan(filter(self._is_for_this_fleet, await self._storage.queue_entries()))
                     for name in set(self._progress) - set(self.roster.queue_entries):
                         self._notice(name)
                 except StoreAway:
@@ -244,6 +253,10 @@ class Runner:
         self.tick()
         await asyncio.gather(*tasks, return_exceptions=True)
 
+    def _is_for_this_fleet(self, job: QueueEntry) -> bool:
+        is_overdue = job.ends_s < self.clock.earliest()
+        return self.fleets.keeps(job.fleet) or (is_overdue and self.fleets.closes_for(job.fleet))
+
     def _queue_entry(self, kind: Kind, head: Job) -> QueueEntry:
         return QueueEntry(
             head.name,
@@ -254,6 +267,7 @@ class Runner:
             head.ends_s,
             head.weight,
             due=head.due,
+            fleet=head.fleet,
             chat=quota_key(Account(head.account), head.request_id) if isinstance(head, ResponseJob) else "",
             minute=head.minute if isinstance(head, ResponseJob) else 0,
         )

@@ -11,16 +11,19 @@ from shoal.cluster.endings.writer import Endings
 from shoal.front.accounts.keys import ANONYMOUS, Account, Accounts
 from shoal.front.engines.gossip import Gossip
 from shoal.front.errors import ApiError
+from shoal.front.fleets.choice import keeper_of
 from shoal.front.http import authorize, refuse_proxied
 from shoal.front.jobs.batch_runs import BatchRuns
 from shoal.front.jobs.batches import Batches
 from shoal.front.jobs.clock import Clock
 from shoal.front.jobs.files import Files, Room
 from shoal.front.jobs.pausing import Pause
+from shoal.front.jobs.records import BatchJob, Job, ResponseJob, key_of
 from shoal.front.jobs.requester import Requester
 from shoal.front.jobs.responses import Responses
 from shoal.front.jobs.runner import Runner
 from shoal.front.jobs.storage import Storage
+from shoal.front.requests.router import Router
 from shoal.process.role import Role
 from shoal.store.base import Store
 
@@ -42,19 +45,20 @@ class Jobs:
         endings: Endings,
         gossip: Gossip,
         requester: Requester,
+        router: Router,
         obstacle: Callable[[], str | None],
     ) -> None:
-        self._accounts, self._requester = accounts, requester
+        self._accounts, self._requester, self._router = accounts, requester, router
         self._needs_keys = role.settings.api_keys
         self.clock = clock = Clock(role.name)
         self.storage = storage = Storage(store, role.secrets.derive_all("jobs"), endings, clock.earliest)
-        self.runner = runner = Runner(role.name, storage, clock, gossip.tell_of_jobs, obstacle)
+        self.runner = runner = Runner(role.name, storage, clock, gossip.tell_of_jobs, obstacle, router.fleets)
         gossip.on_jobs = runner.hear
         room, self.pause = Room(storage), Pause(store, storage)
         self.responses = Responses(storage, runner, requester, self.pause, role.secret("seeds"))
         self._files = Files(storage, room, clock)
         runs = BatchRuns(storage, runner, requester, room, self.pause)
-        self._batches = Batches(runs, self._files)
+        self._batches = Batches(runs, self._files, router)
         runner.works["batch"] = runs.work
 
     def routes(self) -> list[web.RouteDef]:
@@ -99,7 +103,19 @@ class Jobs:
             and handler in (self._files.list, self._batches.list)
         ):
             raise ApiError(401, "invalid_api_key", NO_LISTS)
-        if handler in (self._files.create, self._batches.create):
+        if handler in (self._files.create, self._batches.create) and not self._router.is_forwarded(request):
             self._requester.count_request(account)
         await self.storage.folder_wait.check_over()
-        return await handler(request, account)
+        job = await self._job_for(handler, request, account) if self._router.may_forward(request) else None
+        keeper = keeper_of(job.fleet, self._router.fleets.all) if job and job.is_open else None
+        far = await self._router.pass_on(request, [keeper]) if keeper else None
+        return await handler(request, account) if far is None else far
+
+    async def _job_for(self, handler: Handler, request: web.Request, account: Account) -> Job | None:
+        """For the calls that the job's own fleet answers better. Without it, the store must do."""
+        id = request.match_info.get("id", "")
+        if handler in (self.responses.fetch, self.responses.cancel, self.responses.delete):
+            return await self.storage.find(ResponseJob, key_of("response", account.name, id))
+        if handler == self._batches.cancel:
+            return await self.storage.find(BatchJob, key_of("batch", account.name, id))
+        return None

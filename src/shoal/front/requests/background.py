@@ -8,6 +8,20 @@ from shoal.api.canonical import raw_fields
 from shoal.text.fields import RequestError
 
 
+class Outline(msgspec.Struct):
+    """All that the choice of a fleet needs of a body."""
+
+    model: str | None = None
+    stream: bool | None = None
+
+
+def outline_of(body: bytes) -> Outline:
+    """Whatever is wrong with it, its parser will say."""
+    with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return msgspec.json.decode(body, type=Outline)
+    return Outline()
+
+
 def without_background(body: bytes) -> bytes | None:
     """None unless the body asks for that."""
     with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):

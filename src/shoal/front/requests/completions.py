@@ -26,9 +26,10 @@ from shoal.front.queue.rests import Rests
 from shoal.front.queue.wait_queue import WaitQueue
 from shoal.front.requests.admission import Admission
 from shoal.front.requests.attempt import Attempt, Listener, quota_key
-from shoal.front.requests.background import without_background
+from shoal.front.requests.background import outline_of, without_background
 from shoal.front.requests.exchange import Exchange, Stage
 from shoal.front.requests.replies import Replies
+from shoal.front.requests.router import Router
 from shoal.front.requests.senders import StreamSender, WholeSender
 from shoal.front.requests.trace import Trace
 from shoal.front.weights import Weight, weigh_body
@@ -66,6 +67,7 @@ class Completions:
         quotas: Quotas,
         queue: WaitQueue,
         claims: Claims,
+        router: Router,
     ) -> None:
         self.open: set[Exchange] = set()
         self.closing = 0  # Replies that have ended, and are still being read.
@@ -74,7 +76,7 @@ class Completions:
         self._role, self._accounts, self._admission, self._replies = role, accounts, admission, replies
         self._gossip, self._traffic, self._claims = around.gossip, around.traffic, claims
         self._quotas, self._queue, self._deadlines = quotas, queue, Deadlines()
-        self._heavy_bodies = Rests()
+        self._router, self._heavy_bodies = router, Rests()
         self._heavy_jobs = weakref.WeakValueDictionary[str, asyncio.Lock]()
 
     def routes(self) -> list[web.RouteDef]:
@@ -88,6 +90,7 @@ class Completions:
     def tick(self, now_s: float) -> None:
         """Once a second, for all requests together: one timer, in place of thousands."""
         self._replies.tick(now_s)
+        self._router.tick(now_s)
         for exchange in self.open:
             exchange.tick(now_s)
 
@@ -148,15 +151,11 @@ class Completions:
             async with self._quotas.reading(account):
                 body = await read_body(exchange.request)
             if job_body := without_background(body):
-                self._quotas.count_request(account, time.monotonic())
-                await exchange.wait_in_queue(tenant, len(body))
-                async with self._accepting(tenant, weight := weigh_body(body)):
-                    async with self._parsing(weight):
-                        await confirm(exchange.request)
-                        acceptance = self.accept_job(exchange, account, job_body)
-                    view, exchange.outcome = await acceptance, "accepted"
-                return view
-        self._quotas.enter(account, key, time.monotonic())
+                return await self._answer_job(exchange, account, tenant, body, job_body)
+        if self._router.is_forwarded(exchange.request):
+            self._quotas.open_chat(account, key)
+        else:
+            self._quotas.enter(account, key, time.monotonic())
         try:
             body = body or await read_body(exchange.request)
             await exchange.wait_in_queue(tenant, len(body))
@@ -177,9 +176,39 @@ class Completions:
                     nonce=nonce,
                     refusal=refusal,
                 )
-                return await respond(exchange, attempt)
+                return await self._route(exchange, attempt, respond)
         finally:
             self._quotas.leave(account, key)
+
+    async def _route(self, exchange: Exchange, attempt: Attempt, respond: _Respond) -> web.StreamResponse:
+        if not self._router.may_forward(exchange.request):
+            return await self._router.metering(exchange, attempt, respond(exchange, attempt))
+        wish, here = await self._admission.wish(attempt), partial(respond, exchange, attempt)
+        metered = attempt if respond == self._reply else None
+        return await self._router.answer(exchange, wish, attempt.body, here, metered)
+
+    async def _answer_job(
+        self, exchange: Exchange, account: Account, tenant: str, body: bytes, job_body: bytes
+    ) -> web.StreamResponse | JobView:
+        async def here() -> JobView:
+            async with self._accepting(tenant, weight := weigh_body(body)):
+                async with self._parsing(weight):
+                    await confirm(exchange.request)
+                    acceptance = self.accept_job(exchange, account, job_body)
+                view, exchange.outcome = await acceptance, "accepted"
+            return view
+
+        if not self._router.is_forwarded(exchange.request):
+            self._quotas.count_request(account, time.monotonic())
+        await exchange.wait_in_queue(tenant, len(body))
+        if not self._router.may_forward(exchange.request):
+            return await here()
+        outline = outline_of(body)
+        if EARLY_HEADER in exchange.request.headers and not outline.stream:
+            raise RequestError(f"{EARLY_HEADER} needs 'stream'", "stream")
+        return await self._router.answer(
+            exchange, await self._router.fleets.wish(outline.model, account), body, here
+        )
 
     def _accepting(self, tenant: str, weight: Weight) -> contextlib.AbstractAsyncContextManager[None]:
         """A tenant has one heavy job at a time parsed and waiting for the store. That bounds memory."""

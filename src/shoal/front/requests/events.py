@@ -240,10 +240,10 @@ class PaddedJson(OpenResponse):
 
     content_type = "application/json"
     trailers: dict[str, str] | None = None  # Headers that follow the body. HTTP/1.0 has none.
-    _has_begun = False
+    has_begun = False
 
     async def send(self, whole: Json) -> None:
-        self._has_begun, unsent = True, bytearray()
+        self.has_begun, unsent = True, bytearray()
         for part in _parts(whole):
             unsent += part
             if len(unsent) >= TURN_BYTES:
@@ -254,7 +254,7 @@ class PaddedJson(OpenResponse):
             self.write(bytes(unsent))
 
     def keep_alive(self, note: str) -> None:
-        if not self._has_begun:
+        if not self.has_begun:
             self.write(b"\n")
 
     def _send_error(self, error: Json) -> None:

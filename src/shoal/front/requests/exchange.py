@@ -88,6 +88,7 @@ class Exchange:
         self.stage = Stage.KEY
         self.outcome: str | None = None
         self.is_early = False  # Its outlet was opened in the queue.
+        self.is_forwarding = False  # Then another fleet's front watches its progress.
         self.attempt: Attempt | None = None  # Once its body is parsed.
         self.format: Format | None = None  # Once its stream has had an event.
         self._opening: asyncio.TimerHandle | asyncio.Task[None] | None = None
@@ -133,12 +134,20 @@ class Exchange:
         self.stage, self.trace.request_id = Stage.REPLY, request_id
         self._leave_queue()
 
+    def forward(self) -> None:
+        """It keeps no slot, or a full fleet would hold up this one's requests."""
+        self.is_forwarding, self.attempt = True, None
+        self.trace.wait_for("fleet")
+        self._leave_queue()
+
     def _leave_queue(self) -> None:
         if self._place:
             self._queue.leave(self._place, time.monotonic())
             self._place = None
 
     def tick(self, now_s: float) -> None:
+        if self.is_forwarding:
+            self._progressed_s = max(self._progressed_s, now_s)
         if now_s >= self._progressed_s + allowed_s(DEFAULT_DEADLINE_S) and self.attempt:
             self._progressed_s = max(self._progressed_s, self.attempt.progressed_s)
         if now_s >= self._progressed_s + allowed_s(DEFAULT_DEADLINE_S):
@@ -249,6 +258,8 @@ class Exchange:
             if self._read_s - self.asked_s > self.ends_s - self._read_s:
                 return self._passed("mostly before this coordinator could read it")
             return errors.unavailable("the API key could not be looked up in time")
+        if self.is_forwarding:
+            return self._passed("while another fleet had it")
         return self.attempt.overdue(stalled_s) if self.attempt else self._passed(self.stage.value)
 
     def _passed(self, where: str) -> ApiError:

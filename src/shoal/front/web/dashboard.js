@@ -43,6 +43,7 @@ function showStatus(status) {
   else if (status.uncovered_slices) showState(`Slices without a holder: ${count(status.uncovered_slices)}`, "bad");
   else showState("Every slice has a holder", "good");
   showChats(status.chats ?? {});
+  showFleets(status);
   showFigure("devices", status.devices, count);
   showFigure("downloads", status.downloads, (downloads) => `${count(downloads)} downloading`);
 
@@ -62,6 +63,24 @@ function showStatus(status) {
     ...status.coordinators.map((each) => ({ label: each.name, ...coordinatorState(status, each) })),
     ...status.joining.map(({ name }) => ({ label: name, value: "joining", tone: "warn" })),
   ]);
+}
+
+function showFleets({ fleet, fleets = [] }) {
+  byId("fleets-card").hidden = fleets.length < 2 && !fleets.some((each) => each.is_spread);
+  byId("own-fleet").textContent = `The other figures are of ${fleet}`;
+  const label = ({ name, model, closed }) => `${name}${closed ? " (closed)" : ""}: ${model || "no model"}`;
+  showRows("fleets", fleets.map((each) => ({ label: label(each), ...fleetState(each) })));
+  fleets.forEach(({ urls }, index) => {
+    const name = byId("fleets").children[index].firstChild;
+    if (urls.length) name.replaceChildren(Object.assign(element("a", name.textContent), { href: `${urls[0]}/` }));
+  });
+}
+
+function fleetState({ live, devices, uncovered_slices: uncovered, is_spread: isSpread, spread_ms: spreadMs }) {
+  if (!live) return { value: "away", tone: "bad" };
+  if (uncovered) return { value: `slices without a holder: ${count(uncovered)}`, tone: "bad" };
+  if (isSpread) return { value: `its coordinators are ${count(spreadMs)} ms apart`, tone: "warn" };
+  return { value: `${count(devices)} devices`, tone: "good" };
 }
 
 function coordinatorState(status, { name, live }) {

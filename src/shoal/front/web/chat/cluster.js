@@ -16,7 +16,7 @@ export class Refusal extends Error {
     super(message);
     Object.assign(this, { status, code, waitMs: 1000 * waitS });
     // Only Shoal's word on the request itself ends a reply. A proxy may say 404 while its coordinator restarts.
-    this.isFinal = status === 404 ? param === "id" : status === 413 || (!!code && FINAL_STATUSES.includes(status));
+    this.isFinal = status === 404 ? ["id", "model"].includes(param) : status === 413 || (!!code && FINAL_STATUSES.includes(status));
   }
 }
 

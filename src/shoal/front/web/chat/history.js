@@ -58,8 +58,8 @@ async function publish(change) {
   return result;
 }
 
-function unanswered({ chat, index, question }) {
-  return { chat, index, question, state: "open", requestId: newId(), responseId: null, after: -1, thinking: "", text: "" };
+function unanswered({ chat, index, question }, model) {
+  return { chat, index, question, model, state: "open", requestId: newId(), responseId: null, after: -1, thinking: "", text: "" };
 }
 
 /** The turn as it is stored, unless a tab has retried or deleted it. */
@@ -84,7 +84,7 @@ async function readInput(turns, { chat, index, question }) {
 /** A request that got no answer may still have made its job. */
 async function abandon({ turns, discards }, turn) {
   if (turn.responseId || !turn.sentWith?.length) return discard(discards, turn);
-  discards.put({ sentWith: turn.sentWith, input: await readInput(turns, turn), at: Date.now() }, turn.requestId);
+  discards.put({ sentWith: turn.sentWith, model: turn.model, input: await readInput(turns, turn), at: Date.now() }, turn.requestId);
 }
 
 export const inputOf = async (turn) => readInput(await reading("turns"), turn);
@@ -96,13 +96,13 @@ export const discardOf = async (id) => resultOf((await reading("discards")).get(
 export const forgetDiscard = (id) => write(({ discards }) => discards.delete(id));
 
 /** False if a reply still runs in that chat. */
-export function addTurn(chat, question) {
+export function addTurn(chat, question, model) {
   return publish(async ({ chats, turns }) => {
     const last = (await resultOf(turns.openCursor(within(chat), "prev")))?.value;
     if (last?.state === "open") return false;
     const title = last ? (await resultOf(chats.get(chat))).title : [...question].slice(0, TITLE_CHARACTERS).join("");
     chats.put({ id: chat, title, at: Date.now() });
-    turns.add(unanswered({ chat, index: last ? last.index + 1 : 0, question }));
+    turns.add(unanswered({ chat, index: last ? last.index + 1 : 0, question }, model));
     return true;
   });
 }
@@ -172,9 +172,9 @@ async function isLastAndEnded(turns, turn) {
   return stored && stored.state !== "open" && !(await resultOf(turns.count([turn.chat, turn.index + 1])));
 }
 
-export function retryTurn(turn) {
+export function retryTurn(turn, model) {
   return publish(async ({ turns }) => {
-    if (await isLastAndEnded(turns, turn)) turns.put({ ...unanswered(turn), replaced: await current(turns, turn) });
+    if (await isLastAndEnded(turns, turn)) turns.put({ ...unanswered(turn, model), replaced: await current(turns, turn) });
   });
 }
 

@@ -6,6 +6,7 @@ import { byId, OWN_URL, sleep } from "../page.js";
 import { learnFronts } from "./cluster.js";
 import { draftOf, dropDraft, keepDraft, ownDraft, sharedDraft, unsentChat } from "./drafts.js";
 import * as history from "./history.js";
+import { chosenModel, learnModels } from "./models.js";
 import { collect, follow, sendDiscards } from "./replies.js";
 import * as view from "./view.js";
 
@@ -136,7 +137,7 @@ async function followAddress() {
 const send = oneAtATime(async () => {
   await opened;
   const [id, typed] = [chat, prompt.value];
-  if (!typed.trim() || !(await history.addTurn(id, typed.trimEnd()))) return;
+  if (!typed.trim() || !(await history.addTurn(id, typed.trimEnd(), chosenModel()))) return;
   byId("failure").textContent = "";
   dropDraft(id, typed);
   if (id === chat && prompt.value !== typed) keepDraft(id, prompt.value.replace(typed, ""));
@@ -153,6 +154,7 @@ function askForKey(problem) {
 }
 
 function reconnect() {
+  learnModels();
   stopStreaming();
   refresh();
 }
@@ -188,7 +190,7 @@ const turnActions = {
   key: () => askForKey(""),
   retry(turn) {
     byId("turns").focus();
-    history.retryTurn(turn);
+    history.retryTurn(turn, chosenModel());
   },
   edit(turn) {
     setPrompt([turn.question, prompt.value].filter(Boolean).join("\n"));
@@ -266,4 +268,5 @@ setInterval(collectOthers, COLLECT_EVERY_MS);
 const opened = followAddress();
 useLinkedKey().then((isNew) => isNew && opened.then(reconnect));
 learnFronts();
+learnModels();
 navigator.serviceWorker?.register("chat-offline.js", { scope: "chat" }).catch(console.warn);

@@ -1,7 +1,7 @@
 // A service worker. Chats are kept under one coordinator's address, so the page must open while that one is down.
 
 const SILENCE_MS = 3000;
-const MODULES = ["cluster", "drafts", "history", "literal", "main", "markdown", "replies", "view"].map((name) => `chat/${name}.js`);
+const MODULES = ["cluster", "drafts", "history", "literal", "main", "markdown", "models", "replies", "view"].map((name) => `chat/${name}.js`);
 const PARTS = [...MODULES, "chat.css", "shoal.css", "logo.svg", "linked-key.js", "page.js", "join/settings.js", "vendor/markdown-it.js"];
 const FILES = ["chat", ...PARTS.map((part) => `web/${part}`)].map((path) => new URL(path, location).href);
 

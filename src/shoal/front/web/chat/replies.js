@@ -26,7 +26,7 @@ function explain({ code, status, message }) {
   if (code === "context_length_exceeded" || status === 413) {
     return "This is too long for the model. Shorten the message, or choose New chat.";
   }
-  return status === 404 ? "The cluster no longer has this reply, or it was asked for with another key." : message;
+  return status === 404 && code !== "model_not_found" ? "The cluster no longer has this reply, or it was asked for with another key." : message;
 }
 
 /** A stream's comment, such as "place 3, waiting in line, about 42 s". */
@@ -56,7 +56,7 @@ async function submit(turn) {
   const usedEnd = (turn.keyEnd = keyEnd());
   if (!(await history.noteSending(turn))) return false;
   try {
-    turn.responseId = await create(turn.requestId, { input });
+    turn.responseId = await create(turn.requestId, { input, model: turn.model });
   } catch (error) {
     // A limit may have been reached by this very job, at a coordinator whose answer was lost.
     if (error.status === 401 || (error.status === 429 && error.isOnlyFailure)) await history.noteRefused(turn, usedEnd);
@@ -123,12 +123,12 @@ export async function collect(turn) {
 }
 
 /** Only a request's repetition names its job. A stopped message is sent again only if the cluster has it already. */
-async function findJob(requestId, input) {
+async function findJob(requestId, input, model) {
   try {
-    return { job: await create(requestId, STAND_IN), isStandIn: true };
+    return { job: await create(requestId, { ...STAND_IN, model }), isStandIn: true };
   } catch (error) {
     if (error.status !== 409) throw error;
-    return { job: await create(requestId, { input }) };
+    return { job: await create(requestId, { input, model }) };
   }
 }
 
@@ -138,13 +138,13 @@ export async function sendDiscards() {
     const usedEnd = keyEnd();
     const discard = await history.discardOf(id);
     if (!discard || hiddenFrom.get(id) === usedEnd) continue;
-    const { input, at, sentWith } = discard;
+    const { input, model, at, sentWith } = discard;
     const isGone = input && Date.now() > at + KEPT_MS;
     // Another key may be of the same account. If it finds no such job, the one that sent it still might.
     let isHidden = input && !isGone && sentWith?.at(-1) !== usedEnd;
     try {
       if (!isGone) {
-        const { job, isStandIn } = input ? await findJob(id, input) : { job: id };
+        const { job, isStandIn } = input ? await findJob(id, input, model) : { job: id };
         await ask(`/v1/responses/${job}`, { method: "DELETE" });
         isHidden &&= isStandIn;
       }

@@ -2,6 +2,7 @@
 
 import { getJson, isStranger, OWN_URL, sleep } from "../page.js";
 import { IdTaken } from "./credentials.js";
+import { nearest } from "./fleet-choice.js";
 import { Line } from "./line.js";
 import { choice, inTurns, uniform } from "./random.js";
 import { Receipts, weightBytes } from "./receipts.js";
@@ -36,6 +37,7 @@ export class Volunteer {
   isSparing = false; // Then it sends one claim, and the others only once that is settled.
   #firstClaimed;
   #cluster; // The name that no rotation changes.
+  #fleet;
   #lines = new Map(); // By URL. A closed one stays until it is redialled or given up.
   #nextCoordinator = inTurns();
   #nextDispatcher = inTurns();
@@ -135,12 +137,29 @@ export class Volunteer {
     for (const line of this.#lines.values()) line.say(type, fields);
   }
 
+  async #readDirectory(coordinator, query = "") {
+    const directory = await getJson(`${coordinator}/v1/directory${query}`);
+    if (isStranger(coordinator, directory.cluster, this.#cluster)) throw new Error(`another cluster answers at ${coordinator}`);
+    return directory;
+  }
+
+  /** Its directory. A cluster without keys may refuse this page at its other fleets, and then it stays here. */
+  async #findFleet(coordinator) {
+    const directory = await this.#readDirectory(coordinator);
+    if (!directory.fleet) return directory;
+    this.#cluster = directory.cluster;
+    const { offered } = await this.#readDirectory(coordinator, `?device=${this.#credentials.key}`);
+    return nearest(offered, this.#fleet, (url) => this.#readDirectory(url)).catch((error) => {
+      if (this.#fleet && this.#fleet !== directory.fleet) throw error;
+      return directory;
+    });
+  }
+
   async #lookAround() {
     try {
       const coordinator = this.#nextCoordinator([OWN_URL, ...this.#fronts]);
-      const { dispatchers, coordinators, cluster, renamed } = await getJson(`${coordinator}/v1/directory`);
-      if (isStranger(coordinator, cluster, this.#cluster)) throw new Error(`another cluster answers at ${coordinator}`);
-      [this.#cluster, this.nameInWelcomes] = [cluster, renamed ?? cluster];
+      const { dispatchers, coordinators, cluster, renamed, fleet } = await this.#findFleet(coordinator);
+      [this.#cluster, this.nameInWelcomes, this.#fleet] = [cluster, renamed ?? cluster, fleet];
       if (coordinators.length) this.#fronts = coordinators; // The trial of a restore names none.
       this.#attestation = await this.#credentials.fetchAttestation().catch((error) => {
         if (error instanceof IdTaken || !this.#attestation) throw error;

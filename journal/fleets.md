@@ -1,0 +1,46 @@
+# Fleets: several models and regions on one store
+
+A cluster served one model from one site, under one leader. A second publish replaced the first model. In simulations, coordinators on three continents lost 80% of their tokens,
+and at 250,000 devices a new leader needed 42 s before its first grant. One mechanism answers all three: a fleet is a set of coordinators with its own leader, map and market, and all fleets share one store.
+
+## Options
+
+| Design | For | Against |
+| --- | --- | --- |
+| A table of models in every process | One set of coordinators for all models | Every `serving` in the engine, the dispatcher, the market and the origin becomes a table. It does nothing for regions or for the leader's load |
+| A cluster for each region or model, behind a proxy | No code | A retry elsewhere gets a second answer, and credit, keys and bans are apart |
+| **Fleets on one store** | Every process still sees one `serving`. The promises rest on the store, as before | A second model needs its own coordinators. Far fleets pay a far trip for each call to the store |
+
+Simulated with the real dispatcher, 40,000 devices on three continents 90 to 200 ms apart, and 5,000 chats: one site made 4,480 tokens a second, today's coordinators at three sites 870, and three fleets 5,070 to 5,180.
+
+## Decisions
+
+**The first fleet has no prefix.** A fleet's own records stand under `fleet/NAME/`, through a view of the store, so the election, the leader and publishing did not change. `main` uses the old keys, so there is no migration.
+Putting the name at the end of each key was the first idea. It would have let one scan find all leaders, but the members' records are scanned by prefix, and every leader would have read all fleets' heartbeats.
+
+**Leaders tell each other through cards.** Each writes one small record, and copies all cards into its own state. Stewards already read and save that, so they make no new call, and a coordinator that starts without the store knows the other fleets.
+A card is written before the state that it describes. So a scan of the cards misses no version that an id may be bound to, and no name that is served. A front scans them before it says that a version is gone, and before it takes a name for no model's.
+A cache there would have left a second in which a request for a new model got the default one. Figures that change often stay out of the state, which every steward writes to its disk.
+
+**Chores belong to the first fleet whose card moves.** The sweep adds its own elapsed time to the clock of stored answers, so three sweepers would have aged them three times as fast. A second election would have cost two more writes a second.
+
+**Each fleet has its own password for links,** and a closed one another. Only stewards and origins talk across fleets. So "this chat stays in a closed fleet" needs no agreement: a front looks at its own setting, and can't reach an engine or a dispatcher that differs.
+The alternative was a flag in the state, which a stale map or a coordinator restarted with other settings could contradict.
+
+**A request is forwarded as HTTP, whole.** Dialling the far fleet's engines would need its tokenizer and grammars at every front. The own fleet is just one of the ways, and each is tried until one does not refuse. That is safe because a refusal has written nothing.
+The exception is a request without an id whose connection broke: the next fleet would give it a new id, and charge again. The forwarding front passes on only whole events, so it can always append an error.
+
+**Limits stay where the client called.** That front holds the chat and counts the request. The far front reports tokens back. Limits for the whole cluster would have cut every existing account's allowance by the number of coordinators.
+
+**Jobs don't travel.** A fleet's fronts share jobs by gossip through their engines, and take a silent front's over. Unchanged, each fleet would have taken all the others' jobs. So a job names its fleet, and calls about it are forwarded.
+
+**A claim is judged wherever it arrives.** Tickets were already good in the whole cluster, and the ledger keeps sets, so nothing is paid twice. Only the check keys were missing, and the origin now fetches those from the other fleets when a claim needs them.
+Sending the claim to the fleet that gave the ticket would have needed new workers and a new browser page. Copying all keys to all fleets would take 14 GB for each large model.
+
+**The cluster picks a device's model, and the device picks the site.** The hash with the shares is then written once, and the two workers only time some URLs.
+
+**Closed is said in the model's name.** A header would not survive in a job or a batch's line, and many apps can't set one.
+
+## What went wrong
+
+- The restore first rewrote every key under `fleet/` on a second pass, as it does for leaderships. That put the backup's version back over a later one that the coordinator knew of. A test of the restore found it.

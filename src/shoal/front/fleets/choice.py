@@ -1,0 +1,107 @@
+"""Which fleets may answer a request, and in what order they are asked. No I/O."""
+
+import hashlib
+import math
+import random
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+from shoal.cluster.fleets import Entrance, Fleet
+from shoal.cluster.state import Neighbour
+from shoal.text.body import version_in
+
+CLOSED = ":closed"  # After a model's name.
+TRIED_IN_A_FLEET = 2
+
+
+class Wish(NamedTuple):
+    """What a request insists on."""
+
+    model: str = ""  # Only if some fleet serves it, and the cluster has several.
+    version: str = ""  # Its beginning.
+    is_closed: bool = False
+
+
+def names_of(model: str) -> list[str]:
+    """Some clients take what stands before a slash for the name of a provider."""
+    return list(dict.fromkeys(filter(None, [model.rpartition("/")[2], model])))
+
+
+def read_wish(given: str, must_be_closed: bool, fleets: Sequence[Fleet]) -> Wish:
+    name = given.strip().casefold()
+    is_closed, name = must_be_closed or name.endswith(CLOSED), name.removesuffix(CLOSED)
+    models = [fleet.model for fleet in fleets] if len(fleets) > 1 else []
+    whole = [model for model in models if model.casefold() == name]
+    short = [model for model in models if name in names_of(model.casefold())]
+    model = next(iter(whole or short), "")
+    return Wish(model, "" if model else version_in(name) or "", is_closed)
+
+
+def default_model(fleets: Iterable[Fleet]) -> str:
+    """For a name that no fleet serves. It is the same at every front."""
+    serving = [fleet for fleet in fleets if fleet.model]
+    return min(serving, key=lambda fleet: fleet.is_closed).model if serving else ""
+
+
+def for_new(wish: Wish, fleets: Iterable[Fleet]) -> list[Fleet]:
+    """A closed fleet's room is kept for those who insist on it, unless no open one has the model."""
+    allowed = [fleet for fleet in fleets if fleet.serving and (fleet.is_closed or not wish.is_closed)]
+    if wish.version:
+        able = [fleet for fleet in allowed if (fleet.serving or "").startswith(wish.version)]
+    else:
+        able = [fleet for fleet in allowed if fleet.model == (wish.model or default_model(allowed))]
+    return [fleet for fleet in able if not fleet.is_closed] or able
+
+
+def for_retry(wish: Wish, version: str, fleets: Iterable[Fleet]) -> list[Fleet]:
+    return [
+        fleet
+        for fleet in fleets
+        if any(each.startswith(version) for each in fleet.versions)
+        and (fleet.is_closed or not wish.is_closed)
+    ]
+
+
+def ways(
+    fleets: Iterable[Fleet], own: str, is_ready: bool, neighbours: Mapping[str, Neighbour]
+) -> list[Entrance | None]:
+    """None is this front. Fleets that are ready come first, and of those the nearest."""
+    ranked: list[tuple[bool, float, Sequence[Entrance | None]]] = []
+    for fleet in fleets:
+        heard = [each for each in fleet.entrances if each.coordinator in neighbours]
+        if fleet.name == own:
+            ranked.append((not is_ready, -math.inf, [None]))
+        elif heard:
+            random.shuffle(heard)
+            heard.sort(key=lambda each: not neighbours[each.coordinator].is_ready)
+            nearest_ms = min(neighbours[each.coordinator].round_trip_ms for each in heard)
+            ranked.append(
+                (not neighbours[heard[0].coordinator].is_ready, nearest_ms, heard[:TRIED_IN_A_FLEET])
+            )
+    return [way for *_, some in sorted(ranked, key=lambda each: each[:2]) for way in some]
+
+
+def for_device(device: str, own: str, fleets: Sequence[Fleet]) -> list[Fleet]:
+    """Those of one model, the preferred first. A change of shares moves no more devices than it must.
+
+    One that calls at a closed fleet has been invited there. An outage moves none to another model.
+    """
+    open_to_all = [each for each in fleets if each.model and each.device_share and not each.is_closed]
+    if not open_to_all or any(each.name == own and each.is_closed for each in fleets):
+        return [each for each in fleets if each.name == own]
+
+    def rank(fleet: Fleet) -> float:
+        drawn = int.from_bytes(hashlib.sha256(f"{device} {fleet.name}".encode()).digest()[:6])
+        return -math.log((drawn + 1) / (2**48 + 1)) / fleet.device_share
+
+    ranked = sorted(open_to_all, key=rank)
+    return [each for each in ranked if each.model == ranked[0].model]
+
+
+def keeper_of(name: str, fleets: Sequence[Fleet]) -> Fleet | None:
+    """The fleet that runs that one's jobs: itself, or while it is away the first that is like it."""
+    owner = next((fleet for fleet in fleets if fleet.name == name), None)
+    if owner is None or not owner.is_away:
+        return owner
+    alike = (fleet for fleet in fleets if (fleet.model, fleet.is_closed) == (owner.model, owner.is_closed))
+    return next((fleet for fleet in alike if not fleet.is_away), None)

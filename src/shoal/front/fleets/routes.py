@@ -1,0 +1,48 @@
+"""The routes behind `shoal fleet`."""
+
+from collections.abc import Awaitable, Callable
+
+from aiohttp import web
+
+from shoal.cluster.fleets import CARDS_PREFIX, Fleet
+from shoal.cluster.state import STATE_KEY
+from shoal.front.errors import ApiError
+from shoal.front.http import json_response
+from shoal.front.ids.records import patiently
+from shoal.process.role import Role
+from shoal.store.base import Store
+from shoal.store.fleets import prefix_of
+
+
+class FleetRoutes:
+    def __init__(self, role: Role, store: Store, admit: Callable[[web.Request], Awaitable[None]]) -> None:
+        self._role, self._store, self._admit = role, store, admit
+
+    def routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/fleets/{name}/invitation", self._invite),
+            web.delete("/v1/fleets/{name}", self._forget),
+        ]
+
+    async def _named(self, request: web.Request) -> Fleet:
+        await self._admit(request)
+        for fleet in self._role.fleets:
+            if fleet.name == request.match_info["name"]:
+                return fleet
+        raise ApiError(404, "no_such_fleet", "There is no such fleet: see `shoal status`.")
+
+    async def _invite(self, request: web.Request) -> web.Response:
+        if not (fleet := await self._named(request)).is_closed:
+            raise ApiError(
+                409, "fleet_open", f"The fleet {fleet.name} is not closed, so it needs no invitation."
+            )
+        key = self._role.cluster_key or self._role.secrets.invitation(fleet.name)
+        return json_response({"links": [f"{each.url}/join#key={key}" for each in fleet.entrances]})
+
+    async def _forget(self, request: web.Request) -> web.Response:
+        """What was published to it stays, so it serves that again if it does return."""
+        if not (fleet := await self._named(request)).is_away:
+            raise ApiError(409, "fleet_live", f"The fleet {fleet.name} is still heard from. Stop it first.")
+        await patiently(lambda: self._store.delete(prefix_of(fleet.name) + STATE_KEY))
+        await patiently(lambda: self._store.delete(CARDS_PREFIX + fleet.name))
+        return json_response({"forgotten": fleet.name})

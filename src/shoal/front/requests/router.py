@@ -1,0 +1,196 @@
+"""Takes a request to the fleets that may answer it, one after another, until one does not refuse."""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterable
+from typing import TypeVar
+
+from aiohttp import web
+
+from shoal.client import EARLY_HEADER
+from shoal.cluster.fleets import Entrance, Fleet
+from shoal.front import errors
+from shoal.front.accounts.keys import Account
+from shoal.front.accounts.quotas import Quotas
+from shoal.front.errors import ApiError
+from shoal.front.fleets import choice
+from shoal.front.fleets.choice import Wish
+from shoal.front.http import error_body, read_json
+from shoal.front.requests.admission import Admission
+from shoal.front.requests.attempt import Attempt
+from shoal.front.requests.crossing import Crossings, Lost, Refused, Unsent
+from shoal.front.requests.events import EventStream, OpenResponse
+from shoal.front.requests.exchange import QUEUE_SILENT_S, Exchange
+from shoal.process.role import Role
+from shoal.runtime.tracebacks import drop_locals
+
+USE_PATH = "/fleets/use"
+DEADLINE_HEADER = "X-Deadline-Seconds"
+LEAST_DEADLINE_S = 0.001
+
+T = TypeVar("T")
+
+
+def _may_pass_elsewhere(error: ApiError) -> bool:
+    return error.status == 503 or error.code == "overloaded"
+
+
+class Router:
+    def __init__(
+        self, role: Role, admission: Admission, quotas: Quotas, is_ready: Callable[[], bool]
+    ) -> None:
+        self.fleets, self.crossings = admission.fleets, Crossings(role)
+        self._admission = admission
+        self._role, self._quotas, self._is_ready = role, quotas, is_ready
+        # Forwarded attempts under a limit of tokens, with their senders and what those were told.
+        self._metered: dict[Attempt, tuple[str, int]] = {}
+        self._untold: dict[str, Counter[tuple[str, int]]] = {}  # By sender, and by account with its limit.
+        self._telling: set[asyncio.Task[None]] = set()
+
+    def routes(self) -> list[web.RouteDef]:
+        return [web.post(USE_PATH, self._hear_use)]
+
+    def is_forwarded(self, request: web.Request) -> bool:
+        """Then its account's requests and chats have been counted, and it goes no further."""
+        return self.crossings.sender_of(request) is not None
+
+    def may_forward(self, request: web.Request) -> bool:
+        return self.fleets.are_several and not self.is_forwarded(request)
+
+    def tick(self, now_s: float) -> None:
+        self.crossings.tick(now_s)
+        for attempt in self._metered:
+            self._note_use(attempt)
+        self._tell_use()
+
+    async def answer(
+        self,
+        exchange: Exchange,
+        wish: Wish,
+        body: bytes,
+        here: Callable[[], Awaitable[T]],
+        attempt: Attempt | None = None,
+    ) -> T | web.StreamResponse:
+        """`attempt` is that of a request which would use tokens at once."""
+        able = choice.for_new(wish, self.fleets.all)
+        ways, tried = self._ways(able) if able else [None], set[Entrance | None]()
+        refusals: list[ApiError] = []
+        while ways := [way for way in ways if way not in tried]:
+            tried.add(way := ways[0])
+            try:
+                if way is None:
+                    exchange.is_forwarding = False
+                    return await here()
+                if attempt:
+                    await self._check_tokens(attempt)
+                return await self._forward(exchange, way, body)
+            except ApiError as error:
+                # Under a new id, another fleet would answer a second time, and the account would pay twice.
+                may_have_run = isinstance(error, Lost) or (isinstance(error, Refused) and error.was_bound)
+                if (
+                    exchange.has_begun
+                    or (may_have_run and not exchange.given_id)
+                    or not _may_pass_elsewhere(error)
+                ):
+                    raise
+                drop_locals(error)
+                if isinstance(error, errors.Elsewhere | Refused) and error.version:
+                    able, refusals = choice.for_retry(wish, error.version, self.fleets.all), []
+                    ways = self._ways(able)
+                refusals.append(error)
+        if None not in tried and attempt and exchange.given_id and await self._admission.stored(attempt):
+            return await here()
+        raise refusals[0] if refusals else errors.fleets_away(fleet.name for fleet in able)
+
+    async def pass_on(
+        self, request: web.Request, fleets: Iterable[Fleet], body: bytes = b""
+    ) -> web.StreamResponse | None:
+        """For a call about a job. None if this fleet comes first, or none can be reached."""
+        outlets: list[OpenResponse] = []
+
+        async def opener(kind: type[OpenResponse], headers: dict[str, str]) -> OpenResponse:
+            outlets.append(await kind.open(request, headers))
+            return outlets[0]
+
+        more = (
+            {DEADLINE_HEADER: request.headers[DEADLINE_HEADER]} if DEADLINE_HEADER in request.headers else {}
+        )
+        for way in self._ways(fleets):
+            if way is None:
+                break
+            try:
+                response = await self.crossings.relay(request, way, body, more, opener)
+            except Unsent:
+                continue
+            except ApiError as error:
+                if not outlets:
+                    raise
+                outlets[0].fail(error_body(request, error))
+                response = outlets[0].response
+            for outlet in outlets:
+                await outlet.close()
+            return response
+        return None
+
+    async def metering(self, exchange: Exchange, attempt: Attempt, answer: Awaitable[T]) -> T:
+        """A forwarded request's tokens also count against the limit where its client called."""
+        if not (attempt.account.tokens_per_minute and (sender := self.crossings.sender_of(exchange.request))):
+            return await answer
+        self._metered[attempt] = sender, 0
+        try:
+            return await answer
+        finally:
+            self._note_use(attempt)
+            del self._metered[attempt]
+            self._tell_use()
+
+    async def _check_tokens(self, attempt: Attempt) -> None:
+        """What refuses a new request does not refuse one that was accepted before."""
+        try:
+            self._quotas.check_tokens(attempt.account, time.monotonic())
+        except ApiError:
+            if not await self._admission.known(attempt):
+                raise
+
+    def _ways(self, fleets: Iterable[Fleet]) -> list[Entrance | None]:
+        return choice.ways(fleets, self.fleets.own, self._is_ready(), self._role.neighbours)
+
+    async def _forward(self, exchange: Exchange, entrance: Entrance, body: bytes) -> web.StreamResponse:
+        async def opener(kind: type[OpenResponse], headers: dict[str, str]) -> OpenResponse:
+            exchange.begin(headers.get("X-Request-Id", exchange.request_id))
+            outlet = await exchange.open(kind, headers)
+            if exchange.is_early and isinstance(outlet, EventStream):
+                outlet.send_headers(headers)
+            return outlet
+
+        exchange.forward()
+        exchange.trace.facts["forwarded_to"] = entrance.coordinator
+        if EARLY_HEADER in exchange.request.headers:
+            exchange.open_at(time.monotonic() + QUEUE_SILENT_S, EventStream, {EARLY_HEADER: "1"})
+        has_deadline = DEADLINE_HEADER in exchange.request.headers
+        more = {DEADLINE_HEADER: f"{max(exchange.left_s, LEAST_DEADLINE_S):.3f}"} if has_deadline else {}
+        response = await self.crossings.relay(exchange.request, entrance, body, more, opener)
+        exchange.outcome = "forwarded"
+        return response
+
+    def _note_use(self, attempt: Attempt) -> None:
+        (sender, told), account = self._metered[attempt], attempt.account
+        if attempt.meter and (used := attempt.meter.reading.charged) > told:
+            self._untold.setdefault(sender, Counter())[account.name, account.tokens_per_minute] += used - told
+            self._metered[attempt] = sender, used
+
+    def _tell_use(self) -> None:
+        untold, self._untold = self._untold, {}
+        for entrance in (each for fleet in self.fleets.all for each in fleet.entrances):
+            if use := untold.get(entrance.coordinator):
+                task = asyncio.create_task(self.crossings.tell(entrance, USE_PATH, list(use.items())))
+                self._telling.add(task)
+                task.add_done_callback(self._telling.discard)
+
+    async def _hear_use(self, request: web.Request) -> web.Response:
+        if not self.is_forwarded(request):
+            raise ApiError(401, "invalid_api_key", "Only the cluster's fronts may call this.")
+        for (name, limit), tokens in await read_json(request, list[tuple[tuple[str, int], int]]):
+            self._quotas.charge(Account(name, tokens_per_minute=limit), tokens, time.monotonic())
+        return web.Response()

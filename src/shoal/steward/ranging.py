@@ -1,0 +1,60 @@
+"""How far away the other coordinators are, and whether those of other fleets would take a chat."""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Callable, Collection, Mapping
+
+from shoal.cluster.state import Neighbour
+from shoal.process.steward_link import StewardLink
+
+PING_EVERY_S = 1.0
+OWN_FLEET_EVERY = 3  # Of those rounds.
+# A busy process answers late, so the quickest of several trips counts.
+KEPT_TRIPS, SURE_TRIPS = 20, 5
+
+
+class Ranging:
+    def __init__(self, links: Callable[[], Mapping[str, StewardLink]]) -> None:
+        self.own_fleet: Collection[str] = ()
+        self._links = links
+        self._trips_s: dict[str, deque[float]] = {}
+        self._is_ready: dict[str, bool] = {}  # Of those that answered their last ping.
+
+    @property
+    def spread_s(self) -> float:
+        """To the farthest coordinator of its own fleet."""
+        known = (self._trips_s.get(name, ()) for name in self.own_fleet)
+        return max((min(trips_s) for trips_s in known if len(trips_s) >= SURE_TRIPS), default=0.0)
+
+    @property
+    def neighbours(self) -> dict[str, Neighbour]:
+        return {
+            name: Neighbour(round(1000 * min(self._trips_s[name])), is_ready)
+            for name, is_ready in self._is_ready.items()
+            if name not in self.own_fleet
+        }
+
+    async def run(self) -> None:
+        """Each is asked by itself, so that a silent one delays no other's news."""
+        pings: dict[str, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                links = self._links()
+                pings = {name: ping for name, ping in pings.items() if not ping.done()}
+                for name in self._trips_s.keys() - links.keys():
+                    del self._trips_s[name]
+                    self._is_ready.pop(name, None)
+                for name in links.keys() - pings.keys():
+                    pings[name] = tasks.create_task(self._ping(name, links[name]))
+                await asyncio.sleep(PING_EVERY_S)
+
+    async def _ping(self, name: str, link: StewardLink) -> None:
+        began_s = time.monotonic()
+        if (answer := await link.ask("ready")) is None:
+            self._is_ready.pop(name, None)
+            return
+        self._trips_s.setdefault(name, deque(maxlen=KEPT_TRIPS)).append(time.monotonic() - began_s)
+        self._is_ready[name] = answer == b"true"
+        if name in self.own_fleet:
+            await asyncio.sleep((OWN_FLEET_EVERY - 1) * PING_EVERY_S)
