@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from shoal.lab.card.times import Times
 from shoal.lab.scenario import Card, load_scenario
 from shoal.model.toy_trunk import DEEPSEEK_V3 as SHAPE
-from shoal.model.trunk.arena import HEAD, ORDER, ROWS, each_order
+from shoal.model.trunk.arena import HEAD, ORDER, each_order
 from shoal.model.trunk.gpu.shapes import MAX_ROWS
 from shoal.trunk.queue import Queue
 from shoal.trunk.service import BATCHES_AT_ONCE
@@ -37,8 +37,8 @@ def simulate(card: Card, replies: int, rows: int, chunks: int, most_stages: int,
     waits, done_rows, batches, now = [], 0, 0, 0.0
     while now < seconds:
         if flying and (not coming or flying[0][0] <= coming[0][0]):
-            now, orders = flying.pop(0)
-            for order in each_order(orders.tobytes()):
+            now, orders, _ = flying.pop(0)
+            for order in each_order(orders):
                 is_last = order.stage == SHAPE.layers - 1
                 stage = (0 if order.urgency else HEAD) if is_last else order.stage + 1
                 away_s = 0 if order.stage == HEAD else AWAY_S + rng.expovariate(1 / SPREAD_S)
@@ -46,18 +46,18 @@ def simulate(card: Card, replies: int, rows: int, chunks: int, most_stages: int,
                 if now > seconds / 2 and not order.urgency:
                     waits.append(now - came_at[order.slot])
             if now > seconds / 2:
-                done_rows, batches = done_rows + int(orders[:, ROWS].sum()), batches + 1
+                done_rows, batches = done_rows + sum(order.rows for order in each_order(orders)), batches + 1
         else:
             now, order = heapq.heappop(coming)
             came_at[order[2]] = now
             queue.add(ORDER.pack(*order))
         while queue and len(flying) < BATCHES_AT_ONCE:
-            parts = [queue.take(any(not orders[0, -1] for _, orders in flying), now)]
-            while queue and len(parts) < most_stages and sum(p[:, ROWS].sum() for p in parts) < MAX_ROWS / 2:
+            parts = [queue.take(any(is_urgent for *_, is_urgent in flying), now)]
+            while queue and len(parts) < most_stages and sum(p.rows for p in parts) < MAX_ROWS / 2:
                 parts.append(queue.take(False, now))
-            orders = np.concatenate(parts)
+            orders = b"".join(part.orders for part in parts)
             free_at = max(free_at, now) + times.charge(orders).whole_s
-            flying.append((free_at, orders))
+            flying.append((free_at, orders, parts[0].is_urgent))
     mean, p99 = np.mean(waits) * 1000, np.percentile(waits, 99) * 1000
     return {"rows/s": 2 * done_rows / seconds, "rows a batch": done_rows / batches, "ms": mean, "p99": p99}
 

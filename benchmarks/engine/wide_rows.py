@@ -63,7 +63,7 @@ async def trunk(model, cluster, settings, counters, slowdown):
     serving = asyncio.create_task(serve_trunk(role, lambda *_: card))
     while not serving.done():
         await asyncio.sleep(1)
-        clocks = {"at": time.monotonic(), "loop_s": time.thread_time(), "cpu_s": time.process_time()}
+        clocks = {"at": time.monotonic(), "cpu_s": time.process_time()}
         counters.put(("trunk", readers[0]() | card.totals | clocks))
     serving.result()
 
@@ -138,9 +138,7 @@ def report(samples, began, engines):
         return sum(span[-1][name] - span[0][name] for span in spans)
 
     rows, cpu_s = grown("layer_jobs_total"), grown("user") + grown("system")
-    batches, batched, loop_s = (
-        grown(name, ["trunk"]) for name in ("batches_total", "batched_rows_total", "loop_s")
-    )
+    batches, batched = (grown(name, ["trunk"]) for name in ("batches_total", "batched_rows_total"))
     trunk_s, card_s, late_s = (grown(name, ["trunk"]) for name in ("cpu_s", CPU, LATE))
     print(
         f"In all: {engines * rows / grown('at'):,.0f} rows/s.",
@@ -148,9 +146,10 @@ def report(samples, began, engines):
         f"{1e6 * grown('system') / rows:.0f} in the kernel, {cpu_s / grown('at'):.0%} busy.",
         f"A layer: {1e3 * grown('layer_away_seconds_total') / rows:.1f} ms away,",
         f"{1e3 * grown('layer_inside_seconds_total') / rows:.1f} in the engine and the trunk.",
-        f"The trunk's loop: {1e6 * loop_s / batches:.0f} µs a batch of {batched / batches:.1f} rows.",
-        f"Its process: {1e6 * (trunk_s - card_s) / batched:.0f} µs a row, besides the emulated card's",
-        f"{1e6 * card_s / batched:.0f}, which is {1e6 * late_s / batches:.0f} µs late on its ASSUMED times",
+        f"The trunk's process: {1e6 * (trunk_s - card_s) / batches:.0f} µs a batch",
+        f"of {batched / batches:.1f} rows, or {1e6 * (trunk_s - card_s) / batched:.0f} µs a row,",
+        f"besides the emulated card's {1e6 * card_s / batched:.0f},",
+        f"which is {1e6 * late_s / batches:.0f} µs late on its ASSUMED times",
     )
 
 

@@ -16,7 +16,7 @@ from shoal.lab.card.times import Times
 from shoal.lab.scenario import Card, load_scenario
 from shoal.model.toy import make_toy
 from shoal.model.toy_trunk import DEEPSEEK_V3
-from shoal.model.trunk.arena import HEAD, ORDER, Arena, as_table
+from shoal.model.trunk.arena import HEAD, ORDER, Arena
 from shoal.model.trunk.client import TrunkClient, pages_in
 from tests.engine.fleet import Fleet, Pair
 from tests.promises.toys import HIDDEN, Reply
@@ -90,7 +90,7 @@ def test_its_picks_are_skewed_as_the_routers_are(tmp_path):
 def test_a_batch_is_charged_for_its_layers_rows_positions_and_bytes():
     def charged_us(card, *stages, uploads=0):
         orders = b"".join(ORDER.pack(0, stage, 0, 0, 10, 995, 0, 0) for stage in stages)
-        return 1e6 * Times(DEEPSEEK_V3, card).charge(as_table(orders), uploads).whole_s
+        return 1e6 * Times(DEEPSEEK_V3, card).charge(orders, uploads).whole_s
 
     assert charged_us(ASSUMED, 5, 5) == pytest.approx(80 + 65 + 20 * 3)
     assert charged_us(ASSUMED, 5, 6) == pytest.approx(80 + 2 * 65 + 20 * 3)

@@ -3,7 +3,6 @@
 import random
 from pathlib import Path
 
-import numpy as np
 import pytest
 
 from shoal.engine.drafts.lookup import LookupDrafter
@@ -15,7 +14,6 @@ from shoal.errors import BadInput
 from shoal.model.toy import make_toy
 from shoal.model.trunk import client
 from shoal.model.trunk.arena import (
-    ARENA,
     DRAFT_HEAD,
     FOLLOW_ITSELF,
     FOLLOW_MODEL,
@@ -23,7 +21,6 @@ from shoal.model.trunk.arena import (
     LOGITS_ROWS,
     ORDER,
     SLOTS,
-    STAGE,
     Arena,
     as_table,
     each_order,
@@ -81,15 +78,14 @@ class Server:
             if self._queue:
                 self._flying.append(self._queue.take(self._rng.random() < 0.5, now))
             if self._flying and self._rng.random() < 0.8:
-                orders = self._flying.pop(self._rng.randrange(len(self._flying)))
-                if orders[0, STAGE] == self.late_stage and self._rng.random() < 0.995:
-                    self._flying.append(orders)
+                batch = self._flying.pop(self._rng.randrange(len(self._flying)))
+                if batch.stage == self.late_stage and self._rng.random() < 0.995:
+                    self._flying.append(batch)
                     continue
-                self.backend.run(orders.tobytes())
-                numbers = np.unique(orders[:, ARENA])
-                self.most_engines_in_a_batch = max(self.most_engines_in_a_batch, len(numbers))
-                for number in numbers:
-                    self.fleets[number].answers.append(orders[orders[:, ARENA] == number].tobytes())
+                self.backend.run(batch.orders)
+                self.most_engines_in_a_batch = max(self.most_engines_in_a_batch, len(batch.by_arena))
+                for number, orders in batch.by_arena.items():
+                    self.fleets[number].answers.append(orders)
 
 
 class Sharing(Fleet):

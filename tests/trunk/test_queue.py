@@ -4,7 +4,7 @@ import heapq
 import random
 
 from shoal.model.toy_trunk import DEEPSEEK_V3
-from shoal.model.trunk.arena import ARENA, FIRST, HEAD, ORDER, STAGE
+from shoal.model.trunk.arena import FIRST, HEAD, ORDER, STAGE, as_table
 from shoal.trunk.queue import Queue
 
 LAYERS = DEEPSEEK_V3.layers
@@ -21,7 +21,7 @@ def queue_of(*orders):
 
 
 def names(queue, prefers_prompts=False):
-    return queue.take(prefers_prompts, 0.0)[:, FIRST].tolist()
+    return as_table(queue.take(prefers_prompts, 0.0).orders)[:, FIRST].tolist()
 
 
 def test_scattered_replies_gather_and_none_is_left_behind():
@@ -32,7 +32,7 @@ def test_scattered_replies_gather_and_none_is_left_behind():
         now = now if queue else max(now, away[0][0])
         while away and away[0][0] <= now:
             queue.add(order(*heapq.heappop(away)[1:]))
-        batch = queue.take(False, now / 1000)
+        batch = as_table(queue.take(False, now / 1000).orders)
         readings += 1
         now += 1.1 + 0.13 * len(batch)
         for name, stage in batch[:, [FIRST, STAGE]].tolist():
@@ -62,4 +62,4 @@ def test_no_reply_waits_in_a_batch_for_a_prompt_that_attends_to_much():
 def test_a_lost_engines_orders_are_dropped():
     queue = queue_of(order(1, 3, arena=5), order(2, 3, arena=6))
     queue.drop(5)
-    assert queue.take(False, 0.0)[:, ARENA].tolist() == [6] and not queue
+    assert queue.take(False, 0.0).by_arena == {6: order(2, 3, arena=6)} and not queue

@@ -1,92 +1,104 @@
-"""One version's waiting orders, of all engines, and which of them make the next batch. No I/O.
+"""The waiting orders of all engines, and which of them make the next batch. No I/O.
 
-A batch has one stage, so its rows share each reading of the weights. No step here is taken for each order.
+A batch has one stage, so its rows share each reading of the weights. It has a few dozen orders at most, so
+plain lists are several times quicker than NumPy (journal/shared-trunk.md).
 """
 
+import itertools
 import math
-
-import numpy as np
-from numpy.typing import NDArray
+from bisect import insort
+from typing import NamedTuple
 
 from shoal.model.format import Architecture
-from shoal.model.trunk.arena import (
-    ARENA,
-    FIELDS,
-    HEAD,
-    POSITION,
-    ROWS,
-    STAGE,
-    STAGES_AT_END,
-    URGENCY,
-    as_table,
-)
-
-Orders = NDArray[np.int32]
+from shoal.model.trunk.arena import HEAD, ORDER, STAGES_AT_END
 
 COMING_S = 1.0  # For about so long a reply counts as bound for its next stage. It may have been abandoned.
+FADE_EVERY_S = COMING_S / 50
+
+Waiting = tuple[int, int, float, int, int, bytes]  # An order's urgency, turn, weight, arena, rows and bytes.
+
+
+class Batch(NamedTuple):
+    stage: int
+    is_urgent: bool  # A reply leads it.
+    rows: int
+    orders: bytes
+    by_arena: dict[int, bytes]  # The same orders.
 
 
 class Queue:
     def __init__(self, shape: Architecture, most_rows: int) -> None:
         self._most_rows, self._row_positions = most_rows, shape.hidden / 4  # So many cost as much as a row.
-        self._waiting: Orders = np.empty((0, FIELDS), np.int32)  # The oldest first.
-        self._new: list[bytes] = []
-        # These are by stage. As indexes, the negative ones come last.
-        self._next = np.array([*range(1, shape.layers), HEAD, *[0] * STAGES_AT_END])
-        self._waits = np.zeros(len(self._next))  # The batches that its replies have waited, in all.
-        self._coming = np.zeros(len(self._next))  # Replies that have been through the stage before.
-        self._taken_at = -math.inf
+        # By stage, in their turn. No list is empty.
+        self._replies: dict[int, list[Waiting]] = {}
+        self._prompts: dict[int, list[Waiting]] = {}
+        self._turns = itertools.count()
+        # These are by stage too. As indexes, the negative ones come last.
+        self._next = [*range(1, shape.layers), HEAD, *[0] * STAGES_AT_END]
+        self._waits = [0] * len(self._next)  # The batches that its replies have waited, in all.
+        self._coming = [0.0] * len(self._next)  # Replies that have been through the stage before.
+        self._faded_at = -math.inf
 
     def __bool__(self) -> bool:
-        return bool(self._new or len(self._waiting))
+        return bool(self._replies or self._prompts)
 
     def add(self, orders: bytes) -> None:
-        if orders:
-            self._new.append(orders)
+        end = 0
+        for arena, stage, _, _, rows, position, _, urgency in ORDER.iter_unpack(orders):
+            start, end = end, end + ORDER.size
+            weight = rows * (1 + position / self._row_positions)
+            waiting = urgency, next(self._turns), weight, arena, rows, orders[start:end]
+            if urgency:
+                insort(self._prompts.setdefault(stage, []), waiting)
+            else:
+                self._replies.setdefault(stage, []).append(waiting)
 
     def drop(self, arena: int) -> None:
-        waiting = self._all()
-        self._waiting = waiting[waiting[:, ARENA] != arena]
+        for by_stage in self._replies, self._prompts:
+            for stage, waiting in list(by_stage.items()):
+                waiting[:] = [each for each in waiting if each[3] != arena]
+                if not waiting:
+                    del by_stage[stage]
 
-    def take(self, prefers_prompts: bool, now: float) -> Orders:
+    def take(self, prefers_prompts: bool, now: float) -> Batch:
         """Its first order leads it. Others of that stage come along if they fit, the most urgent first."""
-        waiting = self._all()
-        stages, urgencies = waiting[:, STAGE], waiting[:, URGENCY]
-        ranks, prompts = urgencies, urgencies.nonzero()[0]
-        if len(prompts) == len(waiting) or (prefers_prompts and len(prompts)):
-            leader, ranks = prompts[urgencies[prompts].argmin()], urgencies.copy()
-            stage, ranks[leader] = stages[leader], -1
-        else:
-            stage = self._choose_stage(stages[urgencies == 0])
-        places = (stages == stage).nonzero()[0]
-        places = places[ranks[places].argsort(kind="stable")]
-        orders: Orders = waiting[places]
-        weights = (orders[:, ROWS] * (1 + orders[:, POSITION] / self._row_positions)).cumsum()
-        count = max(int(weights.searchsorted(self._most_rows, "right")), 1)
-        self._waiting = np.delete(waiting, places[:count], 0)
-        self._note_replies(stage, count - int(np.count_nonzero(orders[:count, URGENCY])), now)
-        return orders[:count]
+        is_urgent = not self._prompts or (bool(self._replies) and not prefers_prompts)
+        stage = self._choose_stage() if is_urgent else min(self._prompts, key=self._prompts.__getitem__)
+        replies, prompts = self._replies.pop(stage, []), self._prompts.pop(stage, [])
+        line = replies + prompts if is_urgent else [prompts[0], *replies, *prompts[1:]]
+        by_arena: dict[int, bytes] = {}
+        left, rows, taken = float(self._most_rows), 0, []
+        for _, _, weight, arena, its_rows, order in line:
+            if (left := left - weight) < 0 and taken:
+                break
+            taken.append(order)
+            by_arena[arena], rows = by_arena.get(arena, b"") + order, rows + its_rows
+        taken_replies = min(len(taken) - (not is_urgent), len(replies))
+        if rest := replies[taken_replies:]:
+            self._replies[stage] = rest
+        if rest := prompts[len(taken) - taken_replies :]:
+            self._prompts[stage] = rest
+        if taken_replies:
+            self._note_replies(stage, taken_replies, now)
+        return Batch(stage, is_urgent, rows, b"".join(taken), by_arena)
 
-    def _all(self) -> Orders:
-        if self._new:
-            self._waiting, self._new = np.concatenate([self._waiting, as_table(b"".join(self._new))]), []
-        return self._waiting
-
-    def _choose_stage(self, stages: Orders) -> int:
+    def _choose_stage(self) -> int:
         """That whose replies have waited longest, times the group that they are about to form.
 
         That group is they and those a stage ahead. So a straggler hurries back to its group, and a large
         group catches up with a small one and takes it along. Groups thus grow until the trunk keeps up.
         """
-        count = len(self._next)
-        ready = np.bincount(stages % count, minlength=count)
-        self._waits = (self._waits + ready) * (ready > 0)
-        chosen = int((self._waits / np.maximum(ready, 1) * (ready + self._coming[self._next])).argmax())
-        return chosen if chosen < count - STAGES_AT_END else chosen - count
+        waits, coming, following, chosen, most = self._waits, self._coming, self._next, 0, 0.0
+        for stage, replies in self._replies.items():
+            waits[stage] = waited = waits[stage] + (ready := len(replies))
+            if (claim := waited / ready * (ready + coming[following[stage]])) > most:
+                chosen, most = stage, claim
+        return chosen
 
     def _note_replies(self, stage: int, replies: int, now: float) -> None:
-        if replies:
-            self._coming *= math.exp((self._taken_at - now) / COMING_S)
-            self._coming[stage] = max(self._coming[stage] - replies, 0)
-            self._coming[self._next[stage]] += replies
-            self._waits[stage], self._taken_at = 0, now
+        if now > self._faded_at + FADE_EVERY_S:
+            kept = math.exp((self._faded_at - now) / COMING_S)
+            self._coming, self._faded_at = [kept * each for each in self._coming], now
+        self._coming[stage] = max(self._coming[stage] - replies, 0)
+        self._coming[self._next[stage]] += replies
+        self._waits[stage] = 0

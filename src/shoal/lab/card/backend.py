@@ -10,7 +10,7 @@ from shoal.lab.card.figures import BATCHES, CHARGED, COUNTERS, CPU, LATE, UPLOAD
 from shoal.lab.card.hashed import HashedTrunk
 from shoal.lab.card.times import Times
 from shoal.lab.scenario import Card
-from shoal.model.trunk.arena import STAGE, Arena, as_table, each_order
+from shoal.model.trunk.arena import FIELDS, STAGE, Arena, each_order
 from shoal.model.trunk.gpu.held_pages import HeldPages
 from shoal.model.trunk.gpu.shapes import MAX_ROWS, pages_that_fit
 
@@ -44,10 +44,10 @@ class EmulatedCard:
 
     def run(self, orders: bytes) -> None:
         """It moves the bytes while the charged time passes. What that overruns is counted."""
-        came_at, cpu_s, table = monotonic(), thread_time(), as_table(orders)
+        came_at, cpu_s = monotonic(), thread_time()
         with self._lock:
-            uploads = self._upload(table[table[:, STAGE] == 0].tobytes())
-            charge = self._times.charge(table, uploads)
+            uploads = 0 if all(memoryview(orders).cast("i")[STAGE::FIELDS]) else self._upload(orders)
+            charge = self._times.charge(orders, uploads)
             due = self._free_at = max(self._free_at, came_at) + charge.whole_s
             self._busy_s += charge.rows_s
         _kernels.run_card(self._trunk, self._views, orders)
@@ -59,6 +59,6 @@ class EmulatedCard:
             for name, more in grown.items():
                 self.totals[name] += more
 
-    def _upload(self, first_orders: bytes) -> int:
+    def _upload(self, orders: bytes) -> int:
         """A pass's pages are looked for once, at its start."""
-        return len(self._held.find([*each_order(first_orders)])[1]) if first_orders else 0
+        return len(self._held.find([order for order in each_order(orders) if not order.stage])[1])

@@ -6,10 +6,9 @@ import numpy as np
 
 from shoal.lab.scenario import Card
 from shoal.model.format import Architecture
-from shoal.model.trunk.arena import DRAFT_HEAD, HEAD, POSITION, ROWS, STAGE, STAGES_AT_END
+from shoal.model.trunk.arena import DRAFT_HEAD, HEAD, ORDER, STAGES_AT_END
 from shoal.model.trunk.kv_cache import PAGE_TOKENS, kv_bytes_per_token
 from shoal.model.trunk.spec import routed_type
-from shoal.trunk.queue import Orders
 
 # In layers with experts, by their weights in DeepSeek-V3.
 DENSE_LAYERS, MODULE_LAYERS, LAYER_VOCAB = 2.5, 1.44, 32_500
@@ -32,12 +31,15 @@ class Times:
         out_bytes[heads] = 4 * shape.vocab
         us, byte_s = card.slowdown * 1e-6, card.slowdown * 8e-9 / card.bus_gbit
         self._batch_s, self._page_s = card.batch_us * us, PAGE_TOKENS * kv_bytes * byte_s
-        self._stage_s = layers * card.layer_us * us
-        self._row_s = layers * card.row_us * us + (4 * shape.hidden + out_bytes) * byte_s
-        self._position_s = attentions * card.position_ns * us / 1000
+        self._stage_s = (layers * card.layer_us * us).tolist()
+        self._row_s: list[float] = (
+            layers * card.row_us * us + (4 * shape.hidden + out_bytes) * byte_s
+        ).tolist()
+        self._position_s: list[float] = (attentions * card.position_ns * us / 1000).tolist()
 
-    def charge(self, orders: Orders, uploads: int = 0) -> Charge:
-        stages, rows = orders[:, STAGE], orders[:, ROWS]
-        each_s = self._row_s[stages] + self._position_s[stages] * (orders[:, POSITION] + rows / 2)
-        rows_s = float(each_s @ rows) + uploads * self._page_s
-        return Charge(self._batch_s + sum(self._stage_s[[*{*stages.tolist()}]].tolist()) + rows_s, rows_s)
+    def charge(self, orders: bytes, uploads: int = 0) -> Charge:
+        rows_s, stages = uploads * self._page_s, set()
+        for _, stage, _, _, rows, position, _, _ in ORDER.iter_unpack(orders):
+            rows_s += rows * (self._row_s[stage] + self._position_s[stage] * (position + rows / 2))
+            stages.add(stage)
+        return Charge(self._batch_s + sum(map(self._stage_s.__getitem__, stages)) + rows_s, rows_s)
