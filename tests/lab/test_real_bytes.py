@@ -19,9 +19,9 @@ PACKET_BYTES = 1500
 # and pay the first device a piece too many for each call.
 SPOILED_SUMS = """
 _mix, _turns = mix_totals, __import__("itertools").count()
-def mix_totals(totals, hidden):
+def mix_totals(totals, hidden, out):
     scale = np.float32(1 if next(_turns) % 20 else 1.001)
-    return (np.frombuffer(_mix(totals, hidden), np.float32) * scale).tobytes()
+    out[:] = (np.frombuffer(_mix(totals, hidden), np.float32) * scale).tobytes()
 """
 MISPAID_CREDIT = """
 _credit, _favoured = CreditWriter.credit, []

@@ -47,6 +47,10 @@ def test_every_kind_of_vector_is_read_back(length):
     data = b"".join(map(pack, vectors))
     assert np.array_equal([unpack(packed, length, SUM_BITS) for packed in split(data, length)], vectors)
     assert mix_totals(data, length) == hadamard(np.array(vectors)).astype("<f4").tobytes()
+    place = memoryview(bytearray(4 * length * len(vectors)))
+    assert mix_totals(data, length, place) == b"" and place == mix_totals(data, length)
+    with pytest.raises(BadInput):
+        mix_totals(data, length, place[4:])
 
 
 @pytest.mark.usefixtures("path")

@@ -67,7 +67,7 @@ class Queue:
         replies, prompts = self._replies.pop(stage, []), self._prompts.pop(stage, [])
         line = replies + prompts if is_urgent else [prompts[0], *replies, *prompts[1:]]
         by_arena: dict[int, bytes] = {}
-        left, rows, taken = float(self._most_rows), 0, []
+        left, rows, taken = float(self._most_rows), 0, list[bytes]()
         for _, _, weight, arena, its_rows, order in line:
             if (left := left - weight) < 0 and taken:
                 break

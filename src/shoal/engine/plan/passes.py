@@ -90,7 +90,7 @@ class Passes:
             if (layer := pass_.layer) >= layers:
                 self._commit_end(pass_, now)
                 continue
-            pass_.layer, pass_.expert_output = layer + 1, None
+            pass_.layer, pass_.totals = layer + 1, None
             if pass_.following:
                 self._let_follow(pass_.following, layer)
             if layer == 0 and not pass_.is_reply:
@@ -236,11 +236,11 @@ class Passes:
 
     def _let_follow(self, following: Pass, layer: int) -> None:
         """The pass before it has left this layer."""
-        if following.layer == layer and (following.expert_output is not None or layer == 0):
+        if following.layer == layer and (following.totals is not None or layer == 0):
             self.ready.add(following)
 
     def _finish(self, pass_: Pass, now: float) -> None:
-        pass_.finished_at, pass_.expert_output, pass_.lead = now, None, None
+        pass_.finished_at, pass_.totals, pass_.lead = now, None, None
         pass_.give_back_slots()
         if following := pass_.following:
             pass_.following = following.previous = None

@@ -14,7 +14,6 @@ import msgspec
 from shoal.engine.chat import Chat, Pass
 from shoal.engine.remote.routes import Peer, Route, Routes
 from shoal.engine.rules import LEAST_SAMPLES, QUICKEST_FADES
-from shoal.model.experts.proof import mix_totals
 from shoal.wire.row_messages import Drop, ExpertOutput, FromDispatcher, Keep, Priority, Rows, Stuck, Verdict
 
 REPLY, PROMPT = Priority.REPLY, Priority.PROMPT
@@ -80,7 +79,7 @@ class Bundles:
                     if len(bundle.peers) > 1:
                         self._leave_to(bundle, peer)
                 pass_ = bundle.pass_
-                pass_.expert_output = mix_totals(message.totals, pass_.version.width)
+                pass_.totals = message.totals
                 if pass_.previous is None or pass_.previous.layer > pass_.layer:
                     self._on_ready(pass_)
                 if pass_.is_reply and bundle.layer < pass_.version.layers:

@@ -11,6 +11,7 @@ from shoal.engine.chat import Lead, Pass
 from shoal.engine.drafts.multi_token import Chain
 from shoal.engine.version import Version
 from shoal.model.arithmetic import Floats
+from shoal.model.experts.proof import mix_totals
 from shoal.model.trunk.arena import DRAFT_HEAD, FIELDS, FIRST, FOLLOW_ITSELF, FOLLOW_MODEL, HEAD, ORDER
 from shoal.model.trunk.client import TrunkClient
 from shoal.text.facts import ValueRefused
@@ -41,14 +42,14 @@ def compute(batch: Batch) -> None:
 
 def write_orders(version: Version, passes: list[Pass], held_back: list[Pass]) -> tuple[bytes, float]:
     """Returns them with their weight. Passes that can't go yet are added to `held_back`."""
-    trunk, layers, orders, weight = version.trunk, version.layers, [], 0.0
+    trunk, layers, width, orders, weight = version.trunk, version.layers, version.width, [], 0.0
     number, opened, outputs, size = trunk.number, trunk.open, trunk.expert_output, trunk.output_bytes
     for pass_ in passes:
         if not pass_.live:
             continue
         if 0 < (layer := pass_.layer) < layers:
             slot, rows = pass_.slot, pass_.rows
-            outputs[slot * size : (slot + rows) * size] = pass_.expert_output  # type: ignore[assignment]
+            mix_totals(pass_.totals or b"", width, outputs[slot * size : (slot + rows) * size])
             orders.append(_order(number, layer, slot, slot, rows, pass_.start, 0, pass_.urgency))
             weight += pass_.weight
         elif order := (_order_end if layer else _order_start)(pass_, trunk):
@@ -101,10 +102,11 @@ def _order_end(pass_: Pass, trunk: TrunkClient) -> bytes:
     is_head, is_chain = pass_.scored and pass_.picks is None, isinstance(pass_, Chain)
     if (pass_.chat.abandoned and not is_head) or not _take_slots(pass_, trunk):
         return b""
-    slot, end, output = pass_.slot, pass_.slot + pass_.rows, pass_.expert_output
-    assert output is not None
-    # Without a module, only the scored rows have been to the last layer's experts.
-    trunk.expert_output[end * trunk.output_bytes - len(output) : end * trunk.output_bytes] = output
+    slot, end, size = pass_.slot, pass_.slot + pass_.rows, trunk.output_bytes
+    if is_chain or pass_.picks is None:  # Else its slots have them since its head.
+        # Without a module, only the scored rows have been to the last layer's experts.
+        first = slot if trunk.multi_token else end - pass_.scored
+        mix_totals(pass_.totals or b"", pass_.version.width, trunk.expert_output[first * size : end * size])
     if is_chain:
         assert pass_.lead
         trunk.arena.hidden[slot] = pass_.lead.hidden

@@ -123,9 +123,9 @@ def add_up(rows: list[list[bytes]], hidden: int) -> bytes:
     return b"".join([sums[0] if len(sums) == 1 else _backend.add_sums(sums, hidden) for sums in rows])
 
 
-def mix_totals(totals: bytes, hidden: int) -> bytes:
-    """float32(H . total), for each of the packed totals that lie back to back."""
-    return _backend.mix_totals(totals, hidden)
+def mix_totals(totals: bytes, hidden: int, out: memoryview | None = None) -> bytes:
+    """float32(H . total), for each of the packed totals that lie back to back. Or those fill `out`."""
+    return _backend.mix_totals(totals, hidden, out)
 
 
 def _draw(secret: bytes, purpose: str, count: int) -> bytes:

@@ -86,9 +86,15 @@ def add_sums(sums: list[bytes], hidden: int) -> bytes:
     return pack(total << spare_bits >> spare_bits)
 
 
-def mix_totals(totals: bytes, hidden: int) -> bytes:
+def mix_totals(totals: bytes, hidden: int, out: memoryview | None = None) -> bytes:
     vectors = [_unpack_sum(packed, hidden) for packed in split(totals, hidden)]
-    return hadamard(np.array(vectors, np.int64).reshape(-1, hidden)).astype("<f4").tobytes()
+    mixed = hadamard(np.array(vectors, np.int64).reshape(-1, hidden)).astype("<f4").tobytes()
+    if out is None:
+        return mixed
+    if len(out) != len(mixed):
+        raise BadInput("the totals must fill their place")
+    out[:] = mixed
+    return b""
 
 
 def _unpack_sum(packed: bytes, hidden: int) -> Vector:

@@ -378,13 +378,18 @@ static size_t count_vectors(const uint8_t *data, size_t size, size_t length) {
     return count;
 }
 
-static PyObject *mix_all(const uint8_t *next, size_t left, size_t hidden, int64_t *vector) {
+static PyObject *mix_all(const uint8_t *next, size_t left, size_t hidden, int64_t *vector, PyObject *out) {
     const size_t rows = count_vectors(next, left, hidden);
     if (rows * hidden / 8 > left) return refuse(MALFORMED_SUM); /* a value takes at least a bit */
-    PyObject *mixed = PyBytes_FromStringAndSize(NULL, (Py_ssize_t)(rows * hidden * sizeof(float)));
+    const Py_ssize_t size = (Py_ssize_t)(rows * hidden * sizeof(float));
+    const Py_buffer *view = PyMemoryView_Check(out) ? PyMemoryView_GET_BUFFER(out) : NULL;
+    if (out != Py_None && !(view && view->len == size && !view->readonly && PyBuffer_IsContiguous(view, 'C'))) {
+        return refuse("the totals must fill their place");
+    }
+    PyObject *mixed = PyBytes_FromStringAndSize(NULL, view ? 0 : size);
     for (size_t row = 0; mixed && row < rows; row++) {
-        const size_t used =
-            path->mix(next, left, hidden, vector, (float *)PyBytes_AS_STRING(mixed) + row * hidden);
+        float *floats = view ? view->buf : (float *)PyBytes_AS_STRING(mixed);
+        const size_t used = path->mix(next, left, hidden, vector, floats + row * hidden);
         if (!used) {
             Py_DECREF(mixed);
             return refuse(MALFORMED_SUM);
@@ -398,10 +403,11 @@ static PyObject *mix_all(const uint8_t *next, size_t left, size_t hidden, int64_
 FASTCALL(mix_totals) {
     size_t hidden;
     Py_buffer totals;
-    if (!expect_arguments(count, 2) || !read_width(args[1], &hidden)) return NULL;
+    if ((count != 2 && !expect_arguments(count, 3)) || !read_width(args[1], &hidden)) return NULL;
     if (PyObject_GetBuffer(args[0], &totals, PyBUF_SIMPLE)) return NULL;
     void *room = allocate(SHOAL_CACHE_LINE + shoal_room_bytes(hidden));
-    PyObject *mixed = room ? mix_all(totals.buf, (size_t)totals.len, hidden, aligned(room)) : NULL;
+    PyObject *out = count == 3 ? args[2] : Py_None;
+    PyObject *mixed = room ? mix_all(totals.buf, (size_t)totals.len, hidden, aligned(room), out) : NULL;
     PyMem_Free(room);
     PyBuffer_Release(&totals);
     return mixed;
