@@ -4,7 +4,7 @@ It does no I/O. When `due_at` has come, whoever drives it calls `tick`, and then
 can spare. It calls `commit` about once a round.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from math import inf
 
 import numpy as np
@@ -98,6 +98,14 @@ class Dispatcher:
     @property
     def connections(self) -> int:
         return self._rounds.connections
+
+    @property
+    def engine_links(self) -> Iterable[Link]:
+        return self._bundles.clients
+
+    @property
+    def widest_row_bytes(self) -> int:
+        return max((policy.pool.layer.row_bytes for policy in self._planner.policies.values()), default=0)
 
     def connect(
         self, connection: Connection, domain: str, now: float, chatter: Allowance | None = None

@@ -43,8 +43,8 @@ class Load:
         self.crowding = 0.0  # Engines' frames queue in the network. Answers then wait for each other.
         self.sharing = 0.0  # Or frames lie unread here. Rows then share calls.
         self.strain = 0.0  # They queue anywhere, or a core is filling. Batches and steps then grow.
-        self.busy = 0.0  # The share of a core that it uses, or that its busiest carrier does.
-        self.carriers_busy = 0.0
+        self.busy = 0.0  # The share of a core that it uses, or that its busiest child does.
+        self.carriers_busy = self.porters_busy = 0.0
         self.starvation = Starvation()
         self._network = _Wait(rules.queueing_delay_rows, rules.queueing_delay_gain)
         self._anywhere = _Wait(rules.overload_rows, rules.queueing_delay_gain)
@@ -66,7 +66,8 @@ class Load:
         for trips in engines:
             self._add_trips(trips)
         cpu_s, elapsed_s = self._cpu_clock(), now - self._reviewed_at
-        share = min(max((cpu_s - self._cpu_s) / max(elapsed_s, rules.tick_s), self.carriers_busy), 1.0)
+        own = (cpu_s - self._cpu_s) / max(elapsed_s, rules.tick_s)
+        share = min(max(own, self.carriers_busy, self.porters_busy), 1.0)
         self.busy += elapsed_s / (elapsed_s + rules.round_s) * (share - self.busy)
         self._cpu_s, self._reviewed_at = cpu_s, now
         self.crowding = self._network.review(row_s)

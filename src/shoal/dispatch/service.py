@@ -32,6 +32,7 @@ from shoal.dispatch.duties import Duties
 from shoal.dispatch.judging.keyring import Keyring
 from shoal.dispatch.planning.planner import MakePolicy
 from shoal.dispatch.planning.policy import Policy
+from shoal.dispatch.porters.staff import Staff
 from shoal.dispatch.recent_calls import RecentCalls
 from shoal.dispatch.register import Sighting
 from shoal.dispatch.rules import Rules
@@ -235,7 +236,14 @@ async def main(
     role.follow_map(crew.follow)
     ticker, accepts = service.ticker, ToDispatcher | FromMarket | ListDevices
     role.report_metrics(ticker.metrics)
-    role.report_metrics(crew.metrics)
+    staff = Staff(dispatcher, crew, role.name, briefing, ticker.put, rules)
+    role.report_metrics(
+        lambda: {
+            "carriers": len(crew.members),
+            "porters": len(staff.members),
+            "cpu_seconds_total": time.process_time() + crew.cpu_s + staff.cpu_s,
+        }
+    )
     await peers.serve(
         settings.listen,
         role.peer_port,
@@ -243,6 +251,7 @@ async def main(
         accepts,
         ticker.put,
         lambda link: ticker.put(link, None),
+        staff.divert,
     )
     sites = Sites(settings, lambda: role.map)
 
@@ -259,6 +268,7 @@ async def main(
             credit_log.run(),
             chain_log.run(),
             crew.run(),
+            staff.run(),
             recent_calls.keep_fresh(),
             dispatcher.load.starvation.watch_forever(),
             ticker.failure,

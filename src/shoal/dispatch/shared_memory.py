@@ -62,11 +62,21 @@ def new_ring() -> Iterator[int]:
 
 
 class RingWriter:
-    """A carrier's sums, on their way to its dispatcher. Positions count all bytes since the start."""
+    """Vectors on their way to one other process. Positions count all bytes since the start."""
 
     def __init__(self, file: int) -> None:
         self.taken = self._written = 0
         self._ring = mmap.mmap(file, RING_BYTES)
+
+    def put(self, data: bytes) -> int | None:
+        """Returns its position, if it has room."""
+        position, size = self._written, len(data)
+        if (at := position % RING_BYTES) + size > RING_BYTES:
+            position, at = position + RING_BYTES - at, 0
+        if position + size > self.taken + RING_BYTES or size > RING_BYTES:
+            return None
+        self._ring[at : at + size], self._written = data, position + size
+        return position
 
     def place(self, parts: list[tuple[bytes, int]]) -> list[tuple[int, int, int]]:
         """Empty unless all of them have room."""
@@ -85,8 +95,19 @@ class RingWriter:
 
 class RingReader:
     def __init__(self, file: int) -> None:
-        self.taken = 0
+        self.taken = self._told = 0
         self._ring = mmap.mmap(file, RING_BYTES, access=mmap.ACCESS_READ)
+
+    def newly_taken(self) -> int:
+        """The position to tell the writer of, or 0 while that is not worth a message."""
+        if self.taken <= self._told + RING_BYTES // 4:
+            return 0
+        self._told = self.taken
+        return self._told
+
+    def get(self, position: int, size: int) -> bytes:
+        at, self.taken = position % RING_BYTES, position + size
+        return self._ring[at : at + size]
 
     def take(self, placed: list[tuple[int, int, int]]) -> list[tuple[bytes, int]]:
         ring, self.taken = self._ring, placed[-1][0] + placed[-1][1]

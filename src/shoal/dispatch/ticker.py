@@ -11,13 +11,14 @@ from typing import Any
 
 from shoal.dispatch import clock
 from shoal.dispatch.dispatcher import Dispatcher
+from shoal.dispatch.outbox import Link
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
 from shoal.wire import peers
 
 log = logging.getLogger(__name__)
 
-Inbox = list[tuple[Session | peers.Link, Any]]
+Inbox = list[tuple[Session | Link, Any]]
 
 
 class Ticker:
@@ -35,7 +36,7 @@ class Ticker:
         self._sleeps_until = -inf  # At the latest, if the last turn left nothing to do.
         dispatcher.lag.clock = clock.now
 
-    def put(self, source: Session | peers.Link, item: Any) -> None:
+    def put(self, source: Session | Link, item: Any) -> None:
         """A device's frame or a peer's message; or None when its connection has ended."""
         if not self._inbox:
             self._read_at = clock.now()
@@ -63,7 +64,9 @@ class Ticker:
         self._note_lag(frames, now)
         try:
             self._take(inbox, now)
+            self._outgoing.is_due = True
             dispatcher.tick(now)
+            self._outgoing.flush()
             ticked_at = ended_at = clock.now()
             if dispatcher.due_at <= now:
                 ended_at = self._work(now, ticked_at)
@@ -124,7 +127,7 @@ class Ticker:
                 source.close()
         self._outgoing.flush()
 
-    def _on_close(self, source: Session | peers.Link, now: float) -> None:
+    def _on_close(self, source: Session | Link, now: float) -> None:
         if isinstance(source, Session):
             source.on_close(now)
         else:

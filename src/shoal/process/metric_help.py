@@ -100,6 +100,7 @@ _OF_DISPATCHERS = {
     "crowding": "From 0 to 1: how badly engines' frames queue in the network on their way here.",
     "strain": "From 0 to 1: how far this dispatcher saves work, at the cost of slower checks.",
     "carriers": "The processes that hold this dispatcher's devices' sockets. Its CPU time includes theirs.",
+    "porters": "The processes that hold this dispatcher's links to engines. Its CPU time includes theirs.",
     "limp": "0 if this dispatcher is well, and 1 or 2 if its machine keeps it from running.",
     "on_probation": "Devices that get only canaries here, after others near them have lied or dropped calls.",
     "jammed_cells": "Cells of this dispatcher whose replies are held up, though slices have holders.",

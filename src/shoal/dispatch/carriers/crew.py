@@ -11,7 +11,6 @@ import logging
 import math
 import os
 import socket
-import time
 from collections import deque
 
 from shoal.config.settings import Settings
@@ -153,9 +152,6 @@ class Crew:
             if wanted and self.members and all(each.remote.pongs for each in self.members):
                 self._move_own(now)
             then = now
-
-    def metrics(self) -> dict[str, float]:
-        return {"carriers": len(self.members), "cpu_seconds_total": time.process_time() + self.cpu_s}
 
     def flush(self) -> None:
         for member in self.members:

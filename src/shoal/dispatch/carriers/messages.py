@@ -78,7 +78,7 @@ class Close(Message, gc=False):
 
 
 class Taken(Message, gc=False):
-    """The ring of sums is free up to here."""
+    """A ring is free up to here."""
 
     position: int
 

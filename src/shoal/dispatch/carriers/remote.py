@@ -7,7 +7,7 @@ from typing import Any, Protocol
 
 from shoal.dispatch.carriers import messages as m
 from shoal.dispatch.planning.pool import Carried, Holder
-from shoal.dispatch.shared_memory import RING_BYTES, RingReader, SharedRows
+from shoal.dispatch.shared_memory import RingReader, SharedRows
 from shoal.dispatch.tables import ITEM_BYTES
 from shoal.wire.sockets import Meter
 
@@ -102,7 +102,6 @@ class RemoteCarrier:
         self.cpu_s = 0.0
         self._forgotten = deque[tuple[int, bytes]]()  # Calls' items, each after so many pings.
         self._rows, self._ring, self._on_socket = rows, RingReader(ring_file), on_socket
-        self._told_taken = 0
         self._has_keys: dict[int, set[int]] = {}  # By pool: the slices.
 
     def ping(self) -> None:
@@ -154,9 +153,8 @@ class RemoteCarrier:
                 except Exception:
                     log.exception("a connection is ended, since its news could not be handled")
                     self.send(m.Close(each.socket, True))
-        if self._ring.taken > self._told_taken + RING_BYTES // 4:
-            self._told_taken = self._ring.taken
-            self.send(m.Taken(self._told_taken))
+        if position := self._ring.newly_taken():
+            self.send(m.Taken(position))
 
     def _hear_of_socket(self, news: m.SocketNews) -> None:
         carried = self.sockets.get(news.socket)

@@ -61,7 +61,7 @@ class Meter:
                 return f"{Path(config).parent.name}/supervisor-0"
             case [_, "-m", module, config, index] if module in self._roles:
                 return f"{Path(config).parent.name}/{self._roles[module]}-{index}"
-            case [_, "-m", "shoal.dispatch.carriers", name, *_]:
+            case [_, "-m", "shoal.dispatch.carriers" | "shoal.dispatch.porters", name, *_]:
                 return "-".join(name.rsplit("/", 1))  # It counts as a dispatcher.
             case [_, "-m", "shoal.lab.fleet", _, shard]:
                 return f"fleet-{shard}"

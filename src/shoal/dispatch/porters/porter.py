@@ -1,0 +1,71 @@
+"""What a porter does with its dispatcher's orders and its peers' messages. No I/O but theirs."""
+
+import itertools
+import time
+from collections.abc import Callable
+from functools import partial
+
+from shoal.dispatch.carriers.messages import Ping, Pong, Taken
+from shoal.dispatch.porters import messages as m
+from shoal.dispatch.porters.lane import Lane
+from shoal.wire import peers
+from shoal.wire.row_messages import ExpertOutput, Rows
+
+
+class PortedLink(peers.Link):
+    """It sends keep-alives only for the dispatcher's pings, so that a frozen one falls silent."""
+
+    may_keep_alive = True
+
+    def flush(self) -> None:
+        if self.outbox or self.may_keep_alive:
+            self.may_keep_alive = False
+            super().flush()
+
+
+class Porter:
+    def __init__(self, tell: Callable[[m.FromPorter], None], rows_ring: int, totals_ring: int) -> None:
+        self._lane = Lane(tell, rows_ring, totals_ring)
+        self._links: dict[int, PortedLink] = {}
+        self._numbers = itertools.count()
+
+    def new_link(self, token: bytes) -> PortedLink:
+        number = next(self._numbers)
+
+        def on_open(_: peers.Link) -> None:
+            self._links[number] = link
+
+        def on_close(_: peers.Link) -> None:
+            del self._links[number]
+            self._lane.send(m.Closed(number))
+
+        hear = partial(self._hear, number)
+        link = PortedLink(m.FromPeer, hear, on_open, on_close, peers.SERVER_TIMEOUT_S, awaited_token=token)
+        return link
+
+    def obey(self, orders: list[m.ToPorter]) -> None:
+        for order in orders:
+            if type(order) is m.Output:
+                totals = self._lane.get(order.position, order.size_bytes)
+                if link := self._links.get(order.link):
+                    link.send(ExpertOutput(order.bundle, order.checked, totals))
+                continue
+            match order:
+                case m.Say(number, message) if link := self._links.get(number):
+                    link.send(message)
+                case m.Closed(number) if link := self._links.get(number):
+                    link.close()
+                case Taken(position):
+                    self._lane.on_taken(position)
+                case Ping(number):
+                    self._lane.send_ahead(Pong(number, time.process_time()))
+                    for link in self._links.values():
+                        link.may_keep_alive = True
+        self._lane.tell_taken()
+
+    def _hear(self, number: int, _: peers.Link, message: m.FromPeer) -> None:
+        if type(message) is Rows and self._lane.takes(rows := message.rows):
+            message.rows = b""
+            self._lane.send_with(m.Heard(number, message), rows)
+        else:
+            self._lane.send(m.Heard(number, message))
