@@ -65,7 +65,7 @@ class Traffic:
     def _scan(self, pool):
         rng, bound, kernels = self.rng, self.tables.bound, self.kernels
         kernels.soonest_prover(bound, pool.bound, rng.randrange(pool.layer.slice_count), 3, -1, self.now)
-        kernels.find_waiting(bound, rng.choice(list(Wait)))
+        kernels.find_waiting(bound, rng.choice(list(Wait)), rng.choice([2, 1000]))
         kernels.take_overdue(bound, self.now)
         kernels.judge_sums(bound)
         for head, count in kernels.take_checked(bound):

@@ -144,12 +144,14 @@ def test_a_sum_is_right_just_when_its_proofs_add_up_to_it():
 
 
 def test_waiting_rows_are_found_by_pool_and_in_order():
-    def check(traffic, run, wait):
+    def check(traffic, run, wait, most):
         rows, result = traffic.tables.rows, run()
         waits = rows.unplaced * (rows.is_reply[rows.head] == (wait is Wait.REPLY_SUMS))
         slots = np.flatnonzero(rows.queued if wait is Wait.ANY_PROOFS else waits)
-        found = [(pool, rows.order[row], row) for pool, some in result for row in np.frombuffer(some, int)]
-        assert found == sorted(zip(rows.pool[slots], rows.order[slots], slots, strict=True))
+        found = [(pool, np.frombuffer(some, int).tolist(), count) for pool, some, count in result]
+        ordered = sorted(zip(rows.pool[slots], rows.order[slots], slots, strict=True))
+        by_pool = {pool: [row for its, _, row in ordered if its == pool] for pool, _, _ in ordered}
+        assert found == [(pool, its[:most], len(its)) for pool, its in by_pool.items()]
         return result, found
 
     watch("find_waiting", check)

@@ -34,8 +34,8 @@ def load(
 
 def move(tables: BoundTables, items: bytes, move: Move, /) -> None: ...
 def move_rows(tables: BoundTables, first: int, count: int, move: Move, /) -> None: ...
-def find_waiting(tables: BoundTables, wait: Wait, /) -> list[tuple[int, bytes]]:
-    """The `rows` that wait for a holder, after the number of each pool that has some."""
+def find_waiting(tables: BoundTables, wait: Wait, most: int, /) -> list[tuple[int, bytes, int]]:
+    """For each pool whose rows wait for a holder: its number, its first `most` `rows`, and their count."""
 
 def take_overdue(tables: BoundTables, by: float, /) -> tuple[list[Call], float]:
     """Each is returned once. Also returns the earliest `overdue_at` that there was."""

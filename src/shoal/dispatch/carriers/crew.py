@@ -203,7 +203,7 @@ class Crew:
         member.idle_pings = 0 if is_needed or member.connections(now) else member.idle_pings + 1
         if member.idle_pings > IDLE_PINGS:
             self._end(member, "")
-        elif remote.pings - remote.pongs >= (HUNG_PINGS if remote.pongs else START_PINGS):
+        elif remote.silent_pings >= (HUNG_PINGS if remote.pongs else START_PINGS):
             self._end(member, "does not answer, so it is killed")
         else:
             remote.keep_only(self._dispatcher.pool_numbers())

@@ -99,6 +99,7 @@ class RemoteCarrier:
         self.send = send
         self.sockets: dict[int, CarriedSocket] = {}
         self.pings = self.pongs = self.opened = 0
+        self.silent_pings = 0  # Its pongs may be late only because it is busy, or its pipe is.
         self.cpu_s = 0.0
         self._forgotten = deque[tuple[int, bytes]]()  # Calls' items, each after so many pings.
         self._rows, self._ring, self._on_socket = rows, RingReader(ring_file), on_socket
@@ -106,6 +107,7 @@ class RemoteCarrier:
 
     def ping(self) -> None:
         self.pings += 1
+        self.silent_pings += 1
         self.send(m.Ping(self.pings))
 
     def keep(self, items: bytes) -> None:
@@ -137,6 +139,8 @@ class RemoteCarrier:
             self.sockets.popitem()[1].listener.on_close()
 
     def hear(self, news: list[m.FromCarrier]) -> None:
+        if news:
+            self.silent_pings = 0
         for each in news:
             if type(each) is m.Answer:
                 if each.placed:

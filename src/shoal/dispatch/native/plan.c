@@ -99,13 +99,22 @@ static bool cover_row(Plan *p, Item item) {
     return true;
 }
 
+/* Whether there are more than `count` holders to try. One that is not free stays so during a scan. */
+static inline bool has_open(Plan *p, Size count) {
+    for (; count == p->open_count && p->examined < p->l->holder_count; p->examined++) {
+        const Size holder = p->examined;
+        if (!SEAT(handicap_s, holder) && (SEAT(next_door, holder) || is_free(p, holder))) p->open[p->open_count++] = holder;
+    }
+    return count < p->open_count;
+}
+
 static bool fill_row(Plan *p, Item item) {
     if (picks_in(p, p->l->uncovered) & item.picks) return cover_row(p, item); /* Which takes a last resort. */
     Size found = 0;
     Picks reachable = 0;
-    for (Size holder = 0; holder < p->l->holder_count; holder++) {
+    for (Size at = 0; has_open(p, at); at++) {
+        const Size holder = p->open[at];
         const bool begun = SEAT(planned, holder);
-        if (SEAT(handicap_s, holder)) continue;
         if (!(begun ? SEAT(room_s, holder) > 0 || joins_freely(p, holder) : is_free(p, holder))) continue;
         const Picks held = picks_in(p, held_by(p, holder)) & item.picks;
         if (held) p->candidates[found++] = (Candidate){holder, held};
@@ -158,11 +167,12 @@ static PyObject *list_calls(Plan *p, Item *items) {
 static PyObject *place(Plan *p, Slots rows, Size most, bool (*place_row)(Plan *, Item)) {
     const Pool *l = p->l;
     const Size count = rows.count, most_shares = Py_MIN(count, Py_MAX(most, 0)) * l->top_k;
-    const Size bytes = most_shares * (sizeof(Share) + sizeof(Item)) + l->holder_count * sizeof(Candidate);
+    const Size bytes = most_shares * (sizeof(Share) + sizeof(Item)) + l->holder_count * (sizeof(Candidate) + sizeof(Size));
     PyObject *result = NULL;
     if (are_rows_of(p, rows) && (p->shares = PyMem_Malloc(bytes))) {
         Item *items = (Item *)(p->shares + most_shares);
         p->candidates = (Candidate *)(items + most_shares);
+        p->open = (Size *)(p->candidates + l->holder_count);
         Size placed = 0, passed_over[2] = {0}; /* Rows of an unserved slice count apart, and block no others. */
         for (Size at = 0; at < count && placed < most && passed_over[0] < l->most_passed_over; at++) {
             const int64_t row = rows.each[at];

@@ -21,6 +21,7 @@ typedef struct {
     Size farthest; /* No later holder has a share. */
     Share *shares;
     Candidate *candidates;
+    Size *open, open_count, examined; /* Of the first so many holders, those that a batch may go to. */
     const uint16_t *slices; /* Of the row that is being placed, */
     double queue_weight;    /* and what a queue weighs for it. */
 } Plan;

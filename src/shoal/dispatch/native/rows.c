@@ -85,27 +85,36 @@ KERNEL(take_checked) {
     return bundles;
 }
 
+/* Neighbours that wait for the same, as a prompt's rows do, are sorted as one. */
 typedef struct {
     double order;
-    int32_t pool, row;
+    int32_t pool, first, count;
 } Turn;
 
 static int by_turn(const void *first, const void *second) {
     const Turn *a = first, *b = second;
     if (a->pool != b->pool) return a->pool < b->pool ? -1 : 1;
-    return a->order < b->order ? -1 : a->order > b->order ? 1 : a->row - b->row;
+    return a->order < b->order ? -1 : a->order > b->order ? 1 : a->first - b->first;
 }
 
-static PyObject *list_by_pool(Turn *turns, Size count) {
+static PyObject *first_rows(const Turn *turn, Size count) {
+    PyObject *rows = PyBytes_FromStringAndSize(NULL, count * (Size)sizeof(int64_t));
+    for (Size at = 0; rows && at < count; turn++)
+        for (Size row = turn->first; row < turn->first + turn->count && at < count; row++)
+            ((int64_t *)PyBytes_AS_STRING(rows))[at++] = row;
+    return rows;
+}
+
+static PyObject *list_by_pool(Turn *turns, Size count, Size most) {
     Size sorted = 1;
     while (sorted < count && by_turn(turns + sorted - 1, turns + sorted) < 0) sorted++;
     if (sorted < count) qsort(turns, count, sizeof(Turn), by_turn);
     PyObject *pools = PyList_New(0);
     for (Size first = 0, end = 0; pools && first < count; first = end) {
-        while (end < count && turns[end].pool == turns[first].pool) end++;
-        PyObject *rows = PyBytes_FromStringAndSize(NULL, (end - first) * (Size)sizeof(int64_t));
-        for (Size at = first; rows && at < end; at++) ((int64_t *)PyBytes_AS_STRING(rows))[at - first] = turns[at].row;
-        if (!append(pools, TUPLE(PyLong_FromLong(turns[first].pool), rows))) Py_CLEAR(pools);
+        Size waiting = 0;
+        while (end < count && turns[end].pool == turns[first].pool) waiting += turns[end++].count;
+        PyObject *rows = first_rows(turns + first, Py_MIN(waiting, most));
+        if (!append(pools, TUPLE(PyLong_FromLong(turns[first].pool), rows, PyLong_FromSsize_t(waiting)))) Py_CLEAR(pools);
     }
     return pools;
 }
@@ -113,22 +122,31 @@ static PyObject *list_by_pool(Turn *turns, Size count) {
 KERNEL(find_waiting) {
     enum { REPLY_SUMS, PROMPT_SUMS, ANY_PROOFS };
     Tables *t;
-    Size kind, count = 0;
-    if (!PARSE("Tn", &t, &kind)) return NULL;
+    Size kind, most, count = 0;
+    if (!PARSE("Tnn", &t, &kind, &most) || !within(0, most, PY_SSIZE_T_MAX)) return NULL;
     const Picks *waits = kind == ANY_PROOFS ? t->rows.queued : t->rows.unplaced;
-    Turn *turns = PyMem_Malloc(t->rows.size * sizeof(Turn));
+    const Size size = t->rows.size;
+    Turn *turns = PyMem_Malloc(size * sizeof(Turn));
     if (!turns) return PyErr_NoMemory();
-    for (Size run = 0; run * RUN_SLOTS < t->rows.size; run++) {
-        const Size first = run * RUN_SLOTS, end = run_end(run, t->rows.size);
+    for (Size row = 0; row < size;) {
         Picks any = 0;
-        for (Size row = first; row < end; row++) any |= waits[row];
-        for (Size row = first; any && row < end; row++) {
-            if (!waits[row] || !within(t->rows.head[row], 1, t->rows.size)) continue;
-            if (kind == ANY_PROOFS || t->rows.is_reply[t->rows.head[row]] == (kind == REPLY_SUMS))
-                turns[count++] = (Turn){t->rows.order[row], t->rows.pool[row], (int32_t)row};
+        if (row % RUN_SLOTS == 0 && row + RUN_SLOTS <= size) {
+            for (Size at = 0; at < RUN_SLOTS; at++) any |= waits[row + at];
+            if (!any && (row += RUN_SLOTS)) continue;
         }
+        const Size first = row++, head = waits[first] ? t->rows.head[first] : 0;
+        if (!waits[first] || !within(head, 1, size)) continue;
+        if (kind != ANY_PROOFS && t->rows.is_reply[head] != (kind == REPLY_SUMS)) {
+            while (row < size && t->rows.head[row] == head) row++;
+            continue;
+        }
+        const double order = t->rows.order[first];
+        const int32_t pool = t->rows.pool[first];
+        while (row < size && waits[row] && t->rows.head[row] == head && t->rows.order[row] == order && t->rows.pool[row] == pool)
+            row++;
+        turns[count++] = (Turn){order, pool, (int32_t)first, (int32_t)(row - first)};
     }
-    PyObject *pools = PyErr_Occurred() ? NULL : list_by_pool(turns, count);
+    PyObject *pools = PyErr_Occurred() ? NULL : list_by_pool(turns, count, most);
     PyMem_Free(turns);
     return pools;
 }

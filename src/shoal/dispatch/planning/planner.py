@@ -16,7 +16,7 @@ from shoal.dispatch.tables import Ints, Tables, Wait
 MakePolicy = Callable[[Pool, Tables, Caller, Rules], Policy]
 # Work that lets frames be read at each `yield`, and is sent the time when it goes on.
 Parts = Generator[None, float, None]
-NO_ROWS = np.zeros(0, np.int64)
+NO_ROWS, EVERY_ROW = (np.zeros(0, np.int64), 0), 1 << 31
 
 
 class Planner:
@@ -84,10 +84,10 @@ class Planner:
         """A row's masks say what it waits for, so no queue is kept."""
         waited_s, self.served_at = min(now - self.served_at, self._rules.review_s), now
         self.rows_wait = self.is_cut_short = False
-        for policy, replies in self._waiting(Wait.REPLY_SUMS):
+        for policy, replies, _ in self._waiting(Wait.REPLY_SUMS):
             self.queued_s += len(replies) * waited_s
             policy.pool.waiting_replies = len(replies) and policy.serve_replies(replies, now)
-        for policy, proofs in self._waiting(Wait.ANY_PROOFS):
+        for policy, proofs, _ in self._waiting(Wait.ANY_PROOFS):
             if len(proofs):
                 policy.deal(proofs, now)
             else:
@@ -95,14 +95,17 @@ class Planner:
             while policy.dealt:
                 now = yield
                 policy.send_dealt(now)
-        for policy, prompts in self._waiting(Wait.PROMPT_SUMS):
+        # One serve looks at only so many, so that a backlog costs little. But it skips those that are stuck.
+        are_stuck = any(policy.pool.ranking.lacks_holders for policy in self.policies.values())
+        most = EVERY_ROW if are_stuck else self._rules.most_rows_a_serve + self._rules.most_passed_over
+        for policy, prompts, count in self._waiting(Wait.PROMPT_SUMS, most):
             pool, policy.is_cut_short = policy.pool, False
-            pool.waiting_prompts = len(prompts) and policy.serve_prompts(prompts, now)
+            pool.waiting_prompts = count and count - len(prompts) + policy.serve_prompts(prompts, now)
             self.is_cut_short |= policy.is_cut_short
             self.rows_wait |= bool(pool.waiting_replies or pool.waiting_prompts)
 
-    def _waiting(self, wait: Wait) -> list[tuple[Policy, Ints]]:
-        """Each pool's rows, in order."""
-        found = _kernels.find_waiting(self._tables.bound, wait)
-        by_pool = {number: np.frombuffer(rows, np.int64) for number, rows in found}
-        return [(policy, by_pool.get(policy.pool.number, NO_ROWS)) for policy in self.policies.values()]
+    def _waiting(self, wait: Wait, most: int = EVERY_ROW) -> list[tuple[Policy, Ints, int]]:
+        """Each pool's first rows, in order, and how many wait in all."""
+        found = _kernels.find_waiting(self._tables.bound, wait, most)
+        by_pool = {number: (np.frombuffer(rows, np.int64), count) for number, rows, count in found}
+        return [(policy, *by_pool.get(policy.pool.number, NO_ROWS)) for policy in self.policies.values()]

@@ -32,12 +32,13 @@ class RemotePorter:
         self, send: Callable[[m.ToPorter], None], rows_ring: int, totals_ring: int, on_message: OnMessage
     ) -> None:
         self.links: dict[int, RemoteLink] = {}
-        self.pings = self.pongs = 0
+        self.pings = self.pongs = self.silent_pings = 0
         self.cpu_s = 0.0
         self._lane, self._on_message = Lane(send, totals_ring, rows_ring), on_message
 
     def ping(self) -> None:
         self.pings += 1
+        self.silent_pings += 1
         self._lane.send_ahead(Ping(self.pings))
 
     def end(self) -> None:
@@ -46,6 +47,8 @@ class RemotePorter:
             self._on_message(self.links.popitem()[1], None)
 
     def hear(self, news: list[m.FromPorter]) -> None:
+        if news:
+            self.silent_pings = 0
         for each in news:
             if type(each) is m.Heard:
                 if each.size_bytes and type(each.message) is Rows:

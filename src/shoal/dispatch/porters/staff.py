@@ -93,7 +93,7 @@ class Staff:
         remote, member.coming = member.remote, 0
         if member.child.link.closed.is_set():
             self._end(member, "has exited")
-        elif remote.pings - remote.pongs >= (crew.HUNG_PINGS if remote.pongs else crew.START_PINGS):
+        elif remote.silent_pings >= (crew.HUNG_PINGS if remote.pongs else crew.START_PINGS):
             self._end(member, "does not answer, so it is killed")
         else:
             remote.ping()
