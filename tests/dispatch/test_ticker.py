@@ -41,6 +41,8 @@ def strengths(heard):
 
 
 class Served:
+    security = SECURITY
+
     async def open(self, exits, has_map=True):
         self._exits, self._rng, self._asked = exits, random.Random(0), 0
         parts = CreditWriter(MemoryStore()), Keyring(SECRET, read_keys), [SECRET], Venue("d0", SECRET)
@@ -99,7 +101,12 @@ class Served:
         """A link and what it hears, once there are so many holders."""
         heard, strength = [], holders * len(toy().manifest.slices[0])
         dialer = peers.Dialer(
-            HERE, self._peer_port, SECURITY, FromDispatcher, lambda _, each: heard.append(each), timeout_s=60
+            HERE,
+            self._peer_port,
+            self.security,
+            FromDispatcher,
+            lambda _, each: heard.append(each),
+            timeout_s=60,
         )
         self._exits.callback(dialer.close)
         link = await eventually(lambda: dialer.link)
