@@ -69,7 +69,7 @@ class Traffic:
         kernels.take_overdue(bound, self.now)
         kernels.judge_sums(bound)
         for head, count in kernels.take_checked(bound):
-            kernels.take_totals(bound, head, count, lambda *parts: b"".join(parts))
+            kernels.take_parts(bound, head, count)
 
     def _pool(self, number):
         rng, seats = self.rng, self.tables.seats

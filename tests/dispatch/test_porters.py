@@ -9,20 +9,23 @@ from dataclasses import replace
 from types import SimpleNamespace
 
 import msgspec
+import numpy as np
 import pytest
 
 from shoal.config import secrets, tls
 from shoal.config.settings import Settings
 from shoal.dispatch import shared_memory as memory
 from shoal.dispatch.carriers import crew
+from shoal.dispatch.outbox import Unadded
 from shoal.dispatch.porters import messages as m
 from shoal.dispatch.porters import staff
 from shoal.dispatch.porters.porter import Porter
 from shoal.dispatch.porters.remote import RemotePorter
 from shoal.dispatch.rules import Rules
+from shoal.model.experts.packing import pack
 from shoal.process import handover
 from shoal.wire import peers
-from shoal.wire.row_messages import Attach, Drop, ExpertOutput, FromDispatcher, Priority, Rows, Stuck, Verdict
+from shoal.wire.row_messages import Attach, Drop, FromDispatcher, Priority, Rows, Stuck, Verdict
 from tests.clusters import eventually
 from tests.dispatch.test_ticker import HERE, Served
 from tests.promises.station import SECRET
@@ -37,6 +40,7 @@ async def test_each_links_messages_pass_whole_and_in_order_though_the_rings_are_
     monkeypatch.setattr(memory, "RING_BYTES", 4096)
     monkeypatch.setattr(memory, "LEAST_RING_BYTES", 16)
     rng, up, down, heard, ends, were_full = random.Random(1), deque(), deque(), [], [], 0
+    vectors = [pack(np.random.default_rng(bits).integers(1 << bits, size=16)) for bits in range(1, 50)]
     with memory.new_ring() as rows, memory.new_ring() as totals:
         far = Porter(up.append, rows, totals)
         near = RemotePorter(down.append, rows, totals, lambda link, message: heard.append((link, message)))
@@ -59,8 +63,9 @@ async def test_each_links_messages_pass_whole_and_in_order_though_the_rings_are_
         end, data = rng.choice(ends), rng.randbytes(rng.choice([3, 100, 700, 1024, 1025, 5000]))
         end.asked.append(rng.choice([Rows(number, "v", 0, Priority.REPLY, True, data), Drop(number)]))
         end.link._deliver(copy(end.asked[-1:], m.FromPeer))
-        end.answered.append(rng.choice([ExpertOutput(number, False, data), Verdict(number, True)]))
-        end.remote.send(end.answered[-1])
+        sums = [rng.choices(vectors, k=rng.choice([1, 1, 1, 3])) for _ in range(rng.choice([1, 2, 30]))]
+        end.remote.send(answer := rng.choice([Unadded(number, False, sums, 16), Verdict(number, True)]))
+        end.answered.append(answer.added() if isinstance(answer, Unadded) else answer)
         were_full += bool(near._lane._waiting and far._lane._waiting)
         pump(rng.choice([0] * 20 + [50]))
     ends[0].link._on_close(ends[0].link)
@@ -70,7 +75,8 @@ async def test_each_links_messages_pass_whole_and_in_order_though_the_rings_are_
     assert were_full > 100
     for end in ends:
         assert [message for link, message in heard if link is end.remote] == [Attach(), *end.asked]
-        assert copy(end.told, FromDispatcher) == end.answered
+        assert copy(end.told, FromDispatcher) == end.answered[: len(end.told)]
+    assert len(ends[1].told) == len(ends[1].answered)
 
 
 @pytest.fixture

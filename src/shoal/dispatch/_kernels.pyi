@@ -5,7 +5,6 @@ A holder is its place in the ranking.
 """
 
 from array import array
-from collections.abc import Callable
 from typing import NewType
 
 from shoal.dispatch.bundles import Bundle
@@ -40,8 +39,8 @@ def find_waiting(tables: BoundTables, wait: Wait, most: int, /) -> list[tuple[in
 def take_overdue(tables: BoundTables, by: float, /) -> tuple[list[Call], float]:
     """Each is returned once. Also returns the earliest `overdue_at` that there was."""
 
-def take_totals(tables: BoundTables, head: int, count: int, add: Callable[..., bytes], /) -> bytes:
-    """Each row's one part, or `add` of its parts, back to back."""
+def take_parts(tables: BoundTables, head: int, count: int, /) -> list[list[bytes]]:
+    """For each row, the sums that it uses. They leave the table."""
 
 def judge_sums(tables: BoundTables, /) -> list[tuple[int, int, int]]:
     """Frees the sums whose proofs are in. Returns each wrong one's call, row, and picks if it was used."""

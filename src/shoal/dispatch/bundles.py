@@ -4,11 +4,12 @@ import msgspec
 
 from shoal.dispatch import _kernels
 from shoal.dispatch.load import Load, Trips
-from shoal.dispatch.outbox import AnswerBatcher, Link, Outbox
+from shoal.dispatch.outbox import AnswerBatcher, Link, Outbox, Unadded
 from shoal.dispatch.planning.pool import Pool
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import Move, Tables, each_pick, pack_items
-from shoal.wire.row_messages import ExpertOutput, Rows, Stuck, Verdict
+from shoal.wire.peers import Message
+from shoal.wire.row_messages import Rows, Stuck, Verdict
 
 
 class EngineClient(Outbox):
@@ -19,8 +20,8 @@ class EngineClient(Outbox):
         self.bundles: dict[int, Bundle] = {}  # Those that it still wants, oldest first.
         self.trips = Trips()
         # By bundle, word that it is right, held for the next write of credit and for the one under way.
-        self.unwritten: dict[int, ExpertOutput | Verdict] = {}
-        self.writing: dict[int, ExpertOutput | Verdict] = {}
+        self.unwritten: dict[int, Message] = {}
+        self.writing: dict[int, Message] = {}
 
 
 class Bundle(msgspec.Struct, gc=False):
@@ -152,7 +153,7 @@ class Bundles:
                 if not client.batch:
                     client.flush()
 
-    def _confirm(self, bundle: Bundle, word: ExpertOutput | Verdict) -> None:
+    def _confirm(self, bundle: Bundle, word: Message) -> None:
         if self.holds_verdicts:
             bundle.client.unwritten[bundle.id] = word
         else:
@@ -184,11 +185,13 @@ class Bundles:
     def answer(self, bundle: Bundle, checked: bool, now: float) -> None:
         """Each of its picks has a sum."""
         bundle.answered, client = True, bundle.client
-        totals = _kernels.take_totals(self._tables.bound, bundle.head, bundle.count, bundle.pool.add_sums)
+        sums = _kernels.take_parts(self._tables.bound, bundle.head, bundle.count)
+        unadded = Unadded(bundle.id, checked, sums, bundle.pool.layer.hidden)
+        output = unadded if client.is_ported else unadded.added()
         if checked:
-            self._confirm(bundle, ExpertOutput(bundle.id, True, totals))
+            self._confirm(bundle, output)
         else:
-            client.held.append(ExpertOutput(bundle.id, False, totals))
+            client.held.append(output)
         if not bundle.is_reply:
             self.batcher.release(client, now)
             return

@@ -11,7 +11,9 @@ from typing import Protocol
 
 from shoal.dispatch.load import Load
 from shoal.dispatch.rules import Rules
+from shoal.model.experts.proof import add_up
 from shoal.wire.peers import Message
+from shoal.wire.row_messages import ExpertOutput
 
 
 class Link(Protocol):
@@ -22,8 +24,25 @@ class Link(Protocol):
     def close(self) -> None: ...
 
 
+class Unadded(Message, gc=False):
+    """An `ExpertOutput` with each row's sums in place of their total."""
+
+    bundle: int
+    checked: bool
+    sums: list[list[bytes]]
+    hidden: int
+
+    def added(self) -> ExpertOutput:
+        return ExpertOutput(self.bundle, self.checked, add_up(self.sums, self.hidden))
+
+
+class Ported:
+    """A link at a porter. It takes `Unadded` answers, so that another core adds them."""
+
+
 class Outbox:
     def __init__(self, link: Link) -> None:
+        self.is_ported = isinstance(link, Ported)
         self.held: list[Message] = []
         self.replies_owed = 0
         self.batch: list[float] = []  # When each reply that is held was ready.

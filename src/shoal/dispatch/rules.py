@@ -136,7 +136,7 @@ class Rules:
     # A dispatcher with spare cores has a carrier for so many devices, unless those are all that it has.
     devices_a_carrier: int = 128
     most_carriers: int = 8  # With more, the dispatcher's own core would be the limit.
-    carriers_a_porter: int = 5  # Rounded, so the first comes with the third carrier.
+    carriers_a_porter: int = 4  # Rounded, so they come with the third carrier and the sixth.
     least_ported_row_bytes: int = 1024
 
     # What is waited for, and how long. After that, a device claims its credit.

@@ -4,7 +4,7 @@ import contextlib
 import mmap
 import os
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from shoal.system.memory_files import memory_file
 
@@ -68,14 +68,17 @@ class RingWriter:
         self.taken = self._written = 0
         self._ring = mmap.mmap(file, RING_BYTES)
 
-    def put(self, data: bytes) -> int | None:
-        """Returns its position, if it has room."""
-        position, size = self._written, len(data)
+    def put(self, vectors: Iterable[bytes], size: int) -> int | None:
+        """Back to back. Returns their position, if they have room."""
+        position, ring = self._written, self._ring
         if (at := position % RING_BYTES) + size > RING_BYTES:
             position, at = position + RING_BYTES - at, 0
-        if position + size > self.taken + RING_BYTES or size > RING_BYTES:
+        if position + size > self.taken + RING_BYTES:
             return None
-        self._ring[at : at + size], self._written = data, position + size
+        ring.seek(at)
+        for vector in vectors:
+            ring.write(vector)
+        self._written = position + size
         return position
 
     def place(self, parts: list[tuple[bytes, int]]) -> list[tuple[int, int, int]]:
@@ -97,17 +100,19 @@ class RingReader:
     def __init__(self, file: int) -> None:
         self.taken = self._told = 0
         self._ring = mmap.mmap(file, RING_BYTES, access=mmap.ACCESS_READ)
+        self._view = memoryview(self._ring)
 
     def newly_taken(self) -> int:
         """The position to tell the writer of, or 0 while that is not worth a message."""
-        if self.taken <= self._told + RING_BYTES // 4:
+        if self.taken <= self._told + RING_BYTES // 16:
             return 0
         self._told = self.taken
         return self._told
 
-    def get(self, position: int, size: int) -> bytes:
+    def view(self, position: int, size: int) -> memoryview:
+        """It holds only until `newly_taken` is next told."""
         at, self.taken = position % RING_BYTES, position + size
-        return self._ring[at : at + size]
+        return self._view[at : at + size]
 
     def take(self, placed: list[tuple[int, int, int]]) -> list[tuple[bytes, int]]:
         ring, self.taken = self._ring, placed[-1][0] + placed[-1][1]

@@ -22,28 +22,22 @@ KERNEL(move_rows) {
     Py_RETURN_NONE;
 }
 
-static PyObject *take_total(Tables *t, Size row, PyObject *add) {
-    Object *parts = t->rows.parts + row * t->width, found[MAX_PICKS];
-    found[0] = NULL;
-    Size count = 0;
-    for (Object *part = parts; part < parts + t->width; part++)
-        if (*part != Py_None) found[count++] = *part, *part = Py_NewRef(Py_None);
-    if (count == 1) return found[0];
-    PyObject *total = PyObject_Vectorcall(add, found, count, NULL);
-    while (count) Py_DECREF(found[--count]);
-    return total;
-}
-
-KERNEL(take_totals) {
+KERNEL(take_parts) {
     Tables *t;
     Size head, count;
-    PyObject *add;
-    if (!PARSE("TnnO", &t, &head, &count, &add) || !within(head, count, t->rows.size)) return NULL;
-    if (count == 1) return take_total(t, head, add);
-    PyObject *totals = PyList_New(0);
-    for (Size row = head; totals && row < head + count; row++)
-        if (!append(totals, take_total(t, row, add))) Py_CLEAR(totals);
-    return totals ? PyObject_CallMethod((PyObject *)&PyBytes_Type, "join", "yN", "", totals) : NULL;
+    if (!PARSE("Tnn", &t, &head, &count) || !within(head, count, t->rows.size)) return NULL;
+    PyObject *rows = PyList_New(count);
+    for (Size at = 0; rows && at < count; at++) {
+        Object *parts = t->rows.parts + (head + at) * t->width;
+        Size found = 0;
+        for (Object *part = parts; part < parts + t->width; part++) found += *part != Py_None;
+        PyObject *its = PyList_New(found);
+        if (!its) return Py_DECREF(rows), NULL;
+        PyList_SET_ITEM(rows, at, its);
+        for (Object *part = parts + t->width; part-- > parts;)
+            if (*part != Py_None) PyList_SET_ITEM(its, --found, *part), *part = Py_NewRef(Py_None);
+    }
+    return rows;
 }
 
 KERNEL(judge_sums) {

@@ -6,7 +6,7 @@ import numpy as np
 
 from shoal.dispatch import limits
 from shoal.model.experts import work
-from shoal.model.experts.proof import Checker, SliceKeys, add_up
+from shoal.model.experts.proof import Checker, SliceKeys
 from shoal.model.format import Manifest
 from shoal.wire.frames import MAX_FRAME_BYTES
 
@@ -41,6 +41,3 @@ class ServedLayer:
         self.max_pieces = max(shape.top_k, min(limits.PIECES_A_CALL, MAX_FRAME_BYTES // piece_bytes - 1))
         proof_bytes = self.row_bytes + PACKED_ACCUMULATOR_BYTES * 2 * shape.intermediate
         self.max_proofs = max(self.max_pieces, min(limits.PIECES_A_CALL, MAX_FRAME_BYTES // proof_bytes - 1))
-
-    def add_sums(self, *sums: bytes) -> bytes:
-        return add_up([[*sums]], self.hidden)

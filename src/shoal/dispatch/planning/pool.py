@@ -81,7 +81,7 @@ class Pool:
 
     def __init__(self, number: int, key: PoolKey, layer: ServedLayer, seats: Seats, rules: Rules) -> None:
         self.number, self.key, self.layer = number, key, layer
-        slices, self.add_sums = len(layer.slices), layer.add_sums
+        slices = len(layer.slices)
         is_compact = rules.compact_proofs and layer.rounded
         self.compact_from = rules.least_compact_pieces if is_compact else inf  # Proofs in one call.
         self.proof_growth = 1.0  # A batch takes up to so many times its usual proofs, if they already wait.

@@ -1,7 +1,7 @@
 """One end of the way between a dispatcher and a porter: a pipe for messages, and rings for their vectors."""
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from shoal.dispatch import shared_memory
@@ -17,22 +17,22 @@ class Lane:
     def __init__(self, send: Callable[[Any], None], outgoing_ring: int, incoming_ring: int) -> None:
         self.send_ahead = send
         self._outgoing, self._incoming = RingWriter(outgoing_ring), RingReader(incoming_ring)
-        self._waiting = deque[tuple[Message, bytes]]()
-        self.get = self._incoming.get
+        self._waiting = deque[tuple[Message, Sequence[bytes], int]]()
+        self.view = self._incoming.view
 
-    def takes(self, vectors: bytes) -> bool:
+    def takes(self, size_bytes: int) -> bool:
         """The ring always has room for so much, once its reader has caught up."""
-        return shared_memory.LEAST_RING_BYTES <= len(vectors) <= shared_memory.RING_BYTES // 4
+        return shared_memory.LEAST_RING_BYTES <= size_bytes <= shared_memory.RING_BYTES // 4
 
     def send(self, message: Message) -> None:
         if self._waiting:
-            self._waiting.append((message, b""))
+            self._waiting.append((message, (), 0))
         else:
             self.send_ahead(message)
 
-    def send_with(self, message: Laden, vectors: bytes) -> None:
-        if self._waiting or not self._try(message, vectors):
-            self._waiting.append((message, vectors))
+    def send_with(self, message: Laden, vectors: Sequence[bytes], size_bytes: int) -> None:
+        if self._waiting or not self._try(message, vectors, size_bytes):
+            self._waiting.append((message, vectors, size_bytes))
 
     def on_taken(self, position: int) -> None:
         self._outgoing.taken = position
@@ -43,10 +43,10 @@ class Lane:
         if position := self._incoming.newly_taken():
             self.send_ahead(Taken(position))
 
-    def _try(self, message: Any, vectors: bytes) -> bool:
+    def _try(self, message: Any, vectors: Sequence[bytes], size_bytes: int) -> bool:
         if vectors:
-            if (position := self._outgoing.put(vectors)) is None:
+            if (position := self._outgoing.put(vectors, size_bytes)) is None:
                 return False
-            message.position, message.size_bytes = position, len(vectors)
+            message.position = position
         self.send_ahead(message)
         return True

@@ -14,8 +14,8 @@ FromPeer = ToDispatcher | FromMarket | ListDevices
 class Heard(Message, gc=False):
     link: int
     message: FromPeer
-    position: int = 0  # Of its rows in the ring, if they have a size.
-    size_bytes: int = 0
+    size_bytes: int = 0  # Of its rows, if they are in the ring.
+    position: int = 0
 
 
 class Closed(Message, gc=False):
@@ -33,13 +33,15 @@ class Say(Message, gc=False):
 
 
 class Output(Message, gc=False):
-    """An `ExpertOutput` whose totals are in the ring."""
+    """An `Unadded` whose sums lie back to back in the ring."""
 
     link: int
     bundle: int
     checked: bool
+    hidden: int
+    counts: list[int]  # Each row's sums,
+    sizes: list[int]  # and each sum's bytes.
     position: int = 0
-    size_bytes: int = 0
 
 
 Laden = Heard | Output

@@ -8,6 +8,7 @@ from functools import partial
 from shoal.dispatch.carriers.messages import Ping, Pong, Taken
 from shoal.dispatch.porters import messages as m
 from shoal.dispatch.porters.lane import Lane
+from shoal.model.experts.proof import add_up
 from shoal.wire import peers
 from shoal.wire.row_messages import ExpertOutput, Rows
 
@@ -21,6 +22,14 @@ class PortedLink(peers.Link):
         if self.outbox or self.may_keep_alive:
             self.may_keep_alive = False
             super().flush()
+
+
+def _totals(output: m.Output, sums: memoryview) -> bytes:
+    if len(output.sizes) == len(output.counts):
+        return bytes(sums)
+    ends = itertools.accumulate(output.sizes)
+    each = (bytes(sums[end - size : end]) for end, size in zip(ends, output.sizes, strict=True))
+    return add_up([list(itertools.islice(each, count)) for count in output.counts], output.hidden)
 
 
 class Porter:
@@ -46,9 +55,9 @@ class Porter:
     def obey(self, orders: list[m.ToPorter]) -> None:
         for order in orders:
             if type(order) is m.Output:
-                totals = self._lane.get(order.position, order.size_bytes)
+                sums = self._lane.view(order.position, sum(order.sizes))
                 if link := self._links.get(order.link):
-                    link.send(ExpertOutput(order.bundle, order.checked, totals))
+                    link.send(ExpertOutput(order.bundle, order.checked, _totals(order, sums)))
                 continue
             match order:
                 case m.Say(number, message) if link := self._links.get(number):
@@ -64,8 +73,8 @@ class Porter:
         self._lane.tell_taken()
 
     def _hear(self, number: int, _: peers.Link, message: m.FromPeer) -> None:
-        if type(message) is Rows and self._lane.takes(rows := message.rows):
+        if type(message) is Rows and self._lane.takes(size_bytes := len(rows := message.rows)):
             message.rows = b""
-            self._lane.send_with(m.Heard(number, message), rows)
+            self._lane.send_with(m.Heard(number, message, size_bytes), [rows], size_bytes)
         else:
             self._lane.send(m.Heard(number, message))

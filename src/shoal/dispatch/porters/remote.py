@@ -4,24 +4,29 @@ from collections.abc import Callable
 from typing import Any
 
 from shoal.dispatch.carriers.messages import Ping, Pong, Taken
-from shoal.dispatch.outbox import Link
+from shoal.dispatch.outbox import Link, Ported, Unadded
 from shoal.dispatch.porters import messages as m
 from shoal.dispatch.porters.lane import Lane
 from shoal.wire.peers import Message
-from shoal.wire.row_messages import ExpertOutput, Rows
+from shoal.wire.row_messages import Rows
 
 OnMessage = Callable[[Link, Any], None]  # It gets None when the link has ended.
 
 
-class RemoteLink:
+class RemoteLink(Ported):
     def __init__(self, lane: Lane, number: int) -> None:
         self._lane, self._number = lane, number
 
     def send(self, message: Message) -> None:
-        if type(message) is ExpertOutput and self._lane.takes(message.totals):
-            self._lane.send_with(m.Output(self._number, message.bundle, message.checked), message.totals)
-        else:
-            self._lane.send(m.Say(self._number, message))
+        if type(message) is Unadded:
+            vectors = [vector for sums in message.sums for vector in sums]
+            if self._lane.takes(size_bytes := sum(sizes := [*map(len, vectors)])):
+                counts, number = [*map(len, message.sums)], self._number
+                output = m.Output(number, message.bundle, message.checked, message.hidden, counts, sizes)
+                self._lane.send_with(output, vectors, size_bytes)
+                return
+            message = message.added()
+        self._lane.send(m.Say(self._number, message))
 
     def close(self) -> None:
         self._lane.send(m.Closed(self._number))
@@ -52,7 +57,7 @@ class RemotePorter:
         for each in news:
             if type(each) is m.Heard:
                 if each.size_bytes and type(each.message) is Rows:
-                    each.message.rows = self._lane.get(each.position, each.size_bytes)
+                    each.message.rows = bytes(self._lane.view(each.position, each.size_bytes))
                 if (link := self.links.get(each.link)) is None:
                     link = self.links[each.link] = RemoteLink(self._lane, each.link)
                 self._on_message(link, each.message)
