@@ -33,7 +33,8 @@ ROLES = {
     "store": r"-m shoal\.(\w+\.)?store_role ",
     "mongod": r"^\S*mongod ",
 }
-CARRIER = r"-m shoal\.dispatch\.carriers "  # Its dispatcher looks after it, and not the supervisor.
+# Their dispatcher looks after them, and not the supervisor.
+CARRIER, PORTER = r"-m shoal\.dispatch\.carriers ", r"-m shoal\.dispatch\.porters "
 TRUNK = r"-m shoal\.trunk "  # Most runs have none.
 TRUNK_ENDED = "TrunkEnded: the trunk's process has ended"
 BOOT_MS = 15_000  # A restarted front may stay away this long.
@@ -104,6 +105,9 @@ class Coordinator:
     def busy_carriers(self) -> list[psutil.Process]:
         """Those that have a device."""
         return [each for each in self._children(CARRIER) if client_ports(each.pid, None)]
+
+    def porters(self) -> list[psutil.Process]:
+        return self._children(PORTER)
 
     def _children(self, pattern: str) -> list[psutil.Process]:
         found = []

@@ -101,7 +101,10 @@ class Saboteur:
         for what, frozen_s in ("kill", 0), ("pause", NAP_S), ("hang", KILLED_S), ("orphan", NAP_S):
             victim, carriers = self._await_carriers()
             struck, began = carriers if what == "orphan" else carriers[::2], now_ms()
-            print(f"{time.strftime('%X')} {what} {len(struck)} carriers: {victim.name}", flush=True)
+            struck += victim.porters()[::2]
+            print(
+                f"{time.strftime('%X')} {what} {len(struck)} carriers or porters: {victim.name}", flush=True
+            )
             _signal_all(struck, signal.SIGSTOP if frozen_s else signal.SIGKILL)
             time.sleep(frozen_s / 2)
             if what == "orphan":

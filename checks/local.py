@@ -64,7 +64,10 @@ class Run:
         self, seconds: float, calm_s: float, fleet: str, faults: str, crowd: int, herd: int, jobs: bool
     ) -> None:
         turns = FAULTS[faults]
-        counts = [f"fronts={2 if 'front' in turns else 1}", *["carriers=2"] * ("carrier" in turns)]
+        counts = [
+            f"fronts={2 if 'front' in turns else 1}",
+            *["carriers=2", "porters=1"] * ("carrier" in turns),
+        ]
         self._found_cluster(counts + ["engines=2", "shared_trunk=true"] * ("trunk" in turns))
         common = [*self._urls, "--seed", str(self._seed), "--out", str(self._out / "record")]
         models = [f"--model={model}" for model in self._models]

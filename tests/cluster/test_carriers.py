@@ -9,6 +9,7 @@ import psutil
 import pytest
 
 from shoal.dispatch.carriers.child import MODULE
+from shoal.dispatch.porters import staff
 from tests.cluster.test_cells import chat_forever
 from tests.clusters import eventually, members_of, roles_of
 
@@ -57,6 +58,31 @@ async def test_a_killed_or_frozen_carrier_or_dispatcher_costs_only_time(up):
             with_devices(coordinator)[0].suspend()
         dispatcher.kill()
         await eventually(lambda: not set(orphans) & set(carriers_of(coordinator)))
+        await go_on()
+        for task in load:
+            task.cancel()
+
+
+async def test_a_killed_or_frozen_porter_costs_only_time(up):
+    cluster = up("--workers", 3, porters=1, dispatchers=1)
+    [coordinator], answered, seeds = cluster.coordinators, [], itertools.count()
+
+    def with_links():
+        found = [each for each in members_of(coordinator["pgid"]) if staff.MODULE in command_of(each)]
+        return [each for each in found if each.net_connections("tcp")]
+
+    async def go_on():
+        await eventually(with_links)
+        before = len(answered)
+        await eventually(lambda: len(answered) >= before + 4)
+
+    async with asyncio.TaskGroup() as group:
+        load = [group.create_task(chat_forever(cluster, seeds, answered)) for _ in range(3)]
+        for number in signal.SIGKILL, signal.SIGSTOP:
+            await go_on()
+            [struck] = with_links()
+            struck.send_signal(number)
+            await eventually(lambda struck=struck: not struck.is_running())
         await go_on()
         for task in load:
             task.cancel()

@@ -67,7 +67,7 @@ async def test_each_links_messages_pass_whole_and_in_order_though_the_rings_are_
         end.remote.send(answer := rng.choice([Unadded(number, False, sums, 16), Verdict(number, True)]))
         end.answered.append(answer.added() if isinstance(answer, Unadded) else answer)
         were_full += bool(near._lane._waiting and far._lane._waiting)
-        pump(rng.choice([0] * 20 + [50]))
+        pump(rng.choice([0] * 40 + [50]))
     ends[0].link._on_close(ends[0].link)
     ends[0].asked.append(None)
     while up or down:

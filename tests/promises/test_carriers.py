@@ -174,8 +174,7 @@ def told(monkeypatch):
     monkeypatch.setattr(rigs, "Station", CarriedStation)
     monkeypatch.setattr(rigs, "Wire", any_wire)
     monkeypatch.setattr(carrier, "LEAST_RING_BYTES", 0)
-    for module in memory, remote:
-        monkeypatch.setattr(module, "RING_BYTES", 2048)
+    monkeypatch.setattr(memory, "RING_BYTES", 2048)
     yield rigs.Rig.told
     for file in rigs.Rig.files:
         os.close(file)

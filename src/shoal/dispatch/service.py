@@ -236,7 +236,7 @@ async def main(
     role.follow_map(crew.follow)
     ticker, accepts = service.ticker, ToDispatcher | FromMarket | ListDevices
     role.report_metrics(ticker.metrics)
-    staff = Staff(dispatcher, crew, role.name, briefing, ticker.put, rules)
+    staff = Staff(dispatcher, crew, role.name, briefing, ticker.put, rules, settings.porters)
     role.report_metrics(
         lambda: {
             "carriers": len(crew.members),

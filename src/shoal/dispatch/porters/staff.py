@@ -44,11 +44,13 @@ class Staff:
         briefing: bytes,
         on_message: OnMessage,
         rules: Rules,
+        count: int | None = None,
     ) -> None:
+        """`count` fixes their number."""
         self.members: list[Member] = []
         self.cpu_s = 0.0  # Of all that there have been.
         self._dispatcher, self._carriers, self._name, self._briefing = dispatcher, carriers, name, briefing
-        self._on_message, self._rules = on_message, rules
+        self._on_message, self._rules, self._count = on_message, rules, count
         self._numbers, self._resting_pings = itertools.count(), 0
         self._dying: list[subprocess.Popen[bytes]] = []
 
@@ -76,6 +78,8 @@ class Staff:
 
     def _wanted(self) -> int:
         rules = self._rules
+        if self._count is not None:
+            return self._count
         if self._dispatcher.widest_row_bytes < rules.least_ported_row_bytes:
             return 0
         return round(len(self._carriers.members) / rules.carriers_a_porter)
