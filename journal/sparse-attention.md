@@ -43,16 +43,25 @@ Short contexts take the same path, and give the bits of dense attention.
 
 ## What a row costs
 
-`benchmarks.model.sparse_attention` times one layer at the true widths, with random weights. This run had 8 rows of different chats, on one core of a busy AMD EPYC with AVX-512. Cells are ms a row.
+`benchmarks.model.sparse_attention` times one layer at the true widths, with random weights, and so with scattered positions. Batches had 32 rows of different chats.
+It ran once on a quiet AMD EPYC with only AVX2, on one core. Cells are ms a row, the median of nine alternating rounds.
 
 | Widths | Position | Dense | With an indexer | Reusing a choice |
 | --- | --- | --- | --- | --- |
-| DeepSeek V3.2 | 1,300 | 4.0 | 4.2 | 3.8 |
-| | 8,000 | 13.0 | 5.6 | 5.0 |
-| | 32,000 | 47.5 | 5.8 | 3.8 |
-| GLM-5 | 1,300 | 2.1 | 2.1 | 2.0 |
-| | 8,000 | 6.1 | 2.8 | 2.6 |
-| | 32,000 | 21.5 | 3.5 | 2.5 |
+| DeepSeek V3.2 | 1,300 | 7.7 | 7.8 | 7.7 |
+| | 8,000 | 30.1 | 11.5 | 10.2 |
+| | 32,000 | 118.8 | 15.7 | 10.5 |
+| GLM-5 | 1,300 | 5.1 | 5.6 | 5.3 |
+| | 8,000 | 17.6 | 7.6 | 6.8 |
+| | 32,000 | 60.6 | 9.3 | 6.9 |
+
+So at 32,000 positions a row is 7.6 and 6.5 times cheaper. At the main job's 1,300 it gains nothing, and costs up to 9% more.
+On 16 virtual cores the gains were 6.5 and 5.8 times, and 2.8 and 2.6 for a lone row, which mostly waits for the weights.
+
+The dense column gives 3.6 µs for each of DeepSeek's positions. At that rate 2,048 positions and the projections take 10.4 ms, so copying the chosen keys costs next to nothing.
+The indexer takes 0.16 µs a position for 8,192 products, about the rate of attention's own. Only byte products could make it much faster.
+
+The trunk's queue had weighed a row by its whole context. It would have cut batches at 32,000 positions to 3 rows, where 21 now go.
 
 ## Against `transformers`
 
@@ -78,4 +87,3 @@ The logits then meet DeepSeek-V3's own limit. What swaps cost a trained model is
 
 - The GPU trunk refuses these models, so they run on the CPU.
 - A multi-token module always chooses for itself. GLM-5.2's config lets a chain of guesses share one choice, which would only change drafts.
-- The trunk's queue still weighs a row by its whole context, as for dense attention.

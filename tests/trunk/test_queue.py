@@ -3,6 +3,9 @@
 import heapq
 import random
 
+from msgspec.structs import replace
+
+from shoal.model.format import Indexer
 from shoal.model.toy_trunk import DEEPSEEK_V3
 from shoal.model.trunk.arena import FIRST, HEAD, ORDER, STAGE, as_table
 from shoal.trunk.queue import Queue
@@ -57,6 +60,13 @@ def test_no_reply_waits_in_a_batch_for_a_prompt_that_attends_to_much():
     for prefers_prompts in False, True:
         queue = queue_of(order(1, 3, 32, 2, position=100_000), order(2, 3))
         assert names(queue, prefers_prompts) == [1 if prefers_prompts else 2]
+
+
+def test_long_chats_share_a_batch_if_their_attention_is_sparse():
+    orders = b"".join(order(name, 3, position=32_000) for name in range(16))
+    sparse = Queue(replace(DEEPSEEK_V3, indexer=Indexer(heads=64, key_dim=128, positions=2048)), 64)
+    sparse.add(orders)
+    assert len(names(sparse)) == 16 > len(names(queue_of(orders)))
 
 
 def test_a_lost_engines_orders_are_dropped():

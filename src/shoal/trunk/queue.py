@@ -14,6 +14,7 @@ from shoal.model.trunk.arena import HEAD, ORDER, STAGES_AT_END
 
 COMING_S = 1.0  # For about so long a reply counts as bound for its next stage. It may have been abandoned.
 FADE_EVERY_S = COMING_S / 50
+INDEXED_SHARE = 1 / 20  # Of what a position costs attention, it costs an indexer so much.
 
 Waiting = tuple[int, int, float, int, int, bytes]  # An order's urgency, turn, weight, arena, rows and bytes.
 
@@ -29,6 +30,7 @@ class Batch(NamedTuple):
 class Queue:
     def __init__(self, shape: Architecture, most_rows: int) -> None:
         self._most_rows, self._row_positions = most_rows, shape.hidden / 4  # So many cost as much as a row.
+        self._chosen = shape.indexer.positions if shape.indexer else shape.context
         # By stage, in their turn. No list is empty.
         self._replies: dict[int, list[Waiting]] = {}
         self._prompts: dict[int, list[Waiting]] = {}
@@ -46,7 +48,8 @@ class Queue:
         end = 0
         for arena, stage, _, _, rows, position, _, urgency in ORDER.iter_unpack(orders):
             start, end = end, end + ORDER.size
-            weight = rows * (1 + position / self._row_positions)
+            attended = position if position <= self._chosen else self._chosen + INDEXED_SHARE * position
+            weight = rows * (1 + attended / self._row_positions)
             waiting = urgency, next(self._turns), weight, arena, rows, orders[start:end]
             if urgency:
                 insort(self._prompts.setdefault(stage, []), waiting)
