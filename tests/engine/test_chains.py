@@ -180,10 +180,12 @@ def test_a_network_that_is_slow_only_under_load_does_not_shut_drafts_out():
     assert tokens_of(drafted_fleet(acceptance=0.8, chance=0.8)) > 1.5 * tokens_of(Fleet())
 
 
-@pytest.mark.parametrize(("chats", "is_drafted"), [(1, True), (4, False)])
-def test_where_a_pass_is_mostly_computing_only_a_chat_or_two_get_drafts(chats, is_drafted):
+@pytest.mark.parametrize(("chats", "next_door", "is_drafted"), [(1, 1, True), (4, 1, False), (4, 0, True)])
+def test_where_a_pass_is_mostly_computing_next_door_only_a_chat_or_two_get_drafts(
+    chats, next_door, is_drafted
+):
     fleet = drafted_fleet()
-    fleet.health["reply_s"] = 1e-4
+    fleet.health |= {"reply_s": 1e-4, "next_door_share": next_door}
     fleet.finish(fleet.start(Reply(max_tokens=200)))
     before = fleet.metric("drafts_total")
     replies = [fleet.start(Reply([seed] * 9, 100)) for seed in range(chats)]

@@ -91,7 +91,7 @@ class Rules:
     split_slowdown: float = 2.5  # while a pass takes under so many times an idle one.
     split_loads: tuple[float, float] = 0.45, 0.8  # Of dispatchers or the engine: for all replies, and none.
     split_gain: float = 0.25  # Of each review.
-    computing_share: float = 1 / 8  # Once the trunk's batch takes this share of the devices' time,
+    computing_share: float = 1 / 8  # Once the trunk's batch takes this share of next-door devices' time,
     computing_chats: int = 2  # there are drafts only with so few chats.
 
     # Mirrors.

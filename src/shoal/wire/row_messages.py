@@ -74,6 +74,7 @@ class CellHealth(msgspec.Struct, array_like=True):
     fullness: float = 0.0  # The share of it that has been in use lately.
     busy: float = 0.0  # The dispatcher's own share of a core.
     queue_s: float = 0.0  # How long engines' frames have lately waited for it, or on their way.
+    next_door_share: float = 0.0  # Of what the holders could carry: that of those within a millisecond.
 
 
 class Health(Message):

@@ -34,6 +34,7 @@ def _health(pool: Pool, served: Ints, busy: float, queue_s: float) -> CellHealth
         fullness=min(float(pool.booked_per_s.sum()) / pieces_per_s, 1.0),
         busy=busy,
         queue_s=queue_s,
+        next_door_share=ranking.next_door_share,
     )
 
 

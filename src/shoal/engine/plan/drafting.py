@@ -49,7 +49,7 @@ class Conditions(NamedTuple):
     of_idle: float  # A decode, over an idle fleet's.
     burst: float  # The tokens that a decode yields.
     row_share: float  # The trunk's time for a lone row, over the devices',
-    batch_share: float  # and its time for a batch.
+    batch_share: float  # and its time for a batch, as far as those are next door.
     bundles_load: float  # Of those that pay by the bundle: dispatchers, or the engine.
     fleet_load: float = 0.0
 
@@ -78,6 +78,7 @@ class Drafting:
         least_bar = float(np.interp(load, rules.bar_loads, bars))
         self.bar = max(least_bar, queueing, self._slowing.value) if seen.drafts_a_pass else math.inf
         # Where a pass is mostly computing, other chats fill its batches better than guesses, and for free.
+        # A shared trunk's batch is long too, but a draft adds little to it, and saves far devices' trips.
         self._most_chats = rules.computing_chats if seen.batch_share > rules.computing_share else math.inf
         # A chain in one bundle waits for its slowest row at every layer, even if its first draft is wrong.
         may_split = seen.row_share < rules.split_trunk_share and seen.of_idle < rules.split_slowdown

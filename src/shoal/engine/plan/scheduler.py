@@ -83,7 +83,7 @@ class Scheduler:
             admission.headroom.of_idle,
             cadence.mean_burst,
             self.ready.trunk_share(gauge.row_s),
-            batch_s / (gauge.row_s or math.inf),
+            gauge.next_door_share * batch_s / (gauge.row_s or math.inf),
             max(gauge.dispatchers_load, gauge.busy, busy),
             gauge.load,
         )

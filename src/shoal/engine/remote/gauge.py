@@ -19,6 +19,7 @@ class FleetUnits(NamedTuple):
     fullness: float = 0.0  # The share of the devices' time that is booked.
     busy: float = 0.0  # The share of a core that a dispatcher uses.
     queue_s: float = 0.0  # How long a frame waits for a dispatcher, or on its way there.
+    next_door_share: float = 0.0  # Of the devices' capacity. Those may share the coordinators' processors.
 
     @property
     def dispatchers_load(self) -> float:
@@ -57,4 +58,5 @@ class FleetUnits(NamedTuple):
             fullness=fmean(cell.fullness for cell in cells),
             busy=fmean(cell.busy for cell in cells),
             queue_s=fmean(cell.queue_s for cell in cells),
+            next_door_share=fmean(cell.next_door_share for cell in cells),
         )
