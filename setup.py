@@ -5,7 +5,9 @@ from pathlib import Path
 from setuptools import Extension, setup
 from setuptools.command.build_ext import build_ext
 
-NATIVE, DISPATCH, LAB = (Path("src/shoal", package, "native") for package in ("model", "dispatch", "lab"))
+NATIVE, DISPATCH, WIRE, LAB = (
+    Path("src/shoal", package, "native") for package in ("model", "dispatch", "wire", "lab")
+)
 # Contraction into fused multiply-adds would change the bits. The kernels pick their instructions at run
 # time, so there is no -march.
 GNU_FLAGS = ["-O3", "-ffp-contract=off", "-fno-math-errno", "-fno-trapping-math", "-fvisibility=hidden"]
@@ -43,6 +45,7 @@ setup(
         Extension(
             "shoal.dispatch._kernels", files("*.c", DISPATCH), depends=files("*.h", DISPATCH), optional=True
         ),
+        Extension("shoal.wire._stream", files("*.c", WIRE), optional=True),
         Extension(
             "shoal.lab._kernels",
             files("*.c", LAB),

@@ -66,9 +66,9 @@ async def test_a_call_with_a_nonce_gets_a_compact_proof_and_its_claim_an_exact_o
 async def test_a_result_that_chromium_fragments_is_put_together(phone, script, rng, monkeypatch):
     fragments, on_fragment = [], sockets.Socket._on_fragment
 
-    def count(socket, frame):
-        fragments.append(frame.payload_size)
-        on_fragment(socket, frame)
+    def count(socket, payload, is_last):
+        fragments.append(len(payload))
+        on_fragment(socket, payload, is_last)
 
     monkeypatch.setattr(sockets.Socket, "_on_fragment", count)
     files = make_files(rng, 1, 256, 2048)

@@ -17,11 +17,13 @@ from shoal.model.experts.expert import compute
 from shoal.model.experts.expert_native import kernels as expert_kernels
 from shoal.model.experts.packing import SUM_BITS, pack
 from shoal.model.experts.work import HEADER, encode_work
+from shoal.wire import _stream
 from tests.dispatch.fuzzing import mangle_bytes
 from tests.dispatch.made_up import Traffic
 from tests.model.expert_cases import checker_for, random_slices, wild_work
+from tests.wire.streams import fuzz_stream
 
-MODULES = _kernels, expert_kernels
+MODULES = _kernels, expert_kernels, _stream
 REFUSALS = BadInput, ValueError, TypeError, AttributeError, IndexError, OverflowError
 ODD_NUMBERS = [-1, 0, 1, 2, 255, 256, 257, 1 << 16, 1 << 31, (1 << 63) - 1, -(1 << 63), 1 << 64]
 
@@ -138,6 +140,8 @@ def fuzz(seed):
     with np.errstate(all="ignore"):
         for _ in range(3):
             fuzz_tables(spoiler)
+    for _ in range(100):
+        spoiler.refused += fuzz_stream(spoiler.rng)
     for path in expert_kernels.paths():
         expert_kernels.use_path(path)
         fuzz_results(spoiler, np.random.default_rng(seed))

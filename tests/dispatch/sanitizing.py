@@ -18,6 +18,7 @@ ROOT = Path(__file__).parents[2]
 SOURCES = {
     "shoal.model._expert_kernels": "src/shoal/model/native/expert_*.c",
     "shoal.dispatch._kernels": "src/shoal/dispatch/native/*.c",
+    "shoal.wire._stream": "src/shoal/wire/native/*.c",
 }
 SANITIZERS = ["-fsanitize=address,undefined,float-cast-overflow", "-fno-sanitize-recover=all"]
 GCC = ["gcc", "-O1", "-g1", "-fPIC", "-ffp-contract=off", "-I", sysconfig.get_path("include"), *SANITIZERS]

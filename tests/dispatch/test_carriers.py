@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import platform
 import random
 import signal
 from dataclasses import replace
@@ -9,6 +10,7 @@ from pathlib import Path
 
 import aiohttp
 import numpy as np
+import psutil
 import pytest
 
 from shoal.config.secrets import Secrets
@@ -22,14 +24,16 @@ from shoal.dispatch.planning.calls import REPLY
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.tables import pack_items
 from shoal.model.experts import work
-from shoal.process import handover
-from shoal.wire import frames, sockets
+from shoal.process import handover, supervisor
+from shoal.wire import _stream, frames, sockets
 from shoal.wire.cluster_map import Cell, ClusterMap, Process
 from shoal.wire.row_messages import Priority, Rows
 from tests.clusters import eventually
 from tests.dispatch.test_ticker import HEARTBEAT, HERE, NAT, Served, count_calls, random_row
 from tests.promises.station import SECRET
 from tests.promises.toys import toy
+from tests.wire.test_sockets import BINARY
+from tests.wire.test_sockets import frame as socket_frame
 
 
 def cluster_of(primaries, here):
@@ -220,3 +224,20 @@ def test_work_is_written_from_rows_at_their_slots_and_from_nowhere_else():
     for sizes in (0, 0), (size, size), (-1, 4), (size, -1):
         with pytest.raises(ValueError, match="no such"):
             _kernels.write_work(rows, *sizes, 0, work.SUMS, pack_items([0], [1]))
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="only its allocator is told to keep memory")
+async def test_a_carrier_gives_back_the_memory_of_a_flood_of_partial_frames(start, monkeypatch):
+    for name, value in supervisor.ENVIRONMENT.items():
+        monkeypatch.setenv(name, value)
+    served = await start(carriers=1)
+    await served.holder()
+    process = psutil.Process(served.crew.members[0].child.process.pid)
+    before_bytes, lines = process.memory_info().rss, [await served.stranger(NAT) for _ in range(50)]
+    for line in lines:
+        line._connection._write(_stream.RAW, socket_frame(BINARY, bytes(3 << 20))[:-1])
+        line._connection.send = lambda frame: None
+    await eventually(lambda: process.memory_info().rss > before_bytes + (120 << 20))
+    for line in lines:
+        line._connection.drop()
+    await eventually(lambda: process.memory_info().rss < before_bytes + (20 << 20))

@@ -7,7 +7,7 @@ from functools import partial
 import pytest
 
 from shoal.dispatch import limits
-from shoal.wire import frames, sockets
+from shoal.wire import _stream, frames, sockets
 from tests.clusters import eventually
 from tests.dispatch.test_ticker import ELSEWHERE, HEARTBEAT, NAT, Served
 from tests.wire.test_sockets import BINARY, CONTINUATION, PING, frame
@@ -41,7 +41,7 @@ async def sender(served, address, monkeypatch):
         patch.setattr(sockets, "dial", partial(dial, sockets.dial))
         line = await served.stranger(address)
     dialled[0].send = lambda frame: None
-    return line, dialled[0]._transport.underlying_transport.write
+    return line, partial(dialled[0]._write, _stream.RAW)
 
 
 @pytest.mark.parametrize(

@@ -232,7 +232,7 @@ async def test_a_call_that_cannot_be_written_ends_only_its_devices_connection(se
 
     def break_and_send(holder, *arguments):
         del caller.send
-        holder.device.connection._transport = Unwritable(holder.device.connection._transport)
+        holder.device.connection._stream = Unwritable(holder.device.connection._stream)
         caller.send(holder, *arguments)
 
     caller.send = break_and_send

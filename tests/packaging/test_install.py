@@ -71,6 +71,7 @@ def importable(commands, *modules):
 
 def assert_runs_a_cluster(commands, up, monkeypatch):
     kernels = {"shoal.model._expert_kernels", "shoal.model._trunk_kernels", "shoal.dispatch._kernels"}
+    kernels.add("shoal.wire._stream")
     assert importable(commands, *kernels) == kernels
     monkeypatch.setattr(clusters, "SHOAL", [str(commands / "shoal")])
     cluster = up("--workers", 2, cores=2)
@@ -105,7 +106,7 @@ def test_the_lowest_declared_versions_of_its_libraries_work(source, tmp_path, up
 async def test_a_volunteer_needs_no_compiler_and_no_coordinators_libraries(source, tmp_path, up):
     commands = install(tmp_path, f"shoal-moe @ git+{source.as_uri()}", CC="false")
     assert not importable(
-        commands, "shoal.model._expert_kernels", "picows", "pymongo", "tokenizers", "uvloop"
+        commands, "shoal.model._expert_kernels", "aiofastnet", "pymongo", "tokenizers", "uvloop"
     )
     cluster = up("--workers", 0, cores=2)
     command = [str(commands / "shoal"), "worker", cluster.url, "--budget", "1GB", "--dir", "worker"]

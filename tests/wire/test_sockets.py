@@ -2,8 +2,12 @@
 
 import asyncio
 import contextlib
+import random
 import socket
+import ssl
 import struct
+import sys
+from functools import partial
 
 import aiohttp
 import pytest
@@ -12,6 +16,7 @@ from shoal.wire import sockets
 from shoal.wire.frames import MAX_FRAME_BYTES
 from shoal.worker.machine import Machine, Uplink
 from tests.clusters import eventually
+from tests.wire.streams import SIZES, contexts, fuzz_stream
 
 CONTINUATION, TEXT, BINARY, CLOSE, PING = 0, 1, 2, 8, 9
 UPGRADE = (
@@ -157,13 +162,92 @@ async def test_a_volunteer_takes_the_largest_message():
         return Recorder()
 
     heard = Recorder()
-    async with (
-        await sockets.serve("127.0.0.1", 0, None, accept) as server,
-        aiohttp.ClientSession() as session,
-    ):
+    server = await sockets.serve("127.0.0.1", 0, None, accept)
+    async with aiohttp.ClientSession() as session:
         url = f"ws://127.0.0.1:{server.sockets[0].getsockname()[1]}"
         connection = await Machine([], session, None, None, Uplink(None)).dial(url, heard)
         await eventually(lambda: heard.frames or heard.closes)
         connection.close()
         await asyncio.wait([connection.task])
+    server.close()
     assert list(map(len, heard.frames)) == [MAX_FRAME_BYTES]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_frames_are_read_as_the_standard_says_wherever_they_are_cut(seed):
+    rng = random.Random(seed)
+    assert 0 < sum(fuzz_stream(rng) for _ in range(60)) < 60
+
+
+async def test_firefox_s_request_is_understood(server):
+    reader, writer = await asyncio.open_connection(*server[0])
+    writer.write(UPGRADE.replace(b"Connection: Upgrade", b"Connection: keep-alive, Upgrade"))
+    assert (await reader.readline()).split()[1] == b"101"
+    writer.close()
+
+
+async def test_an_endless_head_is_cut_off(server):
+    reader, writer = await asyncio.open_connection(*server[0])
+    writer.write(UPGRADE[:-2] + b"Padding: x\r\n" * 2000)
+    with contextlib.suppress(ConnectionResetError):
+        assert not await reader.read()
+    assert not server[1]
+    writer.close()
+
+
+@pytest.fixture(params=[ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+async def secure(request):
+    """Its port, and its connections."""
+    accepted = []
+
+    def accept(*arguments):
+        accepted.append(Recorder(*arguments))
+        return accepted[-1]
+
+    contexts()[1].maximum_version = request.param
+    listening = await sockets.serve("127.0.0.1", 0, contexts()[0], accept)
+    yield listening.sockets[0].getsockname()[1], accepted
+    contexts()[1].maximum_version = ssl.TLSVersion.MAXIMUM_SUPPORTED
+    listening.close()
+
+
+async def test_another_library_exchanges_every_size_under_tls_and_hears_the_last_words(secure):
+    port, accepted = secure
+    messages = [random.Random(size).randbytes(size) for size in (*SIZES, MAX_FRAME_BYTES)]
+    async with (
+        aiohttp.ClientSession() as session,
+        session.ws_connect(f"wss://127.0.0.1:{port}", ssl=contexts()[1], max_msg_size=0) as peer,
+    ):
+        for message in messages:
+            await peer.send_bytes(message)
+        await eventually(lambda: len(accepted[0].frames) == len(messages))
+        for message in accepted[0].frames:
+            accepted[0].connection.send(message)
+        accepted[0].connection.close()
+        assert [(await peer.receive()).data for _ in range(len(messages) + 1)] == [*messages, 1000]
+    await eventually(lambda: accepted[0].closes)
+
+
+async def test_dialling_refuses_a_certificate_that_it_does_not_trust(secure):
+    url = f"wss://127.0.0.1:{secure[0]}"
+    with pytest.raises(ssl.SSLCertVerificationError):
+        await sockets.dial(url, Recorder(), tls=ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
+    with pytest.raises(ssl.SSLCertVerificationError):
+        await sockets.dial(url.replace("127.0.0.1", "127.1"), Recorder(), tls=contexts()[1])
+    (await sockets.dial(url, Recorder(), tls=contexts()[1])).close()
+    assert len(secure[1]) == 1
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="other systems wake for every packet")
+async def test_a_socket_wakes_for_the_rest_of_a_frame_and_then_for_any_byte_again(client):
+    writer, heard = client
+    data = frame(BINARY, bytes(20_000))
+    awaited = partial(heard.connection.tcp.getsockopt, socket.SOL_SOCKET, socket.SO_RCVLOWAT)
+    writer.write(data[:1000])
+    await eventually(lambda: awaited() == len(data) - 1000)
+    writer.write(data[1000:])
+    await eventually(lambda: heard.frames)
+    writer.write(frame(BINARY, b"x") + data[:1000])
+    writer.write_eof()
+    await eventually(lambda: heard.closes)
+    assert list(map(len, heard.frames)) == [20_000, 1]

@@ -47,6 +47,7 @@ from shoal.process.event_log import events
 from shoal.process.role import Role
 from shoal.store import cadence
 from shoal.store.base import StoreAway
+from shoal.system.heap import give_back_forever
 from shoal.wire import peers, sockets
 from shoal.wire.cluster_map import ClusterMap
 from shoal.wire.connection import Connection
@@ -270,6 +271,7 @@ async def main(
             crew.run(),
             staff.run(),
             recent_calls.keep_fresh(),
+            give_back_forever(),
             dispatcher.load.starvation.watch_forever(),
             ticker.failure,
             end_once_corrected(role.library, corrected_at),

@@ -172,7 +172,9 @@ def supervise(config: Path, bootstrap: bool) -> None:
     tls.peer_security(settings)
     tls.public_tls(settings)
     check_pinnable(settings.pinned_cores)
-    if settings.count("dispatcher") and not find_spec("shoal.dispatch._kernels"):
+    if settings.count("dispatcher") and not all(
+        map(find_spec, ("shoal.dispatch._kernels", "shoal.wire._stream"))
+    ):
         raise BadInput("a coordinator needs Shoal's C kernels: install a C compiler, and then Shoal again")
     if settings.count("store"):
         find_mongod()

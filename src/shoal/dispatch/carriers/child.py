@@ -21,6 +21,7 @@ from shoal.process import handover
 from shoal.process.logs import start_logging
 from shoal.system import libc
 from shoal.system.cores import unpin
+from shoal.system.heap import give_back_forever
 from shoal.system.renewal import renew_forever
 
 MODULE = "shoal.dispatch.carriers"
@@ -39,9 +40,10 @@ def run_child(main: Callable[..., Awaitable[None]]) -> None:
         start_logging(name, settings.log_level)
         if settings.pinned_cores:
             unpin(supervisor)
-        renewing = asyncio.create_task(renew_forever())
+        chores = [asyncio.create_task(each) for each in (renew_forever(), give_back_forever())]
         await main(settings, *files)
-        renewing.cancel()
+        for chore in chores:
+            chore.cancel()
 
     if sys.platform == "linux":  # One that hangs would not see its pipe close.
         libc.call("prctl", PR_SET_PDEATHSIG, signal.SIGKILL)
