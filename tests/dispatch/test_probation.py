@@ -8,6 +8,7 @@ import pytest
 from shoal.dispatch.devices.health import Event
 from shoal.dispatch.planning.calls import BATCH, REPLY
 from shoal.ledger.balances import Balances
+from shoal.wire import messages
 from shoal.wire.market_messages import Grants
 from tests.promises.lies import add_to_sums, flip_bit
 from tests.promises.rig import Rig
@@ -77,24 +78,26 @@ def test_a_networks_new_ids_stop_getting_work_that_chats_wait_for(fail, right_pi
     rig.finish(*rig.replies)
 
 
-@pytest.mark.parametrize("ever_answer", [True, False])
-def test_newcomers_that_are_all_late_bring_probation_only_if_they_never_answer(ever_answer):
-    rig = Rig()
+@pytest.mark.parametrize("then", ["make up for it", "do too little", "leave", "never answer"])
+def test_newcomers_that_are_all_late_bring_probation_unless_they_soon_make_up_for_it(then):
+    rig = Rig(rules=replace(RULES, most_pieces_after_drops=1 if then == "make up for it" else 1000))
     rig.network = "shared"
     late = [rig.device() for _ in range(6)]
     rig.warm_up()
     for device in late:
         device.withholds = lambda wants: True
-    reply = rig.chat()
-    rig.run(3 if ever_answer else rig.rules.slow_holder_s + 2)
+    rig.chat()
+    rig.run(3)
     assert all(device.withheld for device in late)
-    if ever_answer:
-        for device in late:
-            device.let_go()
-        rig.finish(reply)
+    for device in late if then != "never answer" else ():
+        if then == "leave":
+            device.wire.listener.say(messages.Goodbye())
+        device.let_go()
+    rig.run(0 if then == "leave" else rig.rules.making_up_s)
     rig.phones()
     rig.warm_up()
-    assert bool(rig.station.dispatcher.metrics()["on_probation"]) != ever_answer
+    spells = rig.station.dispatcher._planner.probation._by_network.values()
+    assert any(spell.pieces for spell in spells) == (then != "make up for it")
 
 
 def test_a_liars_neighbours_keep_earning_and_a_new_one_gets_real_work():

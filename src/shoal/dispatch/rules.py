@@ -125,6 +125,7 @@ class Rules:
     probation_growth: int = 4
     most_pieces_after_lies: int = 4096
     most_pieces_after_drops: int = 64
+    making_up_s: float = 10.0  # A late call is taken for a drop unless its device has done that many by then.
     networks_forgiven: int = 8  # With more that lie, all newcomers must.
 
     # With fewer holders a slice, one outage can take them all. Those that are quiet so long are then pinged.

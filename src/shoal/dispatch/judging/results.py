@@ -152,8 +152,6 @@ class Results:
     def review_owed(self, device: ConnectedDevice, now: float) -> None:
         """Calls whose leases have ended can't be used. If they are answered, they are still credited."""
         for call in list(self._owed[device.seat].values()):
-            if self._timeouts.stalled_until < self.sent_at(call) < now - self._rules.slow_holder_s:
-                self._on_dropped(call, now)
             if not device.connected:
                 self._withdraw(call, now)
             elif self.sent_at(call) < now - self._rules.call_timeout_s:
@@ -163,6 +161,7 @@ class Results:
                 self._planner.pass_on(call, now)
             elif device.state in TAKING_CALLS and self._is_missed(call, now):
                 self._on_missed(call, now)
+        self._planner.probation.review_miss(device, now)
 
     def _appraise(self, call: Call, is_newest: bool, now: float) -> None:
         """For any answer but a serving device's punctual one to real work."""
@@ -199,14 +198,11 @@ class Results:
     def _on_missed(self, call: Call, now: float) -> None:
         call.holder.device.conduct.on_missed(call.wants, self.sent_at(call), now)
         call.holder.device.grade(now)
+        call.holder.device.first_missed_at = min(call.holder.device.first_missed_at, now)
 
-    def _on_dropped(self, call: Call, now: float) -> None:
-        """A late answer is no drop. Under overload all are late, and probation would make that worse."""
+    def _withdraw(self, call: Call, now: float) -> None:
         is_excused = call.holder.carried and self.sent_at(call) <= self._timeouts.stalled_until
         if call.purpose is not PROBE and not is_excused:
             self._planner.probation.on_unanswered(call.holder.device, now)
-
-    def _withdraw(self, call: Call, now: float) -> None:
-        self._on_dropped(call, now)
         self._caller.withdraw(call)
         self._planner.pass_on(call, now)

@@ -54,6 +54,12 @@ class Probation:
             device.has_dropped_a_call = True
             self._spell_of(device.domain, now).on_failure(device.right_pieces, growth, most)
 
+    def review_miss(self, device: ConnectedDevice, now: float) -> None:
+        """In an overloaded start all newcomers miss calls, so each has some time to make up for that."""
+        has_left = device.leaving or not device.connected
+        if device.first_missed_at <= (now if has_left else now - self._rules.making_up_s):
+            self.on_unanswered(device, now)
+
     def set_aside(self, members: Members, seats: Seats, now: float) -> Flags:
         """Those that get only canaries. A slice that no other serves keeps the one that has done most."""
         self._forget(now)
