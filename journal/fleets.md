@@ -44,3 +44,17 @@ Sending the claim to the fleet that gave the ticket would have needed new worker
 ## What went wrong
 
 - The restore first rewrote every key under `fleet/` on a second pass, as it does for leaderships. That put the backup's version back over a later one that the coordinator knew of. A test of the restore found it.
+
+## Publishing to many coordinators
+
+Each origin asked every peer for each slice's keys, all in one order, and asked peers for the slice itself at random. Most answers were 404.
+`benchmarks.cluster.spreading` runs 40 real origins in one process, with 128 slices, and counts requests for each slice, up to the first review of the keys:
+
+| Design | Made, on average | Made, at most | Answered by the busiest |
+| --- | --- | --- | --- |
+| Before | 11.8 | 40.0 | 83.2 |
+| Ask the slice's first coordinator, and then whoever last had a file. Ask only two for keys | 3.7 | 3.7 | 43.9 |
+| **The same, with a slice's first two coordinators** | 3.7 | 3.8 | 9.8 |
+
+A slice's first coordinators fetch it before their other files, so all others find it there. With only one, the second copy of the keys always came from the publisher's coordinator.
+With 32 slices the most is 4.9, since finding the publisher's coordinator costs about 40 requests once. Peers that list what they have were not needed: such lists go stale, and polling 39 of them costs more than it saves.

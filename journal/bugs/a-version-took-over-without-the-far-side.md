@@ -11,4 +11,6 @@
 **Test.** `test_no_version_takes_over_while_a_far_side_that_served_is_briefly_unheard`.
 
 **Cost.** In a cut, a rollout may wait a minute for a side that will not serve.
-In a cut's first 10 s or so, the far side has not yet spoken, and the leader can't tell it from dead coordinators. A rollout that ends just then does not wait.
+
+**Later.** In a cut's first 10 s or so, the far side has not yet spoken, and a rollout that ended just then did not wait. Now it waits for any dispatcher that fell silent within a minute.
+One whose heartbeats in the store have stopped is not awaited, so a dead coordinator holds a rollout up for only about 4 s.

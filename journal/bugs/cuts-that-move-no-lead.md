@@ -30,6 +30,6 @@ Now it served again after 16 s, and within 8 s of its dispatcher's crash. The le
 
 **Later,** reports and grants got [a way through the store](a-cut-left-new-devices-without-slices.md). That serves three or more that are all cut from each other, a cut of only the dispatchers' ports, and a coordinator whose dispatchers nobody can dial.
 
-**Still open.** A steward watches only one dispatcher of each other coordinator, so it misses a cut that spares that one.
+**Later still,** a steward came to watch every dispatcher of its fleet. With one of each coordinator, it missed a cut that spared that one.
 
 **Tests.** The two in `tests/steward/test_cut_off_leader.py` with `dial` in their names. They replace two expected failures, one of which gave the stewards' word by hand, so that no steward could have noticed the cut.

@@ -138,3 +138,13 @@ async def test_no_version_takes_over_while_the_leaders_side_is_briefly_out_of_se
 
         monkeypatch.setattr(service, "SIDE_AWAITED_S", 2.0)
         await eventually(lambda: market.carries("b"))
+
+
+async def test_no_version_takes_over_before_the_far_side_of_a_new_cut_has_spoken(monkeypatch):
+    async with cut(near := Dispatcher()) as (market, stand_in, *_):
+        stand_in.close()
+        await first_slices(near, volunteer("near", 1))
+        monkeypatch.setattr(market._market, "carries", lambda version: True)
+        assert not market.carries("b")
+        market.unfit = ["0"]  # Its heartbeats have stopped too.
+        assert market.carries("b")

@@ -1,22 +1,15 @@
 """Open bugs of downloads, of the market and of the engine's shares."""
 
-from types import SimpleNamespace
-from unittest.mock import Mock
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from shoal.market.far_market import FarMarket
-from shoal.steward import reachability
-from shoal.wire.cluster_map import Process
 from shoal.wire.market_messages import Report
 from shoal.worker.memory_cache import MemoryCache
 from tests.clusters import eventually
 from tests.dispatch.test_policy import throttle
 from tests.market.bazaar import STEP_S, Bazaar, layers, volunteer
-from tests.market.test_detours import cut, first_slices
-from tests.market.test_service import Dispatcher
 from tests.promises.rig import Rig
 from tests.promises.toys import Reply
 from tests.worker import test_slice_cache
@@ -75,21 +68,3 @@ def p99_gap_s(batch_lines):
 @is_open("journal/one-budget.md")
 def test_a_batch_lengthens_the_gaps_of_chats_on_a_small_fleet_by_a_tenth_at_most():
     assert p99_gap_s(batch_lines=40) <= 1.1 * p99_gap_s(batch_lines=0)
-
-
-@is_open("journal/bugs/a-version-took-over-without-the-far-side.md")
-async def test_no_version_takes_over_before_the_far_side_of_a_new_cut_has_spoken(monkeypatch):
-    async with cut(near := Dispatcher()) as (market, stand_in, *_):
-        stand_in.close()
-        await first_slices(near, volunteer("near", 1))
-        monkeypatch.setattr(market._market, "carries", lambda version: True)
-        assert not market.carries("b")
-
-
-@is_open("journal/bugs/cuts-that-move-no-lead.md")
-def test_a_steward_watches_every_dispatcher_of_another_coordinator(monkeypatch):
-    monkeypatch.setattr(reachability, "Dialer", dialer := Mock())
-    dispatchers = [Process(f"b/d{port}", "b", "127.0.0.1", port) for port in (1, 2)]
-    state = SimpleNamespace(map=SimpleNamespace(dispatchers=dispatchers), unfit=[])
-    reachability.Reachability("a", Mock()).cut_from(state)
-    assert dialer.call_count == len(dispatchers)

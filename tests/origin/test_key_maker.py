@@ -12,6 +12,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 
+from benchmarks.cluster import spreading
 from shoal.cluster.library import Library
 from shoal.config.secrets import derive
 from shoal.errors import BadInput
@@ -220,3 +221,10 @@ async def test_a_faulty_one_of_two_coordinators_bars_nobody(up, monkeypatch):
     for name in Model.open(cluster.model_dir).manifest.slices_by_hash():
         assert len({(folder / "library" / "keys" / name).read_bytes() for folder in folders}) == 1
     assert not any("barred" in (folder.parent / "log").read_text() for folder in folders)
+
+
+async def test_a_slice_costs_each_of_many_coordinators_few_requests(tmp_path):
+    model = make_toy(tmp_path / "model", layers=1, **spreading.SHAPE)
+    async with contextlib.AsyncExitStack() as stack:
+        made, _ = await spreading.spread(10, model, tmp_path, stack)
+    assert max(made.values()) <= spreading.MOST_REQUESTS_A_SLICE * len(model.manifest.slices_by_hash())

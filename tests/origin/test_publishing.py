@@ -65,9 +65,11 @@ async def test_a_manifest_is_fetched_whatever_a_crash_left_of_it(tmp_path, monke
     with pytest.raises(ConnectionError):
         await writer.receive(model.version, 0, 1 << 20, chunks(left(model.manifest_bytes), ConnectionError()))
     app.add_routes([web.static("/", tmp_path)])
-    role = SimpleNamespace(library=library, report_metrics=lambda read: None)
+    role = SimpleNamespace(
+        library=library, settings=SimpleNamespace(name="own"), report_metrics=lambda read: None
+    )
     async with TestServer(app) as peer, aiohttp.ClientSession() as session:
-        monkeypatch.setattr(Replicator, "_peer_urls", lambda _: [f"http://127.0.0.1:{peer.port}"])
+        monkeypatch.setattr(Replicator, "_peers", lambda _: {"peer": f"http://127.0.0.1:{peer.port}"})
         await Replicator(role, writer, session)._fetch_manifest(model.version)
     assert library.manifest(model.version) == model.manifest
 

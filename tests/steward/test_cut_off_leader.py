@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import socket
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -156,3 +157,11 @@ def test_whom_a_steward_hears_does_not_depend_on_who_leads(monkeypatch, leader):
     steward.hub._role.settings.store_members = {name: Address(f"{name}.store", 1) for name in NAMES}
     steward.follow(leader)
     assert steward.hub.reached() == ("b",)
+
+
+def test_a_steward_watches_every_dispatcher_of_another_coordinator(monkeypatch):
+    monkeypatch.setattr(reachability, "Dialer", dialer := Mock())
+    dispatchers = [Process(f"b/d{port}", "b", "127.0.0.1", port) for port in (1, 2)]
+    state = SimpleNamespace(map=SimpleNamespace(dispatchers=dispatchers), unfit=[])
+    reachability.Reachability("a", Mock()).cut_from(state)
+    assert dialer.call_count == len(dispatchers)

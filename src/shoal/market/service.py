@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import gc
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from functools import partial
 from typing import Any
 
@@ -60,6 +60,8 @@ class MarketService:
         self.standings = Standings()
         self._beyond: set[str] = set()  # The dispatchers that report to the far market.
         self._idle_s: dict[str, float] = {}  # By side of a cut: since it served, or the cut was heard of.
+        self.unfit: Collection[str] = ()  # Dispatchers that the store shows to be down.
+        self._silent_at: dict[str, float] = {}  # By dispatcher: since when it has had no link.
         self._dialers: dict[tuple[str, str, int], Dialer] = {}
         self._links: dict[str, Link | Detour] = {}
         self._awaited: dict[str, float] = {}  # Dispatchers that have not reported yet, and until when.
@@ -147,7 +149,13 @@ class MarketService:
 
     def _awaited_sides(self) -> list[str]:
         recent = [side for side, idle_s in self._idle_s.items() if idle_s < SIDE_AWAITED_S]
-        return [side for side in recent if not self._sides_serve()[side]]
+        awaited = [side for side in recent if not self._sides_serve()[side]]
+        # In a cut's first seconds, its far side has yet to speak through the store.
+        silences_s = (
+            time.monotonic() - self._silent_at[name] for name in self._unlinked() if name not in self.unfit
+        )
+        is_new_cut = not self._idle_s and min(silences_s, default=SIDE_AWAITED_S) < SIDE_AWAITED_S
+        return ["far"] if is_new_cut else awaited
 
     async def _keep_detour(self, store: Store, name: str, detour: Detour) -> None:
         with contextlib.suppress(StoreAway, ConnectionError):
@@ -229,6 +237,7 @@ class MarketService:
             self._dialers.pop(address).close()
         for name, host, port in addresses - self._dialers.keys():
             self._awaited[name] = self._listened_s + UNREACHABLE_S
+            self._silent_at[name] = time.monotonic()
             self._dialers[name, host, port] = Dialer(
                 host,
                 port,
@@ -251,6 +260,7 @@ class MarketService:
     def _closed(self, name: str, link: Link | Detour) -> None:
         if self._links.get(name) is link:
             del self._links[name]
+            self._silent_at[name] = time.monotonic()
             self._lose(name)
 
     def _lose(self, name: str) -> None:

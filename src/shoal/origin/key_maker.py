@@ -2,7 +2,8 @@
 
 Keys are the same wherever they are made. A coordinator keeps those that two coordinators have alike, or else
 its own. Every slice ranks the coordinators in an order of its own, and they are asked to make its keys in
-that order. So each is made twice in a cluster, and more often only where views or keys differ.
+that order. Only the few that most likely have them already are asked for a copy first.
+So each is made twice in a cluster, and more often only where views or keys differ.
 While the slice store is away, one peer's are borrowed. A review makes those anew, and lets two peers outvote
 keys that were made alone. Where two differ and no third decides, each makes its own again.
 New keys are checked against their slice before they are saved. A machine that fails at that borrows too.
@@ -35,6 +36,7 @@ log = logging.getLogger(__name__)
 
 PARALLEL_SLICES = 4  # Each is in memory whole.
 POLL_S = 2.0  # A peer that waits for keys hears within this time that they are still being made.
+ASKED_FOR_A_COPY = 2  # Of the peers. Two that agree are enough.
 SILENT_S = 30.0  # For so long, a peer that let a request time out is not asked.
 
 
@@ -63,6 +65,9 @@ class KeyMaker:
         self._store_away_at = -math.inf
         self._turns = asyncio.Semaphore(PARALLEL_SLICES)
         self._silent_at: dict[str, float] = {}
+        self._luck: dict[
+            str, int
+        ] = {}  # By peer: how often in a row it had a file, or if negative lacked one.
 
     def routes(self) -> list[web.RouteDef]:
         """For peers alone: whoever has the keys can lie unnoticed."""
@@ -73,7 +78,23 @@ class KeyMaker:
         own_name = self._role.settings.name
         names = [own_name, *self._peers()]
         shuffled = random.sample(list(slices), len(slices))
-        return sorted(shuffled, key=lambda each: _ranked(names, each)[0] != own_name)
+        return sorted(shuffled, key=lambda each: min(_ranked(names, each).index(own_name), ASKED_FOR_A_COPY))
+
+    def likeliest(self, file_hash: str) -> list[str]:
+        """The peers, by their chance of having that file or its keys.
+
+        The first two in its order fetch it before all others. Then come those who lately had files.
+        """
+        peers = self._peers()
+        first = _ranked([self._role.settings.name, *peers], file_hash)[:ASKED_FOR_A_COPY]
+        return sorted(
+            _ranked(list(peers), file_hash), key=lambda name: (name not in first, -self._luck.get(name, 0))
+        )
+
+    def note_answer(self, name: str, had_it: bool) -> None:
+        self._luck[name] = (
+            max(self._luck.get(name, 0), 0) + 1 if had_it else min(self._luck.get(name, 0), 0) - 1
+        )
 
     async def obtain(self, version: str, info: SliceInfo) -> None:
         """If it gets none, this raises what kept it from making them."""
@@ -82,8 +103,11 @@ class KeyMaker:
         own_name, peers, failure = self._role.settings.name, self._peers(), None
         makers = _ranked([own_name, *(peers if self._role.settings.slice_store else ())], info.hash)
         copies: dict[str, bytes] = {}
-        for name, is_to_make in [*((name, False) for name in peers), *((name, True) for name in makers)]:
-            if name in copies:
+        holders = [(name, False) for name in self.likeliest(info.hash)]
+        first, others = holders[:ASKED_FOR_A_COPY], holders[ASKED_FOR_A_COPY:]
+        for name, is_to_make in [*first, *((name, True) for name in makers), *others]:
+            is_settled = (name, is_to_make) in others and copies.keys() == {own_name}  # Until its review.
+            if name in copies or is_settled:
                 continue
             if name == own_name:
                 failure = await self._make_own(version, info, may_borrow=len(copies) == 1)
@@ -94,6 +118,8 @@ class KeyMaker:
                 keys in copies.values() or await asyncio.to_thread(self._library.once_had, info.hash, keys)
             ):
                 await asyncio.to_thread(self._adopt, info, keys, copies)
+                if keys in copies.values():
+                    self._seconded.add(info.hash)
                 break
             if keys:
                 copies[name] = keys
@@ -124,16 +150,20 @@ class KeyMaker:
         for name in random.sample(doubtful := list(slices.keys() - self._seconded), len(doubtful)):
             if not is_store_away and self._library.is_borrowed(name):
                 is_store_away = bool(await asyncio.shield(self._start(version, slices[name])))
-            await self._put_to_vote(slices[name], self._peers())
+            await self._put_to_vote(slices[name])
             if not is_store_away and name in self._disputed:
                 is_store_away = await self._make_again(version, slices[name])
         if self._has_corrected:
             self._library.note_correction()
             self._has_corrected = False
 
-    async def _put_to_vote(self, info: SliceInfo, peers: Mapping[str, str]) -> None:
-        seals: list[bytes] = []
-        for url in peers.values():
+    async def _put_to_vote(self, info: SliceInfo) -> None:
+        seals, peers = list[bytes](), self._peers()
+        names = self.likeliest(info.hash)
+        names[1:] = random.sample(names[1:], len(names[1:]))  # So that in time every peer is heard.
+        for asked, url in enumerate(map(peers.__getitem__, names)):
+            if asked == ASKED_FOR_A_COPY and not seals:
+                break
             if not (seal := await self._request(url, info.hash, None, f"bytes=0-{SEAL_BYTES - 1}")):
                 continue
             if seal in seals:

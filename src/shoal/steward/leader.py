@@ -244,6 +244,7 @@ class Leader:
 
     def _inform_market(self, origin_gbit: float, unused: frozenset[str]) -> None:
         self._market.origin_bytes_per_s = origin_gbit * 1e9 / 8
+        self._market.unfit = self._state.unfit
         self._log_wait()
         self._market_rebuilt = self._market_rebuilt or self._market.status()["rebuilt"]
         cluster_map = self._state.map

@@ -11,7 +11,7 @@ CUT_AFTER_S = 6.0  # Longer than it takes the state to list a dead dispatcher as
 
 
 class Reachability:
-    """An idle link to one dispatcher of each. It is the last, which too narrow a range of ports cuts."""
+    """An idle link to each of them."""
 
     def __init__(self, own: str, security: Security) -> None:
         self._own, self._security = own, security
@@ -21,7 +21,7 @@ class Reachability:
     def cut_from(self, state: State | None) -> set[str]:
         """Asked at each heartbeat, which also keeps the links in step with the state."""
         fit = [each for each in state.map.dispatchers if each.name not in state.unfit] if state else []
-        wanted = set({each.coordinator: each for each in fit if each.coordinator != self._own}.values())
+        wanted = {each for each in fit if each.coordinator != self._own}
         now_s = time.monotonic()
         for process in self._dialers.keys() - wanted:
             self._dialers.pop(process).close()
