@@ -97,3 +97,20 @@ These are medians of 40 calls, in three alternating runs on an overloaded VM. On
 **So the host still misses the target of 10 µs for replies,** and it does most of that work under Python's lock. The next step is to pin the arenas' slots, so that the card reads and writes them itself. That can't be tested without one.
 
 We planted five mistakes: no wait before an upload, a batch's own page dropped, a split order's logits misplaced, a stamp ignored, and another engine's page taken for one's own. The last passed, and now has its test.
+
+## The host's side, by the batch
+
+The host took a dozen steps in Python for each order, under one lock. So a card could have had only 50,000 replies' rows a second, however quick it was.
+A batch is now a table with an order for each row. NumPy works on its columns, and one small function in C copies a column's rows from or to all engines' arenas, without the lock.
+
+`benchmarks.model.gpu_host` has two threads, ten arenas, a context of 1,300 and a device that does nothing. These are single runs on a crowded Zen 5, as rows a second and µs of CPU a row:
+
+| A batch | Before | Now |
+| --- | --- | --- |
+| 7 replies | 21,800; 55 | 44,100; 27 |
+| 31 replies | 42,800; 29 | 92,700; 14 |
+| 127 replies | 51,500; 24 | 133,000; 13 |
+| 3 chunks of 32 rows | 165,000; 7.8 | 209,000; 8.3 |
+
+That is about what the emulated card's own copies cost, so its figures now stand for the real backend's host too. Launches and the driver are in neither.
+NumPy alone would need a call for each engine, and a batch has only about three rows of each. Pinning the arenas would end the copies, but can't be tested without a card.

@@ -23,6 +23,16 @@ def run_orders(
     orders: bytes,
     /,
 ) -> int: ...
+def copy_rows(
+    views: dict[int, memoryview],
+    arenas: NDArray[Any],
+    indexes: NDArray[Any],
+    rows: NDArray[Any],
+    unit: int,
+    step: int,
+    writes: bool,
+    /,
+) -> None: ...
 def logits(build: int, trunk: object, lasts: Sequence[Last], /) -> bytearray: ...
 def sample(
     build: int, exp: Floats, logits_row: Floats, seed: int, position: int, temperature: float, top_p: float, /

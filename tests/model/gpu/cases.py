@@ -84,7 +84,7 @@ def orders_for(trunk: TrunkClient, stage: int, taken: list[tuple[int, int, int]]
 
 def states(trunk: TrunkClient, slots: list[int]):
     if isinstance(trunk.backend, GpuBackend):
-        return trunk.backend._owners[trunk.number].states[slots].cpu().numpy()
+        return trunk.backend.arenas.states[trunk.number][slots].cpu().numpy()
     return trunk.arena.hidden[slots]
 
 

@@ -12,7 +12,7 @@ from shoal.errors import BadInput
 from shoal.model.experts.expert import WrongArithmetic
 from shoal.model.format import SigmoidRouter
 from shoal.model.toy_trunk import DEEPSEEK_V3
-from shoal.model.trunk.arena import FOLLOW_MODEL, ORDER, Arena, Order
+from shoal.model.trunk.arena import FOLLOW_MODEL, ORDER, SLOTS, Arena, Order
 from shoal.model.trunk.backend import StepBackend, on_cpu
 from shoal.model.trunk.check import random_weights
 from shoal.model.trunk.forward import BareTrunk, fastest_kernels
@@ -107,7 +107,7 @@ def test_another_engines_page_with_the_same_stamp_is_no_copy():
     for number, arena in enumerate(arenas):
         arena.stamps[0] = 7
         held.attach(number, arena)
-    uploads = [held.find([Order(number, 0, 0, 0, 1, 0, 0, 0)])[1] for number in (0, 1, 0, 0)]
+    uploads = [held.find(np.array([Order(number, 0, 0, 0, 1, 0, 0, 0)])).uploads for number in (0, 1, 0, 0)]
     assert uploads == [[(0, 0, 1)], [(1, 0, 1)], [(0, 0, 1)], []]
 
 
@@ -173,6 +173,15 @@ def test_a_bad_order_is_refused(stage, position):
     gpu, _ = both(random_weights("gpu", PLAIN))
     with pytest.raises(BadInput):
         gpu.run(ORDER.pack(client_of(gpu, PLAIN).number, stage, 0, 0, 1, position, 0, 0))
+
+
+@pytest.mark.parametrize(
+    "change", [{"arena": -7}, {"slot": SLOTS - 1}, {"slot": -1}, {"first": SLOTS}], ids=str
+)
+def test_an_order_outside_its_arena_is_refused(change):
+    gpu, _ = both(random_weights("gpu", PLAIN))
+    with pytest.raises(BadInput):
+        gpu.run(ORDER.pack(*Order(client_of(gpu, PLAIN).number, 0, 0, 0, 2, 0, 0, 0)._replace(**change)))
 
 
 def test_a_position_beyond_a_chats_pages_is_refused():

@@ -61,4 +61,6 @@ class EmulatedCard:
 
     def _upload(self, orders: bytes) -> int:
         """A pass's pages are looked for once, at its start."""
-        return len(self._held.find([order for order in each_order(orders) if not order.stage])[1])
+        firsts = (order for order in each_order(orders) if not order.stage)
+        last_rows = [order._replace(position=order.position + order.rows - 1) for order in firsts]
+        return len(self._held.find(np.array(last_rows)).uploads)

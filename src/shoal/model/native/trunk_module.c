@@ -427,6 +427,7 @@ static PyMethodDef methods[] = {
     {"advance", (PyCFunction)(void (*)(void))advance, METH_FASTCALL, NULL},
     {"logits", (PyCFunction)(void (*)(void))logits, METH_FASTCALL, NULL},
     {"run_orders", (PyCFunction)(void (*)(void))run_orders, METH_FASTCALL, NULL},
+    {"copy_rows", trunk_copy_rows, METH_VARARGS, NULL},
     {"sample", sample, METH_VARARGS, NULL},
     {NULL},
 };

@@ -11,3 +11,4 @@
 bool trunk_refuse(const char *message);
 
 PyObject *trunk_bind(PyObject *module, PyObject *args);
+PyObject *trunk_copy_rows(PyObject *module, PyObject *args);
