@@ -64,6 +64,7 @@ A third (model-run) held each against 0.3.1, mostly by reading its tests. An ite
 | After `shoal store stop-waiting`, or once both copies of an act are gone, a deleted file is served or a revoked key can be reinstated | Take two histories that differ only in that act, confirmed while the survivor was cut off. Its disk is the same in both, so any rule treats them alike: it serves a deleted file, or loses a good one. So it [withholds both](the-wait-for-folders.md) while a copy may still return, and only the operator can say that none will |
 | A ban comes late where no folder that has it can be reached: beyond a cut, or during the wait after a restore | By the same two histories, any device may be the banned one. So a coordinator can only serve it, or serve no chat at all, and chats must outlast a cut. [It gets only checked work, and only while chats run](the-wait-for-folders.md#bans) |
 | The last tokens of a reply that never finishes are free, if its coordinator is lost with its disk before their count has left it | Take two histories. In one, a front writes a token to its client, and its machine is then lost. In the other it is lost just before. No message has left it in between, so all that remains is the same in both, and any rule charges them alike: too little in the first, or too much in the second. A token that first waited for another machine's word would leave the same two histories, now with the count sent in both, and would stop running chats in a cut. So the count [leaves right after the token](copies-of-readings.md), and no token waits. A front that reaches neither the store nor another coordinator has one disk for as long as that lasts |
+| A request that the stop of a release before 0.4 interrupts can pay twice for what it had by then | That release keeps only each account's sum, and charges from when an engine starts, which may be before the id is bound. So take two histories. In one, the stop cancels a request that has all its tokens. In the other it was still queued, and another request of its account used as many, which left no record either. Both leave the same sum and the same id, with no checkpoint and no answer, so any rule for the retry charges too much in the first or too little in the second. The same holds for tokens since a last checkpoint. [It was traced](bugs/an-upgrade-was-short.md#the-job-that-paid-twice), and the upgrade's steps avoid it |
 | An id may be bound, or a job accepted, after its 503 | A write that timed out may still land, and the deadline forbids waiting to learn that |
 | An error is late behind a flood of handshakes | Its deadline can't be read before its own handshake |
 | A string of Qwen3-Coder with `</parameter>` before another tag is read as two | Two values have the very same text |

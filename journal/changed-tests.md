@@ -725,3 +725,27 @@ That real record came from `python -m checks local --seed 9201 --seconds 90 --fa
 Its coordinators were starved of CPU, and refused chats for most of the run. Five batches ended late, or not before the devices left, which broke `jobs: unwatched` and `jobs: kept`. We put that down to the overload, but did not trace each batch.
 Two honest devices then waited 60 s for the fate of their last sums, which broke `credit: all work` and `workers survive`. The others had left, so no proof came, and a dispatcher never gives up a sum whose bundle is still wanted.
 `tests/open/test_goodbye.py` shows that fault in virtual time, where the device is paid as soon as the chat stops. Telling it `unchecked` while keeping the sum would free it, but a token could then rest on work that only a claim would pay.
+
+## 0.4.0: a second reading, from 18a6d7b1 to 4bfc784f
+
+It covers every file in `tests`, `checks` and `scenarios` that lost a line other than an import. The verdicts come from reading.
+
+| Test | As strict? |
+| --- | --- |
+| The judge's `credit: distinct pieces`, and `test_numbers` (db69dbd3, 0d77ac9b) | Stricter than both earlier rules of 0.4. Each call must begin no lower than every earlier one, and past the end of each that can't be a probe, so no overlap passes that db69dbd3 refused. What a probe and a lost call can leave still passes, as above |
+| `test_chains_are_not_split_and_joined_in_turn…` (60e5bb41) | **Laxer, as the product is by decision.** After a change of load, the share had to be 1 or 0 at all 16 reviews. Now it must be within 0.01 or 0.02 of that at the last four. It still must not swing, but **nothing tests how soon splitting stops** in the first 12 |
+| `open/test_drafting` (60e5bb41) | Yes. It moved to `test_chains` unchanged, and passes |
+| `open/test_charges` (8b7fd537) | Yes. Its successor wants the same 52 tokens with no round of writes, and also that a front which was not lost adds none |
+| `open/test_goodbye` (8804228a) | Stricter. Its successor has the same assertion, and checks the ledger, the fates and a wrong sum |
+| `test_where_a_pass_is_mostly_computing…` (4bd2419c) | Yes for devices next door, where both cases remain. A third wants drafts where they are far, as the product now does |
+| `test_wide_trunk`, and `deaths_in` of the checks (b8723af6) | Yes, for a trunk per version: the old one must end. The test of a stuck trunk gains a case. An engine's end is still excused only once for each end of a trunk |
+| The refusal of NVFP4 in `test_fp8` (66f8767c) | Yes. That format is read now, and the case names one that is not |
+| `test_waiting_rows_are_found…`, `dispatch/made_up` (41dfb83a, 188ffc0a) | Yes: the same order up to the new limit, and the whole count. `made_up` calls the kernel that replaced `take_totals` |
+| `test_layer_time`, `test_bench`, `test_families_served`, `test_trunk`, both `test_multi_token`, `test_importing`, `trunk/test_queue`, and `--faults carriers` | Stricter: more cases or faults, and no old limit changed |
+| `formats.json` | Yes. Only the digests of the unreleased 0.4.0 changed |
+| `test_up_folder`, both `test_carriers`, `test_ticker`, `jobs/test_endings`, `test_two_runs`, `test_orders`, `gpu/cases`, `lab/test_card`, `lab/test_real_bytes`, the tests of stewards, origins and imports, `test_kept_values`, `test_parsers`, `model/checkpoints` and `promises/toys` | Yes: new names, arguments or fields of fakes, with the same assertions |
+| `test_newcomers_that_are_all_late…` (efcbc4c4) | Stricter in cases: those that leave or do too little must bring probation. The case that must bring none now asks for one piece, where the default is 64. `test_new_ids_that_answer_late_and_leave…` checks the effect on chats, with the defaults |
+| Two tests of `open/test_fleet` (4bfc784f) | Yes. They moved to `test_detours` and `test_cut_off_leader`, and the first gained an assertion |
+| `test_install`, `wire/test_sockets`, `test_sockets_of_strangers`, `browser/test_protocol`, `kernel_fuzzing` (89260415) | Yes, for the new WebSocket loop. A worker's installation must lack `aiofastnet`, in place of `picows`, which no release needs now |
+
+The last commit that this reading covers is 4bfc784f.

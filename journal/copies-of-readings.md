@@ -52,3 +52,13 @@ These were reasoned through, not measured.
 ## Tests
 
 `tests/front/accounts/test_copies.py`. Its first test replaces the one that was expected to fail. That one never took its front away, so no keeper would have had a cause to charge.
+
+## A second reader's runs
+
+These used real processes, a toy and the clients of `benchmarks.cluster.upgrade_charges`, each request with an account of its own and retried until it ended. Every request paid exactly its price. As retries pay what is missing, this shows no double charge, but not that a copy was used.
+
+| Store | Faults | Requests | Tokens |
+| --- | --- | --- | --- |
+| Three members | Two frozen in turn for 9 s. Then all killed, and one returned empty | 79 | 5,987 |
+| Three members | Twice, one frozen, and another then lost with its disk | 123 | 10,573 |
+| One coordinator on `store_uri` | Frozen for 9 s. Then killed, returned empty, and given its model again | 49 | 3,975 |

@@ -58,3 +58,8 @@ So a ban comes late, and is never lost while a folder has it. The operator can r
 The rest [has no fix](admitted.md#no-fix-is-possible).
 
 **Tests.** `tests/store/endings/test_awaited.py`, `tests/front/test_folder_wait.py`, and `test_what_a_folder_that_is_away_may_have_deleted_is_withheld`.
+
+## With three real members
+
+One run killed a member, cancelled a job and a batch at the other two, and forced the first to start alone. Chats ran there, all four jobs and batches gave 503, and none was charged more.
+Once the others were back with empty stores, both cancels held. The other job and batch ended, and that job had paid its 52 tokens once.

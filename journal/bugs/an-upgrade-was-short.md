@@ -29,7 +29,20 @@ Most had ended before the stop. For four others 0.3.1's own checkpoint called on
 
 **Too much.** Some requests that the stop interrupted paid their prompt or their last tokens twice. 0.3.1 had counted those, but its last checkpoint had not reached the store, or their id was not yet bound.
 It keeps use only as each account's sum, so nothing tells such a request from one that had not begun. [The upgrade's steps](../../docs/upgrading.md#the-outage) say how to avoid it.
-One job, on seed 10, paid all its 75 tokens twice. Its id was bound, and it had no checkpoint. That fits a short reply that ended while its id was being bound, but that is inferred: that run did not look for its answer in the backup. The benchmark now does, and fails if a stored answer is charged again. Seeds 12 to 14 showed none.
+One job, on seed 10, paid all its 75 tokens twice. Its id was bound, and it had no checkpoint. [The cause is below](#the-job-that-paid-twice). The benchmark fails if a stored answer is charged again.
 
 **One fault of 0.4** was found by reading. If a front could not read an old front's file, as when it had too many open, it took that for empty and deleted it. Now it tries again.
 `test_an_earlier_releases_file_that_cannot_be_read_for_a_moment_is_kept` failed without that. No run showed it.
+
+## The job that paid twice
+
+A second run with seed 10 had two such jobs, which paid 61 and 67 tokens too much. So we made a copy of 0.3.1 log the step at which each attempt was cancelled, and what it was charged.
+It ran under `store_uri` on crowded cores, with 32 clients that sent only jobs of 16 tokens, and was stopped within 5 s of the first.
+
+The stop cancelled 14 attempts. All 14 were binding their ids, had their whole replies already, and were charged in full. None had a checkpoint. Exactly those 14 paid twice, and the other 36 jobs once.
+0.3.1 offers a chat to an engine before it binds the id, but begins its checkpoints only afterwards. A stop cancels jobs at once, without waiting for `drain_s`, and the write of the id still lands.
+The first run's records are gone, but it showed the same signs.
+
+0.4 can't tell such a job from one that was still queued, and so [can't know what it paid](../admitted.md#no-fix-is-possible). Its own attempts are safe here: one that is cancelled while it binds charges the page that its retry will use.
+
+One try showed nothing: freezing MongoDB from 0.8 s before the stop, to hold up the binding, left all 112 jobs charged rightly.

@@ -78,6 +78,36 @@ def test_a_networks_new_ids_stop_getting_work_that_chats_wait_for(fail, right_pi
     rig.finish(*rig.replies)
 
 
+def test_new_ids_that_answer_late_and_leave_stop_getting_work_that_chats_wait_for(monkeypatch):
+    rig, spoilt, due_at = Rig(), set(), {}
+    rig.network = "shared"
+    rig.phones()
+    rig.warm_up()
+    dispatcher, rogues = rig.station.dispatcher, [rig.device() for _ in range(8)]
+    manager, pass_on = dispatcher._lease_manager, dispatcher._planner.pass_on
+
+    def note(call, now):
+        if call.purpose in (REPLY, BATCH):
+            spoilt.add(call.holder.device)
+        pass_on(call, now)
+
+    monkeypatch.setattr(dispatcher._planner, "pass_on", note)
+    reply = rig.chat(max_tokens=20)
+    while len(rig.devices) < 80:
+        assert len(spoilt) < 50
+        if reply.done:
+            reply = rig.chat([len(rig.replies)], max_tokens=20)
+        for at, rogue in enumerate(rogues):
+            if rogue.withheld and rig.now > due_at.setdefault(rogue, rig.now + 0.5):
+                rogue.wire.listener.say(messages.Goodbye())
+                rogue.let_go()
+                rogues[at] = rig.device()
+            elif manager.holders.get(manager.devices.get(rogue.id)):
+                rogue.withholds = lambda wants: True
+        rig.run(0.02)
+    rig.finish(*rig.replies)
+
+
 @pytest.mark.parametrize("then", ["make up for it", "do too little", "leave", "never answer"])
 def test_newcomers_that_are_all_late_bring_probation_unless_they_soon_make_up_for_it(then):
     rig = Rig(rules=replace(RULES, most_pieces_after_drops=1 if then == "make up for it" else 1000))
