@@ -318,3 +318,21 @@ def test_a_carrier_forgets_the_calls_that_were_declined():
     wire.listener._in_hand -= MAX_CALLS_IN_HAND
     rig.run(2)
     assert len(wire.works) > asked and not wire.far.owed
+
+
+def test_no_proofs_go_to_a_full_carrier_and_prompts_wait_while_most_are_full():
+    rig = carried_rig()
+    planner = rig.station.dispatcher._planner
+    planner.intake.review, planner.intake._carriers = lambda: None, 1
+    planner.intake._windows = {each.near.number: 0 for each in rig.station.carriers}
+    rig.run(0.5)
+    asked = sum(len(device.works) for device in rig.devices)
+    first = rig.chat([1])
+    rig.run(0.3)
+    works = [work for device in rig.devices for work in device.works]
+    assert len(works) > asked and first.tokens == []
+    second = rig.chat([2] * 40)
+    rig.run(0.3)
+    assert any(policy.pool.waiting_prompts for policy in planner.policies.values())
+    planner.intake._windows = dict.fromkeys(planner.intake._windows, 512)
+    rig.finish(first, second)

@@ -74,7 +74,7 @@ def fill(
 def deal(
     tables: BoundTables, pool: BoundPool, rows: Ints | array[int], standing_share: float, now: float, /
 ) -> list[tuple[int, bytes]]:
-    """Offers queued proofs to each free prover in turn. Returns (holder, items) for each call."""
+    """Offers queued proofs to each free prover, within `proof_room`. Returns each (holder, items)."""
 
 def soonest_prover(
     tables: BoundTables, pool: BoundPool, slice: int, pieces: int, avoided_seat: int, now: float, /

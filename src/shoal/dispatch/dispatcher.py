@@ -385,6 +385,7 @@ class Dispatcher:
         row_s = min((pool.ranking.reply_s for pool in held), default=0.0)
         self.load.review([client.trips for client in self._bundles.clients.values()], row_s, now)
         self.lag.review()
+        self._planner.intake.review()
         self._reported_at = now
         self._long_unit_s = self._unit_s * (1 + rules.overloaded_steps * self.load.strain)
         self._reports.send(now)

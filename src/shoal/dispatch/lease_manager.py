@@ -60,7 +60,7 @@ class LeaseManager:
     ) -> ConnectedDevice:
         leases, seats = LeaseSet(self.lease_s, now), self._tables.seats
         device = ConnectedDevice(hello, connection, domain, leases, seats, self._timeouts, self._rules, now)
-        seats.is_carried[device.seat] = isinstance(connection, Carried)
+        seats.carrier[device.seat] = connection.carrier_number if isinstance(connection, Carried) else 0
         if earlier := self.devices.get(device.id):
             earlier.say(messages.Refusal("this identity has connected again from elsewhere", 30.0))
             earlier.connection.close()

@@ -137,6 +137,11 @@ class Rules:
     # A dispatcher with spare cores has a carrier for so many devices, unless those are all that it has.
     devices_a_carrier: int = 128
     most_carriers: int = 8  # With more, the dispatcher's own core would be the limit.
+    # One whose results have all waited so long for their checks gets a window, which each review moves.
+    standing_check_s: float = 0.015
+    window_cut: float = 0.85
+    window_growth: float = 1.05
+    least_window: int = 512
     carriers_a_porter: int = 4  # Rounded, so they come with the third carrier and the sixth.
     least_ported_row_bytes: int = 1024
 

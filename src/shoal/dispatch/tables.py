@@ -25,6 +25,7 @@ Objects = NDArray[np.object_]
 ITEM = np.dtype([("row", np.int64), ("picks", np.uint64)])
 ITEM_BYTES = ITEM.itemsize
 LEAST_SLOTS = 256
+CARRIER_NUMBERS = 256
 
 
 class Column(NamedTuple):
@@ -102,7 +103,7 @@ class Seats(Table):
     """One for each connected device."""
 
     device: Objects = column(object, None)
-    is_carried: Flags = column(bool)  # A carrier has its socket.
+    carrier: NDArray[np.uint8] = column(np.uint8)  # The number of the one that has its socket, or 0.
 
     # Its pace: a round trip, and the time that it takes to send a sum or a proof, and to compute an expert.
     trip_s: Floats = column(float, inf)
@@ -250,6 +251,7 @@ class Tables:
         self.in_transit: Callable[[], bytes] = bytes  # The items of ended calls that a carrier may yet read.
         # How many were answered, and their seconds from tick to tick, of which each counts 1 at most.
         self.sum_calls = np.zeros(2)
+        self.proof_room = np.full(CARRIER_NUMBERS, inf)  # The pieces that each may yet be dealt.
         self.seats, self.calls = Seats(self.width, self._bind), Calls(self.width, self._bind)
         self.rows, self.sums = Rows(self.width, self._bind), Sums(self.width, self._bind)
         self._bind()

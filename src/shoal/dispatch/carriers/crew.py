@@ -61,11 +61,15 @@ class Arrivals:
 
 
 class Member:
-    def __init__(self, name: str, briefing: bytes, rows: SharedRows, on_socket: OnSocket) -> None:
+    def __init__(
+        self, name: str, serial: int, briefing: bytes, rows: SharedRows, on_socket: OnSocket
+    ) -> None:
         """Raises OSError."""
         with new_ring() as ring:
-            self.child = Child(child.MODULE, name, briefing, (rows.file, ring), m.FromCarrier)
-            self.remote = RemoteCarrier(self.child.link.send, rows, ring, on_socket)
+            self.child = Child(
+                child.MODULE, f"{name}/carrier-{serial}", briefing, (rows.file, ring), m.FromCarrier
+            )
+            self.remote = RemoteCarrier(self.child.link.send, rows, ring, on_socket, serial)
         self.child.link.on_frame, self.arrivals = self.remote.hear, Arrivals()
         self.idle_pings, self.counted_cpu_s = 0, 0.0
 
@@ -173,8 +177,7 @@ class Crew:
             try:
                 if self._rows is None:
                     self._rows = self._share_rows()
-                name = f"{self._name}/carrier-{next(self._numbers)}"
-                member = Member(name, self._briefing, self._rows, self._on_socket)
+                member = Member(self._name, next(self._numbers), self._briefing, self._rows, self._on_socket)
             except OSError as error:
                 log.error("cannot start a carrier: %s", error)
                 self._resting_pings = RESTING_PINGS

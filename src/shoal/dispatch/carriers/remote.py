@@ -8,7 +8,7 @@ from typing import Any, Protocol
 from shoal.dispatch.carriers import messages as m
 from shoal.dispatch.planning.pool import Carried, Holder
 from shoal.dispatch.shared_memory import RingReader, SharedRows
-from shoal.dispatch.tables import ITEM_BYTES
+from shoal.dispatch.tables import CARRIER_NUMBERS, ITEM_BYTES
 from shoal.wire.sockets import Meter
 
 log = logging.getLogger(__name__)
@@ -27,7 +27,7 @@ class CarriedSocket(Carried):
     meter: Meter
 
     def __init__(self, carrier: "RemoteCarrier", number: int) -> None:
-        self.largest_call_bytes = 0
+        self.carrier_number, self.largest_call_bytes = carrier.number, 0
         self.holders: dict[int, Holder] = {}  # By pool: the one that the carrier was last told of.
         self._carrier, self._number, self._send = carrier, number, carrier.send
 
@@ -95,8 +95,9 @@ class RemoteCarrier:
         rows: SharedRows,
         ring_file: int,
         on_socket: OnSocket,
+        serial: int = 0,
     ) -> None:
-        self.send = send
+        self.send, self.number = send, 1 + serial % (CARRIER_NUMBERS - 1)
         self.sockets: dict[int, CarriedSocket] = {}
         self.pings = self.pongs = self.opened = 0
         self.silent_pings = 0  # Its pongs may be late only because it is busy, or its pipe is.

@@ -54,6 +54,9 @@ class Results:
         unread_s = self._lag.unread_s
         if not isinstance(result, bytes):
             unread_s = self._lag.on_carried(now - result.came_at, call.wants != PROOFS)
+            if call.wants == PROOFS and holder.carried:
+                held_s = now - result.came_at - self._lag.unread_s
+                self._planner.intake.on_proofs(holder.carried.carrier_number, held_s)
         # Nothing can be expected of a device before its probes.
         is_newest = note_answer(tables.bound, slot, 0.0 if purpose is PROBE else unread_s, now)
         is_copy = purpose is CANARY or purpose is PROBE

@@ -144,7 +144,7 @@ KERNEL(write_call) {
         pieces += count_of(item->picks);
     }
     if (!within(0, pieces, wants == PROOFS ? l->max_proofs : l->max_pieces)) return NULL;
-    work = t->seats.is_carried[seat] ? PyBytes_FromString("") : encode(t, l, items, pieces, wants);
+    work = t->seats.carrier[seat] ? PyBytes_FromString("") : encode(t, l, items, pieces, wants);
     if (!work) return NULL;
     const Size experts = count_experts(t, l, items);
 

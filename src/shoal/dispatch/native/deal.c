@@ -78,6 +78,7 @@ static PyObject *take_batch(const Plan *p, Queue *queues, Size holder, Size *off
             pieces += count_of(batch[count++].picks);
         }
     }
+    p->t->proof_room[SEAT(carrier, holder)] -= pieces;
     return planned_call(holder, batch, count);
 }
 
@@ -89,6 +90,7 @@ static PyObject *deal_queues(const Plan *p, Queue *queues, double standing_share
         const Size holder = l->provers[prover];
         const double growth = is_short(p, holder) || SEAT(next_door, holder) ? 1 : l->proof_growth;
         if (isinf(SEAT(handicap_s, holder)) || queue_s(p, holder) >= growth * batch_s(p, holder) / 2) continue;
+        if (p->t->proof_room[SEAT(carrier, holder)] <= 0) continue;
         const Size found = find_offers(p, queues, prover, standing_share, offers);
         const double fit = batch_s(p, holder) / later(SEAT(proof_s, holder), SEAT(expert_s, holder));
         const Size size = (Size)fmin(later(fit + 0.5, 1), (double)l->most_proofs);

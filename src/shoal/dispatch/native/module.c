@@ -61,6 +61,7 @@ static PyObject *bind_tables(PyObject *Py_UNUSED(module), PyObject *tables) {
     const Size width = t->width = (Size)number(tables, "width");
     if (width < 1 || width > MAX_PICKS) refuse("a row has 1 to 64 picks");
     t->sum_calls = hold(&t->views, tables, "sum_calls", sizeof(double), 2);
+    t->proof_room = hold(&t->views, tables, "proof_room", sizeof(double), UINT8_MAX + 1);
     BIND(seats, SEATS) BIND(calls, CALLS) BIND(rows, ROWS) BIND(sums, SUMS_TO_JUDGE)
     return seal(&t->views, TABLES);
 }

@@ -25,7 +25,7 @@ typedef struct {
     X(double, slack, 1) X(double, cpu_at, 1) X(double, uplink_at, 1) X(double, short_until, 1)             \
     X(double, replies_until, 1) X(double, handicap_s, 1) X(double, heard_at, 1) X(double, called_at, 1)    \
     X(double, room_s, 1) X(int32_t, planned, 1) X(bool, next_door, 1) X(int64_t, booked, 1)                \
-    X(int64_t, answered, 1) X(int32_t, latest_call, 1) X(bool, is_carried, 1)
+    X(int64_t, answered, 1) X(int32_t, latest_call, 1) X(uint8_t, carrier, 1)
 #define CALLS(X)                                                                                          \
     X(int32_t, seat, 1) X(int64_t, number, 1) X(int32_t, later_call, 1) X(int32_t, pieces, 1)              \
     X(uint8_t, wants, 1) X(int32_t, in_flight, 1) X(double, sent_at, 1) X(double, compute_s, 1)            \
@@ -73,7 +73,7 @@ typedef struct {
 typedef struct {
     Views views;
     Size width;
-    double *sum_calls;
+    double *sum_calls, *proof_room;
     struct { Size size; SEATS(ARRAY) } seats;
     struct { Size size; CALLS(ARRAY) } calls;
     struct { Size size; ROWS(ARRAY) } rows;

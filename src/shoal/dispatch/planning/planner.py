@@ -6,6 +6,7 @@ import numpy as np
 
 from shoal.dispatch import _kernels
 from shoal.dispatch.planning.calls import BATCH, REPLY, Call, Caller
+from shoal.dispatch.planning.intake import Intake
 from shoal.dispatch.planning.layer import PoolKey, ServedLayer
 from shoal.dispatch.planning.policy import Policy
 from shoal.dispatch.planning.pool import Pool
@@ -22,13 +23,13 @@ NO_ROWS, EVERY_ROW = (np.zeros(0, np.int64), 0), 1 << 31
 class Planner:
     def __init__(self, tables: Tables, caller: Caller, rules: Rules, make_policy: MakePolicy) -> None:
         self.policies: dict[PoolKey, Policy] = {}  # In the order of their pools' numbers.
-        self.caller, self.probation = caller, Probation(rules)
+        self.caller, self.probation, self.intake = caller, Probation(rules), Intake(tables, rules)
         self.rows_wait = False
         self.is_cut_short = False  # Some wait only to let the event loop turn.
         self.queued_s = 0.0  # How long replies' rows have waited for holders, in all.
         self._tables, self._rules, self._make_policy = tables, rules, make_policy
         self._with_new_rows: dict[Policy, None] = {}
-        self._opened = 0
+        self._opened, self._prompts_may_go = 0, True
         self._closed: list[Pool] = []  # Their holders are leaving.
         self.served_at = 0.0
 
@@ -75,7 +76,7 @@ class Planner:
         if not self._with_new_rows:
             return
         for policy in self._with_new_rows:
-            policy.serve_new(now)
+            policy.serve_new(now, self._prompts_may_go)
             if policy.pool.waiting_replies or policy.pool.waiting_prompts:
                 self.rows_wait = True
         self._with_new_rows.clear()
@@ -88,6 +89,7 @@ class Planner:
             self.queued_s += len(replies) * waited_s
             policy.pool.waiting_replies = len(replies) and policy.serve_replies(replies, now)
         for policy, proofs, _ in self._waiting(Wait.ANY_PROOFS):
+            self.intake.before_deal()
             if len(proofs):
                 policy.deal(proofs, now)
             else:
@@ -98,9 +100,12 @@ class Planner:
         # One serve looks at only so many, so that a backlog costs little. But it skips those that are stuck.
         are_stuck = any(policy.pool.ranking.lacks_holders for policy in self.policies.values())
         most = EVERY_ROW if are_stuck else self._rules.most_rows_a_serve + self._rules.most_passed_over
-        for policy, prompts, count in self._waiting(Wait.PROMPT_SUMS, most):
+        self._prompts_may_go = not self.intake.is_full
+        for policy, prompts, count in self._waiting(Wait.PROMPT_SUMS, most * self._prompts_may_go):
             pool, policy.is_cut_short = policy.pool, False
-            pool.waiting_prompts = count and count - len(prompts) + policy.serve_prompts(prompts, now)
+            pool.waiting_prompts = (
+                count - len(prompts) + (len(prompts) and policy.serve_prompts(prompts, now))
+            )
             self.is_cut_short |= policy.is_cut_short
             self.rows_wait |= bool(pool.waiting_replies or pool.waiting_prompts)
 

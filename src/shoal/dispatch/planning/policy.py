@@ -29,14 +29,14 @@ class Policy:
         self.dealt: deque[tuple[Holder, bytes]] = deque()  # Batches of proofs that are about to be sent.
         self.is_cut_short = False  # Prompts were left only to let the event loop turn.
 
-    def serve_new(self, now: float) -> None:
+    def serve_new(self, now: float, prompts_may_go: bool = True) -> None:
         """Rows that come together share calls. They leave at once, unless others already wait."""
         pool = self.pool
         if replies := self.new_replies:
             pool.waiting_replies += len(replies) if pool.waiting_replies else self.serve_replies(replies, now)
             del replies[:]
         if prompts := self.new_prompts:
-            are_next = not (pool.waiting_replies or pool.waiting_prompts)
+            are_next = prompts_may_go and not (pool.waiting_replies or pool.waiting_prompts)
             pool.waiting_prompts += self.serve_prompts(prompts, now) if are_next else len(prompts)
             del prompts[:]
 

@@ -21,6 +21,8 @@ from shoal.wire.frames import pack_lease_ids
 class Carried(ABC):
     """A device's connection at a carrier, which writes its calls and checks their results."""
 
+    carrier_number: int  # From 1, and below `CARRIER_NUMBERS`.
+
     @abstractmethod
     def ask(
         self,
