@@ -13,7 +13,7 @@ from tests.model.expert_cases import checker_for, random_slices, wild_work
 
 NATIVE = files("shoal.model") / "native"
 SOURCES = sorted(NATIVE.glob("expert_*.c"))
-STRICT = ["-std=c11", "-pedantic-errors", "-Werror=vla", "-DSHOAL_ISO_C"]
+STRICT = ["-std=c11", "-pedantic-errors", "-Werror=vla", "-DSHOAL_ISO_C", "-DPy_LIMITED_API=0x030b0000"]
 INCLUDES = ["-isystem", sysconfig.get_path("include")]
 
 

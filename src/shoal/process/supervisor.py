@@ -175,7 +175,9 @@ def supervise(config: Path, bootstrap: bool) -> None:
     if settings.count("dispatcher") and not all(
         map(find_spec, ("shoal.dispatch._kernels", "shoal.wire._stream"))
     ):
-        raise BadInput("a coordinator needs Shoal's C kernels: install a C compiler, and then Shoal again")
+        raise BadInput(
+            "a coordinator needs all of Shoal's C kernels: install it from source, with a C compiler"
+        )
     if settings.count("store"):
         find_mongod()
     if settings.store_uri:

@@ -1,5 +1,8 @@
-/* shoal.model._expert_kernels: Python's way in. _expert_kernels.pyi has the signatures. */
+/* shoal.model._expert_kernels: Python's way in. _expert_kernels.pyi has the signatures.
+ * It keeps to Python's stable ABI, so that one wheel serves every Python of a system. */
 #include <Python.h>
+#include <stdlib.h>
+#include <string.h>
 
 #include "expert_sha256.h"
 #include "expert_threads.h"
@@ -54,7 +57,7 @@ static void *aligned(void *memory) {
 static const uint64_t *read_residues(PyObject *object, size_t *length) {
     const char *data = PyBytes_AsString(object);
     if (!data) return NULL;
-    *length = (size_t)PyBytes_GET_SIZE(object) / sizeof(uint64_t);
+    *length = (size_t)PyBytes_Size(object) / sizeof(uint64_t);
     return *length && *length % SHOAL_WIDTH_STEP == 0 ? (const void *)data
                                                       : refuse("the secret has a bad width");
 }
@@ -120,11 +123,11 @@ static bool is_ok(ShoalStatus status) { return status == SHOAL_OK || refuse(COMP
 static bool open_call(OpenCall *open, PyObject *owners, const char *kind, PyObject *work) {
     *open = (OpenCall){0};
     if (!PyTuple_Check(owners)) return PyErr_Format(PyExc_TypeError, "expected a tuple of %s", kind);
-    const size_t count = (size_t)PyTuple_GET_SIZE(owners);
+    const size_t count = (size_t)PyTuple_Size(owners);
     if (!(open->holders = allocate(2 * count * sizeof(void *)))) return false;
     open->capsules = (PyObject **)(open->holders + count);
     for (size_t i = 0; i < count; i++) {
-        if (!(open->capsules[i] = PyObject_GetAttr(PyTuple_GET_ITEM(owners, i), native_name))) return false;
+        if (!(open->capsules[i] = PyObject_GetAttr(PyTuple_GetItem(owners, i), native_name))) return false;
         open->count++;
         if (!(open->holders[i] = PyCapsule_GetPointer(open->capsules[i], kind))) return false;
     }
@@ -135,7 +138,7 @@ static bool open_call(OpenCall *open, PyObject *owners, const char *kind, PyObje
 
 static PyObject *gather(const int64_t *vectors, size_t count, size_t length) {
     PyObject *bytes = PyBytes_FromStringAndSize(NULL, (Py_ssize_t)shoal_gather(vectors, count, length, NULL));
-    if (bytes) shoal_gather(vectors, count, length, (uint8_t *)PyBytes_AS_STRING(bytes));
+    if (bytes) shoal_gather(vectors, count, length, (uint8_t *)PyBytes_AsString(bytes));
     return bytes;
 }
 
@@ -179,7 +182,7 @@ static PyObject *list_of(const uint64_t *numbers, size_t count) {
     PyObject *list = PyList_New((Py_ssize_t)count);
     for (size_t i = 0; list && i < count; i++) {
         PyObject *number = PyLong_FromUnsignedLongLong(numbers[i]);
-        PyList_SET_ITEM(list, i, number);
+        PyList_SetItem(list, i, number);
         if (!number) Py_CLEAR(list);
     }
     return list;
@@ -223,7 +226,7 @@ typedef struct {
 } Heap;
 
 static bool reserve(ShoalMemory *memory, size_t size) {
-    memory->start = PyMem_RawMalloc(size);
+    memory->start = malloc(size);
     ((Heap *)memory)->ran_out = !memory->start;
     return memory->start;
 }
@@ -239,7 +242,7 @@ static PyObject *compact_call(ShoalCall *call, ShoalBytes exact, ShoalBytes bind
         if (proof.size) result = PyBytes_FromStringAndSize((const char *)proof.data, (Py_ssize_t)proof.size);
         else result = heap.ran_out ? PyErr_NoMemory() : Py_NewRef(Py_None);
     }
-    PyMem_RawFree(heap.memory.start);
+    free(heap.memory.start);
     PyMem_Free(pieces);
     return result;
 }
@@ -269,7 +272,7 @@ static PyObject *check_compact_call(ShoalCall *call, const uint64_t *r1, size_t 
         if (right) result = list_of(terms, call->piece_count);
         else result = heap.ran_out ? PyErr_NoMemory() : Py_NewRef(Py_None);
     }
-    PyMem_RawFree(heap.memory.start);
+    free(heap.memory.start);
     PyMem_Free(terms);
     return result;
 }
@@ -303,13 +306,14 @@ static PyObject *split_sums(const uint64_t *r2, size_t hidden, const Py_buffer *
         if (!used) break;
         PyObject *item = pair(PyBytes_FromStringAndSize((const char *)next, (Py_ssize_t)used),
                               PyLong_FromUnsignedLongLong(residue));
-        PyList_SET_ITEM(list, row, item);
+        PyList_SetItem(list, row, item);
         if (!item) Py_CLEAR(list);
         next += used;
         left -= used;
     }
-    if (list && (row < rows || left)) Py_SETREF(list, Py_NewRef(Py_None));
-    return list;
+    if (!list || (row == rows && !left)) return list;
+    Py_DECREF(list);
+    return Py_NewRef(Py_None);
 }
 
 FASTCALL(read_sums) {
@@ -334,9 +338,9 @@ static bool read_width(PyObject *number, size_t *width) {
 
 /* The packed total of a row's sums. `views` and `sums` have room for each. */
 static PyObject *add_row(PyObject *row, size_t hidden, int64_t *total, Py_buffer *views, ShoalBytes *sums) {
-    const size_t count = (size_t)PyTuple_GET_SIZE(row);
+    const size_t count = (size_t)PyTuple_Size(row);
     size_t held = 0;
-    for (; held < count && !PyObject_GetBuffer(PyTuple_GET_ITEM(row, held), &views[held], PyBUF_SIMPLE);
+    for (; held < count && !PyObject_GetBuffer(PyTuple_GetItem(row, held), &views[held], PyBUF_SIMPLE);
          held++) {
         sums[held] = bytes_of(&views[held]);
     }
@@ -355,7 +359,7 @@ FASTCALL(add_sums) {
     PyObject *row = PyList_Check(args[0]) ? PyList_AsTuple(args[0])
                                           : PyErr_Format(PyExc_TypeError, "expected a list of sums");
     if (!row) return NULL;
-    const size_t sums = (size_t)PyTuple_GET_SIZE(row),
+    const size_t sums = (size_t)PyTuple_Size(row),
                  vector_bytes = hidden * sizeof(int64_t) + shoal_room_bytes(hidden);
     Py_buffer *views =
         allocate(sums * (sizeof *views + sizeof(ShoalBytes)) + SHOAL_CACHE_LINE + vector_bytes);
@@ -378,17 +382,14 @@ static size_t count_vectors(const uint8_t *data, size_t size, size_t length) {
     return count;
 }
 
-static PyObject *mix_all(const uint8_t *next, size_t left, size_t hidden, int64_t *vector, PyObject *out) {
+static PyObject *mix_all(const uint8_t *next, size_t left, size_t hidden, int64_t *vector, const Py_buffer *view) {
     const size_t rows = count_vectors(next, left, hidden);
     if (rows * hidden / 8 > left) return refuse(MALFORMED_SUM); /* a value takes at least a bit */
     const Py_ssize_t size = (Py_ssize_t)(rows * hidden * sizeof(float));
-    const Py_buffer *view = PyMemoryView_Check(out) ? PyMemoryView_GET_BUFFER(out) : NULL;
-    if (out != Py_None && !(view && view->len == size && !view->readonly && PyBuffer_IsContiguous(view, 'C'))) {
-        return refuse("the totals must fill their place");
-    }
+    if (view && view->len != size) return refuse("the totals must fill their place");
     PyObject *mixed = PyBytes_FromStringAndSize(NULL, view ? 0 : size);
     for (size_t row = 0; mixed && row < rows; row++) {
-        float *floats = view ? view->buf : (float *)PyBytes_AS_STRING(mixed);
+        float *floats = view ? view->buf : (float *)PyBytes_AsString(mixed);
         const size_t used = path->mix(next, left, hidden, vector, floats + row * hidden);
         if (!used) {
             Py_DECREF(mixed);
@@ -402,13 +403,15 @@ static PyObject *mix_all(const uint8_t *next, size_t left, size_t hidden, int64_
 
 FASTCALL(mix_totals) {
     size_t hidden;
-    Py_buffer totals;
+    Py_buffer totals, place = {0};
     if ((count != 2 && !expect_arguments(count, 3)) || !read_width(args[1], &hidden)) return NULL;
     if (PyObject_GetBuffer(args[0], &totals, PyBUF_SIMPLE)) return NULL;
-    void *room = allocate(SHOAL_CACHE_LINE + shoal_room_bytes(hidden));
-    PyObject *out = count == 3 ? args[2] : Py_None;
+    Py_buffer *out = count == 3 && args[2] != Py_None ? &place : NULL;
+    const bool has_place = !out || !PyObject_GetBuffer(args[2], out, PyBUF_WRITABLE);
+    void *room = has_place ? allocate(SHOAL_CACHE_LINE + shoal_room_bytes(hidden)) : NULL;
     PyObject *mixed = room ? mix_all(totals.buf, (size_t)totals.len, hidden, aligned(room), out) : NULL;
     PyMem_Free(room);
+    PyBuffer_Release(&place);
     PyBuffer_Release(&totals);
     return mixed;
 }
@@ -443,7 +446,7 @@ static PyObject *project_matrix(const uint64_t *r, size_t lines, const Py_buffer
     PyObject *key = halves ? PyBytes_FromStringAndSize(NULL, (Py_ssize_t)(width * sizeof(uint64_t))) : NULL;
     if (key) {
         PyThreadState *state = weights->len > WEIGHTS_PER_THREAD / 8 ? PyEval_SaveThread() : NULL;
-        path->project(r, weights->buf, lines, width, halves, (uint64_t *)PyBytes_AS_STRING(key));
+        path->project(r, weights->buf, lines, width, halves, (uint64_t *)PyBytes_AsString(key));
         if (state) PyEval_RestoreThread(state);
     }
     PyMem_Free(halves);
@@ -464,7 +467,7 @@ static PyObject *paths(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)
     PyObject *names = PyList_New((Py_ssize_t)shoal_usable_paths());
     for (size_t i = 0; names && i < shoal_usable_paths(); i++) {
         PyObject *name = PyUnicode_FromString(shoal_paths[i]->name);
-        PyList_SET_ITEM(names, i, name);
+        PyList_SetItem(names, i, name);
         if (!name) Py_CLEAR(names);
     }
     return names;
