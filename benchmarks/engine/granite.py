@@ -4,7 +4,8 @@
 
 All get the same prompts, which share no prefix, and each figure includes reading them. Each of the
 cluster's replies must have the reference's text and digest. Options after the two arguments go to `shoal up`.
-`--gguf FILE` adds `llama-server`. Make the file with llama.cpp's `convert_hf_to_gguf.py --outtype q8_0`.
+`--command` names another release's `shoal`. `--gguf FILE` adds `llama-server`.
+Make the file with llama.cpp's `convert_hf_to_gguf.py --outtype q8_0`.
 """
 
 import asyncio
@@ -15,6 +16,7 @@ import statistics
 import subprocess
 import tempfile
 import time
+from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from pydoc_data.topics import topics
@@ -22,6 +24,7 @@ from typing import NamedTuple
 
 import aiohttp
 import click
+import psutil
 
 from shoal.model.experts import expert
 from shoal.model.format import Model
@@ -30,6 +33,7 @@ from shoal.reference import Reference
 from shoal.system.cores import usable_cores
 from shoal.text.request import Resolved
 from shoal.text.tokenizer import Text
+from tests import clusters
 from tests.clusters import Cluster
 
 
@@ -48,7 +52,7 @@ Prompts = dict[Load, list[list[Prompt]]]
 Answers = dict[Prompt, tuple[str, str]]  # Text and digest.
 
 
-def make_prompts(model_dir: Path) -> Prompts:
+def make_prompts(model_dir: Path, loads: Sequence[Load] = LOADS) -> Prompts:
     """For each load, a batch to warm up with and then one for each round."""
     tokens, rng = Text(Model.open(model_dir)).encode(topics["specialnames"]), random.Random(0)
     places = range(len(tokens) - max(load.prompt_tokens for load in LOADS))
@@ -57,7 +61,7 @@ def make_prompts(model_dir: Path) -> Prompts:
     def batch(load: Load) -> list[Prompt]:
         return [tuple(tokens[starts.pop() :][: load.prompt_tokens]) for _ in range(load.chats)]
 
-    return {load: [batch(load) for _ in range(ROUNDS + 1)] for load in LOADS}
+    return {load: [batch(load) for _ in range(ROUNDS + 1)] for load in loads}
 
 
 @functools.cache
@@ -153,14 +157,26 @@ def load_transformers(source: str, dtype: str):
 @click.argument("up_options", nargs=-1)
 @click.option("--only", type=click.Choice(["shoal", "transformers", "llama.cpp"]))
 @click.option("--gguf", type=click.Path(path_type=Path))
+@click.option("--load", "names", multiple=True, type=click.Choice([load.name for load in LOADS]))
+@click.option("--command")
 def main(
-    source: str, model_dir: Path, up_options: tuple[str, ...], only: str | None, gguf: Path | None
+    source: str,
+    model_dir: Path,
+    up_options: tuple[str, ...],
+    only: str | None,
+    gguf: Path | None,
+    names: tuple[str, ...],
+    command: str | None,
 ) -> None:
-    prompts = make_prompts(model_dir)
+    prompts = make_prompts(model_dir, [load for load in LOADS if load.name in names or not names])
+    if command:
+        clusters.SHOAL = [command]
     if only in (None, "shoal"):
         answers, options = right_answers(model_dir, prompts), ["--model", model_dir, *up_options]
         with tempfile.TemporaryDirectory() as folder, Cluster(Path(folder), *options) as up:
             report("shoal", functools.partial(ask_cluster, up.url, answers), prompts)
+            processes = psutil.Process(up.up.pgid).children(recursive=True)
+            print(f"shoal: {sum(each.memory_full_info().pss for each in processes) / 1e6:,.0f} MB")
     if only in (None, "transformers"):
         for dtype in ("float32", "bfloat16"):
             report(f"transformers {dtype}", load_transformers(source, dtype), prompts)
