@@ -12,6 +12,7 @@
 #define POOL_MAX_TASKS 4     /* at once. Any more get no help */
 #define POOL_SPIN_NS 100000 /* about what it takes to wake a thread */
 #define POOL_OWN_LINE _Alignas(64)
+#define POOL_NO_THREAD ((unsigned long)-1) /* the stable ABI has no name for it */
 
 /* `thread` is below the number of threads asked for, so it can index the task's scratch memory. */
 typedef void (*PoolWork)(const void *task, size_t part, size_t thread);
@@ -115,7 +116,7 @@ static size_t pool_hire(size_t wanted) {
     if (atomic_load(&pool.helpers) < wanted && !atomic_flag_test_and_set(&pool.is_hiring)) {
         for (size_t thread = atomic_load(&pool.helpers) + 1; thread <= wanted; thread++) {
             PoolSignal *call = &pool.calls[thread];
-            if (!pool_prepare(call) || PyThread_start_new_thread(pool_help, call) == PYTHREAD_INVALID_THREAD_ID) break;
+            if (!pool_prepare(call) || PyThread_start_new_thread(pool_help, call) == POOL_NO_THREAD) break;
             atomic_store(&pool.helpers, thread);
         }
         atomic_flag_clear(&pool.is_hiring);
