@@ -46,8 +46,8 @@ class Arenas:
         self.states[number] = states
         self.stretches[number] = np.ndarray(len(arena.pages), self._page_type, arena.pages)[:, :, 0]
         addresses = states.data_ptr() + 4 * states.shape[1] * np.arange(len(states))
-        rows = arena.tokens, arena.hidden, arena.expert_output, arena.routed, arena.logits
-        for parts, array in zip(self._parts, (*rows, arena.pages, addresses), strict=True):
+        arrays: list[NDArray[Any]] = [arena.tokens, arena.hidden, arena.expert_output, arena.routed]
+        for parts, array in zip(self._parts, [*arrays, arena.logits, arena.pages, addresses], strict=True):
             parts.views[number] = array.data
 
     def detach(self, number: int) -> None:
