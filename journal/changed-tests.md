@@ -746,6 +746,6 @@ It covers every file in `tests`, `checks` and `scenarios` that lost a line other
 | `test_up_folder`, both `test_carriers`, `test_ticker`, `jobs/test_endings`, `test_two_runs`, `test_orders`, `gpu/cases`, `lab/test_card`, `lab/test_real_bytes`, the tests of stewards, origins and imports, `test_kept_values`, `test_parsers`, `model/checkpoints` and `promises/toys` | Yes: new names, arguments or fields of fakes, with the same assertions |
 | `test_newcomers_that_are_all_late…` (efcbc4c4) | Stricter in cases: those that leave or do too little must bring probation. The case that must bring none now asks for one piece, where the default is 64. `test_new_ids_that_answer_late_and_leave…` checks the effect on chats, with the defaults |
 | Two tests of `open/test_fleet` (4bfc784f) | Yes. They moved to `test_detours` and `test_cut_off_leader`, and the first gained an assertion |
-| `test_install`, `wire/test_sockets`, `test_sockets_of_strangers`, `browser/test_protocol`, `kernel_fuzzing` (89260415) | Yes, for the new WebSocket loop. A worker's installation must lack `aiofastnet`, in place of `picows`, which no release needs now |
+| `test_install`, `wire/test_sockets`, `test_sockets_of_strangers`, `browser/test_protocol`, `kernel_fuzzing` (89260415) | Yes, for the new WebSocket loop. A worker's installation must lack `aiofastnet`, in place of `picows`, which 0.4 no longer uses |
 
 The last commit that this reading covers is 4bfc784f.
