@@ -42,7 +42,7 @@ TARGET SHOAL_INLINE int activate(const ShoalPiece *piece, const int32_t *accumul
                                  int8_t *values) {
     const unsigned rounding = shoal_rounding_shift(piece);
 #ifdef NARROW_HEADER
-    return activate_narrow(piece, accumulators, 0, rounding, floor, room, values, (Ahead){0});
+    return activate_narrow(piece, accumulators, 0, rounding, floor, room, values, &(Ahead){0});
 #else
     const size_t width = 2 * piece->holder->intermediate;
     int64_t *wide = room;

@@ -119,7 +119,9 @@ TARGET static void grow_tree(Progress *g, const ShoalCall *call) {
     const Statement *s = &p->statement;
     const ShoalBytes values = {p->proof + 1, g->values_bytes},
                      counts = shoal_span(values.data + values.size, p->next);
-    const Field alpha = begin_transcript(&p->transcript, s, call, values, counts, p->shifts);
+    uint8_t digest[SHOAL_DIGEST_BYTES];
+    shoal_hash(values.data, values.size, digest);
+    const Field alpha = begin_transcript(&p->transcript, s, call, digest, counts, p->shifts);
     uint16_t *zeros = places_of(g, s->pieces), *ones = places_of(g, s->pieces + 1);
     for (size_t i = 0; i < s->width; i++) zeros[i] = 0, ones[i] = 1;
     const size_t half = (size_t)1 << (s->piece_bits - 1), fields = s->width / LANES;

@@ -1,5 +1,6 @@
 /* proof_numpy.py in C, compiled for each path: see expert_path.h. */
 #include "expert_activation.h"
+#include "expert_ahead.h"
 #include "expert_residues.h"
 #include "expert_unpacking.h"
 
@@ -13,7 +14,7 @@ SHOAL_INLINE const uint64_t *key_of(const void *keys, const ShoalPiece *piece, s
     return (const uint64_t *)keys + piece->offset * length;
 }
 
-/* A dispatcher has more keys than its cache holds. */
+/* Only their starts, which is all of a narrow expert's. */
 SHOAL_INLINE void prefetch_keys(const ShoalCall *call, const ShoalPiece *piece) {
     const size_t hidden = call->hidden, intermediate = call->intermediate;
     shoal_prefetch(key_of(piece->holder->gate_up, piece, hidden), hidden * sizeof(uint64_t));
@@ -21,11 +22,30 @@ SHOAL_INLINE void prefetch_keys(const ShoalCall *call, const ShoalPiece *piece) 
     shoal_prefetch(key_of(piece->holder->down, piece, intermediate), intermediate * sizeof(uint64_t));
 }
 
+/* What a piece will read: its result, and its keys unless the piece before it has the same. */
+typedef struct {
+    ShoalBytes spans[5];
+} Needs;
+
+SHOAL_INLINE Needs needs_of(const ShoalCall *call, const ShoalPiece *piece, const ShoalPiece *before,
+                            ShoalBytes result) {
+    const ShoalHolder *holder = piece->holder;
+    const size_t hidden = call->hidden, intermediate = call->intermediate, width = 2 * intermediate;
+    if (before->holder == holder && before->offset == piece->offset) return (Needs){{result}};
+    return (Needs){{
+        result,
+        {(const void *)(holder->gate_up_scales + piece->offset * width), width * sizeof(float)},
+        {(const void *)key_of(holder->down, piece, intermediate), intermediate * sizeof(uint64_t)},
+        {(const void *)key_of(holder->gate_up, piece, hidden), hidden * sizeof(uint64_t)},
+    }};
+}
+
 TARGET SHOAL_INLINE uint64_t dot_key(const void *keys, const ShoalPiece *piece, const int8_t *values,
-                                     size_t length) {
+                                     size_t length, Ahead *ahead) {
 #ifdef NARROW_HEADER
-    return dot_narrow_bytes(key_of(keys, piece, length), values, length);
+    return dot_narrow_bytes(key_of(keys, piece, length), values, length, ahead);
 #else
+    (void)ahead;
     return dot_bytes(key_of(keys, piece, length), values, length);
 #endif
 }
@@ -35,11 +55,10 @@ typedef struct {
     uint64_t term;      /* r2 . output */
 } Reading;
 
-/* Reads the vector that `data` begins with as a piece's accumulators >> raise. Returns as unpack does.
- * `is_cold` says that the piece before it had other keys. */
+/* Reads the vector that `data` begins with as a piece's accumulators >> raise. Returns as unpack does. */
 TARGET static size_t read_piece(const ShoalCall *call, const ShoalPiece *piece, const uint64_t *r1,
                                 ShoalBytes data, unsigned max_bits, unsigned raise, unsigned rounding_shift,
-                                bool is_cold, ShoalCheckScratch scratch, Reading *reading) {
+                                Ahead *ahead, ShoalCheckScratch scratch, Reading *reading) {
     const size_t width = 2 * call->intermediate;
     size_t used;
     uint64_t residue;
@@ -47,16 +66,7 @@ TARGET static size_t read_piece(const ShoalCall *call, const ShoalPiece *piece, 
 #ifdef NARROW_HEADER
     if (is_narrow(data.data, data.size, width)) {
         int32_t *vector = (int32_t *)scratch.vector;
-        const ShoalHolder *holder = piece->holder;
-        const ShoalBytes keys[] = {
-            {(const void *)(holder->gate_up_scales + piece->offset * width), width * sizeof(float)},
-            {(const void *)key_of(holder->down, piece, call->intermediate),
-             call->intermediate * sizeof(uint64_t)},
-            {(const void *)key_of(holder->gate_up, piece, call->hidden), call->hidden * sizeof(uint64_t)},
-            {0},
-        };
-        Ahead ahead = {.later = is_cold ? keys : NULL};
-        if (!(used = read_narrow(r1, data.data, data.size, width, max_bits, vector, &residue, &ahead)))
+        if (!(used = read_narrow(r1, data.data, data.size, width, max_bits, vector, &residue, ahead)))
             return 0;
         residue = times_power_of_two(residue, (int)raise);
         shift = activate_narrow(piece, vector, raise, rounding_shift, call->floor, scratch.floats,
@@ -70,10 +80,10 @@ TARGET static size_t read_piece(const ShoalCall *call, const ShoalPiece *piece, 
         residue = dot_proof(r1, vector, width);
         shift = shoal_activate(piece, vector, rounding_shift, call->floor, scratch.floats, scratch.values);
     }
-    reading->term =
-        times_power_of_two(dot_key(piece->holder->down, piece, scratch.values, call->intermediate), shift);
+    reading->term = times_power_of_two(
+        dot_key(piece->holder->down, piece, scratch.values, call->intermediate, ahead), shift);
     reading->shortfall =
-        reduce(dot_key(piece->holder->gate_up, piece, piece->values, call->hidden) + P - residue);
+        reduce(dot_key(piece->holder->gate_up, piece, piece->values, call->hidden, ahead) + P - residue);
     return used;
 }
 
@@ -83,9 +93,12 @@ TARGET static bool terms(const ShoalCall *call, const uint64_t *r1, const uint8_
     for (size_t i = 0; i < call->piece_count; i++) {
         const ShoalPiece *piece = &call->pieces[i];
         if (i + PIECES_AHEAD < call->piece_count) prefetch_keys(call, piece + PIECES_AHEAD);
+        const Needs needs =
+            needs_of(call, i + 1 < call->piece_count ? piece + 1 : piece, piece, (ShoalBytes){proofs, 1});
         Reading reading;
         const size_t used = read_piece(call, piece, r1, (ShoalBytes){proofs, size}, SHOAL_PROOF_BITS, 0,
-                                       shoal_rounding_shift(piece), true, scratch, &reading);
+                                       shoal_rounding_shift(piece), &(Ahead){.later = needs.spans},
+                                       scratch, &reading);
         if (!used || reading.shortfall) return false;
         proofs += used;
         size -= used;

@@ -62,7 +62,7 @@ TARGET SHOAL_INLINE Field challenge(Transcript *transcript, const uint8_t *messa
 
 /* Returns alpha. `shifts` has room for a byte a piece. */
 TARGET static Field begin_transcript(Transcript *transcript, const Statement *s, const ShoalCall *call,
-                                     ShoalBytes values, ShoalBytes counts, uint8_t *shifts) {
+                                     const uint8_t *values_digest, ShoalBytes counts, uint8_t *shifts) {
     for (size_t i = 0; i < s->pieces; i++) shifts[i] = (uint8_t)call->pieces[i].rounding_shift;
     const uint32_t sizes[] = {(uint32_t)s->pieces, (uint32_t)s->width};
     const ShoalBytes parts[] = {
@@ -71,12 +71,12 @@ TARGET static Field begin_transcript(Transcript *transcript, const Statement *s,
         {s->binding.data + NONCE_BYTES, s->binding.size - NONCE_BYTES},
         {(const uint8_t *)sizes, sizeof sizes},
         {shifts, s->pieces},
-        values,
-        counts,
     };
     enum { PARTS = sizeof parts / sizeof *parts };
-    uint8_t digests[PARTS][SHOAL_DIGEST_BYTES];
+    uint8_t digests[PARTS + 2][SHOAL_DIGEST_BYTES];
     for (size_t i = 0; i < PARTS; i++) shoal_hash(parts[i].data, parts[i].size, digests[i]);
+    shoal_copy(digests[PARTS], values_digest, SHOAL_DIGEST_BYTES);
+    shoal_hash(counts.data, counts.size, digests[PARTS + 1]);
     shoal_hash(digests, sizeof digests, transcript->state);
     return next_challenge(transcript, 0);
 }

@@ -2,6 +2,7 @@
 #include "expert_compact.h"
 
 #define ROUNDED_BITS 31
+#define HASH_STEP 128
 #define FOURS (4 * LANES)
 
 typedef struct {
@@ -17,6 +18,7 @@ typedef struct {
     uint32_t *places;           /* room for one shift's */
     uint8_t *shifts;
     Field *weights;
+    uint8_t values_digest[SHOAL_DIGEST_BYTES];
 } Checker;
 
 /* Places the checker's arrays from `next` on, and returns their end. */
@@ -49,23 +51,36 @@ TARGET static bool find_values(Checker *c) {
     return true;
 }
 
+/* Hashing leaves the memory idle, so a piece's share of it is done while the next one's keys come. */
+TARGET static void hash_ahead(ShoalHash *hash, size_t size, Ahead *ahead) {
+    for (size_t at = hash->hashed_bytes + HASH_STEP; at <= size; at += HASH_STEP) {
+        fetch_ahead(ahead, HASH_STEP / 8);
+        shoal_hash_advance(hash, at);
+    }
+}
+
 /* Expert by expert, so that each one's keys come from memory once. The terms are of no use until all else has
  * passed. */
 TARGET static bool read_values(Checker *c, const ShoalCall *call, const uint64_t *r1, uint64_t *out) {
+    const size_t count = call->piece_count, size = (size_t)(c->rest.data - c->starts[0]);
+    ShoalHash hash;
+    shoal_hash_begin(&hash, c->starts[0]);
     shoal_order_pieces(call, c->order);
-    for (size_t at = 0; at < call->piece_count; at++) {
-        const size_t i = c->order[at] & UINT16_MAX;
+    for (size_t at = 0; at < count; at++) {
+        const size_t i = c->order[at] & UINT16_MAX, next = c->order[at + 1 < count ? at + 1 : at] & UINT16_MAX;
         const unsigned shift = call->pieces[i].rounding_shift;
-        if (at + PIECES_AHEAD < call->piece_count)
-            prefetch_keys(call, call->pieces + (c->order[at + PIECES_AHEAD] & UINT16_MAX));
-        const ShoalBytes data = shoal_span(c->starts[i], c->rest.data);
-        const bool is_cold = !at || c->order[at] >> 16 != c->order[at - 1] >> 16;
+        if (at + PIECES_AHEAD < count) prefetch_keys(call, call->pieces + (c->order[at + PIECES_AHEAD] & UINT16_MAX));
+        const ShoalBytes its_result = {c->starts[next], shoal_packed_bytes(c->starts[next], c->statement.width)};
+        const Needs needs = needs_of(call, call->pieces + next, call->pieces + i, its_result);
+        Ahead ahead = {.later = needs.spans};
         Reading reading;
-        if (!read_piece(call, call->pieces + i, r1, data, ROUNDED_BITS - shift, shift, shift, is_cold,
-                        c->scratch, &reading))
+        if (!read_piece(call, call->pieces + i, r1, shoal_span(c->starts[i], c->rest.data), ROUNDED_BITS - shift,
+                        shift, shift, &ahead, c->scratch, &reading))
             return false;
         c->residues[i] = reading.shortfall, out[i] = reading.term;
+        hash_ahead(&hash, size / count * (at + 1), &ahead);
     }
+    shoal_hash_finish(&hash, size, c->values_digest);
     return true;
 }
 
@@ -240,11 +255,11 @@ TARGET static bool compact_terms(const ShoalCall *call, const uint64_t *r1, Shoa
 
     c.rest = (ShoalBytes){proof.data + 1, proof.size - 1};
     if (!find_values(&c) || !read_values(&c, call, r1, out)) return false;
-    const ShoalBytes values = shoal_span(proof.data + 1, c.rest.data);
+    const uint8_t *counts_start = c.rest.data;
     if (!read_counts(&c) || !rest_is_elements(&c)) return false;
-    const ShoalBytes counts = shoal_span(values.data + values.size, c.rest.data);
+    const ShoalBytes counts = shoal_span(counts_start, c.rest.data);
 
-    const Field alpha = begin_transcript(&c.transcript, &c.statement, call, values, counts, c.shifts);
+    const Field alpha = begin_transcript(&c.transcript, &c.statement, call, c.values_digest, counts, c.shifts);
     Field claim = promised_product(&c, alpha), point[MAX_DEPTH];
     return follow_product(&c, &claim, point) && blend_is_right(&c, call, r1, point, minus(alpha, claim));
 }

@@ -191,7 +191,9 @@ TARGET static ShoalBytes compact(const ShoalCall *call, ShoalBytes exact, ShoalB
     const ShoalBytes values = shoal_span(p.proof + 1, p.next);
     write_counts(&p);
     const ShoalBytes counts = shoal_span(values.data + values.size, p.next);
-    const Field alpha = begin_transcript(&p.transcript, &p.statement, call, values, counts, p.shifts);
+    uint8_t digest[SHOAL_DIGEST_BYTES];
+    shoal_hash(values.data, values.size, digest);
+    const Field alpha = begin_transcript(&p.transcript, &p.statement, call, digest, counts, p.shifts);
 
     Field point[MAX_DEPTH];
     const size_t fields = ((size_t)1 << p.statement.depth) / LANES;

@@ -73,37 +73,57 @@ TARGET SHOAL_INLINE size_t list_negatives(Ints v, uint32_t first, uint32_t *plac
 #define SIGNED_TERMS \
     1024 /* a lane adds a quarter as many products of 16 and 8 bits, which stay within 2^30 */
 
-/* By quarters of each residue. The multiply-add takes signed numbers, so each is lowered by 2^15. */
-TARGET SHOAL_INLINE uint64_t dot_digits(const uint64_t *residues, const int8_t *digits, size_t count,
-                                        size_t stride, size_t length) {
-    const __m256i lowering = _mm256_set1_epi16(INT16_MIN), ones = _mm256_set1_epi16(1);
+/* Adds the products of eight residues, by quarters of each. The multiply-add takes signed numbers, so each is
+ * lowered by 2^15. */
+TARGET SHOAL_INLINE void add_eight(Ints *dots, const uint64_t *residues, const int8_t *digits, size_t count) {
+    const __m256i lowering = _mm256_set1_epi16(INT16_MIN);
     const Ints evens = {0x09080100, 0x09080100, 0x09080100, 0x09080100,
                         0x0d0c0504, 0x0d0c0504, 0x0d0c0504, 0x0d0c0504};
+    const __m256i first = _mm256_loadu_si256((const void *)residues) ^ lowering;
+    const __m256i second = _mm256_loadu_si256((const void *)(residues + 4)) ^ lowering;
+    const __m256i even = _mm256_unpacklo_epi16(first, second), odd = _mm256_unpackhi_epi16(first, second);
+    SHOAL_UNROLL_ALL for (size_t k = 0; k < count; k++) {
+        const __m256i eight =
+            _mm256_cvtepi8_epi16(_mm_broadcastq_epi64(_mm_loadl_epi64((const void *)(digits + 8 * k))));
+        dots[k] += (Ints)_mm256_madd_epi16(even, _mm256_shuffle_epi8(eight, (__m256i)evens)) +
+                   (Ints)_mm256_madd_epi16(odd, _mm256_shuffle_epi8(eight, (__m256i)(evens + 0x02020202)));
+    }
+}
+
+/* The totals of 32 bytes' eights, each byte raised by 128. */
+TARGET SHOAL_INLINE Longs add_raised(const int8_t *digits) {
+    return ADD_BYTES(*(const Longs *)digits ^ 0x80 * EACH_BYTE);
+}
+
+TARGET SHOAL_INLINE uint64_t dot_digits(const uint64_t *residues, const int8_t *digits, size_t count,
+                                        size_t stride, size_t length, Ahead *kept) {
+    Ahead ahead = *kept;
     uint64_t total = 0;
-    for (size_t start = 0; start < length; start += SIGNED_TERMS) {
-        const size_t end = start + SIGNED_TERMS < length ? start + SIGNED_TERMS : length;
-        Ints dots[4] = {0}, sums[4] = {0};
-        for (size_t i = start; i < end; i += 8, digits += stride) {
-            const __m256i first = _mm256_loadu_si256((const void *)(residues + i)) ^ lowering;
-            const __m256i second = _mm256_loadu_si256((const void *)(residues + i + 4)) ^ lowering;
-            const __m256i even = _mm256_unpacklo_epi16(first, second),
-                          odd = _mm256_unpackhi_epi16(first, second);
-            SHOAL_UNROLL_ALL for (size_t k = 0; k < count; k++) {
-                const __m256i eight = _mm256_cvtepi8_epi16(
-                    _mm_broadcastq_epi64(_mm_loadl_epi64((const void *)(digits + 8 * k))));
-                dots[k] += (Ints)_mm256_madd_epi16(even, _mm256_shuffle_epi8(eight, (__m256i)evens));
-                dots[k] +=
-                    (Ints)_mm256_madd_epi16(odd, _mm256_shuffle_epi8(eight, (__m256i)(evens + 0x02020202)));
-                sums[k] += (Ints)_mm256_madd_epi16(eight, ones);
+    for (size_t i = 0; i < length;) {
+        const size_t terms = length - i < SIGNED_TERMS ? length - i : SIGNED_TERMS, end = i + terms;
+        Ints dots[4] = {0};
+        Longs raised = {0};
+        int64_t sums[4] = {0};
+        for (; i + 32 <= end; i += 32) {
+            SHOAL_UNROLL_ALL for (size_t j = 0; j < 4; j++, digits += stride) {
+                add_eight(dots, residues + i + 8 * j, digits, count);
+                if (j * stride % 32 == 0) raised += add_raised(digits);
             }
+            fetch_ahead(&ahead, 1);
         }
-        for (size_t k = 0; k < count; k++) {
-            const int64_t raising = (int64_t)(sums[k][0] + sums[k][1] + sums[k][2] + sums[k][3]) * 32768;
+        for (size_t lane = 0; lane < 4; lane++) sums[count == 1 ? 0 : lane] += (int64_t)raised[lane];
+        for (size_t k = 0; k < count; k++) sums[k] -= (int64_t)(terms / 32 * 32 * 128);
+        for (; i < end; i += 8, digits += stride) {
+            add_eight(dots, residues + i, digits, count);
+            for (size_t j = 0; j < 8 * count; j++) sums[j / 8] += digits[j];
+        }
+        SHOAL_UNROLL_ALL for (size_t k = 0; k < count; k++) {
             uint64_t dot = 0;
             for (int part = 0; part < 4; part++)
-                dot += residue_of(raising + dots[k][part] + dots[k][part + 4], 16 * part);
+                dot += residue_of(sums[k] * 32768 + dots[k][part] + dots[k][part + 4], 16 * part);
             total = reduce(total + times_power_of_two(reduce(dot), 8 * (int)k));
         }
     }
+    *kept = ahead;
     return total;
 }

@@ -83,14 +83,17 @@ TARGET SHOAL_INLINE void add_eight(Ints *dots, const uint64_t *residues, const i
 
 /* A lane adds at most 2^15 products below 2^15. There are four sets, so that none waits for its last sum. */
 TARGET SHOAL_INLINE uint64_t dot_digits(const uint64_t *residues, const int8_t *digits, size_t count,
-                                        size_t stride, size_t length) {
+                                        size_t stride, size_t length, Ahead *kept) {
+    Ahead ahead = *kept;
     Ints dots[4][4] = {0};
     size_t i = 0;
     for (; i + 32 <= length; i += 32) {
         SHOAL_UNROLL_ALL for (size_t j = 0; j < 4; j++, digits += stride) {
             add_eight(dots[j], residues + i + 8 * j, digits, count);
         }
+        fetch_ahead(&ahead, 1);
     }
+    *kept = ahead;
     for (; i < length; i += 8, digits += stride) add_eight(dots[0], residues + i, digits, count);
     uint64_t total = 0;
     SHOAL_UNROLL_ALL for (size_t k = 0; k < count; k++) {

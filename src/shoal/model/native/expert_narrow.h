@@ -14,9 +14,11 @@
  *     list_ones(word, first, places), list_negatives(v, first, places)
  *         write where those are, counting from `first`, and return how many. They may spoil as many places as
  *         they look at
- *     dot_digits(residues, digits, count, stride, length)
+ *     dot_digits(residues, digits, count, stride, length, ahead)
  *         residues . vector mod P, for `count` signed digits of base 256. Those of each eight values lie as
  *         by_digit leaves them, and `stride` bytes after the last eight's */
+#include "expert_ahead.h"
+
 #include NARROW_HEADER
 
 #define NARROW_BITS 31
@@ -25,23 +27,6 @@
 #define EDGES 16
 #define BLOCK_BITS 6     /* of SHOAL_MAX_BLOCK */
 #define EACH_LANE(lane) for (size_t lane = 0; lane < NARROW_LANES; lane++)
-
-/* Memory that is soon needed. Loops ask for a little of it at each step, so that it arrives while they work.
- */
-typedef struct {
-    const uint8_t *next, *end;
-    const ShoalBytes *later; /* up to an empty one */
-} Ahead;
-
-SHOAL_INLINE void fetch_ahead(Ahead *ahead, size_t lines) {
-    if (ahead->next < ahead->end) {
-        for (size_t i = 0; i < lines; i++) __builtin_prefetch(ahead->next + i * SHOAL_CACHE_LINE, 0, 2);
-        ahead->next += lines * SHOAL_CACHE_LINE;
-    } else if (ahead->later) {
-        const ShoalBytes *span = ahead->later;
-        *ahead = (Ahead){span->data, span->data + span->size, span[1].size ? span + 1 : NULL};
-    }
-}
 
 /* Whether the vector that `data` begins with is for this file, if it is well formed. */
 SHOAL_INLINE bool is_narrow(const uint8_t *data, size_t size, size_t length) {
@@ -52,14 +37,17 @@ SHOAL_INLINE bool is_narrow(const uint8_t *data, size_t size, size_t length) {
 /* Whether `unary` is the code of just `length` high parts, which it gives modulo 256. `ends` needs 72 bytes
  * to spare. */
 TARGET SHOAL_INLINE bool read_highs(const uint8_t *unary, size_t size, size_t length, uint8_t *restrict ends,
-                                    uint8_t *restrict highs) {
+                                    uint8_t *restrict highs, Ahead *kept) {
+    Ahead ahead = *kept;
     size_t count = 0, at = 0;
     uint64_t word;
     ends[0] = UINT8_MAX;
     for (; at + 8 <= size && count <= length; at += 8) {
         shoal_copy(&word, unary + at, 8);
         count += list_ones(word, (uint8_t)(8 * at), ends + 1 + count);
+        fetch_ahead(&ahead, 32 / NARROW_LANES / 2);
     }
+    *kept = ahead;
     if (count > length) return false;
     word = 0;
     for (size_t i = at; i < size; i++) word |= (uint64_t)unary[i] << 8 * (i - at);
@@ -109,7 +97,7 @@ TARGET SHOAL_INLINE Encoding join_lanes(Parts parts, unsigned planes, size_t len
         *(Words *)(vector + i) = values;
         survey_lanes(&survey, values, values ^ signs);
         high_total += highs;
-        fetch_ahead(&ahead, 3 * NARROW_LANES / 16);
+        fetch_ahead(&ahead, NARROW_LANES / 8);
     }
     *kept = ahead;
     EACH_LANE(lane) *zeros += high_total[lane];
@@ -124,7 +112,8 @@ SHOAL_INLINE uint64_t or_of_bytes(uint64_t word) {
 /* As join_lanes, for values that fit a byte and are not shifted, which it writes in both forms. Returns
  * whether they do fit. */
 TARGET SHOAL_INLINE bool join_bytes(Parts parts, size_t length, int32_t *vector, int8_t *bytes,
-                                    Encoding *canonical, size_t *zeros) {
+                                    Encoding *canonical, size_t *zeros, Ahead *kept) {
+    Ahead ahead = *kept;
     Longs ones = {0}, magnitudes = {0}, total = {0}, any_high = {0}, high_total = {0};
     for (size_t i = 0; i < length; i += sizeof(Longs)) {
         const Longs highs = *(const Longs *)(parts.highs + i);
@@ -134,7 +123,9 @@ TARGET SHOAL_INLINE bool join_bytes(Parts parts, size_t length, int32_t *vector,
         ones |= *(Longs *)(bytes + i) = magnitude ^ ((signs << 8) - signs);
         magnitudes |= magnitude, total += ADD_BYTES(magnitude);
         any_high |= highs, high_total += ADD_BYTES(highs);
+        fetch_ahead(&ahead, NARROW_LANES / 8);
     }
+    *kept = ahead;
     uint64_t all_ones = 0, all_magnitudes = 0, all_highs = 0, sum = 0, high_sum = 0;
     for (size_t lane = 0; lane < NARROW_LANES / 2; lane++) {
         all_ones |= ones[lane], all_magnitudes |= magnitudes[lane], all_highs |= any_high[lane];
@@ -164,13 +155,13 @@ TARGET static Unpacked unpack_narrow(const uint8_t *data, size_t size, size_t le
     const uint8_t *body = data + SHOAL_PACKED_HEADER, *unary = body + length / 8 * bits;
     const size_t unary_bytes = (size_t)(data + packed_bytes - unary);
     uint8_t *highs = (uint8_t *)(vector + length);
-    if (!read_highs(unary, unary_bytes, length, highs + length, highs)) return malformed;
+    if (!read_highs(unary, unary_bytes, length, highs + length, highs, ahead)) return malformed;
     const Parts parts = {body, body + planes * length, highs, bits % 8, shift};
     int8_t *bytes = (int8_t *)highs + length;
     size_t zeros = 0;
     Encoding canonical;
     const bool may_be_bytes = bits < 8 && !shift && length % BYTES_STEP == 0;
-    if (!may_be_bytes || !join_bytes(parts, length, vector, bytes, &canonical, &zeros)) {
+    if (!may_be_bytes || !join_bytes(parts, length, vector, bytes, &canonical, &zeros, ahead)) {
         bytes = NULL;
         canonical = planes == 0   ? join_lanes(parts, 0, length, vector, &zeros, ahead)
                     : planes == 1 ? join_lanes(parts, 1, length, vector, &zeros, ahead)
@@ -188,8 +179,9 @@ SHOAL_INLINE size_t first_edge(const uint64_t *residues) {
     return (0 - (uintptr_t)residues) % SHOAL_CACHE_LINE / sizeof *residues;
 }
 
-TARGET static uint64_t dot_narrow_bytes(const uint64_t *residues, const int8_t *values, size_t length) {
-    if (length < BYTES_STEP) return dot_digits(residues, values, 1, 8, length);
+TARGET static uint64_t dot_narrow_bytes(const uint64_t *residues, const int8_t *values, size_t length,
+                                        Ahead *ahead) {
+    if (length < BYTES_STEP) return dot_digits(residues, values, 1, 8, length, ahead);
     const size_t first = first_edge(residues);
     uint64_t edge_residues[EDGES];
     int8_t edge_values[EDGES];
@@ -197,13 +189,13 @@ TARGET static uint64_t dot_narrow_bytes(const uint64_t *residues, const int8_t *
         const size_t at = i < first ? i : length - EDGES + i;
         edge_residues[i] = residues[at], edge_values[i] = values[at];
     }
-    return reduce(dot_digits(residues + first, values + first, 1, 8, length - EDGES) +
+    return reduce(dot_digits(residues + first, values + first, 1, 8, length - EDGES, ahead) +
                   dot_bytes(edge_residues, edge_values, EDGES));
 }
 
 /* residues . vector mod P. The vector is followed by room for as much again. */
 TARGET static uint64_t dot_narrow_values(const uint64_t *residues, int32_t *vector, size_t length,
-                                         unsigned value_bits) {
+                                         unsigned value_bits, Ahead *ahead) {
     const size_t first = first_edge(residues), inner = length - EDGES;
     uint64_t edge_residues[EDGES];
     int64_t edge_values[EDGES];
@@ -216,9 +208,9 @@ TARGET static uint64_t dot_narrow_values(const uint64_t *residues, int32_t *vect
     for (size_t i = 0; i < inner; i += NARROW_LANES) {
         *(Ints *)(digits + 4 * i) = by_digit((*(Ints *)(vector + first + i) + middles) ^ middles);
     }
-    const uint64_t dot = value_bits < 16   ? dot_digits(residues + first, digits, 2, 32, inner)
-                         : value_bits < 24 ? dot_digits(residues + first, digits, 3, 32, inner)
-                                           : dot_digits(residues + first, digits, 4, 32, inner);
+    const uint64_t dot = value_bits < 16   ? dot_digits(residues + first, digits, 2, 32, inner, ahead)
+                         : value_bits < 24 ? dot_digits(residues + first, digits, 3, 32, inner, ahead)
+                                           : dot_digits(residues + first, digits, 4, 32, inner, ahead);
     return reduce(dot + dot_sum(edge_residues, edge_values, EDGES));
 }
 
@@ -227,8 +219,8 @@ TARGET SHOAL_INLINE size_t read_narrow(const uint64_t *r, const uint8_t *data, s
                                        unsigned max_bits, int32_t *vector, uint64_t *residue, Ahead *ahead) {
     const Unpacked read = unpack_narrow(data, size, length, max_bits, vector, ahead);
     if (!read.used) return 0;
-    *residue = read.bytes ? dot_narrow_bytes(r, read.bytes, length)
-                          : dot_narrow_values(r, vector, length, read.value_bits);
+    *residue = read.bytes ? dot_narrow_bytes(r, read.bytes, length, ahead)
+                          : dot_narrow_values(r, vector, length, read.value_bits, ahead);
     return read.used;
 }
 
@@ -303,7 +295,8 @@ TARGET SHOAL_INLINE int ex_of_peaks(Ints peaks) {
 /* As shoal_activate, for the accumulators `vector << raise`. */
 TARGET static int activate_narrow(const ShoalPiece *piece, const int32_t *vector, unsigned raise,
                                   unsigned rounding_shift, int floor, float *floats, int8_t *values,
-                                  Ahead ahead) {
+                                  Ahead *kept) {
+    Ahead ahead = *kept;
     const ShoalHolder *holder = piece->holder;
     const size_t n = holder->intermediate, count = n / NARROW_LANES;
     const Floats *scales = (const Floats *)(holder->gate_up_scales + piece->offset * 2 * n);
@@ -315,7 +308,7 @@ TARGET static int activate_narrow(const ShoalPiece *piece, const int32_t *vector
 
     Ints peaks = {0};
     for (size_t i = 0; i < count; i++) {
-        fetch_ahead(&ahead, 6 * NARROW_LANES / 16);
+        fetch_ahead(&ahead, NARROW_LANES / 4);
         Floats halves[2];
         SHOAL_UNROLL_ALL for (size_t half = 0; half < 2; half++) {
             const Ints rounded = (Ints)(((accumulators[half * count + i] << raises) + step / 2) & (0 - step));
@@ -326,6 +319,7 @@ TARGET static int activate_narrow(const ShoalPiece *piece, const int32_t *vector
         peaks = higher_peaks(peaks, lanes[i] = halves[0] * LOOK_UP(sigmoid, steps) * halves[1]);
     }
 
+    *kept = ahead;
     const int k = ex_of_peaks(peaks) - SHOAL_ROT_BITS;
     const float down = shoal_pow2(-k), up = shoal_pow2(k);
     for (size_t i = 0; i < count; i++) lanes[i] = (Floats)NEAREST(lanes[i] * down);
