@@ -117,14 +117,14 @@ def test_outliers_whose_codes_add_up_beyond_a_byte(tmp_path, monkeypatch, sign):
     """Eight codes' lengths are added within a byte, where these would wrap round to a short one."""
 
     def basis(lines):
-        weights = np.ones((lines, folded.RANK), np.int8)
+        weights = np.ones((lines // folded.QUARTERS, folded.RANK), np.int8)
         weights[:2] = 127
         return weights
 
     monkeypatch.setattr(folded, "_basis", basis)
     monkeypatch.setattr(folded, "_tiled_basis", folded._tiled_basis.__wrapped__)
-    shape = {"layers": 1, "experts": 2, "top_k": 1, "experts_per_slice": 2, "hidden": 32, "intermediate": 256}
-    model = make_toy(tmp_path, **shape, arithmetic=2, encode_slice=folded.encode_folded)
+    shape = {"layers": 1, "experts": 2, "top_k": 1, "experts_per_slice": 2, "hidden": 32}
+    model = make_toy(tmp_path, **shape, intermediate=1024, arithmetic=2, encode_slice=folded.encode_folded)
     held = folded.FoldedSlice(view_tensors(model.read(model.manifest.slices[0][0].hash)))
     values = np.zeros(held.hidden, np.int8)
     values[0] = sign

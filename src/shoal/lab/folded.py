@@ -3,6 +3,7 @@
 Each matrix is dense int8 with Gaussian entries, but has rank 32: weight[i, j] = basis[i, j % 32] * signs[j].
 An expert has its own signs, and all share the bases. So a product folds its input to 32 numbers, and unfolds
 those. It equals the dense product exactly, and its values are as large as a real expert's.
+A basis's four quarters differ only in their columns' signs, so one set of products gives four lines.
 
 A slice's file holds signs in place of weights, so only the lab can read it.
 Engines and dispatchers never see weights, and run unchanged.
@@ -32,30 +33,32 @@ from shoal.model.experts.slices import (
 )
 from shoal.model.format import Architecture
 
-RANK, TILE_LINES, BASIS_ZERO = 32, 16, 128  # As in native/folded.h.
+RANK, QUARTERS, TILE_LINES = 32, 4, 8  # As in native/folded.h.
 WEIGHT_RMS = 33  # Of Gaussian weights, where a line's largest is 127.
+QUARTERS_SIGNS = np.array([[1, 1, 1, 1], [1, -1, 1, -1], [1, 1, -1, -1], [1, -1, -1, 1]], np.int8)
 
 Bytes = NDArray[np.int8]
 
 
 @cache
 def _basis(lines: int) -> Bytes:
-    drawn = np.random.default_rng(lines).standard_normal((lines, RANK)) * WEIGHT_RMS
+    """The first quarter of its lines."""
+    drawn = np.random.default_rng(lines).standard_normal((lines // QUARTERS, RANK)) * WEIGHT_RMS
     return np.rint(drawn).clip(-127, 127).astype(np.int8)
 
 
 @cache
-def _tiled_basis(lines: int) -> NDArray[np.uint8]:
+def _tiled_basis(lines: int) -> NDArray[np.int16]:
     """It starts on a cache line, as a new mapping does."""
-    tiled = np.frombuffer(mmap.mmap(-1, lines * RANK), np.uint8)
-    tiles = _basis(lines).reshape(-1, TILE_LINES, RANK // 4, 4).transpose(0, 2, 1, 3)
-    tiled[:] = tiles.ravel().astype(np.int16) + BASIS_ZERO
+    tiled = np.frombuffer(mmap.mmap(-1, 2 * _basis(lines).size), np.int16)
+    tiled[:] = _basis(lines).reshape(-1, TILE_LINES, RANK // 2, 2).transpose(0, 2, 1, 3).ravel()
     return tiled
 
 
 def _unfold(signs: Bytes, lines: int) -> Bytes:
     """[experts, columns] -> [experts, lines, columns]"""
-    return np.tile(_basis(lines), signs.shape[1] // RANK) * signs[:, None, :]
+    basis = np.concatenate([_basis(lines) * each.repeat(RANK // QUARTERS) for each in QUARTERS_SIGNS])
+    return np.tile(basis, signs.shape[1] // RANK) * signs[:, None, :]
 
 
 class FoldedSlice(Slice):

@@ -5,14 +5,14 @@
 #include "../../model/native/expert.h"
 
 #define RANK 32
-#define TILE_LINES 16
-#define BASIS_ZERO 128
+#define QUARTERS 4
+#define TILE_LINES 8
 
-/* A slice whose `gate_up` and `down` hold only signs. A basis is [lines / TILE_LINES, RANK / 4, TILE_LINES,
- * 4], raised by BASIS_ZERO. */
+/* A slice whose `gate_up` and `down` hold only signs. A basis is the first quarter of its lines, as [lines /
+ * QUARTERS / TILE_LINES, RANK / 2, TILE_LINES, 2]. */
 typedef struct {
     ShoalHolder holder;
-    const uint8_t *gate_up_basis, *down_basis;
+    const int16_t *gate_up_basis, *down_basis;
 } FoldedHolder;
 
 /* Where a call's packed vectors go. Each pointer moves past what is written. `proofs` may be NULL. */

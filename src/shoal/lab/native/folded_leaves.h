@@ -3,6 +3,7 @@
  * A piece's leaves are one element less a small number each, its remainder's place. Products with those are
  * cheap. A path's file defines LOAD_PLACES(places), which widens LANES of them. */
 #define GROUP 4 /* pieces on each side, which the first two rounds of the last level bind */
+#define AT_ONCE (LANES > 4 ? 4 : 2) /* of those, so that their sums stay in registers */
 
 typedef struct {
     Field least;            /* the leaf of place 0 */
@@ -75,14 +76,14 @@ TARGET static void split_weights(const Field *weights, size_t fields, ColumnWeig
     }
 }
 
-/* For each of a group, the weighted sum over the columns of its places times `factors`. */
-TARGET static void weigh_group(const Leaves *group, size_t stride, const uint16_t *factors,
-                               const ColumnWeights *weights, size_t width, Field *out) {
-    Lanes sums[GROUP][2][3] = {0};
+/* For each of some pieces, the weighted sum over the columns of its places times `factors`. */
+TARGET static void weigh_pieces(const Leaves *group, size_t stride, const uint16_t *factors,
+                                const ColumnWeights *weights, size_t width, Field *out) {
+    Lanes sums[AT_ONCE][2][3] = {0};
     for (size_t at = 0; at < width; at += LANES, weights++) {
         const Lanes factor = LOAD_PLACES(factors + at);
 #pragma GCC unroll 4
-        for (size_t i = 0; i < GROUP; i++) {
+        for (size_t i = 0; i < AT_ONCE; i++) {
             const Lanes product = MULTIPLY_HALVES(factor, LOAD_PLACES(group[i * stride].places + at));
 #pragma GCC unroll 6
             for (size_t j = 0; j < 6; j++) {
@@ -92,13 +93,19 @@ TARGET static void weigh_group(const Leaves *group, size_t stride, const uint16_
         }
     }
 #pragma GCC unroll 4
-    for (size_t i = 0; i < GROUP; i++) {
+    for (size_t i = 0; i < AT_ONCE; i++) {
         const Lanes *real = sums[i][0], *imaginary = sums[i][1];
         out[i] = sum_of_lanes((Field){
             shrink(shrink(real[0]) + rotated(real[1], 21) + rotated(real[2], 42)),
             shrink(shrink(imaginary[0]) + rotated(imaginary[1], 21) + rotated(imaginary[2], 42)),
         });
     }
+}
+
+TARGET static void weigh_group(const Leaves *group, size_t stride, const uint16_t *factors,
+                               const ColumnWeights *weights, size_t width, Field *out) {
+    for (size_t i = 0; i < GROUP; i += AT_ONCE)
+        weigh_pieces(group + i * stride, stride, factors, weights, width, out + i);
 }
 
 /* products[i][j] += weight * (the weighted sum over the columns of left i's leaves times right j's) */

@@ -30,7 +30,7 @@ static size_t usable_paths(void) { return 1; }
 static bool has_sha_extensions(void) { return false; }
 #endif
 
-#define MAX_FOLDED_WIDTH (254 * RANK) /* so that a folded number fits two signed bytes */
+#define MAX_FOLDED_WIDTH (254 * RANK) /* so that a folded number fits 16 bits */
 
 static const char HELD[] = "folded slice", PROOF[] = "folded proof";
 static const FoldedPath *path;
@@ -63,8 +63,8 @@ static PyObject *hold(PyObject *Py_UNUSED(module), PyObject *args) {
         return PyErr_Format(bad_input, "folded experts cannot have that shape");
     }
     const Py_ssize_t needed[] = {experts * hidden, experts * intermediate, experts * intermediate * 8,
-                                 experts * 4,      SHOAL_SIGMOID_SIZE * 4, 2 * intermediate * RANK,
-                                 hidden * RANK};
+                                 experts * 4,      SHOAL_SIGMOID_SIZE * 4, 2 * intermediate * RANK * 2 / QUARTERS,
+                                 hidden * RANK * 2 / QUARTERS};
     if (memcmp(sizes, needed, sizeof sizes))
         return PyErr_Format(bad_input, "the arrays do not match their shape");
     FoldedHolder *held = PyMem_Malloc(sizeof *held);

@@ -1,7 +1,5 @@
-/* A call's sums and exact proofs. A path's file includes this, having defined TARGET, NARROW_HEADER if it has
- * one, and
- *
- *     multiply_basis(basis, folded, lines, start, dots)   which sets dots = start + basis . folded */
+/* A call's sums and exact proofs. A path's file includes this, having defined TARGET, and NARROW_HEADER if it
+ * has AVX2. */
 #include "../../model/native/expert_activation.h"
 #include "folded_packing.h"
 
@@ -23,10 +21,29 @@ TARGET static void fold_signed(const int8_t *signs, const int8_t *values, size_t
     shoal_copy(folded, totals, sizeof totals);
 }
 
-TARGET static void unfold(const uint8_t *basis, const int16_t *folded, size_t lines, int32_t *product) {
-    int32_t total = 0;
-    for (size_t k = 0; k < RANK; k++) total += folded[k];
-    multiply_basis(basis, folded, lines, -BASIS_ZERO * total, product);
+typedef int32_t Tile __attribute__((vector_size(4 * TILE_LINES), aligned(4), may_alias));
+
+/* Adds the products of two of a tile's columns. */
+TARGET SHOAL_INLINE void add_pair(Tile *total, const int16_t *columns, const int16_t *pair) {
+#ifdef NARROW_HEADER
+    const __m256i pairs = _mm256_broadcastd_epi32(_mm_loadu_si32(pair));
+    *total += (Tile)_mm256_madd_epi16(_mm256_loadu_si256((const void *)columns), pairs);
+#else
+    for (size_t i = 0; i < TILE_LINES; i++) (*total)[i] += columns[2 * i] * pair[0] + columns[2 * i + 1] * pair[1];
+#endif
+}
+
+/* product = basis . folded. The four quarters of the lines differ only in the signs of quarters of the columns. */
+TARGET static void unfold(const int16_t *basis, const int16_t *restrict folded, size_t lines, int32_t *product) {
+    const size_t tiles = lines / QUARTERS / TILE_LINES;
+    for (Tile *out = (Tile *)product; out < (Tile *)product + tiles; out++) {
+        Tile parts[QUARTERS] = {0};
+        SHOAL_UNROLL_ALL for (size_t k = 0; k < RANK; k += 2, basis += 2 * TILE_LINES) {
+            add_pair(&parts[k / (RANK / QUARTERS)], basis, folded + k);
+        }
+        const Tile a = parts[0] + parts[1], b = parts[0] - parts[1], c = parts[2] + parts[3], d = parts[2] - parts[3];
+        out[0] = a + c, out[tiles] = b + d, out[2 * tiles] = a - c, out[3 * tiles] = b - d;
+    }
 }
 
 TARGET static void multiply_gate_up(const ShoalPiece *piece, int32_t *accumulators) {
@@ -53,7 +70,7 @@ TARGET SHOAL_INLINE int activate(const ShoalPiece *piece, const int32_t *accumul
 
 /* Unfolds a row's total a limb at a time, which spoils it, and packs that. Returns the end of what it wrote.
  */
-TARGET static uint8_t *write_sum(const uint8_t *basis, int64_t *total, size_t lines, int32_t *dots,
+TARGET static uint8_t *write_sum(const int16_t *basis, int64_t *total, size_t lines, int32_t *dots,
                                  void *room, uint8_t *packed) {
     const int64_t unit = 1 << LIMB_BITS;
     int16_t limbs[64 / LIMB_BITS + 1][RANK];
@@ -92,7 +109,7 @@ TARGET static void compute(const ShoalCall *call, void *scratch, FoldedResult *r
     int32_t *vector = shoal_carve(&next, shoal_call_room_bytes(call));
     uint8_t *room = shoal_carve(&next, 2 * shoal_call_room_bytes(call));
     int8_t *values = shoal_carve(&next, intermediate);
-    const uint8_t *down_basis = ((const FoldedHolder *)call->holders[0])->down_basis;
+    const int16_t *down_basis = ((const FoldedHolder *)call->holders[0])->down_basis;
     const bool wants_sums = call->wants & SHOAL_WANTS_SUMS;
     const ShoalPiece *piece = call->pieces, *end = piece + call->piece_count;
     for (size_t row = 0; row < call->rows; row++) {

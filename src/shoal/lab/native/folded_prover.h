@@ -205,6 +205,8 @@ TARGET static void prove_first_round(Progress *g, Field *left, Field *right, Fie
         for (size_t i = start; i < start + BLOCK; i++) {
             const Field rise = loose_minus(left[half + i], left[i]);
             left[half + i] = plus_times(element(0, 0), &factors[i - start], rise);
+        }
+        for (size_t i = start; i < start + BLOCK; i++) {
             rises = accumulate(rises, left[half + i], loose_minus(right[half + i], right[i]));
         }
         square = plus(square, times(*weights, value_of(rises)));
@@ -224,10 +226,12 @@ TARGET static void prove_high_round(Progress *g, Field *left, Field *right, Fiel
         Total products = {0}, rises = {0};
         for (size_t i = start; i < start + BLOCK; i++) {
             products = accumulate(products, left[i], right[i]);
+        }
+        constant = plus(constant, times(*weights, value_of(products)));
+        for (size_t i = start; i < start + BLOCK; i++) {
             rises = accumulate(rises, loose_minus(left[half + i], left[i]),
                                loose_minus(right[half + i], right[i]));
         }
-        constant = plus(constant, times(*weights, value_of(products)));
         square = plus(square, times(*weights, value_of(rises)));
     }
     say_round(g, sum_of_lanes(constant), sum_of_lanes(square), point);
