@@ -94,3 +94,10 @@ def test_a_way_that_no_reply_can_have_taken_is_not_shown_as_measured(call_s):
     fields = layer_fields(both, EMULATED._replace(call_s=call_s), 10)
     assert fields["layer_parts_ms"]["to_devices"] is None
     assert [field for field in FIELDS if fields[field] is None] == ["layer_devices_ms", "layer_network_ms"]
+
+
+def test_no_part_is_negative_when_the_dispatchers_timed_slower_replies_than_the_engines():
+    slower = DISPATCHER | {"reply_seconds_total": 3 * DISPATCHER["reply_seconds_total"]}
+    fields = layer_fields(readings("c0/engine-0", ENGINE) + readings("c0/dispatcher-0", slower), EMULATED, 10)
+    assert fields["layer_parts_ms"]["to_dispatchers"] is None
+    assert [field for field in FIELDS if fields[field] is None] == ["layer_network_ms"]

@@ -39,16 +39,18 @@ def layer_fields(
     at_devices = at_dispatcher - queued - tick - to_devices - lag
     # Else calls were lost, or the ramp's or prompts' calls queued for far longer than the timed replies'.
     is_known = to_devices >= 0 and at_devices >= 0
+    # Else the two sides timed other replies, as when a backlog drains, or prompts' frames waited longer.
+    is_way_known = to_dispatchers >= 0
     return {
         "layer_ms": away + in_engine,
         "layer_devices_ms": at_devices if is_known else None,
         "layer_coordinators_ms": in_engine + queued + 2 * tick,
-        "layer_network_ms": to_dispatchers + to_devices if is_known else None,
+        "layer_network_ms": to_dispatchers + to_devices if is_known and is_way_known else None,
         "layer_emulator_ms": lag,
         "layer_parts_ms": {
             "in_engine": in_engine,
             "in_dispatcher": queued + 2 * tick,
-            "to_dispatchers": to_dispatchers,
+            "to_dispatchers": to_dispatchers if is_way_known else None,
             "to_devices": to_devices if is_known else None,
         },
     }
