@@ -5,7 +5,7 @@ import ctypes
 
 import psutil
 
-LOOK_S = 3.0
+LOOK_S, LOOKS = 3.0, 2  # A look can take a millisecond. Memory that is used again between two stays.
 SLACK_BYTES = 32 << 20  # Trimming breaks up huge pages, so it is not done for less.
 
 
@@ -26,11 +26,11 @@ async def give_back_forever() -> None:
         memory, heap = process.memory_info(), libc.mallinfo2()
         return int(memory.rss - memory.shared - heap.uordblks - heap.hblkhd)
 
-    least_bytes = unexplained_bytes()
+    least_bytes, looks = unexplained_bytes(), 0
     while True:
         await asyncio.sleep(LOOK_S)
-        if (size_bytes := unexplained_bytes()) > least_bytes + SLACK_BYTES:
+        least_bytes = min(least_bytes, size_bytes := unexplained_bytes())
+        looks = looks + 1 if size_bytes > least_bytes + SLACK_BYTES else 0
+        if looks == LOOKS:
             libc.malloc_trim(0)
-            least_bytes = unexplained_bytes()
-        else:
-            least_bytes = min(least_bytes, size_bytes)
+            least_bytes, looks = unexplained_bytes(), 0
