@@ -38,7 +38,7 @@ REDIAL_S = (0.1, 0.4)
 
 _LENGTH = struct.Struct("<I")
 _LENGTH_BYTES = _LENGTH.size
-_encode = msgspec.msgpack.Encoder().encode
+_encode_into = msgspec.msgpack.Encoder().encode_into
 _UNENCODABLE = ValueError, OverflowError, TypeError, msgspec.EncodeError
 
 
@@ -139,17 +139,20 @@ class Link(asyncio.Protocol):
 
     def flush(self) -> None:
         self._has_written = True
+        frame = bytearray(_LENGTH_BYTES)
         try:
-            body = _encode(self.outbox)
+            _encode_into(self.outbox, frame, _LENGTH_BYTES)
         except _UNENCODABLE:
-            body = _encode([sent for message in self.outbox for sent in self._sendable(message)])
+            sendable = [sent for message in self.outbox for sent in self._sendable(message)]
+            _encode_into(sendable, frame, _LENGTH_BYTES)
         self.outbox.clear()
         if not self._transport.is_closing():
-            self._transport.write(_LENGTH.pack(len(body)) + body)
+            _LENGTH.pack_into(frame, 0, len(frame) - _LENGTH_BYTES)
+            self._transport.write(frame)
 
     def _sendable(self, message: Message) -> Sequence[Message]:
         try:
-            _encode(message)
+            _encode_into(message, bytearray())
         except _UNENCODABLE as error:  # Its text may quote a chat.
             log.error("a %s could not be encoded: %s", type(message).__name__, type(error).__name__)
             if (instead := message.if_unsendable()) is None:
@@ -188,9 +191,9 @@ class Link(asyncio.Protocol):
         if self.open and not self._inbox:
             size = len(data) - _LENGTH_BYTES
             if size < 0 or size != _LENGTH.unpack_from(data)[0]:  # Nearly every read is one whole frame.
-                self._inbox += data[self._read_frames(data) :]
+                self._inbox += memoryview(data)[self._read_frames(data) :]
             else:
-                self._deliver(self._decode(data[_LENGTH_BYTES:]))
+                self._deliver(self._decode(memoryview(data)[_LENGTH_BYTES:]))
             return
         self._inbox += data
         if not self._awaited_token or self._read_token():
