@@ -57,7 +57,7 @@ def _tiled_basis(lines: int) -> NDArray[np.int16]:
 
 def _unfold(signs: Bytes, lines: int) -> Bytes:
     """[experts, columns] -> [experts, lines, columns]"""
-    basis = np.concatenate([_basis(lines) * each.repeat(RANK // QUARTERS) for each in QUARTERS_SIGNS])
+    basis: Bytes = np.concatenate([_basis(lines) * each.repeat(RANK // QUARTERS) for each in QUARTERS_SIGNS])
     return np.tile(basis, signs.shape[1] // RANK) * signs[:, None, :]
 
 
