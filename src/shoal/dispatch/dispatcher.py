@@ -347,7 +347,7 @@ class Dispatcher:
         self._planner.free_pools(now)
 
     def _learn(self, now: float) -> None:
-        calls, self._learn_at = self._tables.calls, now + self._long_unit_s
+        calls, self._learn_at = self._tables.calls, now + max(self._long_unit_s, self._rules.least_lesson_s)
         if len(answered := np.flatnonzero(calls.took_s > 0)):
             is_fair = (calls.sent_at[answered] > self._timeouts.stalled_until) & ~calls.misleads[answered]
             fair = answered[is_fair]
@@ -366,7 +366,7 @@ class Dispatcher:
             pool, lacks_holders = policy.pool, policy.pool.ranking.lacks_holders
             is_urgent = pool.has_changed and (lacks_holders or pool.waiting_replies)
             is_due = (
-                (self._tables.rows.in_use and pool.has_work)
+                (self._tables.rows.in_use and pool.is_busy)
                 or pool.has_changed
                 or now > pool.arranged_at + rules.round_s
             )

@@ -14,8 +14,10 @@ class Rules:
     least_turn_s: float = 2e-4  # Of work that no reply waits for, between two looks at the sockets.
     serves_a_unit: float = 16.0  # While rows wait, all that waits is offered to holders.
     steps_a_unit: float = 3.0  # Sums are held against their proofs, and proofs are dealt.
+    least_lesson_s: float = 0.025  # Paces are learned once a unit, but that costs as much as ten calls.
     review_s: float = 0.2  # Pools are arranged, tables swept, and engines and the market told.
     round_s: float = 1.0  # Devices are looked after, and credit is stored.
+    busy_rows: int = 16  # With fewer in a review, and none that wait, a pool is arranged once a round.
     memory_units: float = 16.0  # Of a pool's rates.
     least_unit_s: float = 0.005  # A call costs both ends too much for batches to be any shorter.
     next_door_s: float = 0.001  # No round trip over the internet is this short.
@@ -155,6 +157,8 @@ class Rules:
         def towards(calm: float, crowded: float) -> float:
             return calm + share * (crowded - calm)
 
+        if not share:
+            return self
         return replace(
             self,
             deadline_stretch=towards(self.deadline_stretch, self.crowded_stretch),

@@ -17,6 +17,7 @@ from shoal.dispatch.tables import Ints, Tables, Wait
 MakePolicy = Callable[[Pool, Tables, Caller, Rules], Policy]
 # Work that lets frames be read at each `yield`, and is sent the time when it goes on.
 Parts = Generator[None, float, None]
+Waiting = list[tuple[Policy, Ints, int]]  # Each pool's first rows, in order, and how many wait in all.
 NO_ROWS, EVERY_ROW = (np.zeros(0, np.int64), 0), 1 << 31
 
 
@@ -30,6 +31,7 @@ class Planner:
         self._tables, self._rules, self._make_policy = tables, rules, make_policy
         self._with_new_rows: dict[Policy, None] = {}
         self._opened, self._prompts_may_go = 0, True
+        self._waited = {wait: set[int]() for wait in Wait}  # Pools' numbers.
         self._closed: list[Pool] = []  # Their holders are leaving.
         self.served_at = 0.0
 
@@ -79,6 +81,8 @@ class Planner:
             policy.serve_new(now, self._prompts_may_go)
             if policy.pool.waiting_replies or policy.pool.waiting_prompts:
                 self.rows_wait = True
+                self._waited[Wait.REPLY_SUMS].add(policy.pool.number)
+                self._waited[Wait.PROMPT_SUMS].add(policy.pool.number)
         self._with_new_rows.clear()
 
     def serve_waiting(self, now: float) -> Parts:
@@ -88,8 +92,9 @@ class Planner:
         for policy, replies, _ in self._waiting(Wait.REPLY_SUMS):
             self.queued_s += len(replies) * waited_s
             policy.pool.waiting_replies = len(replies) and policy.serve_replies(replies, now)
+            self.rows_wait |= bool(policy.pool.waiting_replies)
+        self.intake.before_deal()
         for policy, proofs, _ in self._waiting(Wait.ANY_PROOFS):
-            self.intake.before_deal()
             if len(proofs):
                 policy.deal(proofs, now)
             else:
@@ -97,20 +102,33 @@ class Planner:
             while policy.dealt:
                 now = yield
                 policy.send_dealt(now)
-        # One serve looks at only so many, so that a backlog costs little. But it skips those that are stuck.
-        are_stuck = any(policy.pool.ranking.lacks_holders for policy in self.policies.values())
-        most = EVERY_ROW if are_stuck else self._rules.most_rows_a_serve + self._rules.most_passed_over
         self._prompts_may_go = not self.intake.is_full
-        for policy, prompts, count in self._waiting(Wait.PROMPT_SUMS, most * self._prompts_may_go):
+        for policy, prompts, count in self._waiting_prompts():
             pool, policy.is_cut_short = policy.pool, False
             pool.waiting_prompts = (
                 count - len(prompts) + (len(prompts) and policy.serve_prompts(prompts, now))
             )
             self.is_cut_short |= policy.is_cut_short
-            self.rows_wait |= bool(pool.waiting_replies or pool.waiting_prompts)
+            self.rows_wait |= bool(pool.waiting_prompts)
 
-    def _waiting(self, wait: Wait, most: int = EVERY_ROW) -> list[tuple[Policy, Ints, int]]:
-        """Each pool's first rows, in order, and how many wait in all."""
+    def _waiting_prompts(self) -> Waiting:
+        """A serve looks at only the first few, so that a backlog costs little. But it skips stuck ones."""
+        if not self._prompts_may_go:
+            return self._waiting(Wait.PROMPT_SUMS, 0)
+        found = self._waiting(Wait.PROMPT_SUMS, self._rules.most_rows_a_serve + self._rules.most_passed_over)
+        if any(count > len(rows) and policy.pool.ranking.lacks_holders for policy, rows, count in found):
+            found = [*self._waiting(Wait.PROMPT_SUMS), *(each for each in found if not each[2])]
+        return found
+
+    def _waiting(self, wait: Wait, most: int = EVERY_ROW) -> Waiting:
+        """Of the pools whose rows wait, or did the last time."""
         found = _kernels.find_waiting(self._tables.bound, wait, most)
+        if not (found or self._waited[wait]):
+            return []
         by_pool = {number: (np.frombuffer(rows, np.int64), count) for number, rows, count in found}
-        return [(policy, *by_pool.get(policy.pool.number, NO_ROWS)) for policy in self.policies.values()]
+        numbers, self._waited[wait] = self._waited[wait] | by_pool.keys(), set(by_pool)
+        return [
+            (policy, *by_pool.get(policy.pool.number, NO_ROWS))
+            for policy in self.policies.values()
+            if policy.pool.number in numbers
+        ]

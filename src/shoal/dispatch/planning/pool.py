@@ -125,6 +125,13 @@ class Pool:
         )
 
     @property
+    def is_busy(self) -> bool:
+        rows = max(self.rows_sent, self.rows_per_s * self._rules.review_s)
+        return bool(
+            rows >= self._rules.busy_rows or self.waiting_replies or self.waiting_prompts or self.queued.any()
+        )
+
+    @property
     def is_empty(self) -> bool:
         return not self._holders
 
