@@ -1,10 +1,11 @@
 """The store's three members under the calls of 80 coordinators, 250,000 devices and 25,000 chats.
 
-    python -m benchmarks.growth.store
+    python -m benchmarks.growth.store [FLEETS]
 
 Three real coordinators take all requests, each with an id, on engines that compute nothing. Further
-processes make the calls of 320 dispatchers and 77 stewards, each on connections of its own. It needs about
-sixteen cores. journal/growth.md has the figures.
+processes make the calls of 320 dispatchers and 77 stewards, each on connections of its own. With several
+fleets, each further one has an election, a leader's rounds and a card. It needs about sixteen cores.
+ journal/growth.md has the figures.
 """
 
 import asyncio
@@ -13,6 +14,7 @@ import logging
 import multiprocessing
 import os
 import random
+import sys
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
@@ -29,22 +31,27 @@ from benchmarks.front.cost import Load
 from benchmarks.front.three_fronts import three_fronts
 from benchmarks.growth import size
 from shoal.cluster import bans
-from shoal.cluster.state import overwrite, round_s
+from shoal.cluster.fleets import Figures, Fleet
+from shoal.cluster.publication import read_choice
+from shoal.cluster.state import MEMBERS_PREFIX, overwrite, round_s
 from shoal.cluster.stores import open_guarded
 from shoal.config.settings import Settings
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.service import DispatcherService
 from shoal.ledger.writer import CreditWriter
+from shoal.steward.cards import Cards
 from shoal.steward.identity_sync import IdentitySync
 from shoal.store import cadence
 from shoal.store.base import StoreAway
 from shoal.store.election import KEY, Election
+from shoal.store.fleets import MAIN, FleetStore, prefix_of
 
+FLEETS = [MAIN, *(f"fleet-{index}" for index in range(1, int(sys.argv[1]) if sys.argv[1:] else 1))]
 PROCESSES, WARM_S, MEASURE_S = 10, 30.0, 15.0
 DISPATCHERS = len(size.processes("dispatcher"))
 HOLES_PER_S = 1 / 60  # Of a device.
 BEAT_BYTES, STATE_BYTES = 2000, 64_000
-STEWARDS_ROUND_S = round_s(Mock(members=size.COORDINATORS))
+STEWARDS_ROUND_S = round_s(Mock(all_members=size.COORDINATORS))
 
 done: list[tuple[str, float]] = []  # What this process has had confirmed, and when.
 
@@ -71,17 +78,33 @@ async def dispatch(settings: Settings, index: int) -> None:
     await DispatcherService.commit_forever(owner, Mock())
 
 
+async def lead(store, fleet: str, election: Election) -> None:
+    own, cards = FleetStore(store, fleet), Cards(store, fleet, ())
+    while True:
+        with contextlib.suppress(StoreAway):
+            if election.epoch:
+                await store.get(f"{KEY}/state")
+                await asyncio.gather(read_choice(own), own.scan(MEMBERS_PREFIX), cards.read(STEWARDS_ROUND_S))
+                await cards.write(Fleet(fleet), Figures)
+        await cadence.rest(STEWARDS_ROUND_S)
+
+
 async def steward(settings: Settings, name: str, tasks: asyncio.TaskGroup) -> None:
     """Under keys of its own, so that the real map names only processes that exist."""
     await asyncio.sleep(random.uniform(0, WARM_S / 2))
-    store = open_guarded(settings := as_of(settings, name), may_name=False)
+    fleet = FLEETS[size.COORDINATORS.index(name) % len(FLEETS)]
+    store = open_guarded(settings := replace(as_of(settings, name), fleet=fleet), may_name=False)
     mark_sync = IdentitySync(store, settings, 0)
     mark_sync.coordinators = size.COORDINATORS
-    tasks.create_task(Election(store, name).run())
+    election, edition = Election(FleetStore(store, fleet), name), None
+    key = f"{KEY}/{name}" if fleet == MAIN else prefix_of(fleet) + MEMBERS_PREFIX + name
+    tasks.create_task(election.run(rest=cadence.rest))
     tasks.create_task(mark_sync.run())
+    if fleet != MAIN:
+        tasks.create_task(lead(store, fleet, election))
     while True:
         with contextlib.suppress(StoreAway):
-            await overwrite(store, f"{KEY}/{name}", name.encode().ljust(BEAT_BYTES))
+            edition = await overwrite(store, key, name.encode().ljust(BEAT_BYTES), edition)
             await mark_sync.read([f"{KEY}/state", bans.KEY])
             done.append(("heartbeats", time.monotonic()))
         await cadence.rest(STEWARDS_ROUND_S)

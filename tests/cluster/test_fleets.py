@@ -7,9 +7,10 @@ import aiohttp
 import pytest
 from openai import AsyncOpenAI
 
+from shoal.deploy.local import SHOAL, ProcessGroup
 from shoal.model.toy import make_toy
 from tests.cluster.sites import shoal
-from tests.clusters import TIMEOUT_S, Cluster, chat, chat_body, reference_reply, status_when
+from tests.clusters import TIMEOUT_S, Cluster, chat, chat_body, eventually, reference_reply, status_when
 
 pytestmark = pytest.mark.cluster
 NAMES = "shoal-toy", "shoal-toy-2"
@@ -83,3 +84,28 @@ async def test_the_status_shows_each_fleet_and_a_publish_must_say_which_it_is_fo
     assert "is serving" in await asyncio.to_thread(shoal, *publish, "--fleet", "model-2")
     fleets = (await status_when(cluster.url))["fleets"]
     assert len({each["serving"] for each in fleets}) == 2
+
+
+async def test_a_closed_fleet_takes_only_invited_devices_and_its_invitation_is_no_key_for_chats(up, tmp_path):
+    cluster = up("--workers", 1, private=True, closed=True)
+    body = chat_body(1) | {"model": "shoal-toy:closed"}
+    assert await chat(cluster.url, body, {"Authorization": f"Bearer {cluster.key}"}) == cluster.expected(body)
+    config = cluster.folder / "c0" / "shoal.toml"
+    invitation = (await asyncio.to_thread(shoal, "fleet", "invite", "main", "--config", config)).split("=")[1]
+    assert (await post(cluster.url, body, {"Authorization": f"Bearer {invitation}"}))[0] == 401
+    alias = cluster.url.replace("127.0.0.1", "LOCALHOST")  # No key is found under that name.
+    uninvited, invited = (
+        ProcessGroup(
+            [*SHOAL, "worker", f"{alias}#key={key}", "--budget=1GB", f"--dir={tmp_path / key}"],
+            tmp_path / f"{key}.log",
+        )
+        for key in (cluster.key, invitation)
+    )
+    try:
+        uninvited.start()
+        invited.start()
+        await eventually(lambda: "its fleet closed" in uninvited.log.read_text())
+        await status_when(cluster.url, lambda status: status["devices"] == 2)
+    finally:
+        uninvited.kill()
+        invited.kill()

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import re
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -256,7 +257,9 @@ class LoopbackCluster:
         if index:
             defaults["fleet"] = f"model-{index + 1}"
         if repeats := names[:index].count(names[index]):  # As two toys do.
-            defaults["served_model_name"] = f"{names[index]}-{repeats + 1}"
+            defaults["served_model_name"] = re.sub(
+                r"[^\w./-]", "-", f"{names[index]}-{repeats + 1}", flags=re.ASCII
+            )
         defaults["private"] = self._wishes.settings.get("api_keys") is not False
         if not is_toy(model) and "cores" not in self._wishes.settings:
             count = 2 if usable_cores() >= CORES_FOR_TWO * self._choices.coordinators * len(names) else 1

@@ -254,15 +254,17 @@ def round_s(state: State | None) -> float:
     if state is None:
         return 0.1
     # Several coordinators may wait days for their first model, and a shared store pays for each visit.
-    awaits_publish = state.wanted is None and len(state.members) > 1 and not state.unfit
+    awaits_publish = state.wanted is None and len(state.all_members) > 1 and not state.unfit
     if not (state.map.serving or awaits_publish):
         return 0.1
-    return 0.5 if len(state.members) < MANY_COORDINATORS else 1.0
+    return 0.5 if len(state.all_members) < MANY_COORDINATORS else 1.0
 
 
-async def overwrite(store: Store, key: str, value: bytes) -> bool:
-    """False if another writer came between."""
-    record = await store.peek(key)  # If it is stale, the write fails.
-    if record is None:
-        return (await store.put_if_absent(key, value)).value == value
-    return await store.cas(key, record.edition, value)
+async def overwrite(store: Store, key: str, value: bytes, edition: int | None = None) -> int | None:
+    """Returns the new edition, which saves the next call a read. None if another writer came between."""
+    if edition is None:
+        if (record := await store.peek(key)) is None:  # If it is stale, the write fails.
+            record = await store.put_if_absent(key, value)
+            return record.edition if record.value == value else None
+        edition = record.edition
+    return edition + 1 if await store.cas(key, edition, value) else None

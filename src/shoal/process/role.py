@@ -138,9 +138,7 @@ class Role:
     @property
     def devices_key(self) -> str | None:
         """What a device must have to join here."""
-        return self.cluster_key or (
-            self.secrets.invitation(self.settings.fleet) if self.settings.closed else None
-        )
+        return self.secrets.invitation(self.settings.fleet) if self.settings.closed else self.cluster_key
 
     def secret(self, purpose: str) -> bytes:
         """The same on every coordinator. A rotation changes it, but for `secrets.LASTING_PURPOSES`."""

@@ -206,9 +206,14 @@ def supervise(config: Path, bootstrap: bool) -> None:
 async def _offering_key(settings: Settings, secret: secrets.Secrets, running: Awaitable[None]) -> None:
     """The supervisor offers it, since it holds the fronts' port while any role restarts."""
     async with contextlib.AsyncExitStack() as offers:
-        if settings.private and settings.count("front"):
-            for url in {settings.local_url, local_key.by_address(settings.url)}:
+        for url in (
+            {settings.local_url, local_key.by_address(settings.url)} if settings.count("front") else ()
+        ):
+            if settings.private:
                 await offers.enter_async_context(local_key.offering(secret.cluster_key, url))
+            if settings.closed:  # Its owner's own workers count as invited.
+                invitation = secret.invitation(settings.fleet)
+                await offers.enter_async_context(local_key.offering(invitation, url + local_key.INVITATION))
         await running
 
 

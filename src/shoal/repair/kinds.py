@@ -77,6 +77,10 @@ async def _account(mending: Mending, key: str) -> bytes:
     lost = "its key is" if earlier else "its key and limits are"
     mending.tell(key, f"{lost} lost: run `shoal keys rotate {name}`, unless you had revoked it")
     account = msgspec.json.decode(earlier)["account"] if earlier else {"name": name}
+    saved = state.read_saved(mending.settings.dir)
+    if not earlier and saved and any(fleet.is_closed for fleet in saved.fleets):
+        mending.tell(key, "it may have been for closed fleets only, and now is: `--any-fleet` undoes that")
+        account["closed_only"] = True
     return keys.suspended(msgspec.json.encode({"account": account, "key_hash": NOBODYS_KEY}), "repair")
 
 

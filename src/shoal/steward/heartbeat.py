@@ -37,6 +37,7 @@ class CoordinatorHeartbeat:
         self._origin_gbit = role.settings.origin_gbit
         self._running: dict[int, list[str]] = {}  # By engine: the versions that have chats.
         self._contexts: dict[int, dict[str, int]] = {}  # By engine and version.
+        self._edition: int | None = None
         self._is_trial: bool | None = None
         self._watchers = [
             Dialer(
@@ -53,7 +54,12 @@ class CoordinatorHeartbeat:
     async def beat(self, state: State | None, spread_s: float = 0.0) -> None:
         if self._is_trial is None:
             self._is_trial = await trials.is_trial(self._role.settings.dir, self._store)
-        await overwrite(self._store, self._key, msgspec.msgpack.encode(self._member(state, spread_s)))
+        value, last, self._edition = (
+            msgspec.msgpack.encode(self._member(state, spread_s)),
+            self._edition,
+            None,
+        )
+        self._edition = await overwrite(self._store, self._key, value, last)
 
     def _member(self, state: State | None, spread_s: float = 0.0) -> CoordinatorRecord:
         settings = self._role.settings

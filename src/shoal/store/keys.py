@@ -31,7 +31,9 @@ def revoked(name: str) -> bytes:
     return msgspec.json.encode({"account": {"name": name}, _VALID: None})
 
 
-def ended(value: bytes, stamp: int, by_operator: bool, has_successor: bool = False) -> bytes:
+def ended(
+    value: bytes, stamp: int, by_operator: bool, has_successor: bool = False, closed_only: bool = False
+) -> bytes:
     """An account's record, without a key from before that stamp.
 
     Once the operator has changed a volunteer's account, no key that the volunteer asks for counts.
@@ -39,6 +41,8 @@ def ended(value: bytes, stamp: int, by_operator: bool, has_successor: bool = Fal
     fields = _fields(value)
     is_older = msgspec.convert(fields.get("since", 0), int) < stamp
     is_volunteers = fields.get("credit") is not None
+    if closed_only and is_older:
+        fields["account"] = msgspec.convert(fields["account"], dict[str, object]) | {"closed_only": True}
     if by_operator and (is_older or is_volunteers):
         key = REPLACED if has_successor and (fields.get(_VALID) or fields.get(_SUSPENDED)) else None
         return msgspec.json.encode(fields | {_VALID: key, _SUSPENDED: None, "credit": None})

@@ -22,11 +22,13 @@ REPLY_REVISION = 9
 Kind = Literal["chat", "completion", "response", "message"]
 Verbosity = Literal["low", "medium", "high"]
 
+CLOSED = ":closed"  # After a model's name or version. Only a closed fleet may see that request.
 _VERSION = re.compile(r"[0-9a-f]{12,64}")
 
 
 def version_in(name: str) -> str | None:
-    return name.lower() if _VERSION.fullmatch(name.lower()) else None
+    bare = name.lower().removesuffix(CLOSED)
+    return bare if _VERSION.fullmatch(bare) else None
 
 
 class Tools(msgspec.Struct, frozen=True):

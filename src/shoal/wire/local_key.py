@@ -16,6 +16,7 @@ import sys
 from collections.abc import AsyncIterator
 
 TIMEOUT_S = 5.0
+INVITATION = "/join"  # After a closed coordinator's URL.
 _CALLER = struct.Struct("iII")  # Its process, user and group.
 
 

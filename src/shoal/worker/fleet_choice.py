@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 import time
 from collections.abc import Awaitable, Callable
@@ -15,6 +16,7 @@ URLS_TRIED = 2
 AS_NEAR_S, AS_NEAR_TIMES = 0.01, 1.25
 # A move costs downloads, so a device leaves its fleet only for a much nearer one.
 STAYS_S, STAYS_TIMES = 0.03, 2.0
+AWAITED_S = 300.0  # So that a fleet which restarts still has its devices.
 
 
 class Timed(NamedTuple):
@@ -31,22 +33,32 @@ def choose(timed: list[Timed], current: str) -> Timed:
     return next(each for each in timed if each.round_trip_s <= AS_NEAR_TIMES * best_s + AS_NEAR_S)
 
 
-async def nearest(
-    offered: list[list[str]], current: str, read: Callable[[str], Awaitable[Directory]]
-) -> Timed:
-    """Each fleet is given by its fronts' URLs. Raises OSError if none answers."""
+class FleetChoice:
+    def __init__(self, read: Callable[[str], Awaitable[Directory]]) -> None:
+        self._read = read
+        self._joined = Directory([], [])
+        self._missed_at = math.inf  # Since when that fleet has not answered.
 
-    async def time_fleet(urls: list[str]) -> Timed | None:
+    async def nearest(self, offered: list[list[str]]) -> Timed:
+        """Each fleet is given by its fronts' URLs. Raises OSError if it must wait for one."""
+        answers = await asyncio.gather(*map(self._time_fleet, offered))
+        silent = {url for urls, answer in zip(offered, answers, strict=True) if not answer for url in urls}
+        is_missed = not silent.isdisjoint(self._joined.coordinators)
+        self._missed_at = min(self._missed_at, time.monotonic()) if is_missed else math.inf
+        if not any(answers) or (is_missed and time.monotonic() - self._missed_at < AWAITED_S):
+            raise ConnectionError("no coordinator of this device's fleet answers")
+        chosen = choose(list(filter(None, answers)), self._joined.fleet)
+        self._joined = chosen.directory
+        return chosen
+
+    async def _time_fleet(self, urls: list[str]) -> Timed | None:
         for url in random.sample(urls, min(URLS_TRIED, len(urls))):
             with contextlib.suppress(OSError):
-                return min([await time_once(url) for _ in range(TRIPS)], key=lambda each: each.round_trip_s)
+                return min(
+                    [await self._time_once(url) for _ in range(TRIPS)], key=lambda each: each.round_trip_s
+                )
         return None
 
-    async def time_once(url: str) -> Timed:
-        began_s, directory = time.monotonic(), await read(url)
+    async def _time_once(self, url: str) -> Timed:
+        began_s, directory = time.monotonic(), await self._read(url)
         return Timed(time.monotonic() - began_s, url, directory)
-
-    timed = [each for each in await asyncio.gather(*map(time_fleet, offered)) if each]
-    if not timed:
-        raise ConnectionError("no coordinator of this device's fleet answers")
-    return choose(timed, current)

@@ -297,7 +297,10 @@ class Lending:
 
     async def _find_cluster_key(self) -> None:
         """It asks each time, since the key may have been replaced. Only proofs of it leave this process."""
-        found = [await local_key.ask_for(local_key.by_address(url)) for url in self._terms.urls]
+        urls = [
+            local_key.by_address(url) + end for end in (local_key.INVITATION, "") for url in self._terms.urls
+        ]
+        found = [await local_key.ask_for(url) for url in urls]
         known = [*found, self._credentials.cluster_key, self._terms.cluster_key]
         self._credentials.cluster_key = next(filter(None, known), None)
 

@@ -21,11 +21,11 @@ from shoal.system.proxies import is_on_loopback, proxy_for
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.frames import CLAIM, MAX_FRAME_BYTES, PART
 from shoal.wire.messages import Directory, Offer
-from shoal.worker import fleet_choice
 from shoal.worker.backend import Compute
 from shoal.worker.checked_gpu import CheckedGpu
 from shoal.worker.cpu import Paced
 from shoal.worker.downlink import Downlink
+from shoal.worker.fleet_choice import FleetChoice
 from shoal.worker.host import NO_RESULT, SliceCache
 from shoal.worker.network import is_stranger
 from shoal.worker.tunnel import Tunnel
@@ -159,7 +159,7 @@ class Machine:
 
         `enrol` is given each live coordinator that answers. `find_key` runs after a trial's answer too.
         """
-        self._lookups = Turns(random.choice)
+        self._lookups, self._fleet_choice = Turns(random.choice), FleetChoice(self._read_directory)
         self._inline_weights = INLINE_WEIGHTS
         if isinstance(compute, CheckedGpu):  # Its process may hang, which the event loop must not.
             self._inline_weights = 0
@@ -205,8 +205,10 @@ class Machine:
     async def _choose_fleet(self, url: str, cluster: str) -> tuple[str, Directory]:
         query = urlencode({"device": self.device, "fleet": self.wished_fleet})
         offered = (await self._read_directory(url, f"?{query}")).offered
+        if self.wished_fleet and not offered:
+            raise ConnectionError(f"{url} knows no fleet {self.wished_fleet}: see `shoal status`")
         self.cluster = cluster
-        _, url, directory = await fleet_choice.nearest(offered or [[url]], self.fleet, self._read_directory)
+        _, url, directory = await self._fleet_choice.nearest(offered or [[url]])
         return url, directory
 
     async def _read_directory(self, url: str, query: str = "") -> Directory:

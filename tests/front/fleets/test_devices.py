@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from shoal.cluster.fleets import Fleet
 from shoal.front.fleets.choice import for_device
 from shoal.wire.messages import Directory
-from shoal.worker.fleet_choice import Timed, choose
+from shoal.worker import fleet_choice
+from shoal.worker.fleet_choice import FleetChoice, Timed, choose
 from shoal.worker.machine import Machine
 
 FLEETS = [
@@ -67,5 +68,20 @@ async def test_a_worker_finds_its_fleet_from_anothers_address(rig):
             joined.add(machine.fleet)
         assert joined == {"main", "far"}
         machine.wished_fleet = "none"
-        with pytest.raises(OSError, match="404"):
+        with pytest.raises(OSError, match="no fleet none"):
             await machine.find_dispatchers()
+
+
+async def test_a_device_waits_for_its_fleet_through_a_restart_but_not_for_ever(monkeypatch):
+    async def read(url):
+        if url not in answering:
+            raise ConnectionError
+        return Directory([], [url], fleet=url)
+
+    choice, offered, answering = FleetChoice(read), [["own"], ["far"]], {"own"}
+    assert (await choice.nearest(offered)).url == "own"
+    answering = {"far"}
+    with pytest.raises(OSError):
+        await choice.nearest(offered)
+    monkeypatch.setattr(fleet_choice, "AWAITED_S", 0)
+    assert (await choice.nearest(offered)).url == "far"

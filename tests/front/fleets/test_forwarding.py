@@ -80,6 +80,13 @@ async def test_a_retry_goes_to_the_fleet_that_has_its_version(rig, id):
     assert (status, answer["system_fingerprint"]) == (200, rig.models[1].version)
 
 
+async def test_a_forwarded_request_keeps_its_deadline(rig):
+    rig.script(automatic=False)
+    async with await rig.post(chat(model="far", stream=True), X_Deadline_Seconds="600"):
+        [near], [far] = (front._completions.open for front in rig.fronts)
+        assert far.deadline_s == 600 and far.ends_s > near.ends_s - 1  # The margin is 5 s.
+
+
 async def test_a_hang_up_stops_the_far_chat(rig):
     rig.script(automatic=False)
     async with await rig.post(chat(model="far", stream=True)):

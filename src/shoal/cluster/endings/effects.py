@@ -127,10 +127,16 @@ async def _repeat_one(store: Store, entry: Entry) -> None:
                 await store.cas(key, record.edition, msgspec.msgpack.encode(fields))
         case Taken(key, value):
             await store.put_if_absent(key, value)
-        case KeyEnded(account, by_operator, has_successor):
+        case KeyEnded(account, by_operator, has_successor, closed_only):
             if by_operator and account.startswith(keys.VOLUNTEERS):  # Or it could ask for a new one.
                 await store.put_if_absent(keys.PREFIX + account, keys.revoked(account))
-            end = partial(keys.ended, stamp=entry.stamp, by_operator=by_operator, has_successor=has_successor)
+            end = partial(
+                keys.ended,
+                stamp=entry.stamp,
+                by_operator=by_operator,
+                has_successor=has_successor,
+                closed_only=closed_only,
+            )
             if (record := await store.get(keys.PREFIX + account)) and end(record.value) != record.value:
                 await update(store, keys.PREFIX + account, end)
 

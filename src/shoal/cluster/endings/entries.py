@@ -45,6 +45,7 @@ class KeyEnded(msgspec.Struct, frozen=True, tag=True):
     account: str
     by_operator: bool = True
     has_successor: bool = False  # The account got another key, so its jobs go on.
+    closed_only: bool = False  # The account was so from then on. No restore may lead it to an open fleet.
 
 
 class TermsEnded(msgspec.Struct, frozen=True, tag=True):

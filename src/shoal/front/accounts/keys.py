@@ -305,7 +305,9 @@ class Accounts:
             if (record := await self._get(name)) is None:
                 raise ApiError(404, "no_such_account", f"There is no account '{name}'.")
             account = msgspec.structs.replace(_read(record).account, **msgspec.to_builtins(limits))
-            ended = await self.endings.append(KeyEnded(name, has_successor=bool(key_hash)))
+            ended = await self.endings.append(
+                KeyEnded(name, has_successor=bool(key_hash), closed_only=account.closed_only)
+            )
             value = msgspec.json.encode(_Stored(account, key_hash, since=ended.stamp))
             if await self._store.cas(f"account/{name}", record.edition, value):
                 self._by_key.clear()

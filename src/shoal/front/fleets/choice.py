@@ -8,9 +8,9 @@ from typing import NamedTuple
 
 from shoal.cluster.fleets import Entrance, Fleet
 from shoal.cluster.state import Neighbour
-from shoal.text.body import version_in
+from shoal.store.fleets import MAIN
+from shoal.text.body import CLOSED, version_in
 
-CLOSED = ":closed"  # After a model's name.
 TRIED_IN_A_FLEET = 2
 
 
@@ -22,13 +22,21 @@ class Wish(NamedTuple):
     is_closed: bool = False
 
 
+class Home(NamedTuple):
+    """The fleet that accepted a job, as it was then. The job may outlast it."""
+
+    fleet: str = MAIN
+    model: str = ""
+    is_closed: bool = False
+
+
 def names_of(model: str) -> list[str]:
     """Some clients take what stands before a slash for the name of a provider."""
     return list(dict.fromkeys(filter(None, [model.rpartition("/")[2], model])))
 
 
 def read_wish(given: str, must_be_closed: bool, fleets: Sequence[Fleet]) -> Wish:
-    name = given.strip().casefold()
+    name = given.casefold()
     is_closed, name = must_be_closed or name.endswith(CLOSED), name.removesuffix(CLOSED)
     models = [fleet.model for fleet in fleets] if len(fleets) > 1 else []
     whole = [model for model in models if model.casefold() == name]
@@ -98,10 +106,9 @@ def for_device(device: str, own: str, fleets: Sequence[Fleet]) -> list[Fleet]:
     return [each for each in ranked if each.model == ranked[0].model]
 
 
-def keeper_of(name: str, fleets: Sequence[Fleet]) -> Fleet | None:
-    """The fleet that runs that one's jobs: itself, or while it is away the first that is like it."""
-    owner = next((fleet for fleet in fleets if fleet.name == name), None)
-    if owner is None or not owner.is_away:
-        return owner
-    alike = (fleet for fleet in fleets if (fleet.model, fleet.is_closed) == (owner.model, owner.is_closed))
-    return next((fleet for fleet in alike if not fleet.is_away), None)
+def keeper_of(home: Home, fleets: Sequence[Fleet]) -> Fleet | None:
+    """The fleet that runs a job: its own, or while that is away or forgotten, the first that is like it."""
+    live = [fleet for fleet in fleets if not fleet.is_away]
+    own = (fleet for fleet in live if fleet.name == home.fleet)
+    alike = (fleet for fleet in live if (fleet.model, fleet.is_closed) == (home.model, home.is_closed))
+    return next(own, None) or next(alike, None)

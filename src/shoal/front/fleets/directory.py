@@ -6,12 +6,13 @@ from shoal.cluster.fleets import Fleet, does_chores, read_fleets
 from shoal.front import errors
 from shoal.front.accounts.keys import Account
 from shoal.front.fleets import choice
-from shoal.front.fleets.choice import Wish
+from shoal.front.fleets.choice import Home, Wish
 from shoal.front.ids.records import patiently
 from shoal.model.format import Model
 from shoal.process.role import Role
 from shoal.store.base import Store
 from shoal.store.turns import Turns
+from shoal.text.body import CLOSED
 
 
 class Fleets:
@@ -38,11 +39,11 @@ class Fleets:
         if not given or wish.model or wish.version or not self.are_several:
             return wish
         wish = choice.read_wish(given, account.closed_only, latest := await self._latest())
-        may_be_mistyped = ":" in given and not wish.is_closed and any(each.is_closed for each in latest)
-        if may_be_mistyped and not wish.model:
-            raise errors.model_not_found(
-                f"No such model is served. Only '{choice.CLOSED}' may follow a name."
-            )
+        may_be_mistyped = (":" in given or "closed" in given.casefold()) and not (
+            wish.is_closed or wish.model
+        )
+        if may_be_mistyped and any(each.is_closed for each in latest):
+            raise errors.model_not_found(f"No such model is served. Only '{CLOSED}' may follow a name.")
         return wish
 
     def suits(self, wish: Wish, model: Model) -> bool:
@@ -64,6 +65,8 @@ class Fleets:
                 raise errors.model_not_found(
                     f"A job runs on one model, and this one's is {self.name_of(model)}."
                 )
+            if others := [each for each in choice.for_new(wish, self.all) if each.name != self.own]:
+                raise errors.Elsewhere(others[0].serving or "", f"This fleet does not serve {wish.model}.")
             raise errors.unavailable(f"its fleet does not serve {wish.model} now")
         if not model.version.startswith(wish.version):
             raise errors.model_not_found(f"That version is not served. Version {model.version} is.")
@@ -71,17 +74,24 @@ class Fleets:
     async def check_not_elsewhere(self, version: str) -> None:
         """Before a version that this fleet lacks is called gone."""
         if any(each.name != self.own for each in choice.for_retry(Wish(), version, await self._latest())):
-            raise errors.Elsewhere(version)
+            raise errors.Elsewhere(
+                version, f"The id's version, {version}, is at another fleet, which can't take it now."
+            )
 
-    def keeps(self, fleet: str) -> bool:
-        """Whether this fleet runs that one's jobs."""
-        return fleet == self.own or bool(
-            (keeper := choice.keeper_of(fleet, self.all)) and keeper.name == self.own
-        )
+    @property
+    def home(self) -> Home:
+        """For a job that this front accepts now."""
+        model = next((each.model for each in self.all if each.name == self.own), "")
+        return Home(self.own, model, self._role.settings.closed)
 
-    def closes_for(self, fleet: str) -> bool:
-        """Whether this fleet ends that one's overdue jobs, which none runs."""
-        return bool(self.all) and not choice.keeper_of(fleet, self.all) and does_chores(self.own, self.all)
+    def keeps(self, home: Home) -> bool:
+        """Whether this fleet runs a job from there."""
+        keeper = choice.keeper_of(home, self.all)
+        return self.own in (home.fleet, keeper and keeper.name)
+
+    def closes_for(self, home: Home) -> bool:
+        """Whether this fleet ends an overdue job from there, which none runs."""
+        return bool(self.all) and not choice.keeper_of(home, self.all) and does_chores(self.own, self.all)
 
     async def _latest(self) -> list[Fleet]:
         return await patiently(lambda: self._reads.ask(None, share=0))

@@ -36,7 +36,7 @@ class FleetRoutes:
             raise ApiError(
                 409, "fleet_open", f"The fleet {fleet.name} is not closed, so it needs no invitation."
             )
-        key = self._role.cluster_key or self._role.secrets.invitation(fleet.name)
+        key = self._role.secrets.invitation(fleet.name)
         return json_response({"links": [f"{each.url}/join#key={key}" for each in fleet.entrances]})
 
     async def _forget(self, request: web.Request) -> web.Response:

@@ -97,7 +97,7 @@ class Batches:
                 deadline_at_s=now_s + deadline_s,
                 ends_s=now_s + runs_s,
                 due=self._runner.clock.uptime_in(runs_s),
-                fleet=self._router.fleets.own,
+                home=self._router.fleets.home,
             )
             batch = await self._runner.accept("batch", own)
             is_new = batch.name == own.name

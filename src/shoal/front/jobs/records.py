@@ -9,10 +9,11 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.client import MAX_DEADLINE_S
-from shoal.store.fleets import MAIN
+from shoal.front.fleets.choice import Home
 from shoal.text.transcript import ChoiceAnswer
 
 JOB_BYTES = 64 << 10
+FIRST_HOME = Home()  # Of a job from before there were fleets.
 CANCELLED = "cancelled"
 
 Kind = Literal["response", "batch", "file"]
@@ -66,7 +67,7 @@ class QueueEntry(msgspec.Struct, frozen=True, gc=False):
     due: Uptime | None = None
     chat: str = ""  # What all attempts at its id count under, among their account's chats.
     minute: int = 0  # A response's.
-    fleet: str = MAIN
+    home: Home = FIRST_HOME
 
     def after(self, earlier: "QueueEntry") -> "QueueEntry":
         """News may come in any order."""
@@ -120,7 +121,7 @@ class Job(Head, frozen=True, kw_only=True):
     ends_s: float  # Nothing more is computed from then on, so that it has ended by its deadline.
     due: Uptime | None = None  # The same time, at the machine that accepted it.
     ended_s: float | None = None  # A response of a release before 0.4 has none.
-    fleet: str = MAIN  # That accepted it.
+    home: Home = FIRST_HOME
 
     @property
     def weight(self) -> int:

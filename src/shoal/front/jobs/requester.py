@@ -185,7 +185,8 @@ class Requester:
         except ApiError as error:
             if error.status != 401 or not has_started:
                 raise
-            account = Account(job.account)  # As a running chat does, it outlives its key.
+            # As a running chat does, it outlives its key.
+            account = Account(job.account, closed_only=job.home.is_closed)
         attempt = _attempt_of(job, account, progress.trace)
         attempt.is_under_way = has_started
         return await self._run(attempt, progress)

@@ -64,7 +64,8 @@ class Runner:
         fleets: Fleets,
     ) -> None:
         self.roster, self.obstacle = Roster(front, secrets.randbits(52)), obstacle
-        self.fleets, self._kept_fleets = fleets, [fleets.own]
+        self.fleets = fleets
+        self._others: list[tuple[str, str, bool]] = []  # What decides whose jobs this fleet runs.
         self.works: dict[Kind, Work] = {}
         self.tasks: dict[Name, asyncio.Task[None]] = {}
         self.writing = asyncio.Semaphore(WRITES_AT_ONCE)
@@ -166,7 +167,7 @@ class Runner:
 
         Returns its head, which is read again if its queue entry is gone.
         """
-        if not self.fleets.keeps(head.fleet):
+        if not self.fleets.keeps(head.home):
             return head
         known = self.roster.queue_entries.get(head.name)
         if known and (known.has_started or kind == "batch"):
@@ -212,9 +213,11 @@ class Runner:
 
     def tick(self) -> None:
         is_hindered, now_s = bool(self.obstacle()), time.monotonic()
-        kept = [fleet.name for fleet in self.fleets.all if self.fleets.keeps(fleet.name)] or [self.fleets.own]
-        if kept != self._kept_fleets:
-            self._kept_fleets = kept
+        others = [
+            (each.name, each.model, each.is_away) for each in self.fleets.all if self.fleets.are_several
+        ]
+        if others != self._others:
+            self._others = others
             self.roster.doubt()
         self.clock.tick(not is_hindered)
         self.roster.tick(self.roster.stays_fit(is_hindered, now_s) and not self._has_stopped, now_s)
@@ -255,7 +258,7 @@ class Runner:
 
     def _is_for_this_fleet(self, job: QueueEntry) -> bool:
         is_overdue = job.ends_s < self.clock.earliest()
-        return self.fleets.keeps(job.fleet) or (is_overdue and self.fleets.closes_for(job.fleet))
+        return self.fleets.keeps(job.home) or (is_overdue and self.fleets.closes_for(job.home))
 
     def _queue_entry(self, kind: Kind, head: Job) -> QueueEntry:
         return QueueEntry(
@@ -267,7 +270,7 @@ class Runner:
             head.ends_s,
             head.weight,
             due=head.due,
-            fleet=head.fleet,
+            home=head.home,
             chat=quota_key(Account(head.account), head.request_id) if isinstance(head, ResponseJob) else "",
             minute=head.minute if isinstance(head, ResponseJob) else 0,
         )

@@ -107,7 +107,7 @@ class Jobs:
             self._requester.count_request(account)
         await self.storage.folder_wait.check_over()
         job = await self._job_for(handler, request, account) if self._router.may_forward(request) else None
-        keeper = keeper_of(job.fleet, self._router.fleets.all) if job and job.is_open else None
+        keeper = keeper_of(job.home, self._router.fleets.all) if job and job.is_open else None
         far = await self._router.pass_on(request, [keeper]) if keeper else None
         return await handler(request, account) if far is None else far
 

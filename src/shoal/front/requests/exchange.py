@@ -34,6 +34,7 @@ EVENT_TICKS = 30  # Between signs of life.
 # OpenAI's clients show no comment or trailer. It is not the default, since a retry's body then differs from
 # the first one's (journal/seeing-the-fleet.md).
 TIMINGS_IN_BODY = "X-Timings"
+WAITED_HEADER = "X-Shoal-Waited-Seconds"  # At the front that has forwarded it.
 
 
 Outlet = TypeVar("Outlet", bound=OpenResponse)
@@ -63,6 +64,12 @@ def deadline_of(request: web.Request) -> float:
         message = f"X-Deadline-Seconds must be a number above 0 and at most {MAX_DEADLINE_S:.0f}."
         raise ApiError(400, "bad_input", message, param="X-Deadline-Seconds")
     return deadline_s
+
+
+def _waited_s(request: web.Request) -> float:
+    """A client that sends this can only shorten its own time."""
+    given = request.headers.get(WAITED_HEADER, "")
+    return float(given) if re.fullmatch(r"[0-9]{1,6}\.[0-9]{3}", given) else 0.0
 
 
 def id_of(request: web.Request) -> str | None:
@@ -95,7 +102,7 @@ class Exchange:
         self._queue, self._deadlines = queue, deadlines
         self._booking = contextlib.ExitStack()  # Of the time to end it, once it has left the queue.
         self._place: Place | None = None  # In the queue, and then in one of its slots until the reply begins.
-        self.asked_s, self._read_s = Visit.of(request).asked_s, time.monotonic()
+        self.asked_s, self._read_s = Visit.of(request).asked_s - _waited_s(request), time.monotonic()
         self.ends_s = self.asked_s + allowed_s(self.deadline_s)
         # Without a deadline of the client's, the default one begins anew whenever a chat makes progress.
         self._progressed_s = math.inf if "X-Deadline-Seconds" in request.headers else self.asked_s
@@ -167,6 +174,7 @@ class Exchange:
         task = asyncio.current_task()  # None once the block has ended.
         error: ApiError | None = None
         own_cancels = 0
+        timer: asyncio.TimerHandle
 
         def stop() -> None:
             nonlocal own_cancels
@@ -181,8 +189,17 @@ class Exchange:
                 if self.outlet:
                     self.fail(error)
 
+        def on_time() -> None:
+            nonlocal timer
+            # The other fleet's error is due now, and says more.
+            grace_s = (self.asked_s + self.deadline_s - time.monotonic()) / 2 if self.is_forwarding else 0
+            if grace_s > 0:
+                timer = asyncio.get_running_loop().call_later(grace_s, lambda: end(self._overdue()))
+            else:
+                end(self._overdue())
+
         self.end = end
-        timer = asyncio.get_running_loop().call_later(self.left_s, lambda: end(self._overdue()))
+        timer = asyncio.get_running_loop().call_later(self.left_s, on_time)
         try:
             yield
         except asyncio.CancelledError:

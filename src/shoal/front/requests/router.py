@@ -21,19 +21,22 @@ from shoal.front.requests.admission import Admission
 from shoal.front.requests.attempt import Attempt
 from shoal.front.requests.crossing import Crossings, Lost, Refused, Unsent
 from shoal.front.requests.events import EventStream, OpenResponse
-from shoal.front.requests.exchange import QUEUE_SILENT_S, Exchange
+from shoal.front.requests.exchange import QUEUE_SILENT_S, WAITED_HEADER, Exchange
 from shoal.process.role import Role
 from shoal.runtime.tracebacks import drop_locals
 
 USE_PATH = "/fleets/use"
 DEADLINE_HEADER = "X-Deadline-Seconds"
-LEAST_DEADLINE_S = 0.001
 
 T = TypeVar("T")
 
 
 def _may_pass_elsewhere(error: ApiError) -> bool:
     return error.status == 503 or error.code == "overloaded"
+
+
+def _deadline_of(request: web.Request) -> dict[str, str]:
+    return {DEADLINE_HEADER: request.headers[DEADLINE_HEADER]} if DEADLINE_HEADER in request.headers else {}
 
 
 class Router:
@@ -76,6 +79,7 @@ class Router:
         able = choice.for_new(wish, self.fleets.all)
         ways, tried = self._ways(able) if able else [None], set[Entrance | None]()
         refusals: list[ApiError] = []
+        pointer: ApiError | None = None  # The last word on where else to ask.
         while ways := [way for way in ways if way not in tried]:
             tried.add(way := ways[0])
             try:
@@ -97,11 +101,12 @@ class Router:
                 drop_locals(error)
                 if isinstance(error, errors.Elsewhere | Refused) and error.version:
                     able, refusals = choice.for_retry(wish, error.version, self.fleets.all), []
-                    ways = self._ways(able)
-                refusals.append(error)
+                    ways, pointer = self._ways(able), error
+                else:
+                    refusals.append(error)
         if None not in tried and attempt and exchange.given_id and await self._admission.stored(attempt):
             return await here()
-        raise refusals[0] if refusals else errors.fleets_away(fleet.name for fleet in able)
+        raise refusals[0] if refusals else pointer or errors.fleets_away(fleet.name for fleet in able)
 
     async def pass_on(
         self, request: web.Request, fleets: Iterable[Fleet], body: bytes = b""
@@ -113,14 +118,11 @@ class Router:
             outlets.append(await kind.open(request, headers))
             return outlets[0]
 
-        more = (
-            {DEADLINE_HEADER: request.headers[DEADLINE_HEADER]} if DEADLINE_HEADER in request.headers else {}
-        )
         for way in self._ways(fleets):
             if way is None:
                 break
             try:
-                response = await self.crossings.relay(request, way, body, more, opener)
+                response = await self.crossings.relay(request, way, body, _deadline_of(request), opener)
             except Unsent:
                 continue
             except ApiError as error:
@@ -168,8 +170,7 @@ class Router:
         exchange.trace.facts["forwarded_to"] = entrance.coordinator
         if EARLY_HEADER in exchange.request.headers:
             exchange.open_at(time.monotonic() + QUEUE_SILENT_S, EventStream, {EARLY_HEADER: "1"})
-        has_deadline = DEADLINE_HEADER in exchange.request.headers
-        more = {DEADLINE_HEADER: f"{max(exchange.left_s, LEAST_DEADLINE_S):.3f}"} if has_deadline else {}
+        more = _deadline_of(exchange.request) | {WAITED_HEADER: f"{time.monotonic() - exchange.asked_s:.3f}"}
         response = await self.crossings.relay(exchange.request, entrance, body, more, opener)
         exchange.outcome = "forwarded"
         return response

@@ -2,7 +2,7 @@
 
 import { getJson, isStranger, OWN_URL, sleep } from "../page.js";
 import { IdTaken } from "./credentials.js";
-import { nearest } from "./fleet-choice.js";
+import { FleetChoice } from "./fleet-choice.js";
 import { Line } from "./line.js";
 import { choice, inTurns, uniform } from "./random.js";
 import { Receipts, weightBytes } from "./receipts.js";
@@ -37,7 +37,7 @@ export class Volunteer {
   isSparing = false; // Then it sends one claim, and the others only once that is settled.
   #firstClaimed;
   #cluster; // The name that no rotation changes.
-  #fleet;
+  #fleetChoice = new FleetChoice();
   #lines = new Map(); // By URL. A closed one stays until it is redialled or given up.
   #nextCoordinator = inTurns();
   #nextDispatcher = inTurns();
@@ -149,8 +149,8 @@ export class Volunteer {
     if (!directory.fleet) return directory;
     this.#cluster = directory.cluster;
     const { offered } = await this.#readDirectory(coordinator, `?device=${this.#credentials.key}`);
-    return nearest(offered, this.#fleet, (url) => this.#readDirectory(url)).catch((error) => {
-      if (this.#fleet && this.#fleet !== directory.fleet) throw error;
+    return this.#fleetChoice.nearest(offered, (url) => this.#readDirectory(url)).catch((error) => {
+      if (this.#fleetChoice.joined) throw error;
       return directory;
     });
   }
@@ -158,8 +158,8 @@ export class Volunteer {
   async #lookAround() {
     try {
       const coordinator = this.#nextCoordinator([OWN_URL, ...this.#fronts]);
-      const { dispatchers, coordinators, cluster, renamed, fleet } = await this.#findFleet(coordinator);
-      [this.#cluster, this.nameInWelcomes, this.#fleet] = [cluster, renamed ?? cluster, fleet];
+      const { dispatchers, coordinators, cluster, renamed } = await this.#findFleet(coordinator);
+      [this.#cluster, this.nameInWelcomes] = [cluster, renamed ?? cluster];
       if (coordinators.length) this.#fronts = coordinators; // The trial of a restore names none.
       this.#attestation = await this.#credentials.fetchAttestation().catch((error) => {
         if (error instanceof IdTaken || !this.#attestation) throw error;
