@@ -19,6 +19,7 @@ from checks.findings import JOB_CHECKS
 from checks.fleet import ROOT, Fleet, debts_folder, plan_droughts
 from checks.greed import Greed
 from checks.jobs import JobClients
+from checks.layouts import LAYOUTS
 from checks.local import CHECKS, FAULTS, PRIVATE, Run, model_folders
 from checks.payer import Payer
 from checks.records import Journal, Unsought, now_ms
@@ -57,6 +58,9 @@ def main() -> None:
 @_seconds
 @_out
 @click.option("--users", default=16)
+@click.option(
+    "--name", "names", multiple=True, hidden=True, help="Once for each model, if there are several."
+)
 @_crowd
 @_jobs
 @click.option(
@@ -78,6 +82,7 @@ def clients(
     seconds: float,
     out: Path,
     users: int,
+    names: tuple[str, ...],
     crowd: int,
     jobs: bool,
     api_keys: tuple[str, ...],
@@ -88,7 +93,7 @@ def clients(
 
     async def record(journal: Journal) -> None:
         async with open_session(ca, reuse=False) as session, open_session(ca, reuse=True) as health:
-            common = session, journal, list(urls), list(api_keys), seed
+            common = session, journal, list(urls), list(api_keys), seed, names
             async with asyncio.TaskGroup() as group:
                 group.create_task(Clients(*common).run(users, crowd, seconds, health, ca))
                 if jobs:
@@ -96,7 +101,9 @@ def clients(
                 else:
                     journal.add(Unsought(JOB_CHECKS))
                 if payer_key and admin_key:
-                    journal.add(await Payer(session, list(urls), payer_key, seed).run(seconds, admin_key))
+                    journal.add(
+                        await Payer(session, list(urls), payer_key, seed, names).run(seconds, admin_key)
+                    )
                 else:
                     journal.add(Unsought(["charges"]))
 
@@ -114,6 +121,9 @@ def clients(
 @_lease
 @_fleet
 @click.option("--honest", default=10, help="Devices, beside those that misbehave.")
+@click.option(
+    "--home", "homes", multiple=True, hidden=True, help="Once for each fleet, if there are several."
+)
 def devices(
     urls: tuple[str, ...],
     ca: Path | None,
@@ -124,6 +134,7 @@ def devices(
     lease_s: float,
     fleet: str,
     honest: int,
+    homes: tuple[str, ...],
 ) -> None:
     """Be the cluster's whole fleet."""
 
@@ -131,7 +142,9 @@ def devices(
         until = now_ms() + int(seconds * 1000)
         folders, droughts = list(map(str, models)), plan_droughts(now_ms(), until)
         ca_file, debts = str(ca) if ca else None, str(debts_folder(out, seed))
-        plan = Plan("", list(urls), ca_file, scratch, debts, folders, seed, until, droughts, fleet)
+        plan = Plan(
+            "", list(urls), ca_file, scratch, debts, folders, seed, until, droughts, fleet, list(homes)
+        )
         async with open_session(ca, reuse=True) as session:
             await Fleet(plan, out / f"devices-{seed}", journal, lease_s).run(honest, session)
 
@@ -184,11 +197,12 @@ def surge(urls: tuple[str, ...], ca: Path | None, seed: int, out: Path, herd: in
 @main.command()
 @click.argument("model", type=_existing)
 @_urls
-def publish(model: Path, urls: tuple[str, ...]) -> None:
+@click.option("--fleet", "to", hidden=True, help="Its name, if there are several.")
+def publish(model: Path, urls: tuple[str, ...], to: str | None) -> None:
     """Run `shoal model publish` against one URL after another, until it succeeds."""
     for url in itertools.islice(itertools.cycle(urls), PUBLISH_TRIES):
         command = ["timeout", str(PUBLISH_TRY_S), *SHOAL, "model", "publish", str(model), "--url", url]
-        if not subprocess.run(command).returncode:
+        if not subprocess.run(command + [f"--fleet={to}"] * bool(to)).returncode:
             return
         time.sleep(1)
     raise click.ClickException("the version was never served")
@@ -218,6 +232,9 @@ def judge(folder: Path, models: tuple[Path, ...], skew_ms: int) -> None:
     "--calm-s", default=0.0, help="More seconds of load after those, without faults of coordinators."
 )
 @click.option("--faults", type=click.Choice(list(FAULTS)), default="all")
+@click.option(
+    "--fleets", "layout", type=click.Choice(list(LAYOUTS)), default="one", help="Of the coordinators."
+)
 @click.option("--herd", default=2000, help="Chats in a herd, if the faults have any.")
 @click.option("--set", "settings", multiple=True, metavar="KEY=VALUE", help="For every coordinator.")
 @click.option("--arithmetic", default=1, help="Of the models. Compact proofs need level 2.")
@@ -236,6 +253,7 @@ def local(
     jobs: bool,
     calm_s: float,
     faults: str,
+    layout: str,
     herd: int,
     settings: tuple[str, ...],
     arithmetic: int,
@@ -245,14 +263,16 @@ def local(
 ) -> None:
     """Run three coordinators here under random faults, record, and judge."""
     toy = [f"--arithmetic={arithmetic}", *(["--multi-token"] if multi_token else [])]
+    if layout != "one" and {"harm", "herd"} & set(FAULTS[faults]):
+        raise click.UsageError("several fleets need other --faults, such as nodes")
     if inside:
-        Run(out, seed, lease_s, settings, toy).play(seconds, calm_s, fleet, faults, crowd, herd, jobs)
+        Run(out, seed, lease_s, settings, toy, layout).play(seconds, calm_s, fleet, faults, crowd, herd, jobs)
         return
     if out.exists():
         raise click.ClickException(f"{out} exists, and a record is never overwritten")
     options = [f"--seed={seed}", f"--seconds={seconds}", f"--out={out}", f"--lease-s={lease_s}"]
     options += [f"--fleet={fleet}", f"--faults={faults}", f"--crowd={crowd}", f"--calm-s={calm_s}"]
-    options += [f"--herd={herd}", *toy, *(f"--set={each}" for each in settings)]
+    options += [f"--herd={herd}", f"--fleets={layout}", *toy, *(f"--set={each}" for each in settings)]
     if jobs:
         options.append("--jobs")
     if subprocess.run([*PRIVATE, *CHECKS, "local", "--inside", *options], cwd=ROOT).returncode:

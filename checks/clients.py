@@ -4,12 +4,13 @@ import asyncio
 import itertools
 import random
 import secrets
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Sequence
 from pathlib import Path
 
 import aiohttp
 
 from checks import exchange
+from checks.layouts import naming
 from checks.prompts import WORDS, Content, Prompts
 from checks.records import Attempt, Drafts, Journal, Outage, Unsought, now_ms
 from checks.stalls import Stalls, from_now
@@ -32,8 +33,15 @@ RETRIES, LAST_REVISITS = 5, 60
 
 class Clients:
     def __init__(
-        self, session: aiohttp.ClientSession, journal: Journal, urls: list[str], keys: list[str], seed: int
+        self,
+        session: aiohttp.ClientSession,
+        journal: Journal,
+        urls: list[str],
+        keys: list[str],
+        seed: int,
+        models: Sequence[str] = (),
     ) -> None:
+        self._models = models
         self._session, self._journal, self._urls, self._keys = session, journal, urls, keys
         self._revoked_key = keys[2] if len(keys) > 2 else ""
         self._rng = random.Random(seed)
@@ -183,6 +191,8 @@ class Clients:
     async def _race_contents(self) -> None:
         request = next(self._ids)
         await asyncio.gather(*(self._ask(request, self._prompts.short(), url=url) for url in self._urls))
+        request, content = f"{request}-models", self._side_prompts.short() if self._models else {}
+        await asyncio.gather(*(self._ask(request, content | {"model": name}) for name in self._models))
 
     async def _hang_up(self) -> None:
         request, content = next(self._ids), self._prompts.any()
@@ -203,6 +213,8 @@ class Clients:
             changes: list[Content] = [{"max_tokens": 3}, {"seed": 1}, {"messages": [self._prompts.message()]}]
             if self._rng.random() < 0.5:
                 await self._ask(request, content | self._rng.choice(changes), "revisit")
+            for name in (each for each in self._models if each != content["model"]):
+                await self._ask(request, content | {"model": name}, "revisit")
             await self._ask(request, content, "revisit")
 
     async def _await_recovery(self, url: str) -> None:
@@ -236,7 +248,7 @@ class Clients:
         stream = purpose in ("probe", "neighbour", "second", "herd", "long") or (
             purpose != "prying" and self._rng.random() < 0.8
         )
-        url = url or self._rng.choice(self._urls)
+        url, content = url or self._rng.choice(self._urls), naming(self._models, request) | content
         attempt = Attempt(request, url, content, stream, deadline_s, now_ms(), purpose, purpose == "prying")
         attempt.volunteer = self._volunteers
         is_other = purpose in ("prying", "neighbour") and len(self._keys) > 1

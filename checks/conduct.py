@@ -328,4 +328,5 @@ ROLES = {
     for role in (Honest, Liar, Impostor, Bluffer, Smuggler, Framer, Replayer, Quitter, Sleeper, Lapser)
 }
 ROLES |= {"creditor": Creditor, "shirker": Shirker, "prover": Honest, "gpu": Honest}
+ROLES |= {"migrant": Creditor}
 ROLES |= {"colluder": Colluder, "accomplice": Colluder, "lurker": Lurker}

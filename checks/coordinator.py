@@ -143,10 +143,10 @@ class Coordinator:
         subprocess.run(["cp", "-a", "--sparse=always", self.data, self.old_data], check=True)
         self.signal(signal.SIGCONT)
 
-    def set(self, setting: str, value: int) -> None:
+    def set(self, setting: str, value: int | str) -> None:
         others = re.sub(rf"(?m)^{setting} = .*\n", "", self.config.read_text())
         draft = self.config.with_suffix(".new")
-        draft.write_text(f"{setting} = {value}\n{others}")
+        draft.write_text(f"{setting} = {json.dumps(value)}\n{others}")
         draft.replace(self.config)
 
     def deaths(self) -> list[str]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import random
 import sys
@@ -22,8 +23,9 @@ from shoal.worker.disk_cache import DiskCache
 from shoal.worker.identity import load_identity
 from shoal.worker.line import Line
 from shoal.worker.machine import Machine, Uplink
+from shoal.worker.receipts import Receipts
 
-SETTLE_S = 60.0
+SETTLE_S, STAY_MS = 60.0, 8_000
 SMALL_ROLES = ("prover", "framer", "gpu", "accomplice", "lurker")  # These hold part of a layer.
 FLEETS = ("mixed", "whole", "small", "ring")
 LINKS = {"prover": links.FAR, "framer": links.FRAMERS, "bluffer": links.BLUFFERS, "gpu": links.PLAIN}
@@ -41,6 +43,7 @@ class Plan(msgspec.Struct):
     until: int
     droughts: list[Drought]
     fleet: str  # One of FLEETS.
+    homes: list[str] = []  # The cluster's fleets that it joins by turns. With none, the cluster chooses.
 
 
 class TappedMachine(Machine):
@@ -111,18 +114,24 @@ async def live(plan: Plan) -> None:
     async with open_session(Path(plan.ca) if plan.ca else None, reuse=True) as session:
         slice_cache = DiskCache(folder / "slices", budget_bytes, session, None)
         machine = TappedMachine(plan.role, habits, plan.urls, session, slice_cache, compute, Uplink(None))
-        worker = Worker(machine, identity.credentials(), budget_bytes, plan.role, claims_in_parts=False)
+        machine.device, receipts = identity.id, Receipts()
         async with asyncio.TaskGroup() as group:
-            tasks = [
-                group.create_task(worker.run()),
-                group.create_task(report_droughts(plan, machine)),
-            ]
+            reporting = group.create_task(report_droughts(plan, machine))
+            for machine.wished_fleet in itertools.cycle(plan.homes or [""]):
+                terms = identity.credentials(), budget_bytes, plan.role
+                worker = Worker(machine, *terms, receipts=receipts, claims_in_parts=False)
+                running = group.create_task(worker.run())
+                if len(plan.homes) < 2 or now_ms() + 2 * STAY_MS > plan.until:
+                    break
+                await sleep_until(now_ms() + STAY_MS)
+                running.cancel()  # With no goodbye, so it claims at the next fleet what this one owes.
+                await asyncio.wait([running])
             await sleep_until(plan.until)
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(worker.drain(), SETTLE_S)
             note(records.Ended(now_ms(), 0, "unsettled" if worker.unsettled else "settled"))
-            for task in tasks:
-                task.cancel()
+            running.cancel()
+            reporting.cancel()
 
 
 if __name__ == "__main__":

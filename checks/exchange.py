@@ -25,7 +25,7 @@ async def send(
     headers = {"Idempotency-Key": attempt.id, "X-Deadline-Seconds": str(attempt.deadline_s)}
     if key:
         headers["Authorization"] = f"Bearer {key}"
-    body = attempt.content | {"model": "any", "stream": attempt.stream}
+    body = {"model": "any"} | attempt.content | {"stream": attempt.stream}
     url, overdue_s = f"{attempt.url}/v1/chat/completions", attempt.deadline_s + OVERDUE_S
     # One address's handshakes wait their turn, so a herd's may take until the deadline.
     connect_s = overdue_s if attempt.purpose == "herd" else CONNECT_S

@@ -167,11 +167,12 @@ class Saboteur:
         print(f"{time.strftime('%X')} limped, {victim.name} as a whole: {limp.moves} moves", flush=True)
         self._journal.add(limp)
 
-    def strike(self, longest_s: float, await_store: Callable[[], None]) -> None:
+    def strike(self, longest_s: float, await_store: Callable[[], None]) -> Coordinator | None:
+        """Returns the coordinator whose disk it has lost, if any."""
         self._deck = self._deck or self._rng.sample(list(self._faults), len(self._faults))
         what, victim = self._deck.pop(), self._rng.choice(self._coordinators)
         seconds = min(longest_s, self._rng.choice([2, 4, 8, 14]))
-        if what.endswith(("old disk", "empty disk")):
+        if loses_disk := what.endswith(("old disk", "empty disk")):
             await_store()  # Two disks lost at once are more than the store promises to survive.
         is_starting = what == "pause" and victim.front_due > now_ms() and not victim.is_listening()
         began = now_ms()
@@ -186,6 +187,7 @@ class Saboteur:
         hit = {each.url: parts for each in away or [victim]}
         self._journal.add(Fault(f"{what}: {victim.name}", fronts, began, ended, takes_engine, hit))
         time.sleep(self._rng.uniform(2, 7))
+        return victim if loses_disk else None
 
     def _kill(self, victim: Coordinator, seconds: float, disk: str) -> list[Coordinator]:
         victim.kill()

@@ -79,6 +79,10 @@ CHECKS = {
     "split: false bundles": "a call with a wrong sum among several is called wrong",
     "compact: right": "a right compact proof is never blamed",
     "compact: colluding": "one that is flawless for the weights of a ring of liars is called wrong",
+    "fleets: own model": "a reply is of the model that was named, whichever fleet was called",
+    "fleets: forwarded": "and so is one from a front whose own fleet has another model",
+    "fleets: other model": "an id that has had text gets none when it is sent again for another model",
+    "fleets: claimed elsewhere": "a right claim at another fleet than the one that gave the work is credited",
     "mends: files": "a coordinator's damaged model files and check keys are whole again",
     "mends: slices": "a worker that restarts on damaged slices fetches them again",
     "mends: hangs": "a hung role is replaced",
@@ -93,6 +97,8 @@ LIMP_CHECKS = ["exact: moved"]
 SURGE_CHECKS = ["ends: herd", "ends: restarts"]
 SIBLING_CHECKS = ["ends: siblings"]
 JOB_CHECKS = [name for name in CHECKS if name.startswith("jobs")]
+FLEET_CHECKS = [name for name in CHECKS if name.startswith("fleets")]
+MODEL_CHECKS = ["fleets: forwarded", "fleets: other model"]  # These need two models.
 HARM_CHECKS = ["mends: files", "mends: hangs", "mends: cells"]
 # The docs say seconds. The rest is for a peer that an earlier fault has left starting.
 MENDING_MS = {"mends: files": 40_000, "mends: hangs": 20_000, "mends: cells": 60_000}

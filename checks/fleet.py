@@ -27,6 +27,7 @@ DEVICE_ENVIRONMENT = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
 FIRST_DROUGHT_MS, DROUGHT_MS, DROUGHT_EVERY_MS = 14_000, 7_000, 100_000
 LIAR_LIFE_MS = 15_000  # A liar is soon barred, so another identity takes its place.
 PROVERS, GPUS = 9, 3
+UNPINNED = "replayer", "quitter", "creditor", "shirker"
 CALM_END_MS = 10_000
 SPOIL_GAP_MS = 60_000
 READ_GAP_S, READ_TIMEOUT_S, PAGE = 0.4, 8.0, 10
@@ -69,7 +70,7 @@ class Fleet:
             self._journal.add(Unsought(SPLIT_CHECKS))
         if "colluder" not in liars:
             self._journal.add(Unsought(COMPACT_CHECKS))
-        roles += ["creditor", "shirker"]
+        roles += ["creditor", "shirker"] + ["migrant"] * bool(self._plan.homes)
         Path(self._plan.debts).mkdir()
         async with asyncio.TaskGroup() as group:
             for number, role in enumerate(roles):
@@ -100,6 +101,7 @@ class Fleet:
         folder = str(Path(self._plan.folder, name))
         seed = random.Random(f"{self._plan.seed} {name}").getrandbits(32)  # Whatever others there are.
         plan = msgspec.structs.replace(self._plan, role=role, folder=folder, seed=seed, until=until)
+        plan.homes = self._homes_of(name, role)
         with Journal(self._out / f"{next(self._lives):03}-{name}.life.gz") as journal:
             # In a group of its own, a frozen device is safe from the hang-up when its shell exits.
             command = sys.executable, "-m", "checks.device"
@@ -121,6 +123,14 @@ class Fleet:
                     journal.add(Ended(now_ms(), 0, "killed" if killed else "crashed", status))
             finally:
                 _signal([self._running.pop(name)], signal.SIGKILL)
+
+    def _homes_of(self, name: str, role: str) -> list[str]:
+        """Each fleet gets its share of every kind. Those that the cluster places move when theirs is away."""
+        homes = self._plan.homes
+        if role == "migrant" or not homes:
+            return homes
+        number = int(name.rpartition("-")[2].rstrip("+"))
+        return [] if role in UNPINNED else [homes[number % len(homes)]]
 
     async def _chat_as_volunteers(self) -> None:
         """Two devices get keys for their credit, and use them until the last freeze."""

@@ -7,12 +7,13 @@ import itertools
 import json
 import random
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import aiohttp
 
 from checks.exchange import text_of
+from checks.layouts import naming
 from checks.prompts import Content, Prompts
 from checks.records import Attempt, Job, Journal, Unsought, now_ms
 from checks.web import NETWORK_ERRORS
@@ -51,9 +52,15 @@ def _response_reply(content: Content, body: dict[str, Any], streamed: str | None
 
 class JobClients:
     def __init__(
-        self, session: aiohttp.ClientSession, journal: Journal, urls: list[str], keys: list[str], seed: int
+        self,
+        session: aiohttp.ClientSession,
+        journal: Journal,
+        urls: list[str],
+        keys: list[str],
+        seed: int,
+        models: Sequence[str] = (),
     ) -> None:
-        self._session, self._journal, self._urls = session, journal, urls
+        self._session, self._journal, self._urls, self._models = session, journal, urls, models
         self._own, *self._others = [{"Authorization": f"Bearer {key}"} for key in keys[:2]] or [{}]
         self._rng = random.Random(f"{seed} jobs")
         self._prompts = Prompts(self._rng)
@@ -82,8 +89,9 @@ class JobClients:
         self._journal.add(job)
 
     async def _response(self, job: Job, until: int) -> None:
-        content = self._content()
-        body = {"input": content["messages"], "max_output_tokens": content["max_tokens"]}
+        named = naming(self._models, secrets.token_hex(8))
+        content = self._content() | named
+        body = {"input": content["messages"], "max_output_tokens": content["max_tokens"]} | named
         key = {"Idempotency-Key": secrets.token_hex(8)}
         job.path = await self._create(job, "responses", body | {"background": True}, key)
         job.accepted = now_ms()
@@ -124,7 +132,8 @@ class JobClients:
             await asyncio.sleep(RETRY_S)
 
     async def _batch(self, job: Job, until: int) -> None:
-        contents = {str(number): self._content() for number in range(LINES)}
+        named = naming(self._models, secrets.token_hex(8))
+        contents = {str(number): self._content() | named for number in range(LINES)}
         contents[BAD_LINE] = {"messages": []}
         text = "".join(json.dumps({"custom_id": id, "body": body}) + "\n" for id, body in contents.items())
 

@@ -5,6 +5,8 @@ from collections.abc import Iterable
 
 from checks.findings import Findings
 from checks.greed import DEADLINE_S
+from checks.judge_fleets import answerers
+from checks.layouts import OTHER
 from checks.records import Attempt, Costly, Record
 
 WEARING_OFF_MS, BURST_MS, CLOCK_MS = 12_000, 1000, 200
@@ -13,6 +15,7 @@ HURRIED_S, SHORT_S = 1, 6  # Deadlines that a key's look-up may not fit into, an
 STORE_PARTS = ("store", "mongod", "links")
 HOLDER_PARTS = ("dispatcher", "cells", "links")
 FRONT_PARTS = ("front", "steward", "files", "links")
+ENGINE_PARTS = ("engine", "steward", "links")
 RUSHES = ("hog", "crowd", "herd", "long")
 
 Span = tuple[int, int]
@@ -50,7 +53,8 @@ class Causes:
             case "slice_uncovered":
                 return _meets(self._thirsts, *span) or self._was_hit(span, HOLDER_PARTS)
             case "unavailable":
-                return self._was_unavailable(message, asked.url, deadline_s, span)
+                urls = answerers(asked, self._record.layout)
+                return any(self._was_unavailable(message, url, deadline_s, span) for url in urls)
             case "overloaded" if "come at once" in message:
                 return self._front_was_behind(asked, deadline_s, span)
             case "overloaded":
@@ -68,7 +72,8 @@ class Causes:
 
     def _front_was_behind(self, asked: Attempt | Costly, deadline_s: float, span: Span) -> bool:
         """Its own line waits for its port and for the store, and never for a device."""
-        spells = [(each.began, each.ended) for each in self._record.spells if each.url == asked.url]
+        urls = answerers(asked, self._record.layout)
+        spells = [(each.began, each.ended) for each in self._record.spells if each.url in urls]
         is_short = deadline_s <= (SHORT_S if self._store_was_hit(span) else HURRIED_S)
         return _meets(self._rushes, *span) or (is_short and _meets(spells, asked.sent, asked.ended, BURST_MS))
 
@@ -81,9 +86,14 @@ class Causes:
             )
         if "cut off" in message or "no engine" in message:
             others = {each for fault in self._record.faults for each in fault.hit} - {url}
-            if all(self._was_hit(span, ["engine", "steward", "links"], each) for each in others):
+            if all(self._was_hit(span, ENGINE_PARTS, each) for each in others):
                 return True
-        rollouts = sorted(self._first_served.values())[1:]
+            fleets = self._record.layout.fleets
+            own = {each for each, name in fleets.items() if name == fleets[url]}
+            if own and all(self._was_hit(span, ENGINE_PARTS, each) for each in own - {url} or own):
+                return True
+        models = self._record.layout.models
+        rollouts = sorted(at for each, at in self._first_served.items() if models.get(each) != OTHER)[1:]
         if " version " in message and any(at <= span[1] + WEARING_OFF_MS for at in rollouts):
             return "no longer" not in message or self._was_hit(span, FRONT_PARTS, url)
         return self._was_hit(span, FRONT_PARTS, url)

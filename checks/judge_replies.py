@@ -7,6 +7,7 @@ from collections import defaultdict
 from typing import Any, NamedTuple
 
 from checks.findings import Findings
+from checks.judge_fleets import answerers
 from checks.records import Attempt, Costly, Drought, Fault, Limp, Outage, Record
 
 DEADLINE_SLACK_MS = 250  # The client's clock starts before it connects.
@@ -266,8 +267,13 @@ def _judge_refusals(attempts: list[Attempt], record: Record, out: Findings) -> N
 def _front_died_saving(finished: Attempt, record: Record) -> bool:
     """While the store is away, a finished answer is only on its front's disk."""
     until = finished.ended + SAVING_MS
-    return _is_explained(finished.url, finished.ended, until, record) and any(
-        each.failed and each.url == finished.url and finished.ended <= each.ended and each.began <= until
+    urls = [
+        each
+        for each in answerers(finished, record.layout)
+        if _is_explained(each, finished.ended, until, record)
+    ]
+    return any(
+        each.failed and each.url in urls and finished.ended <= each.ended and each.began <= until
         for each in record.outages
     )
 

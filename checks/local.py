@@ -4,6 +4,7 @@ import itertools
 import os
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -13,12 +14,14 @@ from pathlib import Path
 from checks import network, payer
 from checks.coordinator import SHOAL, Coordinator
 from checks.faults import Saboteur
-from checks.findings import CALM_CHECKS, HARM_CHECKS, LIMP_CHECKS, SIBLING_CHECKS, SURGE_CHECKS
+from checks.findings import CALM_CHECKS, HARM_CHECKS, LIMP_CHECKS, MODEL_CHECKS, SIBLING_CHECKS, SURGE_CHECKS
 from checks.fleet import CALM_END_MS, DROUGHT_MS, FIRST_DROUGHT_MS, ROOT, debts_folder
 from checks.harms import Harms
+from checks.layouts import DEFAULT_MODEL, LAYOUTS, MAIN, OTHER, model_of
 from checks.network import Host
-from checks.records import Death, Journal, Revocation, Unsought, now_ms
+from checks.records import Death, Journal, Layout, Revocation, Unsought, now_ms
 from checks.surges import Surges
+from checks.verdict import version_of
 
 CHECKS = [sys.executable, "-m", "checks"]
 # When the first process of these namespaces ends, the kernel ends all the others.
@@ -44,19 +47,25 @@ FAULTS = {
 
 
 def model_folders(out: Path) -> list[Path]:
-    return [out / "models" / name for name in ("first", "second")]
+    """The default model's two versions, and then any other model."""
+    first, second, other = (out / "models" / name for name in ("first", "second", OTHER))
+    return [first, second, other] if other.exists() else [first, second]
 
 
 class Run:
     def __init__(
-        self, out: Path, seed: int, lease_s: float, settings: Sequence[str], toy: Sequence[str]
+        self, out: Path, seed: int, lease_s: float, settings: Sequence[str], toy: Sequence[str], layout: str
     ) -> None:
         self._toy = [*TOY, *toy]
         self._out, self._seed, self._lease_s, self._settings = out, seed, lease_s, settings
         self._site, self._models = out / "site", model_folders(out)
+        self._models += [out / "models" / OTHER] * (OTHER in LAYOUTS[layout])
         network.start_router()
         self._coordinators = [Coordinator(Host(index), self._site / f"c{index}") for index in range(3)]
         self._urls = [each.url for each in self._coordinators]
+        self._fleet_of = dict(zip(self._urls, LAYOUTS[layout], strict=True))
+        self._wanted = {name: self._models[-1 if name == OTHER else 0] for name in LAYOUTS[layout]}
+        self._publishing = {name: threading.Lock() for name in self._wanted}
         self._load, self._greed = Host(9), Host(8)
         self._surge_seeds = itertools.count(1000 * seed)
 
@@ -73,8 +82,10 @@ class Run:
         models = [f"--model={model}" for model in self._models]
         lasting = [f"--seconds={seconds + calm_s + DEVICES_OUTLAST_S}", f"--lease-s={self._lease_s}"]
         load = [f"--seconds={seconds + calm_s}", f"--crowd={crowd}", *(["--jobs"] if jobs else [])]
+        homes = [f"--home={name}" for name in self._wanted if len(self._wanted) > 1]
+        load += [f"--name={name}" for name in (DEFAULT_MODEL, OTHER) if OTHER in self._wanted]
         recorders = [
-            self._on_load_host([*CHECKS, "devices", *common, *models, *lasting, f"--fleet={fleet}"]),
+            self._on_load_host([*CHECKS, "devices", *common, *models, *lasting, *homes, f"--fleet={fleet}"]),
             self._on_load_host([*CHECKS, "clients", *common, *load]),
             subprocess.Popen(
                 [*self._greed.enter, *CHECKS, "greed", *common, f"--seconds={seconds + calm_s}"], cwd=ROOT
@@ -84,6 +95,12 @@ class Run:
         with Journal(self._out / "record" / "faults.log.gz") as journal:
             if calm_s < LEAST_CALM_S:
                 journal.add(Unsought(CALM_CHECKS))
+            if len(self._wanted) > 1:
+                names = DEFAULT_MODEL, DEFAULT_MODEL, OTHER
+                journal.add(
+                    Layout(self._fleet_of, dict(zip(map(version_of, self._models), names, strict=False)))
+                )
+                journal.add(Unsought([] if OTHER in self._wanted else MODEL_CHECKS))
             self._sabotage(journal, turns, herd, time.monotonic() + blackout_in_s - 8)
             if any(recorder.wait() for recorder in recorders):
                 raise RuntimeError("a recorder failed")
@@ -100,18 +117,28 @@ class Run:
         os.environ["SHOAL_URL"], os.environ["SHOAL_CA"] = self._urls[0], str(self._site / "ca.pem")
         os.environ["SHOAL_ADMIN_KEY"] = (self._site / "admin.key").read_text().strip()
         for each in self._coordinators:
+            if (fleet := self._fleet_of[each.url]) != MAIN:
+                each.set("fleet", fleet)
+                each.set("served_model_name", model_of(fleet))
             each.start("--bootstrap")
         until = time.monotonic() + START_S
-        while subprocess.run([*SHOAL, "status"], capture_output=True).returncode:
+        while not all(map(self._knows_all_fleets, self._coordinators)):
+            time.sleep(0.2)
             if time.monotonic() > until:
                 raise RuntimeError(f"the cluster did not start: see the logs in {self._site}")
-        _run([*SHOAL, "model", "publish", str(self._models[0])])
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda name: _run([*SHOAL, "model", "publish", *self._order(name)]), self._wanted))
         _run([*SHOAL, "keys", "volunteers", "--credit=1", *UNLIMITED, "--tokens-per-minute=0"])
         names = "check", "stranger", "former", "greedy", payer.ACCOUNT
         with ThreadPoolExecutor() as pool:
             keys = list(pool.map(_create_key, names))
         os.environ["CHECK_API_KEYS"], os.environ["CHECK_GREEDY_KEY"] = " ".join(keys[:3]), keys[3]
         os.environ["CHECK_PAYER_KEY"] = keys[4]
+
+    def _knows_all_fleets(self, coordinator: Coordinator) -> bool:
+        """The check also runs releases whose status lists none."""
+        status = coordinator.status()
+        return bool(status) and len(status.get("fleets", [MAIN])) == len(self._wanted)
 
     def _sabotage(self, journal: Journal, turns: Sequence[str], herd: int, until: float) -> None:
         began = time.monotonic()
@@ -131,10 +158,10 @@ class Run:
         self._revoke_a_key(journal)
         saboteur.crash_a_debtor(debts_folder(self._out / "record", self._seed))
         time.sleep(max(0, began + (FIRST_DROUGHT_MS + DROUGHT_MS / 2) / 1000 - time.monotonic()))
-        publisher, kinds = None, itertools.cycle(turns)
+        has_published, kinds = False, itertools.cycle(turns)
         while (left_s := until - time.monotonic()) > SHORTEST_FAULT_S:
-            if not publisher and left_s < (until - began) * 0.6:
-                publisher = self._publish()
+            if not has_published and (has_published := left_s < (until - began) * 0.6):
+                self._publish_second()
             match next(kinds):
                 case "harm":
                     harms.strike(left_s)
@@ -153,12 +180,28 @@ class Run:
                 case "limp":
                     saboteur.limp_in_turn()
                 case _:
-                    saboteur.strike(left_s, self._await_store)
-        if not publisher:  # One fault took all the rest of the time.
-            self._publish()
+                    victim = saboteur.strike(left_s, self._await_store)
+                    if victim and [*self._fleet_of.values()].count(fleet := self._fleet_of[victim.url]) == 1:
+                        self._publish(fleet)  # No other coordinator of its fleet has the model's files.
+        if not has_published:  # One fault took all the rest of the time.
+            self._publish_second()
 
-    def _publish(self) -> subprocess.Popen[bytes]:
-        return self._on_load_host([*CHECKS, "publish", str(self._models[1]), *self._urls])
+    def _publish_second(self) -> None:
+        for fleet in self._wanted.keys() - {OTHER}:
+            self._wanted[fleet] = self._models[1]
+            self._publish(fleet)
+
+    def _publish(self, fleet: str) -> None:
+        """In the background, and after any earlier publish to that fleet."""
+
+        def publish() -> None:
+            with self._publishing[fleet]:
+                self._on_load_host([*CHECKS, "publish", *self._order(fleet), *self._urls]).wait()
+
+        threading.Thread(target=publish, daemon=True).start()
+
+    def _order(self, fleet: str) -> list[str]:
+        return [str(self._wanted[fleet]), *[f"--fleet={fleet}"] * (len(self._wanted) > 1)]
 
     def _revoke_a_key(self, journal: Journal) -> None:
         """After the snapshots, so that every old disk has the key still good."""

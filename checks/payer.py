@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import random
 import secrets
+from collections.abc import Sequence
 from typing import Any
 
 import aiohttp
 
+from checks.layouts import naming
 from checks.records import Bill, now_ms
 from checks.web import NETWORK_ERRORS, read_object
 
@@ -18,8 +20,10 @@ SETTLING_S = 45.0  # Use is up to 30 s behind.
 
 
 class Payer:
-    def __init__(self, session: aiohttp.ClientSession, urls: list[str], key: str, seed: int) -> None:
-        self._session, self._urls, self._key = session, urls, key
+    def __init__(
+        self, session: aiohttp.ClientSession, urls: list[str], key: str, seed: int, models: Sequence[str] = ()
+    ) -> None:
+        self._session, self._urls, self._key, self._models = session, urls, key, models
         self._rng, self._bill = random.Random(f"{seed} payer"), Bill()
 
     async def run(self, seconds: float, admin_key: str) -> Bill:
@@ -43,7 +47,9 @@ class Payer:
         shown: list[dict[str, Any]] = []
         while not shown and now_ms() < until:
             urls = self._rng.sample(self._urls, self._rng.choice([1, 1, len(self._urls)]))
-            events = await asyncio.gather(*(self._ask(url, id, body) for url in urls))
+            events = await asyncio.gather(
+                *(self._ask(url, id, body | naming(self._models, id)) for url in urls)
+            )
             shown = [each["usage"] for each in events if "usage" in each]
             if any(each.get("error", {}).get("status") == 410 for each in events):
                 break

@@ -8,7 +8,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from checks.findings import CALM_CHECKS, HARM_CHECKS, LIMP_CHECKS, SIBLING_CHECKS, SURGE_CHECKS
+from checks.findings import CALM_CHECKS, FLEET_CHECKS, HARM_CHECKS, LIMP_CHECKS, SIBLING_CHECKS, SURGE_CHECKS
 from checks.work import BOTH
 
 SHOWN_CHARS = 120
@@ -221,6 +221,13 @@ class Departure(msgspec.Struct, tag=True):
     at: int
 
 
+class Layout(msgspec.Struct, tag=True):
+    """Empty unless the cluster has several fleets."""
+
+    fleets: dict[str, str] = {}  # By URL.
+    models: dict[str, str] = {}  # The name that each version is served under.
+
+
 class Unsought(msgspec.Struct, tag=True):
     """The run was not set up to reach these checks, so they may be idle."""
 
@@ -303,7 +310,7 @@ DeviceEvent = (
     Started | Ended | Dialled | Closed | Welcomed | Refused | Leased | Beat | Renewed | Called | Answered
 ) | (Claimed | Told)
 Entry = (Attempt | Outage | Fault | Mending | Death | Drafts | Reading | Drought | Unsought) | (
-    Costly | Spell | Revocation | Blackout | Departure | Limp | FrontLoss | Job | Bill
+    Costly | Spell | Revocation | Blackout | Departure | Limp | FrontLoss | Job | Bill | Layout
 )
 
 
@@ -353,6 +360,7 @@ class Record(msgspec.Struct):
     jobs: list[Job] = []
     departures: list[Departure] = []
     bills: list[Bill] = []
+    layout: Layout = msgspec.field(default_factory=Layout)
 
 
 def load(folder: Path) -> Record:
@@ -376,8 +384,11 @@ def load(folder: Path) -> Record:
         record.jobs += [each for each in entries if isinstance(each, Job)]
         record.bills += [each for each in entries if isinstance(each, Bill)]
         record.unsought += [name for each in entries if isinstance(each, Unsought) for name in each.checks]
+        record.layout = next((each for each in entries if isinstance(each, Layout)), record.layout)
         if path.name.startswith("fleet"):
             record.droughts.append([each for each in entries if isinstance(each, Drought)])
+    if not record.layout.fleets:
+        record.unsought += FLEET_CHECKS
     if not record.faults:  # They came from outside, so nobody watched what they harmed.
         record.unsought += [*HARM_CHECKS, *CALM_CHECKS, *LIMP_CHECKS, *SIBLING_CHECKS, *SURGE_CHECKS]
         record.unsought += ["roles survive", "keys: revoked", "ends: true errors"]

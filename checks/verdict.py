@@ -13,6 +13,7 @@ from checks.exchange import logprobs_of, text_of
 from checks.findings import CHECKS, MENDING_MS, Findings
 from checks.judge_devices import judge_devices
 from checks.judge_errors import judge_errors
+from checks.judge_fleets import judge_fleets
 from checks.judge_greed import judge_greed
 from checks.judge_jobs import judge_jobs
 from checks.judge_replies import Answer, Question, Reference, judge_replies, question
@@ -25,8 +26,12 @@ EXAMPLES, EXAMPLE_CHARS = 3, 900
 Truth = tuple[set[str], Reference]  # The published versions, and their answers.
 
 
+def version_of(model: Path) -> str:
+    return hashlib.sha256((model / "manifest.json").read_bytes()).hexdigest()
+
+
 def ask_reference(record: Record, models: list[Path]) -> Truth:
-    folders = {hashlib.sha256((each / "manifest.json").read_bytes()).hexdigest(): each for each in models}
+    folders = {version_of(each): each for each in models}
     answered = [each for each in record.attempts if each.text or each.outcome == "done"]
     answered += [reply for job in record.jobs for reply in job.replies]
     questions = sorted({question(each) for each in answered})
@@ -58,6 +63,7 @@ def judge(record: Record, truth: Truth, skew_ms: int = 0) -> Findings:
     judge_replies(record, truth[1], truth[0], skew_ms, findings)
     judge_jobs(record, truth[1], skew_ms, findings)
     judge_errors(record, findings)
+    judge_fleets(record, findings)
     judge_greed(record, findings)
     judge_devices(record, skew_ms, findings)
     judge_splits(record, skew_ms, findings)

@@ -10,6 +10,7 @@ from checks.findings import HARM_CHECKS, MENDING_MS, Findings
 from checks.greed import DEADLINE_S
 from checks.judge_devices import BARRED_MS, CREDITED, Account, Conversation, orphaned
 from checks.judge_errors import WEARING_OFF_MS
+from checks.judge_fleets import claims_elsewhere, is_forwarded
 from checks.judge_greed import KINDS, LATE_MS, SERVED_MS, calm_probes
 from checks.judge_replies import (
     CHANCE_TOKENS,
@@ -21,6 +22,7 @@ from checks.judge_replies import (
     soonest_ms,
 )
 from checks.judge_splits import halves
+from checks.layouts import DEFAULT_MODEL, OTHER
 from checks.records import Answered, Claimed, Leased, Told
 from checks.work import BOTH, PROOFS, SUMS
 
@@ -85,6 +87,35 @@ def repeat_attempt(after_ms, **changes):
         record.attempts.append(replace(first, sent=first.ended + after_ms, url="elsewhere", **changes))
 
     return doctor
+
+
+def swap_model(record, pick):
+    """A forwarded request gets the model of the front that it called."""
+    attempt = pick([each for each in record.attempts if done(each) and is_forwarded(each, record.layout)])
+    named = attempt.content.get("model", DEFAULT_MODEL)
+    version = next(version for version, name in record.layout.models.items() if name != named)
+    record.attempts.append(replace(attempt, id="new", versions=[version]))
+
+
+def rename_model(record, pick):
+    attempt = pick([each for each in record.attempts if done(each)])
+    record.attempts.append(replace(attempt, id="new", content=attempt.content | {"model": "a third"}))
+
+
+def answer_for_other_model(record, pick):
+    first = pick(
+        [each for each in record.attempts if each.first_token and each.content.get("model") == OTHER]
+    )
+    record.attempts.append(
+        replace(first, sent=first.ended + 1, content=first.content | {"model": DEFAULT_MODEL})
+    )
+
+
+def refuse_claim_elsewhere(record, pick):
+    life, claim = pick(
+        [(life, each) for life in record.lives for each in claims_elsewhere(life, record.layout)]
+    )
+    life.insert(life.index(claim) + 1, Told(claim.at, claim.line, "claims_refused", [claim.claim]))
 
 
 def done(attempt):
@@ -539,6 +570,10 @@ DOCTORS = [
     ("jobs: private", change_job(bool, stranger_status=200)),
     ("charges", misbill(lambda bill: bill.least - 1)),
     ("charges", misbill(lambda bill: bill.most + 1)),
+    ("fleets: own model", rename_model),
+    ("fleets: forwarded", swap_model),
+    ("fleets: other model", answer_for_other_model),
+    ("fleets: claimed elsewhere", refuse_claim_elsewhere),
     ("recovers", drop_recovery),
     ("keys", change_attempt(keyless, status=200)),
     ("waits", serve_in_drought()),

@@ -13,7 +13,7 @@ from checks.local import model_folders
 from tests.checks.doctoring import DOCTORS, doctored
 
 OF_REPLIES = ("exact", "ends", "retry", "recovers", "keys", "accounts", "waits", "mends", "roles")
-OF_REPLIES += ("greed", "bystanders", "jobs")
+OF_REPLIES += ("greed", "bystanders", "jobs", "fleets: own model", "fleets: other model", "fleets: forwarded")
 PROCESSES = 4
 
 _patient = []

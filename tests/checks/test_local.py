@@ -8,6 +8,7 @@ from checks.findings import (
     CALM_CHECKS,
     CHECKS,
     COMPACT_CHECKS,
+    FLEET_CHECKS,
     HARM_CHECKS,
     JOB_CHECKS,
     LIMP_CHECKS,
@@ -48,7 +49,7 @@ def test_promises_hold_under_faults_and_each_check_notices_a_doctored_record(tmp
     options = ["--seed=1", "--seconds=65", "--lease-s=5", *fleet, f"--out={out}", "--no-judge"]
     subprocess.run([*COMMAND, "local", *options], cwd=ROOT, check=True)
     record = records.load(out / "record")
-    never = *LIMP_CHECKS, *SURGE_CHECKS, *SIBLING_CHECKS, *JOB_CHECKS
+    never = *LIMP_CHECKS, *SURGE_CHECKS, *SIBLING_CHECKS, *JOB_CHECKS, *FLEET_CHECKS
     assert set(record.unsought) == {*unsought, *never}
     truth = judge_and_doctor(record, out)
     assert verdict.judge(doctored(record, hang_up_instead, None), truth).idle == {"credit: dispatcher died"}

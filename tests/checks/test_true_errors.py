@@ -6,7 +6,8 @@ from msgspec.structs import replace
 from checks.findings import Findings
 from checks.judge_errors import BURST_MS, WEARING_OFF_MS, judge_errors
 from checks.judge_replies import CHANCE_TOKENS, PASS_TOKENS, front_was_away, judge_replies
-from checks.records import Attempt, Departure, Drought, Fault, Limp, Outage, Record, Spell
+from checks.layouts import DEFAULT_MODEL, LAYOUTS
+from checks.records import Attempt, Departure, Drought, Fault, Layout, Limp, Outage, Record, Spell
 from shoal.front.queue.wait_queue import no_turn
 
 SENT, ENDED = 100_000, 105_000
@@ -117,3 +118,20 @@ def test_a_lost_engine_excuses_no_short_prefix_and_no_id_of_another_account(seen
     record = Record([attempt], faults=[Fault("crash", [], 0, ENDED, takes_engine=True)])
     judge_replies(record, {}, set(), 0, findings := Findings())
     assert "accounts" in findings.broken
+
+
+@pytest.mark.parametrize(
+    ("model", "hit", "is_excused"),
+    [
+        ("other", {"c": ["front"]}, True),
+        ("other", {"b": ["front"]}, False),
+        ("other", {"c": ["dispatcher"]}, False),
+        (DEFAULT_MODEL, {"b": ["front"]}, True),
+        (DEFAULT_MODEL, {"c": ["front"]}, False),
+    ],
+)
+def test_a_fault_in_another_fleet_excuses_only_requests_for_its_model(model, hit, is_excused):
+    lost = replace(refused("unavailable", "The connection was lost."), content={"model": model})
+    layout = Layout(dict(zip("abc", LAYOUTS["both"], strict=True)))
+    assert is_true([lost], [fault(hit)], layout=layout) == is_excused
+    assert not is_true([lost], [fault(hit)])
