@@ -84,3 +84,61 @@ Mixing straight into the slot was not built: the slot is cold either way, so we 
 
 One engine ran a toy of 12 layers in batches of four rows, with no sockets, on a crowded VM. The best of ten spans took 22 to 30 µs a row before, and 24 to 32 with orders.
 Once the C kernels read the head's orders too, it was 25 to 26 against 23 to 30. So a row may cost up to 2 µs more, of about 60 with sockets, where no difference showed: 62 to 66 against 65.
+
+## The way of an order
+
+With ten engines on a quiet machine, the trunk's process was the limit: 58,600 rows a second, and 20 ms at the trunk. In `whole-server.toml` its one core was full at 11,000.
+A batch passed through the event loop, a pool's future and the loop again, and took some 25 calls of NumPy, all under one lock.
+
+We had chosen NumPy so that no step is taken for each order. But a batch has 5 to 30 orders, and a cold call of NumPy costs as much as several of those steps.
+Now the queue is plain lists, and each of the two threads reads the lines, chooses its batch, runs it and answers. The loop only welcomes engines and beats.
+The two changes were made and timed together. By the profile before, NumPy's own code was a fifth of the process, and waking threads a quarter.
+
+| `wide_rows --engines 3` on a crowded Zen 5, one run each | The process, µs a batch | Rows a batch | ms in the engine and the trunk |
+| --- | --- | --- | --- |
+| Before | 356 | 9.9 | 7.8 |
+| Now | 120 | 5.0 | 4.7 |
+
+A queue and its sockets in C would take the rest off the lock, for some 250 lines. It was not built, since engines cost five times as much a row.
+
+An engine now mixes its totals straight into the slot. Copies fell from 6.5% of its profile to 4.3%, and the mixing rose from 4.9% to 6.8%, since it now meets the cold slot. So it saves little time, as we had expected, but 28 kB for each row that waits.
+The rest of an engine's 74 to 118 µs is flat: two fifths the interpreter, a quarter Linux, 7% the digest and the draw. Fetching ahead in the emulated card's copies gained nothing.
+
+## Shorter waits for replies
+
+A reply waits at the trunk 58 times a token, so 8 ms there are 0.46 s of the gap. On a card the wait is for other layers' batches, each of which has a fixed cost. Two rules shorten it:
+
+- **A stage's claim counts only for the share of its replies that has come,** so a group is seldom cut in two. [An earlier simulation](cpu-trunk.md#stragglers) had found that too small a gain for CPUs.
+- **Prompts wait up to 20 ms to come along with replies.** Before, they led every other batch, to stages where few replies were.
+
+These are **simulated** as in `benchmarks.engine.mixed_layers`, with the card's assumed times and one seed. Cells are rows a second; a reply's mean and p99 ms at the trunk.
+Devices take 22 ms plus 8 at random, or if near 12 plus 4. The CPU's batch takes 1.5 ms plus 0.28 a row, with 12 layers and heavy ends.
+
+| Rules | 625 replies with a draft, 70 chunks | Near devices, 340 and 46 | 3,200 replies | A CPU, 80 and 2 |
+| --- | --- | --- | --- | --- |
+| Before | 99,400; 8.0, 36 | 103,600; 6.3, 31 | 104,600; 6.0, 36 | 1,707; 66, 313 |
+| The share alone | 99,900; 7.3, 33 | 104,400; 5.3, 26 | 104,700; 6.0, 25 | 1,701; 66, 308 |
+| The patience alone | 93,100; 6.7, 30 | 98,900; 4.9, 23 | The same as before | 1,617; 57, 319 |
+| **Both** | 95,500; 5.6, 25 | 100,700; 4.2, 19 | 104,700; 6.0, 25 | 1,625; 57, 320 |
+| Both, with 40 ms | 94,800; 5.6, 25 | 100,100; 4.1, 19 | The same | 1,602; 55, 314 |
+| Patience, and the share squared | 95,100; 5.5, 20 | 100,100; 3.9, 14 | 102,100; 6.8, 22 | 1,620; 58, 322 |
+| Patience, and the waits over 1 + those still to come | 93,800; 6.1, 20 | 96,400; 5.1, 17 | 99,500; 7.6, 28 | 1,558; 63, 237 |
+
+Rows fall because so many chunks go round more slowly. With 77 chunks, the rules as built give 100,400; 5.9, 26. So at the same work a token gains 0.12 s, and a prompt's first token loses about 0.2 s.
+
+**Dividing the layers among a server's cards would gain as much again.** Under the old rules, a card with 29 layers gave 90,100; 5.6, 21, and one with 15 gave 86,900; 4.4, 16. It needs a process for each card, and states that cross between them. It was not built.
+
+## Why CPUs gain no more
+
+`real-width-fifth.toml` was profiled on a quiet Zen 3, whose 32 virtual cores scale like 16 with two threads each. The trunk took 9.7 ms a row, in batches of 12 rows, on 15.9 of its 21 threads.
+We had suspected small batches, since those of 32 had cost 5 ms on a Zen 5. But 80% of the time was in the one loop that multiplies, at 59 billion products a second for each thread. The peak for 21 threads there was 51 to 57 each, and for 8 threads 80.
+
+So that loop is at the processor's peak, and a row's 456 million products decide. The whole machine has about 1,280 billion a second (derived), and 1.5 times 0.3.1's work would take 1,130 of them, beside the dispatchers and the emulated fleet.
+Spinning took 7%, and all else 13%. These would multiply less, and none was built:
+
+| Idea | Why not |
+| --- | --- |
+| Winograd's inner product | It trades a multiplication for an addition. AVX2 already has one of each for 16 products, on the same four pipes |
+| One level of Strassen | An eighth at most, and sums of inputs overflow 16 bits |
+| Only the KV at a prompt's last layer | 1.5% of this scenario's products, and less with all 58 layers |
+| Keeping layer 0's projections for each token | 1% |

@@ -50,7 +50,7 @@ def simulate(card: Card, replies: int, rows: int, chunks: int, most_stages: int,
         else:
             now, order = heapq.heappop(coming)
             came_at[order[2]] = now
-            queue.add(ORDER.pack(*order))
+            queue.add(ORDER.pack(*order), now)
         while queue and len(flying) < BATCHES_AT_ONCE:
             parts = [queue.take(any(is_urgent for *_, is_urgent in flying), now)]
             while queue and len(parts) < most_stages and sum(p.rows for p in parts) < MAX_ROWS / 2:

@@ -106,7 +106,7 @@ class Sharing(Fleet):
     def _compute(self):
         engine = self.engine
         while batch := engine.schedule(True, self.now) or engine.schedule(False, self.now):
-            self._server._queue.add(batch.orders)
+            self._server._queue.add(batch.orders, self.now)
         self.lacked_slots |= {pass_.is_reply for pass_ in engine.ready.parked if pass_.slot < 0}
         self.had_abandoned |= not all(pass_.live for pass_ in self.trunk.open.values())
         self._server.turn(self.now)
@@ -184,7 +184,7 @@ def test_an_abandoned_order_writes_no_page_that_is_anothers_by_then():
     first.stop_on(fleet.engine, fleet.now)
     reply = fleet.start(Reply(range(50, 90), 30))
     fleet.run_until(lambda: reply.tokens)
-    server._queue.add(late.orders)
+    server._queue.add(late.orders, fleet.now)
     fleet.finish(reply)
     fleet.assert_all_given_back()
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from shoal.model.format import Indexer
 from shoal.model.toy_trunk import DEEPSEEK_V3
 from shoal.model.trunk.arena import FIRST, HEAD, ORDER, STAGE, as_table
-from shoal.trunk.queue import Queue
+from shoal.trunk.queue import PATIENCE_S, Queue
 
 LAYERS = DEEPSEEK_V3.layers
 
@@ -19,7 +19,7 @@ def order(name, stage, rows=1, urgency=0, position=0, arena=0):
 
 def queue_of(*orders):
     queue = Queue(DEEPSEEK_V3, 64)
-    queue.add(b"".join(orders))
+    queue.add(b"".join(orders), -1.0)
     return queue
 
 
@@ -34,7 +34,7 @@ def test_scattered_replies_gather_and_none_is_left_behind():
     while now < 20_000:
         now = now if queue else max(now, away[0][0])
         while away and away[0][0] <= now:
-            queue.add(order(*heapq.heappop(away)[1:]))
+            queue.add(order(*heapq.heappop(away)[1:]), now / 1000)
         batch = as_table(queue.take(False, now / 1000).orders)
         readings += 1
         now += 1.1 + 0.13 * len(batch)
@@ -56,6 +56,15 @@ def test_the_oldest_of_the_most_urgent_prompts_leads_and_takes_replies_along():
     assert [names(queue, True) for _ in range(4)] == [[2, 4], [3], [1], [5]]
 
 
+def test_a_prompt_takes_a_turn_from_replies_only_once_one_has_waited():
+    queue = queue_of(*(order(name, name) for name in range(1, 5)))
+    queue.add(order(5, 9, 32, 2) + order(6, 9, 32, 2, arena=1), 0.0)
+    queue.add(order(7, 8, 32, 1), PATIENCE_S)
+    queue.drop(1)
+    urgent = [queue.take(True, share * PATIENCE_S).is_urgent for share in (0.9, 1, 1, 1)]
+    assert urgent == [True, False, False, True]
+
+
 def test_no_reply_waits_in_a_batch_for_a_prompt_that_attends_to_much():
     for prefers_prompts in False, True:
         queue = queue_of(order(1, 3, 32, 2, position=100_000), order(2, 3))
@@ -65,7 +74,7 @@ def test_no_reply_waits_in_a_batch_for_a_prompt_that_attends_to_much():
 def test_long_chats_share_a_batch_if_their_attention_is_sparse():
     orders = b"".join(order(name, 3, position=32_000) for name in range(16))
     sparse = Queue(replace(DEEPSEEK_V3, indexer=Indexer(heads=64, key_dim=128, positions=2048)), 64)
-    sparse.add(orders)
+    sparse.add(orders, -1.0)
     assert len(names(sparse)) == 16 > len(names(queue_of(orders)))
 
 

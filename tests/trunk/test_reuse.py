@@ -109,7 +109,7 @@ def test_no_pass_overtakes_an_abandoned_order_that_writes_its_positions(monkeypa
     fleet, held = Sharing(server := Server(toy(), 0), lies=0.2, lie=1 << 20), []
     add = server._queue.add
     monkeypatch.setattr(
-        server._queue, "add", lambda orders: held.extend((fleet.now, each) for each in each_order(orders))
+        server._queue, "add", lambda orders, now: held.extend((now, each) for each in each_order(orders))
     )
     reply = fleet.start(Reply(range(20), 30))
     while not reply.done:
@@ -117,7 +117,7 @@ def test_no_pass_overtakes_an_abandoned_order_that_writes_its_positions(monkeypa
         for since, order in held.copy():
             if fleet.now - since > (0.05 if fleet.trunk.open[order.first].live else 1):
                 held.remove((since, order))
-                add(ORDER.pack(*order))
+                add(ORDER.pack(*order), fleet.now)
         assert fleet.now < 600
     reply.assert_exact()
     assert fleet.had_abandoned

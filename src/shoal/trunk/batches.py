@@ -97,7 +97,7 @@ class Batches:
             data = line.rest + data
             whole = len(data) - len(data) % ORDER.size
             line.rest = data[whole:]
-            self._queue.add(data[:whole])
+            self._queue.add(data[:whole], monotonic())
         else:
             self._selector.unregister(line.connection)
             self._queue.drop(line.number)

@@ -7,6 +7,7 @@ plain lists are several times quicker than NumPy (journal/shared-trunk.md).
 import itertools
 import math
 from bisect import insort
+from collections import OrderedDict
 from typing import NamedTuple
 
 from shoal.model.format import Architecture
@@ -14,6 +15,9 @@ from shoal.model.trunk.arena import HEAD, ORDER, STAGES_AT_END
 
 COMING_S = 1.0  # For about so long a reply counts as bound for its next stage. It may have been abandoned.
 FADE_EVERY_S = COMING_S / 50
+PATIENCE_S = (
+    0.02  # For so long a prompt waits to come along with replies, before prompts take their own turns.
+)
 INDEXED_SHARE = 1 / 20  # Of what a position costs attention, it costs an indexer so much.
 
 Waiting = tuple[int, int, float, int, int, bytes]  # An order's urgency, turn, weight, arena, rows and bytes.
@@ -35,6 +39,7 @@ class Queue:
         self._replies: dict[int, list[Waiting]] = {}
         self._prompts: dict[int, list[Waiting]] = {}
         self._turns = itertools.count()
+        self._prompts_since = OrderedDict[int, float]()  # By turn.
         # These are by stage too. As indexes, the negative ones come last.
         self._next = [*range(1, shape.layers), HEAD, *[0] * STAGES_AT_END]
         self._waits = [0] * len(self._next)  # The batches that its replies have waited, in all.
@@ -44,7 +49,7 @@ class Queue:
     def __bool__(self) -> bool:
         return bool(self._replies or self._prompts)
 
-    def add(self, orders: bytes) -> None:
+    def add(self, orders: bytes, now: float) -> None:
         end = 0
         for arena, stage, _, _, rows, position, _, urgency in ORDER.iter_unpack(orders):
             start, end = end, end + ORDER.size
@@ -52,6 +57,7 @@ class Queue:
             weight = rows * (1 + attended / self._row_positions)
             waiting = urgency, next(self._turns), weight, arena, rows, orders[start:end]
             if urgency:
+                self._prompts_since[waiting[1]] = now
                 insort(self._prompts.setdefault(stage, []), waiting)
             else:
                 self._replies.setdefault(stage, []).append(waiting)
@@ -62,19 +68,26 @@ class Queue:
                 waiting[:] = [each for each in waiting if each[3] != arena]
                 if not waiting:
                     del by_stage[stage]
+        kept = sorted(each[1] for waiting in self._prompts.values() for each in waiting)
+        self._prompts_since = OrderedDict((turn, self._prompts_since[turn]) for turn in kept)
 
-    def take(self, prefers_prompts: bool, now: float) -> Batch:
+    def take(self, is_prompts_turn: bool, now: float) -> Batch:
         """Its first order leads it. Others of that stage come along if they fit, the most urgent first."""
-        is_urgent = not self._prompts or (bool(self._replies) and not prefers_prompts)
+        are_prompts_due = (
+            is_prompts_turn and next(iter(self._prompts_since.values()), now) + PATIENCE_S <= now
+        )
+        is_urgent = bool(self._replies) and not are_prompts_due
         stage = self._choose_stage() if is_urgent else min(self._prompts, key=self._prompts.__getitem__)
         replies, prompts = self._replies.pop(stage, []), self._prompts.pop(stage, [])
         line = replies + prompts if is_urgent else [prompts[0], *replies, *prompts[1:]]
         by_arena: dict[int, bytes] = {}
         left, rows, taken = float(self._most_rows), 0, list[bytes]()
-        for _, _, weight, arena, its_rows, order in line:
+        for urgency, turn, weight, arena, its_rows, order in line:
             if (left := left - weight) < 0 and taken:
                 break
             taken.append(order)
+            if urgency:
+                del self._prompts_since[turn]
             by_arena[arena], rows = by_arena.get(arena, b"") + order, rows + its_rows
         taken_replies = min(len(taken) - (not is_urgent), len(replies))
         if rest := replies[taken_replies:]:
@@ -90,11 +103,12 @@ class Queue:
 
         That group is they and those a stage ahead. So a straggler hurries back to its group, and a large
         group catches up with a small one and takes it along. Groups thus grow until the trunk keeps up.
+        A stage counts only for the share of its replies that has come, so a group is seldom cut in two.
         """
         waits, coming, following, chosen, most = self._waits, self._coming, self._next, 0, 0.0
         for stage, replies in self._replies.items():
             waits[stage] = waited = waits[stage] + (ready := len(replies))
-            if (claim := waited / ready * (ready + coming[following[stage]])) > most:
+            if (claim := waited * (ready + coming[following[stage]]) / max(ready, coming[stage])) > most:
                 chosen, most = stage, claim
         return chosen
 
