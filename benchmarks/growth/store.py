@@ -74,7 +74,9 @@ async def dispatch(settings: Settings, index: int) -> None:
 
     await asyncio.sleep(random.uniform(0, WARM_S / 2))
     blocks = Mock(dispatchers=DISPATCHERS)
-    owner = SimpleNamespace(_dispatcher=SimpleNamespace(commit=commit), _blocks=blocks, _rules=Rules())
+    owner = SimpleNamespace(
+        _dispatcher=SimpleNamespace(commit=commit, sweeps=0), _blocks=blocks, _rules=Rules()
+    )
     await DispatcherService.commit_forever(owner, Mock())
 
 
