@@ -68,6 +68,19 @@ def test_jobs_and_sibling_fronts_outlive_faults_and_their_checks_notice_a_doctor
     judge_and_doctor(record, out)
 
 
+@pytest.mark.cluster
+@pytest.mark.alone
+def test_fleets_outlive_faults_and_their_checks_notice_a_doctored_record(tmp_path):
+    """No promise may break, but the run is too short to be sure of a case for every other check."""
+    out, sought = tmp_path / "run", {*FLEET_CHECKS, "charges"}
+    options = ["--jobs", "--fleets=both", "--faults=nodes", "--seed=18"]  # It kills a region.
+    options += ["--seconds=32", "--lease-s=5", "--fleet=whole"]
+    subprocess.run([*COMMAND, "local", *options, f"--out={out}", "--no-judge"], cwd=ROOT, check=True)
+    record = records.load(out / "record")
+    record.unsought = list(set(CHECKS) - sought)
+    judge_and_doctor(record, out)
+
+
 def test_every_check_has_a_doctored_record():
     assert {check for check, _ in DOCTORS} == set(CHECKS)
 
