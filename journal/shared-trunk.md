@@ -142,3 +142,21 @@ Spinning took 7%, and all else 13%. These would multiply less, and none was buil
 | One level of Strassen | An eighth at most, and sums of inputs overflow 16 bits |
 | Only the KV at a prompt's last layer | 1.5% of this scenario's products, and less with all 58 layers |
 | Keeping layer 0's projections for each token | 1% |
+
+## One chat of Granite
+
+The aim was twice 0.3.1's 21 tokens a second, which is 0.87 ms a layer besides the head. These are a layer's parts on eight crowded cores, read from a few layers of a timeline that `perf` sampled every 50 µs:
+
+| Part | ms |
+| --- | --- |
+| The engine, of which the trunk's 3 MB take half | 0.55 |
+| The dispatcher, out and back | 0.8 |
+| The worker's Python, before and after | 0.7 |
+| The eight experts' 12.6 MB, on four threads | 0.9, or 0.36 in a loop of their own |
+
+So most of it is Python that runs once in two milliseconds, with cold caches, in three processes. llama.cpp's whole layer takes about 0.6 ms. No kernel can close that.
+We guessed that the weights drive the interpreter out of the caches. But fetching them past the caches changed nothing that we could see, in twelve turns within one cluster:
+a median of 20.3 tokens a second as it is, 20.3 for the experts' weights, and 22.3 with the trunk's too, where the quartiles were 7 apart. A pause in the threads' spin gave 19.1.
+Huge pages for slices made the experts' loop 7 to 12% quicker, but workers could then no longer share or drop their memory. None was kept.
+
+An engine's row in `real-bytes.toml` is another matter. Two fifths of its 320 to 500 µs are the toy's own trunk, which reads a router of 1.8 MB for one or two rows. And each token's costs fall on three rows, not 58. A real model pays neither in its engines.
