@@ -14,6 +14,7 @@ ENDED: int  # None, or TLS's error.
 class Stream:
     is_blocked: bool  # Set once a write has left a rest. Until it is cleared, nothing more is sent.
     is_deaf: bool  # Set after MALFORMED, TOO_LONG or ENDED. What is then read is dropped, but for its end.
+    came_at: float  # The Unix time of the last packet that was read, with SO_TIMESTAMP. Or else 0.
 
     def __init__(
         self, file: int, is_client: bool, most_frame_bytes: int, mask_seed: int, /, *tls: Callable[..., Any]

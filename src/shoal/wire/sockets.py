@@ -7,6 +7,7 @@ import secrets
 import socket
 import ssl
 import sys
+import time
 from collections.abc import Callable, Mapping
 from enum import IntEnum
 from functools import cache
@@ -111,6 +112,12 @@ class Socket:
             return str(self.tcp.getpeername()[0])
         except OSError:
             return "0.0.0.0"
+
+    @property
+    def unread_s(self) -> float:
+        """How long ago the frame that is being heard had come, at least. 0 without SO_TIMESTAMP."""
+        came_at = self._stream.came_at
+        return max(time.time() - came_at, 0.0) if came_at else 0.0
 
     def send(self, frame: bytes) -> None:
         if len(frame) > self.largest_call_bytes and frame[0] == CALL:

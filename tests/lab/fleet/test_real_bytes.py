@@ -1,6 +1,7 @@
 """Emulated devices with folded experts, against a scripted dispatcher."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -117,3 +118,12 @@ async def test_a_step_that_adds_the_next_gets_no_second_turn(monkeypatch) -> Non
     timers.pop()()
     monkeypatch.undo()
     assert (len(steps), timers) == (3, [])
+
+
+async def test_a_call_is_dated_when_it_came_though_its_process_was_busy(leased: Leased) -> None:
+    before = time.monotonic()
+    leased.call(SUMS)
+    time.sleep(0.2)
+    woke_at = time.monotonic()
+    await until(lambda: leased.peer.results)
+    assert before - 1e-3 < leased.device.sessions[0].tap.answered[1].read_at < woke_at

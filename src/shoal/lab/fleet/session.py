@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import sys
 from collections import Counter
 from functools import partial
 from time import monotonic
@@ -65,6 +66,8 @@ class EmulatedConnection:
     async def open(self) -> None:
         headers = {"X-Forwarded-For": self._device.profile.address}
         self._socket = await sockets.dial(self._url, self, headers)
+        if self._socket_open and sys.platform == "linux":
+            tcp.date_packets(self._socket.tcp)
         if self._paced_byte_s and self._socket_open:
             tcp.pace(self._socket.tcp, 1 / self._paced_byte_s)
         try:
@@ -77,9 +80,12 @@ class EmulatedConnection:
         self._device.sessions.append(self)
 
     def on_frame(self, frame: bytes) -> None:
-        now = monotonic()
+        is_call = frame[0] == frames.CALL
+        # A real device begins a call when it comes, however busy the other devices of this process are.
+        unread_s = self._socket.unread_s if is_call else 0.0
+        now = monotonic() - unread_s
         self._dated.append((frame, now))
-        if frame[0] == frames.CALL and self._rtt_s > LEAST_TRIP_S:
+        if is_call and self._rtt_s > LEAST_TRIP_S:
             self._backlog.add(self._catch_up, now + self._rtt_s)
             self._timers.fire()
         else:

@@ -6,6 +6,7 @@
 
 #include <stdbool.h>
 #include <sys/socket.h>
+#include <sys/time.h>
 #include <sys/uio.h>
 
 enum {
@@ -33,6 +34,7 @@ typedef struct {
     char is_client, is_blocked, is_deaf, has_head;
     Py_ssize_t most_bytes, told_bytes;
     uint64_t mask_seed;
+    double came_at;
     PyObject *give, *decrypt, *encrypt, *take; /* TLS's, or None */
     uint8_t *record;                           /* the start of one, or NULL */
     size_t record_bytes;
@@ -199,11 +201,26 @@ static void drop_record(Stream *s) {
     s->record = NULL, s->record_bytes = 0;
 }
 
+static ssize_t receive_dated(Stream *s, uint8_t *buffer, size_t size) {
+    struct timeval came;
+    _Alignas(struct cmsghdr) char control[CMSG_SPACE(sizeof came)];
+    struct msghdr message = {.msg_iov = &(struct iovec){buffer, size}, .msg_iovlen = 1,
+                             .msg_control = control, .msg_controllen = sizeof control};
+    const ssize_t got = recvmsg(s->file, &message, MSG_DONTWAIT);
+    const struct cmsghdr *note = got > 0 ? CMSG_FIRSTHDR(&message) : NULL;
+    s->came_at = 0;
+    if (note && note->cmsg_level == SOL_SOCKET && note->cmsg_type == SCM_TIMESTAMP) {
+        memcpy(&came, CMSG_DATA(note), sizeof came);
+        s->came_at = (double)came.tv_sec + 1e-6 * (double)came.tv_usec;
+    }
+    return got;
+}
+
 /* Sets `is_full` if the socket may have more. */
 static bool receive(Stream *s, PyObject *news, bool *is_full) {
     uint8_t buffer[READ_BYTES];
     const size_t kept = s->record_bytes;
-    const ssize_t got = recv(s->file, buffer + kept, sizeof buffer - kept, MSG_DONTWAIT);
+    const ssize_t got = receive_dated(s, buffer + kept, sizeof buffer - kept);
     *is_full = got == (ssize_t)(sizeof buffer - kept);
     if (got < 0 && (errno == EAGAIN || errno == EINTR)) return true;
     if (got <= 0) return give_up(s, news, ENDED, Py_None);
@@ -373,6 +390,7 @@ static PyTypeObject STREAM = {
                                   {0}},
     .tp_members = (PyMemberDef[]){{"is_blocked", T_BOOL, offsetof(Stream, is_blocked), 0, NULL},
                                   {"is_deaf", T_BOOL, offsetof(Stream, is_deaf), 0, NULL},
+                                  {"came_at", T_DOUBLE, offsetof(Stream, came_at), READONLY, NULL},
                                   {0}},
 };
 
