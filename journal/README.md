@@ -51,6 +51,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [Narrow slices on slow phones](narrow-slices.md)
 - [The cost of a row at real width](rows-at-real-width.md)
 - [Checks in narrow lanes](narrow-lanes.md)
+- [A row's bytes in a carrier: sockets, keys and small packets](a-rows-bytes.md)
 - [Rows in an engine's frames, and a faster OpenSSL](engine-frames.md)
 - [A row's bookkeeping in small kernels](row-kernels.md)
 - [Where a layer's time goes, and what shortened it](a-layers-time.md)

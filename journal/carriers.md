@@ -88,4 +88,4 @@ An independent test (model-run) found these, which are all mended:
 - A hung carrier outlived its dispatcher, and a dead one's newcomers were blamed.
 
 The first three have one cause: in one process, a limit acts at once and an error ends one connection. Behind a pipe, neither holds by itself.
-It also saw memory stay at 1.1 GB, from 430 MB, after a flood of partial frames. We guess that each process's allocator keeps 256 MB.
+It also saw memory stay at 1.1 GB, from 430 MB, after a flood of partial frames. We guess that each process's allocator keeps 256 MB. [That was so, and is mended](a-rows-bytes.md#memory).

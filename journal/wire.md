@@ -17,7 +17,7 @@ CPU for one round trip at toy size, with TLS, from earlier experiments on Python
 | **picows with aiofastnet** | 41 | Yes | Where it has wheels |
 | Raw TCP with aiofastnet | 36 | No | Where it has wheels |
 
-Dispatchers and the emulated fleet use picows, and the volunteer's worker uses aiohttp. Both sit behind a
+Dispatchers and the emulated fleet used picows until [a C loop replaced it](a-rows-bytes.md), and the volunteer's worker uses aiohttp. Both sit behind a
 two-method `Connection`. Control messages are JSON, so that a browser needs no library; calls, results and claims
 are raw bytes.
 

@@ -27,8 +27,8 @@ CONTROL_BYTES_A_UNIT, FRAME_BYTES_A_UNIT = 1 << 10, 32 << 10
 NEW_HOLDINGS_UNITS = 10
 SOCKET_FRAME_UNITS = 0.25  # A WebSocket ping, pong or small fragment.
 
-# Read buffers, fragments and parts of claims, of all connections together. Each may hold a little uncounted,
-# and a multiple of its largest call, since a result is larger than its call and a buffer than its result.
+# Unfinished frames, fragments and claims, of all connections together. Each may hold a little uncounted,
+# and a multiple of its largest call, since a result is larger than its call.
 UNASKED_BYTES = 256 << 20
 ORDINARY_HELD_BYTES, HELD_BYTES_A_CALL_BYTE = 32 << 10, 32
 

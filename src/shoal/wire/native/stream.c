@@ -232,7 +232,7 @@ static bool receive(Stream *s, PyObject *news, bool *is_full) {
 }
 
 /* An uplink delivers a result in dozens of packets. The headers say how much more must come before anything
- * can be done, so the socket need not wake us for less. */
+ * can be done, so the socket need not wake us for less. journal/a-rows-bytes.md has the figures. */
 static void await_the_rest(Stream *s) {
 #ifdef __linux__
     const size_t kept = s->record_bytes;
