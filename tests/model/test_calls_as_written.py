@@ -84,6 +84,10 @@ def test_any_text_between_tags_is_a_value(toy, texts, expected):  # noqa: F811
         '"arguments": {}, "name": "pay", "arguments": {"a": 5}, "label": "pay"',
         '"arguments": {"a": 5}, "name": "pay", "arguments": {"a":5}',
         '"name": "pay", "arguments": {"a": 5}, "arguments": { }',
+        '"name": "pay", "arguments": {"a": 5},',
+        '"arguments": {"a": 5}, "name": "pay", "x": 1 ,\n',
+        '"arguments": {"a": 5}, "arguments": {"a": 5}, "name": "pay"',
+        '"arguments": {}, "arguments": {"a": 5}, "x": 1, "arguments": {}, "name": "pay"',
     ],
 )
 def test_a_call_that_leaves_no_doubt_is_not_refused_for_what_stands_around_it(monkeypatch, members, strict):
@@ -113,12 +117,32 @@ def test_a_call_that_leaves_no_doubt_is_not_refused_for_what_stands_around_it(mo
         '"name": "ping", "arguments": {}, "name": "pay"',
         '"name": "ping", "arguments": {}, "n\\u0061me": "pay"',
         '"arguments": {"a": 5}, "label": "pay"',
+        '"arguments": {"a": 5}, "arguments": {"a": 6}, "name": "pay"',
+        '"name": "pay", "arguments": {"a": 5},,',
+        '"arguments": {"a": 5},',
+        '"name": "pay",',
     ],
 )
 def test_nothing_is_left_out_that_may_be_part_of_the_call(monkeypatch, members, strict, thought):
     script(monkeypatch, {f"{thought}<tool_call>[{{{members}}}]": 60})
     with pytest.raises(ValueRefused):
         reply(tools(LISTED, *strict, thinking="may"))
+
+
+@pytest.mark.parametrize("is_parallel", [True, False])
+def test_a_list_of_calls_may_end_with_a_comma(monkeypatch, is_parallel):
+    options = Options(grammar=replace(Constraint.unpack(tools(LISTED).grammar), is_parallel=is_parallel).pack())
+    script(monkeypatch, {'<tool_call>[{"name": "pay", "arguments": {"a": 5}} ,\n] Done.': 60})
+    assert reply(options) == ("Done.", [("pay", '{"a": 5}')])
+
+
+@pytest.mark.parametrize("is_strict", [False, True])
+def test_only_a_strict_tool_refuses_a_key_twice_between_tags(toy, is_strict):  # noqa: F811
+    body, twice = offering(closed(a=TEXT)), call(a="1", b="2").replace("=b>", "=a>")
+    body["tools"][0]["function"]["strict"] = is_strict
+    vocabulary, _, resolved = prepare(toy, CODER, body, stop_tokens=[0])
+    assert allows(vocabulary, resolved.options.grammar, twice) != is_strict
+    assert arguments_of(resolved.markup, twice) == '{"a": "1", "a": "2"}'
 
 
 def with_stray_key(monkeypatch, schema):

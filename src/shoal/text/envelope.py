@@ -7,7 +7,7 @@ _STRING = r'"(?:[^"\\]|\\.)*+"'
 _WORD, _EMPTY = r"[-+.\w]++(?=[\s,}])", r"[{\[][\s,]*[}\]]"
 PLAIN_MEMBER = re.compile(rf"\s*,?\s*({STRAY_KEY})\s*:\s*({_STRING}|{_WORD}|{_EMPTY})")
 ARGUMENTS = re.compile(r'\s*,?\s*"arguments"\s*:(?=[\s{])')
-CLOSING = re.compile(r"\s*\}")
+CLOSING = re.compile(r"\s*+,?\s*\}")
 PIECE = re.compile(rf"{_STRING}|\S")
 
 

@@ -39,7 +39,7 @@ _UNDECIDED = re.compile(r"[ \t\r\n]*(<|\[[ \t\r\n]*)?")
 # From a call's arguments to the end of its group of calls, in any format.
 _END_OF_CALLS = re.compile(
     r"[\s}`]*+(?:(?:<｜tool▁call▁end｜>|<\|tool_call_end\|>)\s*)?"
-    r"(?:\]|</tool_call>|<｜tool▁calls▁end｜>|<\|tool_calls_section_end\|>)"
+    r"(?:(?:,\s*)?\]|</tool_call>|<｜tool▁calls▁end｜>|<\|tool_calls_section_end\|>)"
 )
 _ENDS_OF_CALLS = {
     "invoked": re.compile(r"\s*</minimax:tool_call>"),

@@ -179,7 +179,7 @@ class _ReplyGrammar:
         more = f"({between} {call})*" if constraint.is_parallel else ""
         if not constraint.is_loose:
             return f"{first} {call} {more} {last}"
-        ends = [f"{last} {then}"]
+        ends = [f"{between}? {last} {then}" if dialect.between.strip() == "," else f"{last} {then}"]
         if not constraint.is_parallel:
             mark, closed, _ = dialect.before_name.partition(">")
             ends.append(self._spaced(dialect.between + (mark + closed if closed else "")))
@@ -221,7 +221,9 @@ class _ReplyGrammar:
             schema = {"type": "object", "properties": dict.fromkeys(keys, True)}
         document = Document(schema, True, self._rules)
         inner = Values(document, self._rules, self._strings, order, self._constraint.is_loose)
-        return _possible(Parameters(document, self._rules, order, inner, tags, read_as).meeting([schema]))
+        parameters = Parameters(document, self._rules, order, inner, tags, read_as)
+        parameters.may_repeat_keys = self._constraint.is_loose and not shape.is_strict
+        return _possible(parameters.meeting([schema]))
 
     def _in_envelopes(self, arguments: dict[str, str]) -> list[str]:
         """A name and arguments in either order, up to the closing brace. `doubt_about` judges any more."""
@@ -231,7 +233,7 @@ class _ReplyGrammar:
         key = rules.terminal(f"""{exactly('"arguments"')} SPACE ":" SPACE""")
         own = rules.either(map(exactly, ['"name"', '"arguments"']))
         stray = rules.rule(f"{rules.terminal(f'/{STRAY_KEY}/ & ~{own}')} COLON {self._json(_STRAY_VALUE)}")
-        strays, empty = rules.rule(f"{stray} COMMA") + "*", rules.rule(f"{key} OPEN_OBJECT CLOSE_OBJECT")
+        empty = rules.rule(f"{key} OPEN_OBJECT CLOSE_OBJECT")
         calls = []
         for rule, names in names_by_rule.items():
             named = rules.terminal(f"""{exactly('"name"')} SPACE ":" SPACE {rules.either(names)}""")
@@ -239,9 +241,9 @@ class _ReplyGrammar:
             if not self._constraint.is_loose:
                 calls.append(f"{opening} ({named} COMMA {given} | {given} COMMA {named})")
                 continue
-            orders = [named, given], [given, named], [empty, named, given]
-            ways = " | ".join(f" COMMA {strays} ".join(order) for order in orders)
-            calls.append(f"{opening} {strays} ({ways}) (COMMA ({stray} | {given} | {empty}))*")
+            more = rules.rule(f"COMMA ({stray} | {given} | {empty})") + "*"
+            ways = f"{named} (COMMA {stray})* COMMA {given} | {given} {more} COMMA {named}"
+            calls.append(f"{opening} (({stray} | {empty}) COMMA)* ({ways}) {more} COMMA?")
         return calls
 
     def _json(self, shape: Shape) -> str:

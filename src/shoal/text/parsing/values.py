@@ -44,6 +44,7 @@ class Values:
     """Each method gives the name of a rule or a terminal, or None if no value would do."""
 
     punctuation = Punctuation()
+    may_repeat_keys = False  # Those that are not required.
 
     def __init__(
         self, document: Document, rules: Rules, strings: Strings, order: Sequence[str], is_loose: bool = False
@@ -198,10 +199,11 @@ class Values:
                     if is_open or self._strings.matches_any(key):
                         others.append(self._member(key, None, value))
         invites_others = patterns or any(each.additionalProperties is not UNSET for each in case)
+        optional = [member for name, member in listed.items() if name not in required]
         members = Members(
             required={name: member for name, member in listed.items() if name in required},
-            optional=[member for name, member in listed.items() if name not in required],
-            others=others,
+            optional=[] if self.may_repeat_keys else optional,
+            others=others + optional * self.may_repeat_keys,
             others_come_last=not (self.is_loose or invites_others),  # A toy would make up keys for ever.
             counts=counts([(each.minProperties, each.maxProperties) for each in case]),
         )
