@@ -131,7 +131,9 @@ def test_nothing_is_left_out_that_may_be_part_of_the_call(monkeypatch, members, 
 
 @pytest.mark.parametrize("is_parallel", [True, False])
 def test_a_list_of_calls_may_end_with_a_comma(monkeypatch, is_parallel):
-    options = Options(grammar=replace(Constraint.unpack(tools(LISTED).grammar), is_parallel=is_parallel).pack())
+    options = Options(
+        grammar=replace(Constraint.unpack(tools(LISTED).grammar), is_parallel=is_parallel).pack()
+    )
     script(monkeypatch, {'<tool_call>[{"name": "pay", "arguments": {"a": 5}} ,\n] Done.': 60})
     assert reply(options) == ("Done.", [("pay", '{"a": 5}')])
 

@@ -151,6 +151,14 @@ def test_a_value_keeps_its_type_and_its_white_space_however_it_is_streamed(ask, 
                 assert json.dumps(read) == json.dumps({"a": value, "b": 1})
 
 
+def test_pythons_words_are_no_strings_where_the_schema_wants_none(ask, form):
+    written, keys = form(a=b"False", b=b" None\n"), {"a": FLAG, "b": {"type": ["integer", "null"]}}
+    for body in taking(**keys), loosely(taking(**keys)):
+        vocabulary, _, resolved = ask(body)
+        assert allows(vocabulary, resolved.options.grammar, written)
+        assert arguments_of(resolved.markup, written) == '{"a": false, "b": null}'
+
+
 @pytest.mark.parametrize("form", ["deepseek"], indirect=True)
 def test_deepseeks_tag_says_whether_a_value_is_a_string(reply, form):
     body = taking(a={"type": ["string", "integer"]}, b=INTEGER)

@@ -21,7 +21,7 @@ from shoal.text.cursor import Cursor
 FUNCTION, END_FUNCTION = "<function=", "</function>"
 DSML = "｜DSML｜"  # One token of DeepSeek's.
 OTHER_KEYS = ">"  # No key can hold this.
-PADDED = "padded"  # Among a key's types: white space around a value does not make it a string.
+PADDED = "padded"  # Among a key's types: neither white space nor Python's spelling makes a value a string.
 PYTHONS_WORDS = {"True": "true", "False": "false", "None": "null"}
 
 Kinds = dict[str, tuple[str, ...]]  # The JSON types that each key of one tool may have, and `OTHER_KEYS`.
@@ -45,9 +45,8 @@ class Tags(NamedTuple):
     is_pythons: bool = False  # The model is shown True and None, and each value on lines of its own.
     is_typed: bool = False  # After the key comes `true">` for a string, or else `false">`.
 
-    @property
-    def words(self) -> dict[str, str]:
-        return _WORDS_OF_BOTH if self.is_pythons else _JSON_WORDS
+    def words(self, kinds: Collection[str]) -> dict[str, str]:
+        return _WORDS_OF_BOTH if self.is_pythons or PADDED in kinds else _JSON_WORDS
 
     @property
     def line_break(self) -> str:
@@ -61,8 +60,8 @@ class Tags(NamedTuple):
     def no_string(self, kinds: Collection[str]) -> str:
         """A pattern for the beginning of a value that has one of these types, and so is not a string."""
         before, after = (r"[ \t\r\n]*",) * 2 if PADDED in kinds else ("", r"\n?" * self.is_pythons)
-        end = after + self.end.replace("/", r"\/")
-        words = [f"({self.words[kind]}){end}" for kind in kinds if kind in self.words]
+        end, spellings = after + self.end.replace("/", r"\/"), self.words(kinds)
+        words = [f"({spellings[kind]}){end}" for kind in kinds if kind in spellings]
         return "|".join(
             before + each for each in words + [_BRACKETS[kind] for kind in kinds if kind in _BRACKETS]
         )

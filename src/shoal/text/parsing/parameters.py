@@ -131,7 +131,7 @@ class Parameters(Values):
             typed = [*case, Keywords(type=kind)]
             if kind == "string":
                 yield from self._raw_string(typed, read_as)
-            elif kind in read_as and (words := self._tags.words.get(kind)):
+            elif kind in read_as and (words := self._tags.words(read_as).get(kind)):
                 for word in self._json_values(typed):
                     yield self._rules.terminal(f"({word} & /{words}/) {self._gap(read_as)} {self._end}")
             elif kind in read_as:
