@@ -19,7 +19,7 @@ import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import aiohttp
 import psutil
@@ -77,7 +77,7 @@ async def dispatch(settings: Settings, index: int) -> None:
     owner = SimpleNamespace(
         _dispatcher=SimpleNamespace(commit=commit, sweeps=0), _blocks=blocks, _rules=Rules()
     )
-    await DispatcherService.commit_forever(owner, Mock())
+    await DispatcherService.commit_forever(owner, Mock(keep_meanwhile=AsyncMock()))
 
 
 async def lead(store, fleet: str, election: Election) -> None:

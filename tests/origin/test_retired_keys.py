@@ -84,3 +84,11 @@ async def test_a_machine_that_returns_empty_gets_them_from_its_peers(up):
     assert (
         await eventually(lambda: Library(Path(replaced["dir"]) / "library", secret).keys(RETIRED)) == b"keys"
     )
+
+
+async def test_another_fleets_keys_are_fetched_once_a_claim_needs_them(tmp_path, session, peer_url):
+    library = Library(tmp_path / "own")
+    assert library.keys_or_ask(SERVING) is library.keys_or_ask(DAMAGED) is None
+    await RetiredKeys(library, session).fetch_asked([f"{peer_url}/another-model", peer_url])
+    assert [path.name for path in library.keys_dir.iterdir()] == [SERVING]
+    assert library.keys_or_ask(SERVING) == SERVING.encode() and not any(library.asked.iterdir())

@@ -27,7 +27,7 @@ _VERSION = re.compile(r"[0-9a-f]{12,64}")
 
 
 def version_in(name: str) -> str | None:
-    bare = name.lower().removesuffix(CLOSED)
+    bare = name.strip().lower().removesuffix(CLOSED)
     return bare if _VERSION.fullmatch(bare) else None
 
 

@@ -24,7 +24,7 @@ async def code_of(rig, *arguments, **named):
     return status, answer.get("error", {}).get("code")
 
 
-@pytest.mark.parametrize("name", ["org/far", "far", "FAR"])
+@pytest.mark.parametrize("name", ["org/far", "far", "FAR", "far\n"])
 async def test_a_model_is_found_under_each_of_its_names(rig, name):
     _, answer = await rig.ask(chat(model=name))
     assert (answer["model"], answer["system_fingerprint"]) == ("org/far", rig.models[1].version)

@@ -5,8 +5,10 @@ import asyncio
 import pytest
 
 from shoal.cluster.endings import effects
+from shoal.cluster.fleets import Fleet
 from shoal.cluster.state import overwrite
 from shoal.front.accounts.keys import Account, Limits
+from shoal.front.fleets.choice import Home, keeper_of
 from tests.front.fleets.test_forwarding import ONE_MODEL, code_of
 from tests.front.jobs.clients import job, sdk
 from tests.front.scripted import TIMEOUT_S, chat
@@ -61,3 +63,9 @@ async def test_an_account_stays_closed_only_when_the_store_goes_back(rig):
     await overwrite(rig.store, "account/ada", backed_up.value)
     await effects.repeat(rig.roles[0].settings.dir, rig.store)
     assert (await accounts.authenticate(await accounts.rotate("ada", Limits()))).closed_only
+
+
+def test_a_job_from_before_there_were_fleets_goes_to_one_with_the_first_fleets_model():
+    fleets = [Fleet("main", model="a", is_away=True), Fleet("empty"), Fleet("twin", model="a")]
+    assert keeper_of(Home(), fleets).name == "twin"
+    assert keeper_of(Home(), fleets[1:]) is None

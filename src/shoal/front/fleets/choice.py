@@ -36,7 +36,7 @@ def names_of(model: str) -> list[str]:
 
 
 def read_wish(given: str, must_be_closed: bool, fleets: Sequence[Fleet]) -> Wish:
-    name = given.casefold()
+    name = given.strip().casefold()
     is_closed, name = must_be_closed or name.endswith(CLOSED), name.removesuffix(CLOSED)
     models = [fleet.model for fleet in fleets] if len(fleets) > 1 else []
     whole = [model for model in models if model.casefold() == name]
@@ -110,5 +110,7 @@ def keeper_of(home: Home, fleets: Sequence[Fleet]) -> Fleet | None:
     """The fleet that runs a job: its own, or while that is away or forgotten, the first that is like it."""
     live = [fleet for fleet in fleets if not fleet.is_away]
     own = (fleet for fleet in live if fleet.name == home.fleet)
-    alike = (fleet for fleet in live if (fleet.model, fleet.is_closed) == (home.model, home.is_closed))
+    # A job from before there were fleets names no model.
+    model = home.model or next((fleet.model for fleet in fleets if fleet.name == home.fleet), "")
+    alike = (fleet for fleet in live if model and (fleet.model, fleet.is_closed) == (model, home.is_closed))
     return next(own, None) or next(alike, None)
