@@ -1,6 +1,6 @@
 """What drafts and their pacing do for a reader, in virtual time. The acceptance is emulated.
 
-    python -m benchmarks.engine.chains --acceptance 0.7 --network-ms 15 --rule burst_stretch=0.4
+    python -m benchmarks.engine.chains --acceptance 0.7 --network-ms 15 --rule late_share=0.003
 
 It is the real engine with a trunk that computes nothing, and a 32nd of the main job's chats and uplinks.
 A layer's time is fitted to real runs: it grows with a bundle's rows, and with the fleet's fullness.

@@ -13,6 +13,7 @@ from shoal.engine import service
 from shoal.engine.drafts.lookup import LookupDrafter
 from shoal.engine.plan.cadence import Cadence
 from shoal.engine.plan.chats import Chats
+from shoal.engine.plan.output import OutputStreamer
 from shoal.engine.rules import Rules
 from shoal.lab.guests.emulated_drafts import EmulatedDrafter
 from shoal.process.role import run_role
@@ -51,9 +52,9 @@ def trace(save):
         checked, tokens = traces[chat].checked, chat.token_buffer
         checked += [now] * (tokens.checked - tokens.prompt_tokens - len(checked))
 
-    @before(Cadence, "add_gap")
-    def _(cadence, chat, *others):
-        traces[chat].released.append(others[-1])
+    @before(OutputStreamer, "_release_one")
+    def _(streamer, chat, now):
+        traces[chat].released.append(now)
 
     @before(Cadence, "add_decode")
     def _(cadence, chat, decode_s, burst, now):

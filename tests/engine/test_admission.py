@@ -2,6 +2,7 @@
 
 import pytest
 
+from shoal.engine.chat import Kind
 from shoal.engine.plan.headroom import DecodeTimes, Headroom
 from shoal.engine.remote.gauge import FleetUnits
 from shoal.engine.rules import Rules
@@ -310,3 +311,17 @@ def test_a_retry_is_not_told_that_its_own_earlier_work_was_cached(reached):
     other = fleet.start(Reply(first.prompt, first.max_tokens, seed=2))
     run_out(fleet, [other])
     assert (first.cached_tokens, retry.cached_tokens, other.cached_tokens) == (0, 0, LONG - 1)
+
+
+@pytest.mark.parametrize(("crowd", "kind"), [(2, Kind.SHORT), (40, Kind.LONG)])
+def test_in_a_crowd_only_the_shortest_prompts_pass_the_long_ones(crowd, kind):
+    fleet = Fleet()
+    for _ in range(9):
+        ask(fleet, 1, max_tokens=500)
+    fleet.run(8)
+    for _ in range(crowd):
+        ask(fleet, 2, max_tokens=500)
+    fleet.run(0.5)
+    ask(fleet, 100), ask(fleet, 300)
+    kinds = {len(chat.request.prompt): chat.turn.kind for chat in fleet.engine._chats.interactive}
+    assert (kinds[100], kinds[300]) == (Kind.SHORT, kind)

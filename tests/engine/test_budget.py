@@ -149,13 +149,17 @@ def test_prompts_keep_up_with_replies_however_full_the_fleet_is():
     assert (short, long, batch) == pytest.approx((2, 0.5, 0.02))
 
 
-def test_drafts_go_before_long_prompts_give_way_to_short_ones_and_then_return():
+def test_drafts_go_before_prompts_give_way_to_replies_and_then_return():
     (budget,) = (engines := Engines()).budgets
     engines.run(28, long=ALL)
     assert budget.drafts_a_pass >= 2 and engines.fleet.load > 0.98
     engines.run(25, short=ALL, long=ALL)
+    assert budget.drafts_a_pass >= 2 and engines.fleet.load > 1.5
+    engines.replies = 1.0
+    engines.run(25)
     assert budget.drafts_a_pass == 0
-    engines.run(10)
+    engines.replies = 0.2
+    engines.run(20)
     assert budget.drafts_a_pass == RULES.most_drafts
 
 

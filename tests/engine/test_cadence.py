@@ -7,6 +7,7 @@ import pytest
 
 from shoal.engine.chat import Timing
 from shoal.engine.plan.cadence import Cadence
+from shoal.engine.plan.needs import need_s
 from shoal.engine.rules import Rules
 from tests.engine.drafters import Oracle
 from tests.engine.fleet import Fleet
@@ -48,7 +49,7 @@ def play(cadence, tokens, rng):
 def test_late_tokens_are_evened_out_at_a_bounded_delay():
     sampled, released = play(Cadence(Rules()), 1200, random.Random(0))
     assert np.quantile(np.diff(released), 0.99) < 1.1 * DECODE_S < np.quantile(np.diff(sampled), 0.99)
-    assert max(released - sampled) <= 2.0 + 1e-9
+    assert max(released - sampled) <= 0.3 + Rules().longest_buffer_s
 
 
 def test_the_buffer_that_a_reply_has_built_up_hides_a_slow_spell():
@@ -70,20 +71,60 @@ def test_a_faults_slow_checks_do_not_set_the_delay():
     assert release_at(cadence, 7.0, math.inf) < 8.0
 
 
-def test_gaps_stretch_while_many_are_late_and_hardly_after_one_stall():
-    def gap_after(late_shares):
-        cadence = cadence_after([DECODE_S] * 100, [0.5] * 100)
-        for share in late_shares:
-            for gap in range(100):
-                cadence.add_gap(SimpleNamespace(timing=Timing(0.0)), gap >= 100 * share, 1.0)
-            cadence.review(0)
-        return release_at(cadence, 7.0, 7.0) - 7.0
+def check_reply(cadence, checks_s, begins_at=0.0):
+    """Its tokens are sampled a decode apart, and each is checked so long after that."""
+    sampled = begins_at + DECODE_S * np.arange(len(checks_s))
+    token_buffer = SimpleNamespace(sampled_at=sampled, checked=0, prompt_tokens=0)
+    chat = SimpleNamespace(token_buffer=token_buffer, timing=Timing(math.inf))
+    for checked_at in np.maximum.accumulate(sampled + checks_s):
+        token_buffer.checked += 1
+        cadence.add_checks(chat, 1, checked_at)
 
-    assert gap_after([0.01, 0.0] * 25) == pytest.approx(CALM_GAP_S)
-    assert gap_after([1.0]) < 1.03 * CALM_GAP_S
-    assert gap_after([0.0] * 50 + [1.0]) == pytest.approx(CALM_GAP_S)
-    assert gap_after([0.1] * 20) > 1.3 * DECODE_S
-    assert gap_after([0.1] * 10 + [0.0] * 100) == pytest.approx(CALM_GAP_S)
+
+def pace_after(checks_s, replies, calm_replies=0):
+    cadence = cadence_after([DECODE_S] * 100, [0.5] * 100)
+    for reply in range(replies + calm_replies):
+        check_reply(cadence, checks_s if reply < replies else [0.4] * 100)
+        cadence.review(reply)
+    return cadence.pace_s
+
+
+def test_the_pace_is_the_quickest_that_would_have_kept_tokens_on_time():
+    slow_tenth = [0.4] * 10 + [0.9] + [0.4] * 89  # That is 0.4 s beyond the first token's hold.
+    assert pace_after([0.4] * 100, 20) == pytest.approx(CALM_GAP_S)
+    assert pace_after(slow_tenth, 20) == pytest.approx(DECODE_S + 0.4 / 10, rel=0.02)
+    assert pace_after(slow_tenth, 2) == pace_after(slow_tenth, 20, 60) == pytest.approx(CALM_GAP_S)
+
+
+def test_the_pace_has_a_limit_and_a_pause_does_not_move_it():
+    assert pace_after([0.4, 1.2] + [0.4] * 98, 20) == pytest.approx((1 + Rules().most_stretch) * DECODE_S)
+    assert pace_after([0.4] * 20 + [5.0] * 80, 20) == pytest.approx(CALM_GAP_S)
+
+
+def test_a_tokens_need_is_its_least_slope_from_any_earlier_one():
+    rng, corners, points = random.Random(0), [(0, 1.0)], [(0, 1.0)]
+    now = 0.5
+    for position in sorted(rng.sample(range(1, 1000), 400)):
+        now += rng.expovariate(5)
+        assert need_s(corners, position, now) == min((now - at_s) / (position - at) for at, at_s in points)
+        points.append((position, now))
+    assert len(corners) < 20
+
+
+def test_only_a_thin_buffer_has_the_slow_pace():
+    cadence = cadence_after([DECODE_S] * 100, [0.5] * 100)
+    cadence.pace_s = 1.5 * DECODE_S
+    assert release_at(cadence, 7.0, 7.3) - 7.3 == pytest.approx(1.5 * DECODE_S)
+    assert release_at(cadence, 7.0, 8.5) - 8.5 == pytest.approx(CALM_GAP_S)
+
+
+def test_a_reply_whose_drafts_do_far_worse_than_the_others_has_its_own_pace():
+    cadence = Cadence(Rules())
+    for _ in range(100):
+        cadence.add_decode(SimpleNamespace(timing=Timing(0.0)), DECODE_S, 3, 0)
+        cadence.lags.add(0.5, 0)
+    cadence.review(0)
+    assert release_at(cadence, 7.0, 7.0) - 7.0 == pytest.approx(CALM_GAP_S)
 
 
 def test_a_reply_that_is_all_checked_empties_a_buffer_of_eight_tokens_within_a_decode():
@@ -94,7 +135,7 @@ def test_a_reply_that_is_all_checked_empties_a_buffer_of_eight_tokens_within_a_d
 
 def test_the_delay_has_a_limit():
     cadence = cadence_after([30.0], [30.0])
-    assert (release_at(cadence, 7.0, math.inf), release_at(cadence, 7.0, 6.0)) == (8.0, 9.0)
+    assert (release_at(cadence, 7.0, math.inf), release_at(cadence, 7.0, 6.0)) == (8.0, 10.0)
 
 
 def test_a_first_token_waits_only_for_its_check_and_the_buffer_then_fills():
@@ -155,14 +196,11 @@ def test_a_stall_does_not_slow_later_replies():
     assert np.ptp(after.heard_at) < 1.2 * np.ptp(before.heard_at)
 
 
-def test_a_slowing_that_late_tokens_have_answered_does_not_lengthen_the_gap_again():
+def test_a_first_token_that_was_long_in_coming_is_held_a_tenth_longer():
+    def hold_s(waited_s):
+        token_buffer = SimpleNamespace(sampled_at=[waited_s], released=0, prompt_tokens=0)
+        chat = SimpleNamespace(token_buffer=token_buffer, timing=Timing(math.inf, asked_at=0.0))
+        return cadence.release_at(chat, False) - waited_s
+
     cadence = cadence_after([DECODE_S] * 100, [0.5] * 100)
-    while release_at(cadence, 7.0, 7.0) - 7.0 < 1.25 * DECODE_S:
-        cadence.add_gap(SimpleNamespace(timing=Timing(0.0)), False, 1.0)
-        cadence.review(0)
-    answered_s = release_at(cadence, 7.0, 7.0) - 7.0
-    for _ in range(1024):
-        cadence.decodes.add(1.2 * DECODE_S, 0)
-    for _ in range(40):
-        cadence.review(0)
-        assert release_at(cadence, 7.0, 7.0) - 7.0 <= answered_s
+    assert list(map(hold_s, (0.3, 2.5, 100))) == pytest.approx([0.5, 0.7, 0.5 * Rules().ample_holds])

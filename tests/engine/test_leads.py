@@ -26,7 +26,7 @@ def test_a_lead_ranks_by_the_tokens_in_hand_at_any_pace(decode_s):
     assert [rank(held) for held in (0, 30, 500)] == pytest.approx([0, 0.3, 0.99], abs=0.01)
 
 
-@pytest.mark.parametrize(("load", "drafts"), [(0.1, (6, 6)), (0.5, (5, 2)), (1.0, (2, 1))])
+@pytest.mark.parametrize(("load", "drafts"), [(0.1, (6, 6)), (0.5, (4, 2)), (1.0, (3, 2))])
 def test_on_a_loaded_fleet_only_a_short_lead_gets_unlikely_drafts(load, drafts):
     def drafts_at(rank):
         chat = SimpleNamespace(
@@ -46,7 +46,7 @@ def test_on_a_loaded_fleet_only_a_short_lead_gets_unlikely_drafts(load, drafts):
 
 def test_where_bundles_are_dear_only_a_short_lead_has_one_for_each_draft():
     fleet, split, whole = drafted_fleet(chance=1.0), set(), set()
-    fleet.health["busy"] = 0.75
+    fleet.health["busy"] = 0.515
     fleet.run(4)
     ahead = fleet.start(Reply([5], 900))
     fleet.run_until(lambda: len(ahead.tokens) > 300)

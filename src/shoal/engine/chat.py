@@ -87,8 +87,10 @@ class Timing(msgspec.Struct, gc=False):
     """What the release buffer knows of a chat."""
 
     released_at: float  # When its last token left. Infinite before the first.
+    asked_at: float = math.inf  # When it began to wait, at any engine.
     release_at: float = math.inf  # When its next one will, if that is checked.
-    checked_at: float | None = None
+    checked_at: float = 0.0
+    corners: list[tuple[int, float]] = []  # As in plan/needs.py.
     decode_start: tuple[float, int] = 0.0, 0  # When its newest real token set out, and how many were sampled.
     usual_decode_s: float = 0.0  # The engine's, at that time.
     last_gap_s: float = 0.0  # Its last decode, divided by that decode's burst.

@@ -50,7 +50,8 @@ class Rules:
     # A crowd.
     crowd_growth: float = 2.0  # It is one when an engine's chats grow by this factor, and by a few more,
     crowd_arrival_s: float = 3.0  # within about so long.
-    crowd_slowing: float = 0.2  # Long prompts may then slow replies by this share
+    crowd_prompt_tokens: int = 128  # A prompt with more new tokens then counts as long,
+    crowd_slowing: float = 0.2  # and long ones may slow replies by this share
     crowd_memory_s: float = 20.0  # of their mean over so long. That holds for twice as long.
 
     # Waiting for others.
@@ -62,34 +63,38 @@ class Rules:
 
     # Releasing tokens.
     paced: bool = True
-    longest_first_delay_s: float = 1.0  # Whatever the fleet did lately. Later tokens may wait twice that.
-    checked_quantile: float = 0.995
-    buffer_decodes: float = 32.0  # The most that a reply's buffer holds, beyond the time of a check.
-    pace_memory: float = 0.95  # What is left of the pace after each review,
-    pace_range: float = 1.3  # though it stays within this factor of what was last measured.
-    least_stretch: float = 0.03  # By this share, tokens leave more slowly than they are made.
-    late_share: float = 0.0055  # While more gaps than this are late, the stretch grows
-    stretch_gain: float = 0.3  # by this times the excess, in each review,
-    most_stretch: float = 0.4  # up to this.
-    stretch_credit: float = 0.05
-    stretch_memory: float = 0.99
-    first_burst_decodes: float = 1.5  # Where drafts bring tokens in bursts, the delays grow by these,
+    checked_quantile: float = 0.995  # A first token is held for as long as this share of checks take,
+    longest_first_delay_s: float = 1.0  # but no longer than this.
+    hold_of_wait: float = 0.1  # It is held longer by this share of what its prompt took beyond that.
+    ample_holds: float = 2.25  # A buffer is ample once it holds tokens for so many times as long.
+    buffer_decodes: float = 32.0  # The most that it holds, beyond the time of a check,
+    longest_buffer_s: float = 2.0  # and the same in seconds.
+    pace_memory: float = 0.85  # What is left of the gap at which tokens are made, after each review.
+    least_stretch: float = 0.04  # Tokens leave more slowly than that, by this share at least,
+    most_stretch: float = 0.6  # and by this at most. In between, the pace is the quickest at which
+    late_share: float = 0.005  # only this share of them would have been late,
+    needs_memory_s: float = 30.0  # over so long,
+    needs_tokens: int = 500  # and of at least so many.
+    own_pace_gain: float = 2.0  # A reply has its own pace if its drafts gain so many times more, or less.
+    first_burst_decodes: float = 1.5  # Where drafts bring tokens in bursts, the holds grow by these.
     burst_decodes: float = 6.0
-    burst_stretch: float = 0.09  # and the gap by this share.
-    longest_decode_s: float = 3.0  # That counts for those delays.
-    ending_haste: float = 8.0  # A reply that is all checked leaves at so many times its usual pace.
+    longest_decode_s: float = 3.0  # That counts for those.
+    ending_haste: float = 32.0  # A reply that is all checked leaves at so many times its usual pace.
 
     # Drafts.
     most_drafts: int = 6
     least_bar: float = 0.05  # The chance that a whole chain is right, on an idle fleet.
     loaded_bar: float = 0.36  # Less likely drafts yield only what they cost, and make bursts longer.
-    full_bar: float = 0.6  # A wrong draft then takes a prompt's row.
+    full_bar: float = 0.48  # A wrong draft then takes a prompt's row.
     bar_loads: tuple[float, ...] = 0.2, 0.45, 0.75, 1.0  # The least bar grows to the one, and to the other.
-    favoured_ranks: tuple[float, float] = 0.1, 0.6  # By its lead, a reply is favoured wholly, and not at all.
-    favoured_power: float = 2.0  # Its bar is then the others' to this power.
+    favoured_ranks: tuple[float, float] = (
+        0.05,
+        0.3,
+    )  # By its lead, a reply is favoured wholly, and not at all.
+    favoured_power: float = 1.6  # Its bar is then the others' to this power.
     split_trunk_share: float = 1 / 100  # With so light a trunk, each draft has its own bundle,
     split_slowdown: float = 2.5  # while a pass takes under so many times an idle one.
-    split_loads: tuple[float, float] = 0.45, 0.8  # Of dispatchers or the engine: for all replies, and none.
+    split_loads: tuple[float, float] = 0.3, 0.55  # Of dispatchers or the engine: for all replies, and none.
     split_gain: float = 0.25  # Of each review.
     computing_share: float = 1 / 8  # Once the trunk's batch takes this share of next-door devices' time,
     computing_chats: int = 2  # there are drafts only with so few chats.

@@ -353,7 +353,7 @@ class Admission:
     def _kind(self, chat: Chat) -> Kind:
         if chat.request.is_batch:
             return Kind.BATCH
-        is_short = chat.is_under_way or chat.uncomputed_tokens <= self._rules.short_prompt_tokens
+        is_short = chat.is_under_way or chat.uncomputed_tokens <= self._budget.short_prompt_tokens
         return Kind.SHORT if is_short else Kind.LONG
 
     def _chats_queues(self) -> list[WaitingQueue]:

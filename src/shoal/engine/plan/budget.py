@@ -4,8 +4,8 @@ Each kind of work may fill the fleet up to its own ceiling. It gets what it has 
 share of what is left below that ceiling. So work with a higher ceiling pushes the others out:
 
     Replies        have no ceiling.
+    Drafts         shorten only as replies fill the fleet, down to none. One that is kept costs no row.
     Short prompts  may make work queue.
-    Drafts         shorten as those two fill the fleet, down to none. One that is kept costs no row.
     Long prompts   fill more of it as they wait. So only a burst is spread out.
     Batch work     stays low while anybody chats.
 """
@@ -31,6 +31,7 @@ class Usage(NamedTuple):
     reply_bundles_s: float = 0.0  # and their time, away and inside.
     idle_decode_s: float = 0.0
     busy: float = 0.0  # The share of its processors' time that the engine uses.
+    rows_a_bundle: float = 1.0  # Of replies, lately.
 
 
 class Allowance:
@@ -85,6 +86,12 @@ class Budget:
     def is_holding(self) -> bool:
         return self._held_reviews > 0
 
+    @property
+    def short_prompt_tokens(self) -> int:
+        """Most of a crowd's prompts would pass as short, and slow those who are reading."""
+        tokens = self._rules.short_prompt_tokens
+        return min(tokens, self._rules.crowd_prompt_tokens) if self._crowd.is_here else tokens
+
     def on_free(self) -> None:
         """No prompt waits for it."""
         self._was_free = True
@@ -95,7 +102,7 @@ class Budget:
         elapsed_s = max(elapsed_s, self._rules.prefill_budget_s)
         self._note_replies(usage, elapsed_s)
         self._note_owed_batch(others, elapsed_s)
-        self._allow_drafts(max(fleet.load * self._urgent_share(), usage.busy), elapsed_s)
+        self._allow_drafts(max(fleet.load * self._replies_share(usage), usage.busy), elapsed_s)
         if fleet.unit_s and fleet.tokens_per_s:
             self._allow_tokens(self._spare(usage, others, elapsed_s), elapsed_s)
         else:
@@ -180,11 +187,10 @@ class Budget:
             allowance.tokens_per_s = max(tokens_per_s, floors_per_s[kind])
             allowance.most_flying_tokens = allowance.tokens_per_s * flight_s
 
-    def _urgent_share(self) -> float:
-        """Of what it has lately spent: that of replies and short prompts."""
-        short_per_s, long_per_s, batch_per_s = (self.allowances[kind].spent_per_s for kind in Kind)
-        later_per_s = long_per_s + batch_per_s
-        return 1 - later_per_s / (self.replies_per_s + short_per_s + later_per_s + 1)
+    def _replies_share(self, usage: Usage) -> float:
+        """Of the rows that it has lately sent."""
+        others_per_s = sum(allowance.spent_per_s for allowance in self.allowances.values())
+        return 1 - others_per_s / (self.replies_per_s * usage.rows_a_bundle + others_per_s + 1)
 
     def _allow_drafts(self, load: float, elapsed_s: float) -> None:
         """They fade and never switch off at once, since every reader would then wait for a whole pass."""

@@ -1,8 +1,9 @@
 """Keeps the uneven timing of proofs, hedges and drafts out of the gaps between tokens.
 
-A first token waits as long as nearly any check takes. Later ones leave at one steady pace, a little slower
-than they are made, so a buffer builds up through the reply, and hides slow spells. The pace slows further
-only while too many tokens are late. A decode is one pass of a reply, and a burst the tokens that it yields.
+A first token waits as long as nearly any check takes. Later ones leave at one steady pace, slower than they
+are made, so a buffer builds up through the reply, and hides slow spells. That pace is the quickest that would
+have kept nearly all recent tokens on time. A reply whose buffer is ample goes nearly as fast as it is made.
+A decode is one pass of a reply, and a burst the tokens that it yields.
 
 A reply's lead is how long its reader could go on if no more tokens were sampled. The shortest leads set the
 p99 gap, so drafting favours those. Only a lead's rank counts, which needs no tuning to a depth or a load.
@@ -19,6 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shoal.engine.chat import Chat
+from shoal.engine.plan.needs import Needs, need_s
 from shoal.engine.rules import LEAST_SAMPLES, MOST_SAMPLES, PAUSE_DECODES, Rules
 
 
@@ -58,13 +60,13 @@ class Cadence:
         self.decode_s = 0.0  # The median of the latest.
         self.delay_s = self.first_delay_s = 0.0  # The longest hold, and a first token's, without drafts.
         self.mean_burst = 1.0
+        self.pace_s = self._least_pace_s = 0.0
         self._rules = rules
         self._bursts = 0
         self._leads_s = deque([0.0], maxlen=MOST_SAMPLES)
         self._sorted_leads_s = [0.0]
         self._made_gap_s = 0.0  # Between the samplings of a reply's tokens, on average.
-        self._stretch = 0.0  # Of the pace. Below 0, it is credit from a time when no token was late.
-        self._gaps = self._late_gaps = 0
+        self._needs = Needs(rules)
 
     def add_decode(self, chat: Chat, decode_s: float, burst: int, now: float) -> float:
         """Returns how long it counts as. Passes that one freeze held up must not raise each other's limit."""
@@ -78,10 +80,18 @@ class Cadence:
         self.mean_burst += max(1 / MOST_SAMPLES, 1 / self._bursts) * (burst - self.mean_burst)
         return decode_s
 
-    def add_gap(self, chat: Chat, was_held: bool, now: float) -> None:
-        self._gaps += 1
-        if not was_held and now - chat.timing.released_at > self._pace_s(chat):
-            self._late_gaps += 1
+    def add_checks(self, chat: Chat, tokens: int, now: float) -> None:
+        """So many more of its reply's tokens are checked."""
+        timing, token_buffer = chat.timing, chat.token_buffer
+        position, waited_s = token_buffer.checked - tokens, now - timing.checked_at
+        for gap_s in ([waited_s] if timing.corners else []) + [0.0] * (tokens - 1):
+            self.unpaced_gaps.add(gap_s, now)
+        timing.checked_at = now
+        if timing.corners and waited_s < PAUSE_DECODES * self.decode_s + self.first_delay_s:
+            self._needs.add(need_s(timing.corners, position, now) / self._own_factor(chat), tokens)
+        else:  # No pace hides a fault's pause or a move. So the reply counts as one that has just begun.
+            sampled_at = token_buffer.sampled_at[position - token_buffer.prompt_tokens]
+            timing.corners = [(position, max(self._first_at(chat, sampled_at), now))]
 
     def review(self, now: float) -> None:
         rules = self._rules
@@ -95,27 +105,13 @@ class Cadence:
         self.first_delay_s = min(lag_s, rules.longest_first_delay_s)
         # Tokens that need not wait for a check are not held for the buffer's sake.
         buffer_s = rules.buffer_decodes * self.decode_s if lag_s else 0.0
-        self.delay_s = min(lag_s + buffer_s, 2 * rules.longest_first_delay_s)
-        self._follow(mean_s / self.mean_burst)
-        self._review_stretch()
+        self.delay_s = min(lag_s + buffer_s, self.first_delay_s + rules.longest_buffer_s)
+        gap_s = mean_s / self.mean_burst
+        self._made_gap_s = gap_s + rules.pace_memory * ((self._made_gap_s or gap_s) - gap_s)
+        self._least_pace_s = (1 + rules.least_stretch) * self._made_gap_s
+        needed_s = min(self._needs.review(now), (1 + rules.most_stretch) * self._made_gap_s)
+        self.pace_s = max(needed_s, self._least_pace_s)
         self._sorted_leads_s = sorted(self._leads_s)
-
-    def _follow(self, gap_s: float) -> None:
-        """The buffer hides a short spell, so the pace follows only a long or a large change."""
-        rules, last_s = self._rules, self._made_gap_s or gap_s
-        steady_s = gap_s + rules.pace_memory * (last_s - gap_s)
-        self._made_gap_s = min(max(steady_s, gap_s / rules.pace_range), gap_s * rules.pace_range)
-        # Late tokens have already stretched the pace for this slowing, which must not count twice.
-        if self._stretch > 0 and self._made_gap_s > last_s:
-            self._stretch = max((1 + self._stretch) * last_s / self._made_gap_s - 1, 0.0)
-
-    def _review_stretch(self) -> None:
-        """Where over 1% of gaps are late, a slower pace has the shorter p99. One stall moves it little."""
-        rules = self._rules
-        excess = (self._late_gaps - rules.late_share * self._gaps) / max(self._gaps, LEAST_SAMPLES)
-        stretch = rules.stretch_memory * self._stretch + rules.stretch_gain * min(excess, 0.1)
-        self._stretch = min(max(stretch, -rules.stretch_credit), rules.most_stretch)
-        self._gaps = self._late_gaps = 0
 
     def release_at(self, chat: Chat, is_complete: bool) -> float:
         """When its next token should leave. `is_complete`: all of its tokens are checked."""
@@ -136,24 +132,33 @@ class Cadence:
         """The share of recent decodes that began with a shorter lead. It is below 1."""
         token_buffer, lead_s = chat.token_buffer, 0.0
         if held := token_buffer.sampled - token_buffer.released:
-            lead_s = max(self._paced_at(chat) - now, 0.0) + held * self._pace_s(chat)
+            lead_s = max(self._paced_at(chat) - now, 0.0) + held * self.pace_s
         self._leads_s.append(lead_s)
         return bisect_left(self._sorted_leads_s, lead_s) / (len(self._sorted_leads_s) + 1)
 
     def _paced_at(self, chat: Chat) -> float:
         rules, token_buffer, last_at = self._rules, chat.token_buffer, chat.timing.released_at
-        burstiness = min(chat.timing.mean_burst - 1, 1)
-        burst_s = burstiness * min(self.decode_s, rules.longest_decode_s)
-        if last_at == math.inf:
-            delay_s = self.first_delay_s + rules.first_burst_decodes * burst_s
-        else:
-            delay_s = self.delay_s + rules.burst_decodes * burst_s
         sampled_at = token_buffer.sampled_at[token_buffer.released - token_buffer.prompt_tokens]
-        return min(sampled_at + delay_s, last_at + self._pace_s(chat))
+        if last_at == math.inf:
+            return self._first_at(chat, sampled_at)
+        burst_s, own = self._burst_s(chat), self._own_factor(chat)
+        first_s = self.first_delay_s + rules.first_burst_decodes * burst_s
+        quickest_at = max(last_at + own * self._least_pace_s, sampled_at + rules.ample_holds * first_s)
+        latest_at = sampled_at + self.delay_s + rules.burst_decodes * burst_s
+        return min(last_at + own * self.pace_s, quickest_at, latest_at)
 
-    def _pace_s(self, chat: Chat) -> float:
-        """A chat's drafts are taken to do as well as the others', unless its record is clearly different."""
-        rules, own_gain = self._rules, chat.timing.mean_burst - 1
-        gain = min(max(self.mean_burst - 1, own_gain / rules.pace_range), own_gain * rules.pace_range)
-        stretch = rules.least_stretch + max(self._stretch, 0.0) + min(gain, 1) * rules.burst_stretch
-        return self._made_gap_s * (1 + stretch) * self.mean_burst / (1 + gain)
+    def _first_at(self, chat: Chat, sampled_at: float) -> float:
+        """A reader who has waited long for a prompt hardly notices a little more, and then has a buffer."""
+        rules = self._rules
+        hold_s = self.first_delay_s + rules.first_burst_decodes * self._burst_s(chat)
+        more_s = rules.hold_of_wait * (sampled_at - chat.timing.asked_at - hold_s)
+        return sampled_at + min(hold_s + max(more_s, 0.0), rules.ample_holds * hold_s)
+
+    def _burst_s(self, chat: Chat) -> float:
+        """A decode, as far as its tokens come in bursts."""
+        return min(chat.timing.mean_burst - 1, 1) * min(self.decode_s, self._rules.longest_decode_s)
+
+    def _own_factor(self, chat: Chat) -> float:
+        """Of its pace. Its drafts are taken to do as well as the others', unless its record is far off."""
+        own_gain, far = chat.timing.mean_burst - 1, self._rules.own_pace_gain
+        return self.mean_burst / (1 + min(max(self.mean_burst - 1, own_gain / far), own_gain * far))

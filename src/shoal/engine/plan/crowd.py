@@ -13,6 +13,10 @@ class Crowd:
         self._slowdown = 1.0  # Its mean, over a longer time.
         self._left_s = 0.0
 
+    @property
+    def is_here(self) -> bool:
+        return self._left_s > 0
+
     def review(self, chats: int, readers: int, slowdown: float, elapsed_s: float) -> None:
         """`slowdown` is replies' time over an idle fleet's."""
         rules = self._rules

@@ -70,9 +70,14 @@ class Drafting:
     def is_wanted(self) -> bool:
         return self.bar <= 1 and len(self._chats) <= self._most_chats
 
+    @property
+    def mean_drafts(self) -> float:
+        """Of a decode, lately."""
+        return self._slowing.mean_x
+
     def review(self, seen: Conditions) -> None:
         rules, self._drafts_a_pass = self._rules, seen.drafts_a_pass
-        queueing = (1 - 1 / seen.of_idle) * seen.burst / (1 + self._slowing.mean_x)
+        queueing = (1 - 1 / seen.of_idle) * seen.burst / (1 + self.mean_drafts)
         load = seen.fleet_load if len(self._chats) > rules.few_chats else 0.0
         bars = rules.least_bar, rules.loaded_bar, rules.loaded_bar, rules.full_bar
         least_bar = float(np.interp(load, rules.bar_loads, bars))

@@ -21,7 +21,7 @@ class OutputStreamer:
         while self._alarms and self._alarms[0][0] <= now:
             due_at, _, chat = heapq.heappop(self._alarms)
             if chat.timing.release_at == due_at:
-                self._release_one(chat, True, now)
+                self._release_one(chat, now)
                 self.release(chat, now)
         self.due_at = self._alarms[0][0] if self._alarms else math.inf
 
@@ -44,19 +44,18 @@ class OutputStreamer:
                     heapq.heappush(self._alarms, (due_at, next(self._serial), chat))
                     self.due_at = self._alarms[0][0]
                 return
-            self._release_one(chat, False, now)
+            self._release_one(chat, now)
         if is_complete:
             self._on_end(chat, now)
 
     def release_all(self, chat: Chat, now: float) -> None:
         while chat.token_buffer.released < chat.token_buffer.checked:
-            self._release_one(chat, False, now)
+            self._release_one(chat, now)
 
     def stop(self, chat: Chat) -> None:
         chat.timing.release_at = math.inf
 
-    def _release_one(self, chat: Chat, was_held: bool, now: float) -> None:
-        self._cadence.add_gap(chat, was_held, now)
+    def _release_one(self, chat: Chat, now: float) -> None:
         chat.token_buffer.released += 1
         chat.timing.released_at, chat.timing.release_at = now, math.inf
         self.released_tokens += 1

@@ -57,7 +57,7 @@ class Passes:
         is_reply = chat.new_tokens <= (self._rules.chunk_tokens if is_resumed else 1)
         chat.prefill_until = settled if is_reply else min(chat.sequence.known, chat.most_tokens - 1)
         chat.feed_until = chat.prefill_until
-        chat.timing.mean_burst = self._cadence.mean_burst
+        chat.timing.mean_burst, chat.timing.asked_at = self._cadence.mean_burst, chat.turn.since
         if not chat.request.is_batch:
             self._drafting.open(chat)
         self._reply(chat, now)
@@ -264,15 +264,10 @@ class Passes:
             self._pages.prefixes.publish(sequence)
         self._reply(chat, now)
         if token_buffer.checked > was_checked:
-            if not chat.request.is_batch:
-                self._time_checks(chat, token_buffer.checked - max(was_checked, len(sequence.given)), now)
+            paced = token_buffer.checked - max(was_checked, len(sequence.given), chat.repeats_until)
+            if paced > 0 and not chat.request.is_batch:
+                self._cadence.add_checks(chat, paced, now)
             self._events.on_checked(chat, now)
-
-    def _time_checks(self, chat: Chat, tokens: int, now: float) -> None:
-        for _ in range(tokens):
-            if chat.timing.checked_at is not None:
-                self._cadence.unpaced_gaps.add(now - chat.timing.checked_at, now)
-            chat.timing.checked_at = now
 
     def _cut_back(self, chat: Chat, fed: int, tokens: int) -> None:
         """Abandons the passes from position `fed` on, and all but so many tokens."""

@@ -3,8 +3,8 @@
 Five times a second, `review` turns the dispatchers' reports into one budget. It is spent in this order:
 
     1. Replies        A running chat's next token never waits. Admission only limits how many chats run.
-    2. Short prompts  Admission starts their prefill at the budget's pace.
-    3. Drafts that are sure enough, and then long prompts.
+    2. Drafts         Those that are sure enough go with them.
+    3. Prompts        Admission starts their prefill at the budget's pace, short ones first.
     4. Batch work     Its prefill and each of its tokens take what is still spare.
 
 A pass that has started is never held back again. `schedule` batches those whose experts have answered.
@@ -76,6 +76,7 @@ class Scheduler:
             reply_bundles_s=bundles.away_s + bundles.inside_s,
             idle_decode_s=admission.headroom.idle_decode_s,
             busy=busy,
+            rows_a_bundle=1 + self.drafting.mean_drafts * (1 - self.drafting.split_share),
         )
         self.budget.review(gauge, usage, others, elapsed_s)
         seen = Conditions(
