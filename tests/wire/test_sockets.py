@@ -11,6 +11,7 @@ from functools import partial
 
 import aiohttp
 import pytest
+import uvloop
 
 from shoal.wire import sockets
 from shoal.wire.frames import MAX_FRAME_BYTES
@@ -143,6 +144,27 @@ async def test_dialling_raises_oserror_if_the_server_fails_the_handshake(answer)
     async with await asyncio.start_server(fail, "127.0.0.1", 0) as server:
         with pytest.raises(OSError):
             await sockets.dial(f"ws://127.0.0.1:{server.sockets[0].getsockname()[1]}", Recorder())
+
+
+@pytest.mark.parametrize("last", [frame(BINARY, b"result"), header(BINARY, 9000)], ids=["whole", "begun"])
+def test_a_reset_behind_unread_bytes_ends_the_connection_at_once(last):
+    """uvloop tells of a socket's error only once, and then no longer watches it."""
+
+    async def play():
+        accepted = []
+        listening = await sockets.serve(
+            "127.0.0.1", 0, None, lambda *arguments: accepted.append(Recorder(*arguments)) or accepted[-1]
+        )
+        with socket.create_connection(listening.sockets[0].getsockname()) as peer:
+            peer.sendall(UPGRADE)
+            await eventually(lambda: accepted)
+            peer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            peer.send(last, socket.MSG_DONTWAIT)
+        listening.close()
+        await eventually(lambda: accepted[0].closes)
+        accepted[0].connection.send(b"call")
+
+    uvloop.run(play())
 
 
 async def test_writing_to_a_connection_that_has_just_broken_logs_nothing(server, caplog):

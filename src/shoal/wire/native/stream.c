@@ -4,6 +4,7 @@
 #include <Python.h>
 #include <structmember.h>
 
+#include <poll.h>
 #include <stdbool.h>
 #include <sys/socket.h>
 #include <sys/time.h>
@@ -249,11 +250,18 @@ static bool tell_held(Stream *s, PyObject *news) {
     return tell(news, HELD, PyLong_FromSsize_t(s->told_bytes = held));
 }
 
+/* uvloop wakes us only once for a socket's error, and bytes may stand before it. */
+static bool has_failed(const Stream *s) {
+    struct pollfd asked = {s->file, 0, 0};
+    return poll(&asked, 1, 0) > 0 && asked.revents & POLLERR;
+}
+
 static PyObject *stream_read(Stream *s, PyObject *Py_UNUSED(nothing)) {
     PyObject *news = PyList_New(0);
     bool is_well = news, is_full = true;
     for (int reads = 0; is_well && is_full && reads < READS_A_TURN && !PyList_GET_SIZE(news); reads++)
         is_well = receive(s, news, &is_full);
+    if (is_well && !s->is_deaf && has_failed(s)) is_well = give_up(s, news, ENDED, Py_None);
     s->is_deaf |= !is_well;
     if (s->is_deaf) {
         drop_record(s);
