@@ -1,6 +1,6 @@
 """Three fleets of one model, 90, 150 and 200 ms apart, with TLS, keys and a member of the store each.
 
-python -m benchmarks.cluster.regions [--near] [--calm-s S] [--per-s N]
+python -m benchmarks.cluster.regions [--help]
 
 It needs `mongod`, `ip` and user namespaces.
 
@@ -162,9 +162,13 @@ class Clients:
         )
         return first_s
 
-    async def ask(self, site):
+    async def ask(self, site, words=1):
         id, began_s = uuid.uuid4().hex, time.monotonic()
-        self.bodies[id] = {"messages": [{"role": "user", "content": id}], "max_tokens": 16, "stream": True}
+        self.bodies[id] = {
+            "messages": [{"role": "user", "content": id + " sea" * words}],
+            "max_tokens": 16,
+            "stream": True,
+        }
         if first_s := await self.attempt(site, id):
             self.accepted.append((site, began_s, first_s))
             return first_s - began_s
@@ -225,7 +229,7 @@ async def measure(world, options):
         clients = Clients(world, session)
         print(f"the primary is at {SITES[await world.primary()]}")
         for site, name in enumerate(SITES):
-            times_s = [await clients.ask(site) for _ in range(TIMED + 1)][1:]
+            times_s = [await clients.ask(site, options.words) for _ in range(TIMED + 1)][1:]
             print(f"{name}: first tokens take {statistics.median(times_s):.2f} s, at most {max(times_s):.2f}")
             timings = list(clients.timings.values())[-TIMED:]
             for wait in "lookup", "binding":
@@ -233,18 +237,23 @@ async def measure(world, options):
         await asyncio.sleep(options.calm_s)
         changes = sum(status["epoch"] for status in await world.statuses()) - sum(epochs)
         print(f"leaders changed {changes} times before the faults")
-        silences_s = [await strike(world, clients, fault, options.per_s) for fault in ("cut off", "killed")]
+        faults = () if options.no_faults else ("cut off", "killed")
+        silences_s = [await strike(world, clients, fault, options.per_s) for fault in faults]
         for id in clients.bodies:
             await clients.insist(id)
     wrong = clients.count_wrong()
     print(f"of {len(clients.bodies)} ids, {wrong} got a wrong or a second answer")
-    assert not wrong and not changes and max(silences_s) <= MOST_ACCEPTING_S
+    assert not wrong and not changes and max(silences_s, default=0) <= MOST_ACCEPTING_S
 
 
 def main():
     parser = argparse.ArgumentParser()
     parser.add_argument("--near", action="store_true", help="With no delays, to compare first tokens.")
     parser.add_argument("--calm-s", type=float, default=60, help="In which no leader may change.")
+    parser.add_argument(
+        "--words", type=int, default=1, help="Of a timed prompt. Its prefill hides the binding."
+    )
+    parser.add_argument("--no-faults", action="store_true")
     parser.add_argument("--per-s", type=float, default=6, help="New chats, during the faults.")
     parser.add_argument("--dir", type=Path, help="Keeps the logs there.")
     options = parser.parse_args()
