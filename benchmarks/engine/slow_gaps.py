@@ -191,8 +191,8 @@ def main():
         return report(options.scenario)
     with tempfile.TemporaryDirectory() as scratch:
         (folder := options.keep or Path(scratch)).mkdir(exist_ok=True)
-        print("shoal bench ended with", play(options, folder.resolve()))
-        return report(folder)
+        print("shoal bench ended with", status := play(options, folder.resolve()))
+        return report(folder) if status in (0, 1) else sys.exit(status)
 
 
 if __name__ == "__main__":

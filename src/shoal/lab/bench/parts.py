@@ -39,7 +39,8 @@ from shoal.system.memory import usable_memory_bytes
 log = logging.getLogger(__name__)
 
 UNTHROTTLED_GBIT = 1e6
-SESSIONS_PER_PROCESS = 500
+# Fewer layers make tokens sooner, and a client process that is busy with them would add to their gaps.
+SESSIONS_PER_LAYER, SESSIONS_PER_PROCESS = 25, (100, 500)
 AUDIT_BATCH = 4  # Conversations to a task.
 AUDIT_MEMORY_SHARE = 1 / 4  # For the copies of the trunk, one in each process.
 
@@ -103,7 +104,9 @@ def coordinator_events(scenario: Scenario) -> dict[int, CoordinatorEvent]:
 
 
 def count_client_processes(scenario: Scenario, parts: int = 1) -> int:
-    return math.ceil(max(1, sum(kind.sessions for kind in scenario.chats)) / parts / SESSIONS_PER_PROCESS)
+    least, most = SESSIONS_PER_PROCESS
+    each = min(max(SESSIONS_PER_LAYER * scenario.model.layers, least), most)
+    return math.ceil(max(1, sum(kind.sessions for kind in scenario.chats)) / parts / each)
 
 
 @contextlib.asynccontextmanager

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import itertools
 import math
 import random
@@ -18,6 +19,7 @@ from shoal.lab.load.records import Conversation, Outcome, Reading, Stream, Timin
 from shoal.lab.scenario import ChatKind, Scenario
 from shoal.model.toy import toy_words
 
+GC_THRESHOLDS = 2000, 2, 1000
 FIRST_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 4.0
 DUPLICATE_AFTER_SHARE = 0.3  # The other duplicates go out while the first is streaming.
@@ -36,6 +38,8 @@ class LoadPlan(NamedTuple):
 
 
 def play_shard(plan: LoadPlan) -> tuple[list[Timing], list[Conversation]]:
+    gc.freeze()  # A collection holds up every chat of the shard, and would count in their gaps.
+    gc.set_threshold(*GC_THRESHOLDS)
     return uvloop.run(_play(plan))
 
 
