@@ -18,8 +18,8 @@ These are after the changes below. *Chats* is a whole layer's fleet at 700 rows 
 | | Chats | Full | Roofline for *full* (derived) |
 | --- | --- | --- | --- |
 | kB in; out | 51; 16 | 64; 57 | 50; 14, if one device proved a whole row |
-| Checks, without hashing | 119 | 112 | 65: what they take with all in the cache |
-| SHA-256 | 17 | 18 | 15: its instructions' latency |
+| Checks, without hashing | 118 | 112 | 65: what they take with all in the cache |
+| SHA-256 | 18 | 18 | 15: its instructions' latency |
 | The interpreter, the loop and messages | 140 | 98 | 15, in C |
 | Linux | 100 | 93 | 30: warm calls, and no waking |
 | TLS | 53 | 66 | 8, with OpenSSL 3.6 and AVX-512 |
@@ -31,7 +31,7 @@ These are after the changes below. *Chats* is a whole layer's fleet at 700 rows 
 In *chats*, a row brings 0.96 calls, of which 0.12 are compact proofs. It takes 1.2 writes and 1.1 reads of devices' sockets, and 0.8 writes and 0.7 reads of the pipe. Most reads follow a sleep.
 
 A byte that comes in is copied five times: from Linux, into and out of TLS's memory BIO, out of TLS, and into its frame, which also unmasks it. All but the last stay in 100 kB of warm memory. A sum is then copied twice more, to reach the ring.
-A row's copy goes out through six: the work, the frame, TLS's record, the BIO, out of it, and Linux. **Yet all of our copies take only 15 to 27 µs.** We had expected them to be the largest item.
+A row's copy goes out through six: the work, the frame, TLS's record, the BIO, out of it, and Linux. **Yet all of our copies take only 11 to 27 µs.** We had expected them to be the largest item.
 
 ## Each change by itself
 
