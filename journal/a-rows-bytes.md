@@ -1,6 +1,6 @@
 # A row's bytes in a carrier
 
-**A carrier's row became about a tenth cheaper, and a connection takes a tenth of the memory. The aim of 345 µs for all dispatching processes is missed by far.**
+**New sockets took a row's dispatch from 883 µs to 834, and from 1,423 to 1,169 with small packets. Checks became a tenth cheaper, and a connection takes a tenth of the memory. The aim of 345 µs is missed by far.**
 
 ## The problem
 
@@ -113,10 +113,29 @@ With AVX2 it took 1,056 µs a row in *chats*: its kernels 603, the interpreter 2
 
 Forging proofs with the check secret would still save a third of the emulator, and a sample of honest ones could show that those pass. We left it, since the dispatcher would be timed on proofs that no device could make.
 
+## On a quiet machine
+
+A 32-core Zen 3 VM, with AVX2 and no AVX-512, ran each scenario cut to 8 + 20 s, on seed 61022 and with 16 processes of devices. Each line ran once, and every answer and credit was right.
+All had the bench of `89260415`, which has the C loop, and none of the later changes. The other two versions are that commit and the one before it.
+
+| | Tokens a second | A layer, ms | Dispatch, µs a row | Emulator, µs a row | It ran late at p99, ms | Packets a row, from and to devices | Memory, GB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `real-bytes`, picows | 2,319 | 28.2 | 883 | 1,177 | 4.2 | 1.7; 1.5 | 9.6 |
+| **The C loop** | 2,415 | 27.2 | 834 | 1,141 | 3.8 | 1.7; 1.5 | 7.3 |
+| `real-bytes-paced`, 0.3.1 | 1,119 | 65.4 | 772 | 1,790 | 5.2 | 36; 18 | 5.5 |
+| picows | 1,560 | 43.4 | 1,423 | 1,935 | 48 | 37; 31 | 9.7 |
+| **The C loop** | 1,679 | 40.3 | 1,169 | 1,885 | 40 | 37; 32 | 7.3 |
+
+- **Small packets cost dispatch 540 µs a row, and now cost 335.** That leaves out the interrupts, which the sender's core takes here. 0.3.1's one process is full and never sleeps, so it pays less.
+- **The last two lines' tokens and layers are the emulator's limit.** It ran 40 ms late, and 17 to 20 ms of a layer were on the way to devices.
+- We did not pace sockets faster than their uplinks to let a late emulator catch up. That would also bring packets closer together, which is the cost to be measured. This kernel has no `fq`, whose pacing survives late timers.
+
 ## What is left, and what we did not build
 
 - **A carrier's whole loop in C** could save at most the 100 to 140 µs of the interpreter and its messages (derived). No function has over a tenth of that, and it is cold after each sleep, so [shorter Python gains little](a-full-machine.md).
   It would take some 350 lines that handle Python's objects, and tickets would still call Python's libraries.
+- **Compiling a carrier's nine modules with Cython** made it dearer: 489 µs against 449, with the same checks. The interpreter's library kept its 105 µs, and the new code came on top. So the cost is Python's objects and cold code, and not bytecode.
+- **Fetching keys past the caches** (`prefetchnta`), so that Python's data would stay in them, gave 470 against 427 in the run before.
 - **AES-128** is 22% faster than AES-256 in OpenSSL 3.0, which is about 9 µs. Python can't order TLS 1.3's suites, and the documented OpenSSL makes both cheap.
 - **Keys in the order of AVX2's multiply-add** would take 4.5 instructions for eight terms, where it now takes 11.5. That is about 15 µs (derived), for a second copy of all keys.
 - **Checking several calls for one read of the keys.** The cold keys now cost only 11 µs more than warm ones.
@@ -124,9 +143,12 @@ Forging proofs with the check secret would still save a third of the emulator, a
 - **Writing a call's frame in place, and checking from the shared rows,** would save two copies, or about 7 µs (derived).
 - **Checks in steps.** A sum can wait a millisecond behind a call's check. That is about half a millisecond of a layer (derived), and no CPU.
 
-What would help most is policy: fewer and busier carriers, and fewer calls.
+What would help most is policy: fewer and busier carriers, and fewer calls. On the quiet machine, two carriers and no porter took 698 µs a row where the default took 840.
 
 ## How it is checked
+
+An independent test (model-run) found a serious bug in the first version. uvloop tells of a socket's error only once. If a reset came behind unread bytes, that one read saw only the bytes.
+The connection then never ended, and its descriptor's number could spoil later ones. Each read now also asks whether the socket has failed. Our own tests had run on asyncio's loop, which keeps telling.
 
 `tests/wire/streams.py` holds the C loop to a plain reader of the standard, on whole and spoiled frames that are cut anywhere, with and without TLS. `tests.dispatch.sanitizing` runs that under the sanitizers.
 `tests/wire/test_sockets.py` has aiohttp at the other end under TLS 1.2 and 1.3, and the browser's tests have Chromium. The first also passed on Python 3.13 with conda-forge's OpenSSL.
