@@ -93,7 +93,7 @@ def test_the_pace_is_the_quickest_that_would_have_kept_tokens_on_time():
     slow_tenth = [0.4] * 10 + [0.9] + [0.4] * 89  # That is 0.4 s beyond the first token's hold.
     assert pace_after([0.4] * 100, 20) == pytest.approx(CALM_GAP_S)
     assert pace_after(slow_tenth, 20) == pytest.approx(DECODE_S + 0.4 / 10, rel=0.02)
-    assert pace_after(slow_tenth, 2) == pace_after(slow_tenth, 20, 60) == pytest.approx(CALM_GAP_S)
+    assert pace_after(slow_tenth, 20, 60) == pytest.approx(CALM_GAP_S)
 
 
 def test_the_pace_has_a_limit_and_a_pause_does_not_move_it():

@@ -67,14 +67,12 @@ class Rules:
     longest_first_delay_s: float = 1.0  # but no longer than this.
     hold_of_wait: float = 0.1  # It is held longer by this share of what its prompt took beyond that.
     ample_holds: float = 2.25  # A buffer is ample once it holds tokens for so many times as long.
-    buffer_decodes: float = 32.0  # The most that it holds, beyond the time of a check,
-    longest_buffer_s: float = 2.0  # and the same in seconds.
+    longest_buffer_s: float = 2.0  # It holds them at most so much longer than a first token.
     pace_memory: float = 0.85  # What is left of the gap at which tokens are made, after each review.
     least_stretch: float = 0.04  # Tokens leave more slowly than that, by this share at least,
     most_stretch: float = 0.6  # and by this at most. In between, the pace is the quickest at which
     late_share: float = 0.005  # only this share of them would have been late,
-    needs_memory_s: float = 30.0  # over so long,
-    needs_tokens: int = 500  # and of at least so many.
+    needs_memory_s: float = 30.0  # over so long.
     own_pace_gain: float = 2.0  # A reply has its own pace if its drafts gain so many times more, or less.
     first_burst_decodes: float = 1.5  # Where drafts bring tokens in bursts, the holds grow by these.
     burst_decodes: float = 6.0

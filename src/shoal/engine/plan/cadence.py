@@ -104,8 +104,7 @@ class Cadence:
         lag_s = min(quantile(lags_s, rules.checked_quantile), 3 * quantile(lags_s, 0.5) + self.decode_s)
         self.first_delay_s = min(lag_s, rules.longest_first_delay_s)
         # Tokens that need not wait for a check are not held for the buffer's sake.
-        buffer_s = rules.buffer_decodes * self.decode_s if lag_s else 0.0
-        self.delay_s = min(lag_s + buffer_s, self.first_delay_s + rules.longest_buffer_s)
+        self.delay_s = self.first_delay_s + rules.longest_buffer_s if lag_s else 0.0
         gap_s = mean_s / self.mean_burst
         self._made_gap_s = gap_s + rules.pace_memory * ((self._made_gap_s or gap_s) - gap_s)
         self._least_pace_s = (1 + rules.least_stretch) * self._made_gap_s

@@ -40,8 +40,9 @@ class Needs:
     def review(self, now: float) -> float:
         """Returns the pace."""
         rules = self._rules
-        late_tokens = rules.late_share * max(self._tokens, rules.needs_tokens)
-        late_steps = int(np.searchsorted(self._counts[::-1].cumsum(), late_tokens))
+        late_steps = int(
+            np.searchsorted(self._counts[::-1].cumsum(), rules.late_share * self._tokens, "right")
+        )
         left, self._reviewed_at = math.exp((self._reviewed_at - now) / rules.needs_memory_s), now
         self._counts *= left
         self._tokens *= left
