@@ -7,7 +7,7 @@ INSTALL := $(UV) pip install --python .venv/bin/python
 COMPILE := $(UV) pip compile --quiet --universal --python-version 3.11 --no-header --no-annotate pyproject.toml
 KERNELS := $(wildcard src/shoal/*/native/*.[ch])
 
-.PHONY: run test lint tools bytecode lock wasm
+.PHONY: run test lint tools bytecode lock wheels installer wasm
 
 run: .venv/run
 	@scripts/run-demo.sh $(PORT)
@@ -32,6 +32,12 @@ bytecode: .venv/test
 lock: $(UV)
 	$(COMPILE) --extra coordinator -o requirements/run.txt
 	$(COMPILE) --extra coordinator --group dev -c requirements/run.txt -o requirements/test.txt
+
+wheels: .venv/test
+	.venv/bin/python scripts/build_wheels.py
+
+installer: .venv/test
+	.venv/bin/python scripts/build_installer.py
 
 wasm:
 	src/shoal/model/native/wasm/build.sh

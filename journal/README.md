@@ -141,6 +141,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [API keys for 40,000 volunteers](volunteer-keys.md)
 - [The browser's worker](browser-worker.md)
 - [Kernels for Windows and Arm, without either at hand](portability.md)
+- [Wheels and a Windows installer, built on Linux](no-toolchain.md)
 - [Any GPU, through `wgpu`, and never trusted](any-gpu.md)
 - [A known-answer test that catches small mistakes](known-answer-test.md)
 - [A worker that people leave on](resting.md)

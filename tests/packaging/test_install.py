@@ -1,6 +1,7 @@
 """Shoal as its users get it: built, and installed in clean environments outside the checkout."""
 
 import os
+import platform
 import shutil
 import subprocess
 import sys
@@ -108,6 +109,10 @@ async def test_a_volunteer_needs_no_compiler_and_no_coordinators_libraries(sourc
     assert not importable(
         commands, "shoal.model._expert_kernels", "aiofastnet", "pymongo", "tokenizers", "uvloop"
     )
+    await assert_lends(commands, up, tmp_path)
+
+
+async def assert_lends(commands, up, tmp_path):
     cluster = up("--workers", 0, cores=2)
     command = [str(commands / "shoal"), "worker", cluster.url, "--budget", "1GB", "--dir", "worker"]
     worker = ProcessGroup(command, tmp_path / "worker.log")
@@ -119,3 +124,12 @@ async def test_a_volunteer_needs_no_compiler_and_no_coordinators_libraries(sourc
         assert await chat(cluster.url, chat_body(1)) == cluster.expected(chat_body(1))
     finally:
         await worker.stop()
+
+
+async def test_a_volunteers_wheel_brings_its_kernels_to_a_machine_with_no_compiler(source, tmp_path, up):
+    system = {"x86_64": "linux-x86", "aarch64": "linux-arm"}[platform.machine()]
+    wheel = run(sys.executable, source / "scripts/build_wheels.py", system, cwd=tmp_path).splitlines()[-1]
+    commands = install(tmp_path, wheel, "--no-build", CC="false")
+    await assert_lends(commands, up, tmp_path)
+    assert importable(commands, "shoal.model._expert_kernels")
+    assert "NumPy" not in (tmp_path / "worker.log").read_text()

@@ -42,6 +42,10 @@ def status(folder: Path, as_json: bool) -> None:
     if as_json:
         click.echo(msgspec.json.encode(told))
         return
+    click.echo("\n".join(f"{label:<9}{text}" for label, text in status_rows(told).items()))
+
+
+def status_rows(told: control.Status) -> dict[str, str]:
     in_all = "" if told.credit is None else f"{told.credit:,} in all, "
     unsettled = f", {told.unsettled_calls:,} calls not yet settled" if told.unsettled_calls else ""
     today, month = (
@@ -57,7 +61,7 @@ def status(folder: Path, as_json: bool) -> None:
         "Hours": told.hours,
         "CPU": told.cpu_percent and f"at most {told.cpu_percent:g}%",
     }
-    click.echo("\n".join(f"{label:<9}{text}" for label, text in rows.items() if text))
+    return {label: text for label, text in rows.items() if text}
 
 
 @click.command()

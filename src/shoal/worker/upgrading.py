@@ -9,7 +9,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 from urllib.request import url2pathname
 
-PACKAGE = "shoal-moe"
+PACKAGE, SETUP = "shoal-moe", "shoal-setup.exe"
 
 
 def command_line(*words: str) -> str:
@@ -18,6 +18,10 @@ def command_line(*words: str) -> str:
 
 def upgrade_command() -> str:
     """From where pip says that it got the package."""
+    if metadata.distribution(PACKAGE).read_text("INSTALLER") == SETUP:
+        return f"THE-NEW-{SETUP}"
+    if Path(sys.prefix, "uv-receipt.toml").exists():  # It has no pip.
+        return "uv tool install --reinstall THE-NEW-WHEEL"
     install = sys.executable, "-m", "pip", "install", "--upgrade"
     origin = json.loads(metadata.distribution(PACKAGE).read_text("direct_url.json") or "{}")
     if "vcs_info" in origin:

@@ -1,0 +1,69 @@
+; Installs the worker for this user alone. Its identity and receipts are elsewhere, and are never touched.
+Target amd64-unicode
+ManifestDPIAware true
+SetCompressor lzma
+Name "Shoal ${VERSION}"
+OutFile "${OUT}"
+RequestExecutionLevel user
+Page license
+Page instfiles
+UninstPage uninstConfirm
+UninstPage instfiles
+LicenseData "${APP}/LICENSE"
+AutoCloseWindow true
+UninstallText "This removes Shoal and its slices. Your identity, to which your credit belongs, stays in $APPDATA\shoal."
+
+!define WINDOWS "Software\Microsoft\Windows\CurrentVersion"
+!define PROGRAM "shoal-lender.exe"
+!define PYTHON '"$INSTDIR\${PROGRAM}"'
+!define DESKTOP "-m shoal.cli.desktop"
+
+; The folder is emptied, so nobody may choose another.
+!macro FixFolder
+    StrCpy $INSTDIR "$LOCALAPPDATA\Programs\Shoal"
+!macroend
+
+!macro EndProcesses
+    nsExec::Exec '"$SYSDIR\taskkill.exe" /F /IM ${PROGRAM}'
+    Sleep 1000
+!macroend
+
+!macro RemoveProgram
+    SetOutPath $TEMP
+    !insertmacro EndProcesses
+    !insertmacro EndProcesses ; The keeper may just have started a worker.
+    RMDir /r $INSTDIR
+!macroend
+
+Function .onInit
+    !insertmacro FixFolder
+FunctionEnd
+
+Function un.onInit
+    !insertmacro FixFolder
+FunctionEnd
+
+Section
+    !insertmacro RemoveProgram
+    SetOutPath $INSTDIR
+    File /r "${APP}/*"
+    WriteUninstaller "$INSTDIR\uninstall.exe"
+    WriteRegStr HKCU "${WINDOWS}\Uninstall\Shoal" "DisplayName" "Shoal"
+    WriteRegStr HKCU "${WINDOWS}\Uninstall\Shoal" "DisplayVersion" "${VERSION}"
+    WriteRegStr HKCU "${WINDOWS}\Uninstall\Shoal" "UninstallString" '"$INSTDIR\uninstall.exe"'
+    WriteRegStr HKCU "${WINDOWS}\Run" "Shoal" '${PYTHON} ${DESKTOP} keep'
+    CreateShortcut "$SMPROGRAMS\Shoal.lnk" "$INSTDIR\${PROGRAM}" "${DESKTOP}"
+    IfSilent 0 +3
+        Exec '${PYTHON} ${DESKTOP} keep'
+        Return
+    Exec '${PYTHON} ${DESKTOP}'
+SectionEnd
+
+Section Uninstall
+    ExecWait '${PYTHON} -m shoal worker pause 1m' ; It settles its credit first.
+    !insertmacro RemoveProgram
+    RMDir /r "$APPDATA\shoal\worker\slices"
+    Delete "$SMPROGRAMS\Shoal.lnk"
+    DeleteRegValue HKCU "${WINDOWS}\Run" "Shoal"
+    DeleteRegKey HKCU "${WINDOWS}\Uninstall\Shoal"
+SectionEnd

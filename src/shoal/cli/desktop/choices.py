@@ -1,0 +1,55 @@
+"""What a volunteer has chosen in the window. It is kept in the worker's folder."""
+
+from pathlib import Path
+
+import click
+import msgspec
+
+from shoal.cli.remote import coordinator_url, linked_key
+from shoal.cli.sizes import ByteSize
+from shoal.cli.traffic_cap import cap_bytes, keep_cap
+from shoal.errors import BadInput
+from shoal.system.durable import make_folder, write_whole
+from shoal.worker.budget import fit_budget
+from shoal.worker.identity import CLUSTER_KEY_NAME, kept_cluster_key
+
+FILE_NAME, CA_NAME = "desktop.json", "ca.pem"
+BUDGET = ByteSize(least_bytes=10_000)
+
+
+class Choices(msgspec.Struct, frozen=True):
+    link: str
+    budget: str
+    monthly_traffic: str
+    gpu: bool = False
+
+    def arguments(self, folder: Path) -> list[str]:
+        """For `shoal worker`, which reads its cap from the folder."""
+        trust = [f"--ca={folder / CA_NAME}"] if (folder / CA_NAME).exists() else []
+        return [self.link, f"--budget={self.budget}", f"--device={'auto' if self.gpu else 'cpu'}", *trust]
+
+
+def load(folder: Path) -> Choices | None:
+    """None if they were never made, or can't be read. The window then asks."""
+    try:
+        return msgspec.json.decode((folder / FILE_NAME).read_bytes(), type=Choices)
+    except (OSError, msgspec.DecodeError):
+        return None
+
+
+def save(folder: Path, typed: Choices) -> None:
+    """Bad ones change nothing. A link's key is kept apart, and is never shown to another cluster."""
+    if not typed.link:
+        raise BadInput("paste the cluster's link first")
+    make_folder(folder)
+    try:
+        url, key = coordinator_url(typed.link), linked_key(typed.link)
+        fit_budget(BUDGET.convert(typed.budget, None, None), folder / "slices", for_gpu=False)
+        cap_bytes(typed.monthly_traffic)
+    except click.BadParameter as error:
+        raise BadInput(error.message) from None
+    if (earlier := load(folder)) and earlier.link != url:
+        (folder / CLUSTER_KEY_NAME).unlink(missing_ok=True)
+    keep_cap(folder, typed.monthly_traffic)
+    write_whole(folder / FILE_NAME, msgspec.json.encode(msgspec.structs.replace(typed, link=url)))
+    kept_cluster_key(folder, key)

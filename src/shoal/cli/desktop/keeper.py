@@ -1,0 +1,81 @@
+"""Runs the worker with the volunteer's choices, and starts it again if it ends or they change."""
+
+import contextlib
+import logging
+import subprocess
+import sys
+import threading
+from logging.handlers import RotatingFileHandler
+from pathlib import Path
+from typing import Any
+
+import psutil
+from filelock import FileLock, Timeout
+
+from shoal.cli.desktop import choices
+from shoal.worker.identity import CLUSTER_KEY_NAME
+
+LOG_NAME, LOCK_NAME = "worker.log", "keeper.lock"
+LOG_BYTES = 1_000_000
+LOOK_S, RESTART_S = 0.5, 10.0
+
+
+def spawn(*words: str, **options: Any) -> "subprocess.Popen[str]":
+    """Under `pythonw` it has no window either."""
+    command = [sys.executable, "-X", "utf8", "-P", "-m", *words]
+    return subprocess.Popen(command, stdin=subprocess.DEVNULL, encoding="utf-8", errors="replace", **options)
+
+
+def start(folder: Path) -> None:
+    """A second keeper ends at once."""
+    spawn("shoal.cli.desktop", f"--dir={folder}", "keep", start_new_session=True)
+
+
+def last_words(folder: Path) -> str:
+    """Of the latest worker, which say why it ended."""
+    with contextlib.suppress(OSError, IndexError):
+        return (folder / LOG_NAME).read_text("utf-8", "replace").strip().splitlines()[-1]
+    return ""
+
+
+def keep(folder: Path, ended: threading.Event, restart_s: float = RESTART_S) -> None:
+    if not choices.load(folder):
+        return
+    with contextlib.suppress(Timeout), FileLock(folder / LOCK_NAME, 0):
+        log = RotatingFileHandler(folder / LOG_NAME, maxBytes=LOG_BYTES, backupCount=1, encoding="utf-8")
+        log.setFormatter(logging.Formatter("%(asctime)s %(message)s"))
+        with contextlib.closing(log):
+            while not ended.is_set():
+                stamps = _stamps(folder)
+                if chosen := choices.load(folder):
+                    _run_once(folder, chosen, stamps, log, ended)
+                if stamps == _stamps(folder):
+                    ended.wait(restart_s)
+
+
+def _stamps(folder: Path) -> list[int]:
+    files = (folder / name for name in (choices.FILE_NAME, choices.CA_NAME, CLUSTER_KEY_NAME))
+    return [file.stat().st_mtime_ns for file in files if file.exists()]
+
+
+def _run_once(
+    folder: Path, chosen: choices.Choices, stamps: list[int], log: logging.Handler, ended: threading.Event
+) -> None:
+    words = "shoal", "worker", *chosen.arguments(folder), f"--dir={folder}"
+    with spawn(*words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as worker:
+        reader = threading.Thread(target=_copy_lines, args=(worker, log))
+        reader.start()
+        while worker.poll() is None and stamps == _stamps(folder) and not ended.wait(LOOK_S):
+            pass
+        if worker.poll() is None:
+            # Windows has no gentle signal. Its receipts are on the disk, and the next worker claims them.
+            with contextlib.suppress(psutil.NoSuchProcess):
+                parent = psutil.Process(worker.pid)
+                for process in (parent, *parent.children(recursive=True)):
+                    process.kill()
+        reader.join()
+
+
+def _copy_lines(worker: "subprocess.Popen[str]", log: logging.Handler) -> None:
+    for line in worker.stdout or ():
+        log.handle(logging.makeLogRecord({"msg": line.rstrip()}))

@@ -1,0 +1,91 @@
+import stat
+import threading
+
+import msgspec
+import psutil
+import pytest
+
+from shoal.cli.desktop import choices, keeper
+from shoal.cli.desktop.choices import Choices
+from shoal.cli.traffic_cap import kept_cap_bytes
+from shoal.errors import BadInput
+from shoal.worker import control
+from shoal.worker.identity import CLUSTER_KEY_NAME, kept_cluster_key
+from tests.clusters import chat, chat_body, status_when
+
+GOOD = Choices("https://shoal.example.org/join#key=secret", "1 MB", "50gb")
+
+
+def test_the_key_of_a_link_is_kept_privately_and_for_that_cluster_alone(tmp_path):
+    choices.save(tmp_path, GOOD)
+    kept = choices.load(tmp_path)
+    assert kept.arguments(tmp_path) == ["https://shoal.example.org", "--budget=1 MB", "--device=cpu"]
+    assert stat.S_IMODE((tmp_path / CLUSTER_KEY_NAME).stat().st_mode) == 0o600
+    assert kept_cap_bytes(tmp_path) == 50 * 10**9
+    choices.save(tmp_path, msgspec.structs.replace(kept, monthly_traffic="None"))
+    assert (kept_cluster_key(tmp_path, None), kept_cap_bytes(tmp_path)) == ("secret", None)
+    choices.save(tmp_path, msgspec.structs.replace(kept, link="https://other.example.org"))
+    assert kept_cluster_key(tmp_path, None) is None
+
+
+@pytest.mark.parametrize(
+    ("change", "complaint"),
+    [
+        ({"link": "shoal.example.org"}, "must be https://"),
+        ({"link": "--remove-service"}, "must be https://"),
+        ({"budget": "2"}, "did you mean 2GB"),
+        ({"budget": "900TB"}, "memory has room for"),
+        ({"monthly_traffic": ""}, "is not a size"),
+    ],
+)
+def test_a_bad_choice_is_named_and_changes_nothing(tmp_path, change, complaint):
+    def files():
+        return {file: file.read_bytes() for file in tmp_path.iterdir() if file.is_file()}
+
+    choices.save(tmp_path, GOOD)
+    before = files()
+    with pytest.raises(BadInput, match=complaint):
+        choices.save(
+            tmp_path, msgspec.structs.replace(GOOD, **{"link": "https://other.example.org"} | change)
+        )
+    assert files() == before
+
+
+@pytest.mark.cluster
+async def test_the_keeper_outlasts_a_crash_and_follows_new_choices(tmp_path, up):
+    def workers():
+        return [each for each in psutil.Process().children() if f"--dir={folder}" in each.cmdline()]
+
+    async def serving(budget_bytes, other_than=None):
+        def holds(status):
+            told = control.ask(folder)
+            is_new = workers() not in ([], [other_than])
+            return (
+                is_new
+                and told
+                and told.slices_bytes
+                and told.budget_bytes == budget_bytes
+                and not status["uncovered_slices"]
+            )
+
+        await status_when(cluster.url, holds, ready=True)
+        assert await chat(cluster.url, chat_body(1)) == cluster.expected(chat_body(1))
+        return control.ask(folder).device
+
+    cluster, folder, ended = up("--workers", 0, cores=2), tmp_path / "worker", threading.Event()
+    choices.save(folder, Choices(cluster.url, "1GB", "none"))
+    first = threading.Thread(target=keeper.keep, args=(folder, ended, 0.1))
+    first.start()
+    try:
+        device = await serving(10**9)
+        keeper.keep(folder, ended)  # A second one returns at once.
+        (worker,) = workers()
+        worker.kill()
+        assert await serving(10**9, worker) == device
+        choices.save(folder, Choices(cluster.url, "500MB", "none"))
+        assert await serving(500 * 10**6) == device
+    finally:
+        ended.set()
+        first.join()
+    assert not workers()
+    assert (folder / keeper.LOG_NAME).read_text().count(f"Device {device}") == 3
