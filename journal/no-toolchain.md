@@ -35,5 +35,5 @@ Wine 8 needed a stand-in for `bcryptprimitives.dll`, and `WINEDLLOVERRIDES="ucrt
 
 The suite installs the Linux wheel with no compiler and serves with it, and runs the keeper on Linux. It does not run Wine or the window.
 
-**Never run:** real Windows, the installer's own pages, both wheels for macOS, and that for Windows on Arm. Under Wine the GPU's process ended at its start, so the CPU computed. We did not trace that, and Wine had no adapter.
+**Never run:** real Windows, the installer's own pages, both wheels for macOS, and that for Windows on Arm. Wine has no adapter, so the CPU computed. Without a display the GPU's process said so. With one it ended at once, which we did not trace.
 The keeper holds 140 MB under Wine, since it imports the worker's libraries to read the choices.
