@@ -152,3 +152,7 @@ The connection then never ended, and its descriptor's number could spoil later o
 
 `tests/wire/streams.py` holds the C loop to a plain reader of the standard, on whole and spoiled frames that are cut anywhere, with and without TLS. `tests.dispatch.sanitizing` runs that under the sanitizers.
 `tests/wire/test_sockets.py` has aiohttp at the other end under TLS 1.2 and 1.3, and the browser's tests have Chromium. The first also passed on Python 3.13 with conda-forge's OpenSSL.
+
+That independent test ran the server under uvloop and the sanitizers, on loopback, with and without TLS 1.2 and 1.3. Four clients sent messages up to the largest size, in fragments and cut anywhere, often into a small receive buffer. Most then sent junk, too long a frame or a bad record, or broke off.
+Before the fix, 11 of 1,144 connections never ended, and the port then refused most new ones. After it, all 4,227 ended, every message that came back was whole, and nothing was logged. The added `poll` for each read was not timed by itself.
+`aiofastnet` also stops after a short read, but ends a connection whose write fails, and peers' links write at every tick. That is from reading, as is this: the new hash and dot products cover the same bytes as before, and no ring's place is reused before its reader has copied it.

@@ -57,6 +57,7 @@ A model that had not written this code read it, and tried scripted replies. It f
   Such a key now has the mark `PADDED` among its types, which an answer stores. More white space than the grammar takes gets 422, as for a strict tool.
 
 After the fixes, 2,413 random replies in the five JSON formats, fed in random pieces, gave exactly the calls that were written, streamed and whole, and in the objects of all three APIs. So did 1,820 random texts between tags.
-Another 323 and 160 were refused, and only samples of those were looked at. They and a few written by hand gave the needless 422s that [known issues](../docs/known-issues.md) lists.
+Another 323 and 160 were refused, and only samples of those were looked at. They and a few written by hand gave needless 422s: for a comma before the bracket that closes a call or its list, for `arguments` twice before the name, and for a key twice between tags.
+The grammar now takes those. Of 1,435 random envelopes, it let through none whose arguments were in doubt, and read the 415 that it took rightly. It also refused 146 whose arguments agreed. Half of the runs had strict tools, which many of those would break, but nobody looked at them.
 
 On a cluster with Granite, three prompts at temperature 0 gave the same calls through OpenAI's and Anthropic's SDKs, in all three APIs, streamed and whole. A dose of 650 or 2.5 came as written, and got 422 if the tool was strict.

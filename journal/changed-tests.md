@@ -749,3 +749,24 @@ It covers every file in `tests`, `checks` and `scenarios` that lost a line other
 | `test_install`, `wire/test_sockets`, `test_sockets_of_strangers`, `browser/test_protocol`, `kernel_fuzzing` (89260415) | Yes, for the new WebSocket loop. A worker's installation must lack `aiofastnet`, in place of `picows`, which 0.4 no longer uses |
 
 The last commit that this reading covers is 4bfc784f.
+
+## 0.4.0: a second reading, after 4bfc784f
+
+A model that had written none of these changes read every file in `tests`, `checks` and `scenarios` that lost a line. The exception is `open/test_calls`, which it changed itself.
+
+| Test | As strict? |
+| --- | --- |
+| Three tests of `test_chains`, whose prompt went from three tokens to one (4dc88ee5) | **Laxer.** We ran them with the old prompt, and six cases fail: a full fleet gets 0.05 drafts a pass in place of none, and a loaded one up to 17% more. Prompts' rows no longer count against drafts, by decision, so even a tiny prompt lets a few in. No test bounds that |
+| `test_drafts_go_before_prompts…` (4dc88ee5) | It has changed sides, as the product has: short prompts no longer stop drafts, and replies must. Drafts get 20 s to return, where they had 10 |
+| `test_cadence`: the two limits of the delay (4dc88ee5) | **Laxer, as the product is by decision.** A token may be held 2 s longer than a first one, where it was 2 s in all. The limits went from 2 s to 2.3, and from 2 s to 3 |
+| `test_cadence`: the two tests of the stretch (4dc88ee5, 25cd5c08) | Their mechanism is gone. The successors check a calm pace, a slower one, its limit, its return, and that a pause does not move it. Since 25cd5c08, nothing says that two slow replies leave it alone, since that rule went too |
+| The shares of split chains, and `test_leads` (4dc88ee5) | Yes. Their loads and counts follow the new thresholds, with the same tolerances |
+| `test_outliers_whose_codes_add_up…` | Yes. At its new width it still fails on all three paths without the guard. We ran that |
+| The judges of errors and of kept answers (6db16cc5) | Yes for one fleet, where the layout is empty and nothing changes. With several, a fault at any front that may have been forwarded to is an excuse, which is wider than the one that was |
+| The other files of `checks`, `test_local` and `sweep` | Yes: options for several fleets. Their checks count as unsought only without those |
+| `open/test_calls` (4e06db94) | Its cases are in `test_calls_as_written`, with more that must pass and more that must be refused. The repeated key's case now has a key that takes strings, and also checks the JSON and a strict tool. **Nobody else has read this** |
+| `test_portability`, `test_devices`, `test_forwarding` | Stricter: the stable ABI, an error's words in place of its status, and one more name |
+| `formats.json` | Yes. Only the digests of the unreleased 0.4.0 changed |
+| `tests/trunk`, `tests/model/gpu`, `cluster/test_fleets`, `test_true_errors` | Yes: new arguments and imports, with the same assertions |
+
+The last commit that this reading covers is b5aadc6b.

@@ -58,3 +58,12 @@ SGLang's copy has no blank lines in its instructions about tools, and `llama.cpp
 MiniMax's and Kimi K2.5's published templates were not run. The tests' stand-in for MiniMax has the tags of `llama.cpp`'s copy.
 
 A tiny model of each family was taught one call, quantized, and served by a cluster. Its streamed call passed `shoal reference --check`.
+
+## A second reading
+
+A model that had not written this code read the importer and the new formats. It found no setting of a config that changes the forward pass and is passed over, and no fault in the readers of four bits. Both verdicts are from reading.
+
+It also made about 3,500 random replies in the three formats, with odd white space and with marks inside values and words, and read them in random pieces. That found one wrong answer, which was in no release.
+For GLM and MiniMax, a tool that is not strict got the string `"False"` for a boolean, which is true, and `"None"` for null. A strict tool got the right value. Python's words are now read wherever a key takes no string.
+
+After that fix, 3,839 replies gave exactly the calls that were written. Another 285 were refused, all of them GLM's with white space after a `<tool_call>`, where the name must stand.

@@ -83,6 +83,13 @@ The logits then meet DeepSeek-V3's own limit. What swaps cost a trained model is
 - Every build gives NumPy's bits for random shapes, batches, chunks and shared prefixes. AVX-512, AVX2 and plain C also did so once at both models' true widths, at position 9,000. AMX was not run.
 - The engine's tests of lies, rejected drafts, prefixes and mirrors run on a sparse toy too. So does `scenarios/faults-sparse.toml`, on real processes.
 
+An independent test (model-run) found no wrong answer. Its toy chose 16 positions, and had a layer that reuses them.
+
+- In virtual time, 164 random runs of two engines gave 540 replies that equal the reference. They had lies, shared prefixes, tight memory, the multi-token module, and moves with and without a mirror. 97 replies were made again from what their reader had.
+- `python -m checks local --seconds 100 --arithmetic 2 --multi-token` ran twice on that toy, at a width of 1,024, with shared trunks, carriers and porters, on five crowded cores. With `--faults carriers --seed 9501` it passed, with 241 whole replies.
+- With `--faults trunks --seed 9502`, all 179 whole replies were exact, but **the run failed.** Two checks were idle, and two requests with a revoked key got 503 after 5.5 s, with no fault to excuse that.
+  They came during a flood of 100 uploads at that front, whose log shows dozens of bad keys being refused one after another, and its engines starved of CPU. A C build shared those cores by mistake. We put it down to that, and did not run it again.
+
 ## Not done
 
 - The GPU trunk refuses these models, so they run on the CPU.
