@@ -58,3 +58,38 @@ Each origin asked every peer for each slice's keys, all in one order, and asked 
 
 A slice's first coordinators fetch it before their other files, so all others find it there. With only one, the second copy of the keys always came from the publisher's coordinator.
 With 32 slices the most is 4.9, since finding the publisher's coordinator costs about 40 requests once. Peers that list what they have were not needed: such lists go stale, and polling 39 of them costs more than it saves.
+
+## An independent test
+
+All of this was model-run, by one that had not written the code: first by reading it, then on real programs on one machine, with toys.
+
+Three coordinators of 0.3.1 with MongoDB and two of its workers were upgraded. One was then moved to a fleet with another model, and a twin region and a closed fleet were added. `shoal up` ran two models.
+
+| Tried | Result |
+| --- | --- |
+| Ids from before the upgrade, and the old workers | The same answers. The workers went on, and the closed fleet refused one |
+| OpenAI's and Anthropic's SDKs through one address: chats, streams, responses, counts, batches | The named model each time |
+| 30 ids, each at five fronts at once, for three names | One answer each. 150 requests and 1,139 tokens were charged, as the replies showed |
+| Limits on chats and on requests, over two models; 300 forwarded streams; bodies near 1 MiB; bad names and settings | Held, or refused clearly |
+| A ban, a new secret, a restore from before a publish, a repair of 26 records of fleets | The ban and the later version stayed. The secret ended the invitation. All fleets came back |
+| Closed jobs and batch lines while the closed fleet was away, and then opened | They waited, and then got 404 |
+
+| Found | Why |
+| --- | --- |
+| A waiting job failed if its id came again for another model, or for none | Its reserved id had no model |
+| A retry for `HASH:closed` got another version's answer | The hash was read in two places, and one did not know the ending |
+| Forgetting a fleet stranded its jobs | Only the card said what a job needed |
+| A restore took `--closed-only` from an account | The log of endings had the rotation, and not the flag |
+| A private cluster's key opened its closed fleet, and an invitation could chat | They were one key |
+| A forwarded deadline of 1 s ended after 0.5 s | Each front took its margin |
+| A lost `/v1/responses` stream ended with an error of the wrong shape | The forwarding front passes bytes, and has no format |
+
+The last two were found only by [the black-box check](../checks/README.md), which has `--fleets` since. Two runs of it passed once the first six were mended, with leases of 5 s, on seven busy cores and without `--jobs`:
+
+| Run | Faults | Completed replies | Claims paid at another fleet |
+| --- | --- | --- | --- |
+| `regions`, seed 10, 150 s | 9, with three lost disks | 670 | 1,248 |
+| `models`, seed 8, 160 s | 11, with three lost disks | 944, of which 473 were forwarded | 441 |
+
+A fleet of one coordinator loses its model's files with its disk, even if another fleet has them, so the check publishes them again.
+Not tried: closed fleets under faults, browser tabs, real delays between regions, and `harms` or `surges` with fleets.
