@@ -117,7 +117,6 @@ class Rules:
     slow_holder_s: float = 10.0  # For so long after a sign of work, its slices are not called missing.
     most_misses: float = 3.0
     miss_decay: float = 0.75  # For each call that is answered in time.
-    mending_share: float = 0.75  # A canary that takes less of its prediction is followed by another at once.
     rows_a_canary: int = 32  # For idle holders.
     speed_change: float = 1.5  # The market is told of one this large.
 

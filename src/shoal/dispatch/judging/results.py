@@ -186,10 +186,9 @@ class Results:
             self.resume(device, now)
         if device.state not in COUNTING:
             device.grade(now)
-        if call.purpose is CANARY and (policy := self._planner.policy_of(holder.pool)):
-            was_quick = took_s < calls.expected_s[slot] * self._rules.mending_share
-            if was_quick or (device.state in IN_DOUBT and device.conduct.misses and not call.overdue):
-                policy.canaries.press(holder)
+        is_mending = device.state in IN_DOUBT and device.conduct.misses and not call.overdue
+        if call.purpose is CANARY and is_mending and (policy := self._planner.policy_of(holder.pool)):
+            policy.canaries.press(holder)
 
     def sent_at(self, call: Call) -> float:
         return self._tables.calls.sent_at.item(call.slot)
