@@ -56,7 +56,7 @@ async def start(monkeypatch, tmp_path):
         await served.open(exits)
         briefing, rules = (
             handover.pack(settings, Secrets.unchanged(SECRET.hex())),
-            replace(Rules(), devices_a_carrier=devices_a_carrier),
+            replace(Rules(), devices_a_carrier=devices_a_carrier, least_carried_devices=devices_a_carrier),
         )
         secrets, on_socket = m.Secrets(SECRET, SECRET), served.service.on_socket
         its = served.crew = Crew(served.dispatcher, "c/d0", settings, briefing, secrets, on_socket, rules)

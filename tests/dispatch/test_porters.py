@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 import random
 import signal
-from collections import deque
+import socket
+from collections import Counter, deque
 from dataclasses import replace
 from types import SimpleNamespace
 
@@ -16,6 +17,7 @@ from shoal.config import secrets, tls
 from shoal.config.settings import Settings
 from shoal.dispatch import shared_memory as memory
 from shoal.dispatch.carriers import crew
+from shoal.dispatch.loans import LendingReader
 from shoal.dispatch.outbox import Unadded
 from shoal.dispatch.porters import messages as m
 from shoal.dispatch.porters import staff
@@ -36,14 +38,74 @@ def copy(messages, kinds):
     return msgspec.msgpack.decode(msgspec.msgpack.encode(list(messages)), type=list[kinds])
 
 
-async def test_each_links_messages_pass_whole_and_in_order_though_the_rings_are_often_full(monkeypatch):
+@pytest.fixture
+def hatches():
+    first, second = socket.socketpair()
+    with first, second:
+        yield first, second
+
+
+async def test_no_sum_is_overwritten_before_its_porter_or_its_dispatcher_has_read_it(monkeypatch, hatches):
+    """Carriers write whenever they have room. Answers leave in any order, and the porter is often behind."""
+    monkeypatch.setattr(memory, "RING_BYTES", 4096)
+    rng, up, down, heard, told, expected = random.Random(2), deque(), deque(), [], [], []
+    numbers, waiting, seen = np.random.default_rng(2), [], Counter()
+    with memory.new_ring() as rows, memory.new_ring() as totals:
+        far = Porter(up.append, rows, totals, hatches[0])
+        near = RemotePorter(down.append, rows, totals, hatches[1], lambda *its: heard.append(its))
+    link = far.new_link(b"")
+    link.send = told.append
+    link._on_open(link)
+    link._deliver([Attach()])
+
+    def new_carrier():
+        with memory.new_ring() as file:
+            return memory.RingWriter(file), LendingReader(file)
+
+    def pump():
+        seen.update(map(type, down))
+        far.obey(copy([down.popleft() for _ in range(len(down))], m.ToPorter))
+        near.hear(copy([up.popleft() for _ in range(len(up))], m.FromPorter))
+
+    pump()
+    carriers, remote = [new_carrier() for _ in range(2)], heard[0][0]
+    for number in range(6000):
+        (writer, reader), vector = rng.choice(carriers), pack(numbers.integers(1 << 30, size=32))
+        placed = writer.place([(vector, 0)])
+        waiting.append((reader.keep(placed)[0][0] if placed else vector, vector))
+        seen["full"] += not placed
+        writer.taken = reader.newly_taken() or writer.taken
+        if len(waiting) > 12 and rng.random() < 0.6:
+            parts = [waiting.pop(rng.randrange(len(waiting))) for _ in range(rng.choice([1, 1, 3]))]
+            kept, right = ([list(each)] for each in zip(*parts, strict=True))
+            seen["copied"] += any(getattr(each, "copy", None) for each in kept[0])
+            answer, right = Unadded(number, False, kept, 32), Unadded(number, False, right, 32).added()
+            if rng.random() < 0.1:
+                assert answer.added() == right
+            else:
+                remote.send(answer)
+                expected.append(right)
+        if rng.random() < 0.002:
+            carriers.pop(0)[1].end()
+            carriers.append(new_carrier())
+        if rng.random() < 0.05:
+            near.ping()
+            pump()
+    while down:
+        pump()
+    assert copy(told, FromDispatcher) == expected
+    assert seen[m.Loan] > 500 and seen["full"] > 50 and seen["copied"] > 20 and seen[m.UnmapRing] > 3
+    assert len(far._rings) <= 3
+
+
+async def test_each_links_messages_pass_whole_and_in_order_though_rings_are_full(monkeypatch, hatches):
     monkeypatch.setattr(memory, "RING_BYTES", 4096)
     monkeypatch.setattr(memory, "LEAST_RING_BYTES", 16)
     rng, up, down, heard, ends, were_full = random.Random(1), deque(), deque(), [], [], 0
     vectors = [pack(np.random.default_rng(bits).integers(1 << bits, size=16)) for bits in range(1, 50)]
     with memory.new_ring() as rows, memory.new_ring() as totals:
-        far = Porter(up.append, rows, totals)
-        near = RemotePorter(down.append, rows, totals, lambda link, message: heard.append((link, message)))
+        far = Porter(up.append, rows, totals, hatches[0])
+        near = RemotePorter(down.append, rows, totals, hatches[1], lambda *its: heard.append(its))
     for _ in range(2):
         link = far.new_link(b"")
         end = SimpleNamespace(link=link, asked=[], answered=[], told=[])
@@ -81,7 +143,7 @@ async def test_each_links_messages_pass_whole_and_in_order_though_the_rings_are_
 
 @pytest.fixture
 async def served(monkeypatch, tmp_path):
-    """Its porters start once `carriers` has three."""
+    """Its porters start once `carriers` has five."""
     monkeypatch.setattr(crew, "PING_S", 0.02)
     for name in "LATE_PINGS", "HUNG_PINGS", "START_PINGS", "RESTING_PINGS":
         monkeypatch.setattr(crew, name, 10**6)
@@ -92,7 +154,7 @@ async def served(monkeypatch, tmp_path):
         served.carriers, served.security, put = [], tls.peer_security(settings), served.ticker.put
         its = served.staff = staff.Staff(
             served.dispatcher,
-            SimpleNamespace(members=served.carriers),
+            SimpleNamespace(members=served.carriers, lend_sums=lambda: None),
             "c/d0",
             handover.pack(settings, secret),
             put,
@@ -111,7 +173,7 @@ async def served(monkeypatch, tmp_path):
 
 
 async def ported_engine(served):
-    served.carriers[:] = range(3)
+    served.carriers[:] = range(5)
     await eventually(lambda: any(each.is_ready for each in served.staff.members))
     link, heard = await served.engine()
     await served.ask(link, heard)
@@ -151,7 +213,7 @@ async def test_a_message_that_cannot_be_handled_or_sent_ends_only_its_link(serve
 async def test_a_porter_sends_no_keep_alive_for_a_dispatcher_that_does_not_ping():
     written = []
     with memory.new_ring() as rows, memory.new_ring() as totals:
-        porter = Porter(lambda news: None, rows, totals)
+        porter = Porter(lambda news: None, rows, totals, None)
     link = porter.new_link(b"")
     link._transport = SimpleNamespace(write=written.append, is_closing=lambda: False)
     link._on_open(link)
@@ -164,7 +226,7 @@ async def test_a_porter_sends_no_keep_alive_for_a_dispatcher_that_does_not_ping(
 async def test_without_a_porter_that_can_start_the_dispatcher_keeps_its_links(served, monkeypatch):
     monkeypatch.setattr(staff, "MODULE", "no.such.module")
     link, heard = await served.engine()
-    served.carriers[:] = range(3)
+    served.carriers[:] = range(5)
     await eventually(lambda: served.staff._resting_pings)
     await served.ask(link, heard)
     await served.ask(*await served.engine())

@@ -8,6 +8,7 @@ from array import array
 from typing import NewType
 
 from shoal.dispatch.bundles import Bundle
+from shoal.dispatch.loans import Sum
 from shoal.dispatch.planning.calls import Call
 from shoal.dispatch.tables import Ints, Move, Wait
 
@@ -39,7 +40,7 @@ def find_waiting(tables: BoundTables, wait: Wait, most: int, /) -> list[tuple[in
 def take_overdue(tables: BoundTables, by: float, /) -> tuple[list[Call], float]:
     """Each is returned once. Also returns the earliest `overdue_at` that there was."""
 
-def take_parts(tables: BoundTables, head: int, count: int, /) -> list[list[bytes]]:
+def take_parts(tables: BoundTables, head: int, count: int, /) -> list[list[bytes | Sum]]:
     """For each row, the sums that it uses. They leave the table."""
 
 def judge_sums(tables: BoundTables, /) -> list[tuple[int, int, int]]:
@@ -117,7 +118,7 @@ def note_sums(
     call: int,
     first_sum: int,
     items: bytes,
-    parts: list[tuple[bytes, int]],
+    parts: list[tuple[bytes | Sum, int]],
     usable: bool,
     /,
 ) -> tuple[list[Bundle], bool, bool]:

@@ -10,6 +10,7 @@ from math import inf
 from typing import Protocol
 
 from shoal.dispatch.load import Load
+from shoal.dispatch.loans import Sum
 from shoal.dispatch.rules import Rules
 from shoal.model.experts.proof import add_up
 from shoal.wire.peers import Message
@@ -29,11 +30,14 @@ class Unadded(Message, gc=False):
 
     bundle: int
     checked: bool
-    sums: list[list[bytes]]
+    sums: list[list[bytes | Sum]]
     hidden: int
 
     def added(self) -> ExpertOutput:
-        return ExpertOutput(self.bundle, self.checked, add_up(self.sums, self.hidden))
+        if len(rows := self.sums) == 1 and len(rows[0]) == 1:
+            return ExpertOutput(self.bundle, self.checked, bytes(rows[0][0]))
+        totals = add_up([[*map(bytes, sums)] for sums in rows], self.hidden)
+        return ExpertOutput(self.bundle, self.checked, totals)
 
 
 class Ported:

@@ -96,6 +96,7 @@ class Rules:
     straining_busy: tuple[float, float] = 0.65, 0.8  # Or as its own core fills, before frames queue for it.
     overloaded_batch_s: float = 1 / 3  # With longer ones, checks outlast the engines' release buffer.
     overloaded_steps: float = 1.0  # Steps and learning then take up to so much longer to come round.
+    whole_rows_margin: float = 1.2  # Fully strained, prompts wait for the largest holders if those have this.
     linger_batches: float = 0.25  # Proofs wait this long for a batch to fill.
     kept_for_sums: float = 3.0  # The largest holders, up to so many times what sums have lately needed.
     rank_units: float = 4.0  # Proofs wait this long, times its rank, before one of those is asked.
@@ -135,15 +136,16 @@ class Rules:
     loading_quiet_s: float = 2.5  # A device reports its download more often than this.
     roll_call_share: float = 0.01  # With so many heartbeats a little late, a network may be down.
 
-    # A dispatcher with spare cores has a carrier for so many devices, unless those are all that it has.
-    devices_a_carrier: int = 128
-    most_carriers: int = 8  # With more, the dispatcher's own core would be the limit.
+    # A dispatcher with spare cores has a carrier for so many devices, once it has more than the least.
+    devices_a_carrier: int = 64
+    least_carried_devices: int = 128
+    most_carriers: int = 12  # With more, the dispatcher's own core would be the limit.
     # One whose results have all waited so long for their checks gets a window, which each review moves.
     standing_check_s: float = 0.015
     window_cut: float = 0.85
     window_growth: float = 1.05
     least_window: int = 512
-    carriers_a_porter: int = 4  # Rounded, so they come with the third carrier and the sixth.
+    porters_at_carriers: tuple[int, ...] = 5, 8  # With fewer, the hop costs more than it spares.
     least_ported_row_bytes: int = 1024
 
     # What is waited for, and how long. After that, a device claims its credit.

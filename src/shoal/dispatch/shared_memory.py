@@ -109,10 +109,16 @@ class RingReader:
         self._told = self.taken
         return self._told
 
+    def read(self, position: int, size: int) -> bytes:
+        return self._ring[position % RING_BYTES : position % RING_BYTES + size]
+
+    def peek(self, position: int, size: int) -> memoryview:
+        return self._view[position % RING_BYTES : position % RING_BYTES + size]
+
     def view(self, position: int, size: int) -> memoryview:
         """It holds only until `newly_taken` is next told."""
-        at, self.taken = position % RING_BYTES, position + size
-        return self._view[at : at + size]
+        self.taken = position + size
+        return self.peek(position, size)
 
     def take(self, placed: list[tuple[int, int, int]]) -> list[tuple[bytes, int]]:
         ring, self.taken = self._ring, placed[-1][0] + placed[-1][1]

@@ -157,6 +157,10 @@ class Crew:
                 self._move_own(now)
             then = now
 
+    def lend_sums(self) -> None:
+        for member in self.members:
+            member.remote.ring.lends = True
+
     def flush(self) -> None:
         for member in self.members:
             member.child.link.flush()
@@ -167,7 +171,7 @@ class Crew:
         if self._settings.carriers is not None:
             return self._settings.carriers if count else 0
         # With half as many it keeps those that it has, or devices would be moved time and again.
-        least = self._rules.devices_a_carrier // (2 if self.members else 1)
+        least = self._rules.least_carried_devices // (2 if self.members else 1)
         if self._most < 2 or count <= least:
             return 0
         return min(math.ceil(count / self._rules.devices_a_carrier), self._most)

@@ -6,8 +6,9 @@ from collections.abc import Callable
 from typing import Any, Protocol
 
 from shoal.dispatch.carriers import messages as m
+from shoal.dispatch.loans import LendingReader
 from shoal.dispatch.planning.pool import Carried, Holder
-from shoal.dispatch.shared_memory import RingReader, SharedRows
+from shoal.dispatch.shared_memory import SharedRows
 from shoal.dispatch.tables import CARRIER_NUMBERS, ITEM_BYTES
 from shoal.wire.sockets import Meter
 
@@ -103,7 +104,7 @@ class RemoteCarrier:
         self.silent_pings = 0  # Its pongs may be late only because it is busy, or its pipe is.
         self.cpu_s = 0.0
         self._forgotten = deque[tuple[int, bytes]]()  # Calls' items, each after so many pings.
-        self._rows, self._ring, self._on_socket = rows, RingReader(ring_file), on_socket
+        self._rows, self.ring, self._on_socket = rows, LendingReader(ring_file), on_socket
         self._has_keys: dict[int, set[int]] = {}  # By pool: the slices.
 
     def ping(self) -> None:
@@ -136,6 +137,7 @@ class RemoteCarrier:
 
     def end(self) -> None:
         """Its process is dead or dying, and all its connections with it."""
+        self.ring.end()
         while self.sockets:
             self.sockets.popitem()[1].listener.on_close()
 
@@ -145,7 +147,7 @@ class RemoteCarrier:
         for each in news:
             if type(each) is m.Answer:
                 if each.placed:
-                    each.parts = self._ring.take(each.placed)
+                    each.parts = (self.ring.keep if self.ring.lends else self.ring.take)(each.placed)
                 if carried := self.sockets.get(each.socket):
                     carried.listener.on_frame(each)
             elif isinstance(each, m.Pong):
@@ -158,7 +160,7 @@ class RemoteCarrier:
                 except Exception:
                     log.exception("a connection is ended, since its news could not be handled")
                     self.send(m.Close(each.socket, True))
-        if position := self._ring.newly_taken():
+        if position := self.ring.newly_taken():
             self.send(m.Taken(position))
 
     def _hear_of_socket(self, news: m.SocketNews) -> None:

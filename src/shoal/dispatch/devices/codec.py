@@ -1,6 +1,7 @@
 """All that is done with one holder's bytes, in the dispatcher's own process or in a carrier."""
 
 import secrets
+from typing import Any
 
 from shoal.dispatch.devices.tickets import Tickets
 from shoal.dispatch.tables import ITEM_BYTES
@@ -12,7 +13,7 @@ from shoal.wire.peers import Message
 COPIED_BYTES = 8192  # A smaller result costs less to copy than to view.
 
 Terms = list[int] | None  # Each is None if its part of the result is wrong, and empty if none was wanted.
-Parts = list[tuple[bytes, int]] | None
+Parts = list[tuple[Any, int]] | None  # Each sum is bytes, or in the dispatcher a `loans.Sum`.
 
 
 class Answer(Message, gc=False):

@@ -240,7 +240,7 @@ KERNEL(note_sums) {
         PyObject *part = PyList_GET_ITEM(parts, at), *vector;
         Size fingerprint;
         if (!(PyTuple_Check(part) || refuse("a part is a tuple")) || !within(head, 1, t->rows.size) ||
-            !parse(PySequence_Fast_ITEMS(part), PyTuple_GET_SIZE(part), "Sn", &vector, &fingerprint))
+            !parse(PySequence_Fast_ITEMS(part), PyTuple_GET_SIZE(part), "On", &vector, &fingerprint))
             return Py_DECREF(bundles), NULL;
         const Picks *unsummed = &t->rows.unsummed[item.row];
         t->sums.row[sum] = (int32_t)item.row, t->sums.picks[sum] = item.picks;

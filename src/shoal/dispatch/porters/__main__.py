@@ -1,4 +1,4 @@
-"""A porter's process: `python -m shoal.dispatch.porters NAME SUPERVISOR_PID PIPE DOOR ROWS TOTALS`."""
+"""A porter: `python -m shoal.dispatch.porters NAME SUPERVISOR_PID PIPE DOOR ROWS TOTALS HATCH`."""
 
 import socket
 
@@ -12,9 +12,11 @@ from shoal.wire import peers
 from shoal.wire.doors import Door
 
 
-async def main(settings: Settings, pipe: int, door: int, rows_ring: int, totals_ring: int) -> None:
+async def main(
+    settings: Settings, pipe: int, door: int, rows_ring: int, totals_ring: int, hatch: int
+) -> None:
     link, security = link_over(socket.socket(fileno=pipe), ToPorter, blocks=True), tls.peer_security(settings)
-    porter = Porter(link.send, rows_ring, totals_ring)
+    porter = Porter(link.send, rows_ring, totals_ring, socket.socket(fileno=hatch))
     link.on_frame = porter.obey
     await peers.serve_on(Door(fileno=door), security, lambda: porter.new_link(security.token))
     await link.closed.wait()

@@ -44,6 +44,31 @@ class Output(Message, gc=False):
     position: int = 0
 
 
+class Loan(Message, gc=False):
+    """An `Unadded` whose sums are still in carriers' rings."""
+
+    link: int
+    bundle: int
+    checked: bool
+    hidden: int
+    counts: list[int]
+    places: list[tuple[int, int, int]]  # Each sum's ring, position and bytes.
+
+
+class Returned(Message, gc=False):
+    loans: int  # So many have been read, since the start.
+
+
+class MapRing(Message):
+    """A carrier's. Its file has been sent through the hatch."""
+
+    ring: int
+
+
+class UnmapRing(Message):
+    ring: int
+
+
 Laden = Heard | Output
-ToPorter = Say | Output | Closed | Ping | Taken
-FromPorter = Heard | Closed | Pong | Taken
+ToPorter = Say | Output | Loan | MapRing | UnmapRing | Closed | Ping | Taken
+FromPorter = Heard | Closed | Returned | Pong | Taken

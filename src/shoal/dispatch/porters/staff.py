@@ -23,9 +23,10 @@ MODULE = "shoal.dispatch.porters"
 class Member:
     def __init__(self, name: str, briefing: bytes, on_message: OnMessage) -> None:
         """Raises OSError."""
-        with new_ring() as rows, new_ring() as totals:
-            self.child = Child(MODULE, name, briefing, (rows, totals), FromPorter)
-            self.remote = RemotePorter(self.child.link.send, rows, totals, on_message)
+        hatch, its_hatch = socket.socketpair()
+        with hatch, its_hatch, new_ring() as rows, new_ring() as totals:
+            self.child = Child(MODULE, name, briefing, (rows, totals, its_hatch.fileno()), FromPorter)
+            self.remote = RemotePorter(self.child.link.send, rows, totals, hatch.dup(), on_message)
         self.child.link.on_frame = self.remote.hear
         self.counted_cpu_s, self.coming = 0.0, 0  # Links that it has been handed since the last ping.
 
@@ -75,6 +76,7 @@ class Staff:
                 self._start()
             elif self.members and all(each.is_ready for each in self.members):
                 self._move_own()
+                self._carriers.lend_sums()
 
     def _wanted(self) -> int:
         rules = self._rules
@@ -82,7 +84,7 @@ class Staff:
             return self._count
         if self._dispatcher.widest_row_bytes < rules.least_ported_row_bytes:
             return 0
-        return round(len(self._carriers.members) / rules.carriers_a_porter)
+        return sum(len(self._carriers.members) >= count for count in rules.porters_at_carriers)
 
     def _start(self) -> None:
         name = f"{self._name}/porter-{next(self._numbers)}"
