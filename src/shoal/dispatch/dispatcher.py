@@ -306,7 +306,7 @@ class Dispatcher:
             return self._chore_at
         work_at = earlier(self._chore_at, self._step_at)
         if planner.rows_wait:
-            return earlier(work_at, planner.served_at + self._unit_s / self._rules.serves_a_unit)
+            return earlier(work_at, planner.served_at + self._long_unit_s / self._rules.serves_a_unit)
         return work_at
 
     def _due_work(self) -> Parts:
