@@ -17,7 +17,7 @@ from shoal.config.secrets import Secrets
 from shoal.config.settings import Settings
 from shoal.dispatch import _kernels
 from shoal.dispatch import shared_memory as memory
-from shoal.dispatch.carriers import child, crew
+from shoal.dispatch.carriers import backlog, child, crew
 from shoal.dispatch.carriers import messages as m
 from shoal.dispatch.carriers.crew import Crew, spare_cores
 from shoal.dispatch.planning.calls import REPLY
@@ -241,3 +241,29 @@ async def test_a_carrier_gives_back_the_memory_of_a_flood_of_partial_frames(star
     for line in lines:
         line._connection.drop()
     await eventually(lambda: process.memory_info().rss < before_bytes + (20 << 20))
+
+
+def test_sums_wait_for_room_in_order_and_nothing_piles_up_behind_them(monkeypatch):
+    monkeypatch.setattr(memory, "RING_BYTES", 4096)
+    with memory.new_ring() as file:
+        ring, told = memory.RingWriter(file), []
+    held, pong = backlog.Backlog(ring, told.append), m.Frame(1, b"pong")
+    answers = [m.Answer(1, call, [], [(bytes(1024), 0)], [], 0.0) for call in range(5)]
+    ring.place([(bytes(3072), 0)])
+    held.tell(answers[0], True), held.tell(answers[1], True), held.tell(pong), held.tell(m.Frame(2, b""))
+    assert told == [answers[0], m.Frame(2, b"")]
+    ring.taken = 1024
+    held.on_room()
+    assert told[2:] == [answers[1], pong] and answers[1].placed
+    answers[2].parts *= 2  # There might never be room for these.
+    held.tell(answers[2], True)
+    assert told[4].parts and not told[4].placed
+    for answer, behind in (
+        (answers[3], [pong] * backlog.MOST_WAITING),
+        (answers[4], [m.Frame(1, bytes(2000))]),
+    ):
+        told.clear()
+        held.tell(answer, True)
+        for frame in behind:
+            held.tell(frame)
+        assert told == [answer, *behind]

@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from shoal.dispatch._kernels import write_work
 from shoal.dispatch.carriers import messages as m
+from shoal.dispatch.carriers.backlog import Backlog
 from shoal.dispatch.devices.codec import CallCodec
 from shoal.dispatch.devices.tickets import Tickets
 from shoal.dispatch.shared_memory import LEAST_RING_BYTES, RingWriter, map_region
@@ -95,16 +96,16 @@ class CarriedDevice:
     def _take(self, frame: bytes, read_at: float) -> None:
         carrier = self._carrier
         if (owed := self.owed.pop(frames.call_of_result(frame), None)) is None:
-            carrier.tell(m.Frame(self.number, frame))
+            carrier.backlog.tell(m.Frame(self.number, frame))
             if not self._may_go_on():
                 self.socket.close()
             return
         holding, ask, binding, waited_s = owed
         work = write_work(*holding.layout, ask.wants, ask.items) if ask.wants & PROOFS else b""
         terms, parts = holding.codec.check(frame, ask.wants, ask.items, work, binding)
-        placed = carrier.ring.place(parts) if parts and len(frame) >= LEAST_RING_BYTES else []
         came_at = read_at - 2 * waited_s  # Results lie unread for about as long as orders do.
-        carrier.tell(m.Answer(self.number, ask.call, terms, [] if placed else parts, placed, came_at))
+        answer = m.Answer(self.number, ask.call, terms, parts, [], came_at)
+        carrier.backlog.tell(answer, len(frame) >= LEAST_RING_BYTES)
 
 
 class Carrier:
@@ -119,6 +120,7 @@ class Carrier:
         """`soon` calls back once what was told has left, and the sockets have been looked at."""
         self.map: ClusterMap | None = None
         self.ring, self.ping = RingWriter(ring_file), 0
+        self.backlog = Backlog(self.ring, tell)
         self.tell, self._soon, self.now = tell, soon, now
         self._region = cache(lambda region: memoryview(map_region(rows_file, region)))
         self._checker = cache(lambda *shape: Checker(self._secrets.check, *shape))
@@ -136,6 +138,7 @@ class Carrier:
 
     def on_closed(self, device: CarriedDevice) -> None:
         del self._devices[device.number]
+        self.backlog.flush(device.number)
         self.tell(m.Closed(device.number))
 
     def put_off(self, device: CarriedDevice) -> None:
@@ -161,6 +164,7 @@ class Carrier:
                     device.socket.send(frame)
                 case m.Taken(position):
                     self.ring.taken = position
+                    self.backlog.on_room()
                 case m.Ping(number):
                     self.ping = number
                     self.tell(m.Pong(number, time.process_time()))
