@@ -194,13 +194,3 @@ def test_a_stall_does_not_slow_later_replies():
     rig.finish(struck)
     rig.finish(after := rig.chat(max_tokens=200, seed=3))
     assert np.ptp(after.heard_at) < 1.2 * np.ptp(before.heard_at)
-
-
-def test_a_first_token_that_was_long_in_coming_is_held_a_tenth_longer():
-    def hold_s(waited_s):
-        token_buffer = SimpleNamespace(sampled_at=[waited_s], released=0, prompt_tokens=0)
-        chat = SimpleNamespace(token_buffer=token_buffer, timing=Timing(math.inf, asked_at=0.0))
-        return cadence.release_at(chat, False) - waited_s
-
-    cadence = cadence_after([DECODE_S] * 100, [0.5] * 100)
-    assert list(map(hold_s, (0.3, 2.5, 100))) == pytest.approx([0.5, 0.7, 0.5 * Rules().ample_holds])

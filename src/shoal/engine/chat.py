@@ -87,7 +87,6 @@ class Timing(msgspec.Struct, gc=False):
     """What the release buffer knows of a chat."""
 
     released_at: float  # When its last token left. Infinite before the first.
-    asked_at: float = math.inf  # When it began to wait, at any engine.
     release_at: float = math.inf  # When its next one will, if that is checked.
     checked_at: float = 0.0
     corners: list[tuple[int, float]] = []  # As in plan/needs.py.

@@ -65,7 +65,6 @@ class Rules:
     paced: bool = True
     checked_quantile: float = 0.995  # A first token is held for as long as this share of checks take,
     longest_first_delay_s: float = 1.0  # but no longer than this.
-    hold_of_wait: float = 0.1  # It is held longer by this share of what its prompt took beyond that.
     ample_holds: float = 2.25  # A buffer is ample once it holds tokens for so many times as long.
     longest_buffer_s: float = 2.0  # It holds them at most so much longer than a first token.
     pace_memory: float = 0.85  # What is left of the gap at which tokens are made, after each review.

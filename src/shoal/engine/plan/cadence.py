@@ -91,7 +91,7 @@ class Cadence:
             self._needs.add(need_s(timing.corners, position, now) / self._own_factor(chat), tokens)
         else:  # No pace hides a fault's pause or a move. So the reply counts as one that has just begun.
             sampled_at = token_buffer.sampled_at[position - token_buffer.prompt_tokens]
-            timing.corners = [(position, max(self._first_at(chat, sampled_at), now))]
+            timing.corners = [(position, max(sampled_at + self._first_hold_s(chat), now))]
 
     def review(self, now: float) -> None:
         rules = self._rules
@@ -138,20 +138,16 @@ class Cadence:
     def _paced_at(self, chat: Chat) -> float:
         rules, token_buffer, last_at = self._rules, chat.token_buffer, chat.timing.released_at
         sampled_at = token_buffer.sampled_at[token_buffer.released - token_buffer.prompt_tokens]
+        first_s = self._first_hold_s(chat)
         if last_at == math.inf:
-            return self._first_at(chat, sampled_at)
-        burst_s, own = self._burst_s(chat), self._own_factor(chat)
-        first_s = self.first_delay_s + rules.first_burst_decodes * burst_s
+            return sampled_at + first_s
+        own = self._own_factor(chat)
         quickest_at = max(last_at + own * self._least_pace_s, sampled_at + rules.ample_holds * first_s)
-        latest_at = sampled_at + self.delay_s + rules.burst_decodes * burst_s
+        latest_at = sampled_at + self.delay_s + rules.burst_decodes * self._burst_s(chat)
         return min(last_at + own * self.pace_s, quickest_at, latest_at)
 
-    def _first_at(self, chat: Chat, sampled_at: float) -> float:
-        """A reader who has waited long for a prompt hardly notices a little more, and then has a buffer."""
-        rules = self._rules
-        hold_s = self.first_delay_s + rules.first_burst_decodes * self._burst_s(chat)
-        more_s = rules.hold_of_wait * (sampled_at - chat.timing.asked_at - hold_s)
-        return sampled_at + min(hold_s + max(more_s, 0.0), rules.ample_holds * hold_s)
+    def _first_hold_s(self, chat: Chat) -> float:
+        return self.first_delay_s + self._rules.first_burst_decodes * self._burst_s(chat)
 
     def _burst_s(self, chat: Chat) -> float:
         """A decode, as far as its tokens come in bursts."""
