@@ -16,7 +16,7 @@ The price of those drafts is that only three tokens in ten depend on the hash. S
 
 ## A whole server misses its 450 µs a row
 
-**`whole-server.toml` itself has not been run**, since no quiet 32-core machine was free. These are of `whole-server-small.toml`, on six cores of an overloaded VM, with three seeds for each line.
+`whole-server.toml` itself [ran only later](shared-trunk.md#a-whole-server). These are of `whole-server-small.toml`, on six cores of an overloaded VM, with three seeds for each line.
 The cores were full, and other programs shared them, so its rates and waits say little. All 73,000 tokens that were audited were right, and 0.66 to 0.71 of the drafts were kept.
 
 | Code | The card's times | Rows/s | µs of CPU a row | Dispatchers | Engine | Trunk | Others | The card's own, apart |

@@ -160,3 +160,36 @@ a median of 20.3 tokens a second as it is, 20.3 for the experts' weights, and 22
 Huge pages for slices made the experts' loop 7 to 12% quicker, but workers could then no longer share or drop their memory. None was kept.
 
 An engine's row in `real-bytes.toml` is another matter. Two fifths of its 320 to 500 µs are the toy's own trunk, which reads a router of 1.8 MB for one or two rows. And each token's costs fall on three rows, not 58. A real model pays neither in its engines.
+
+## A whole server
+
+These are single runs on the quiet Zen 3. The card's times are assumed, and no answer was wrong. The later commits have changes to dispatchers and the emulator too.
+
+| `whole-server.toml`, µs of CPU a row | Rows a second | All | Dispatchers | Engines | The trunk's process | The card's own, apart | The emulator's lateness at p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `85e4576c` | 10,900 | 1,130 | 838 | 217 | 50 | 41 | 95 ms |
+| `047bd9d5`, cut to 25 s, with 16 processes for the fleet | 15,400 | **888** | 694 | 161 | 21 | 27 | 600 ms |
+| That, with the card's times doubled | 15,300 | **900** | 695 | 171 | 21 | 23 | 436 ms |
+
+**The target of 450 is missed,** and dispatchers alone exceed it. The emulator was the limit, so the gaps of these runs are void.
+On eight crowded cores of a Zen 5, `whole-server-small.toml`, cut to 16 s, went from 754 to 602, of which the trunk's process went from 133 to 53.
+
+| `wide_rows` | Rows a second | An engine's µs a row | The trunk's, and the card's own | Rows a batch | ms in the engine and the trunk |
+| --- | --- | --- | --- | --- | --- |
+| `85e4576c`, 10 engines of 300 chats | 58,600 | 118 | 9, 16 | 93 | 20.3 |
+| `feb5d149`, 10 of 350 | **85,900** | 88 | 7, 11 | 60 | **10.7** |
+| That, 14 of 250 | 87,700 | 97 | 6, 12 | 66 | 10.1 |
+
+**The targets of 100,000 and 5 ms are missed.** More engines gain nothing, so the limit is the trunk's two threads. Each spends 0.4 ms on a batch and 0.7 on its copies, where the card is charged 0.4.
+A third thread would help the emulated card. But the real backend stops near the same rate with its threads a third idle, which points to Python's lock. So the figure would then flatter it. These runs came before the rules for shorter waits, and doubled times were not run.
+
+| `real-width-fifth.toml`, seed 7101 | With prompts, tokens/s | Reply tokens/s | p99 gap, s | Median first token, s | A layer's ms in the engine and the trunk |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.1, from [the earlier runs](#whole-clusters) | 138 | 84 | 1.27 | 10.9 | |
+| `85e4576c` | 143 | 100 | 1.36 | 3.3 | 31.1 |
+| `047bd9d5` | 153 | 108 | 1.11 | 3.3 | 24.4 |
+
+So the new rules cost CPUs nothing that shows. The work is 1.11 times 0.3.1's and the gap 0.87, by runs that did not alternate. **Both targets are still missed.**
+
+Granite's one chat alternated with 0.3.1 on the crowded Zen 5, by `benchmarks.engine.granite`. The medians were 28.2, 26.9 and 29.3 tokens a second, against 26.9, 29.1 and 33.4, and both took 5.4 GB.
+**So it is not twice as quick,** and a loss of a twentieth would not have shown.

@@ -24,7 +24,8 @@ from shoal.trunk.service import BATCHES_AT_ONCE
 
 CARD = load_scenario(Path(__file__).parents[2] / "scenarios/whole-server.toml").card
 CONTEXT, CHUNK_ROWS, AWAY_S, SPREAD_S, SECONDS = 1300, 32, 0.022, 0.008, 8.0
-LOADS = (60, 2, 0), (625, 2, 0), (625, 2, 65), (3500, 1, 0)  # Replies, each one's rows, and prompts' chunks.
+# Replies, each one's rows, and prompts' chunks. The middle three have the mix of real chats.
+LOADS = (60, 2, 0), (625, 2, 0), (240, 2, 35), (380, 2, 55), (520, 2, 76), (3500, 1, 0)
 
 
 def simulate(card: Card, replies: int, rows: int, chunks: int, most_stages: int, seconds: float) -> dict:
