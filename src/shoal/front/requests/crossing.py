@@ -150,9 +150,11 @@ async def _pass_back(
     outlet, rest = await opener(EventStream if is_stream else PaddedJson, headers), b""
     async for data in far.content.iter_any():
         hear()
-        if is_stream:  # Only whole events go out, so that a keep-alive or an error may follow at any time.
+        if isinstance(outlet, EventStream):  # Only whole events go out, so that an error may follow.
             events, end, rest = (rest + data).rpartition(_EVENT_END)
             data = events + end
+            if b"\ndata: " in data:
+                outlet.relayed = data
         elif isinstance(outlet, PaddedJson) and not outlet.has_begun:
             rest, data = (rest + data).lstrip(), b""
             if rest.startswith(_FAILURE) and rest.endswith(b"\n"):

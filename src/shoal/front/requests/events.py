@@ -207,6 +207,7 @@ def _event(event: Json) -> bytes:
 class EventStream(OpenResponse):
     content_type = "text/event-stream"
     ticks_since_event = 0
+    relayed = b""  # The last events that came from another fleet.
 
     def text_sender(self, pattern: Json) -> Callable[[str, object], None]:
         """Sends this event with each text in place of `TEXT_PLACE`, and encodes the rest only once."""
@@ -232,6 +233,11 @@ class EventStream(OpenResponse):
         self.write(f": {note}\n\n".encode())
 
     def _send_error(self, error: Json) -> None:
+        """Among another fleet's numbered events, it repeats the number after which to go on."""
+        last = self.relayed.rpartition(b"\ndata: ")[2].partition(b"\n")[0]
+        if b'"sequence_number"' in last and "type" not in error:
+            number = msgspec.json.decode(last).get("sequence_number")
+            error = {**error["error"], **error, "type": "error", "sequence_number": number}
         self.send([error])
 
 

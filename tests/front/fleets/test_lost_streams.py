@@ -6,8 +6,6 @@ import time
 import pytest
 
 from shoal.front.requests import crossing
-from tests.front.conftest import *  # noqa: F403
-from tests.front.fleets.conftest import *  # noqa: F403
 from tests.front.jobs.clients import job
 
 
@@ -22,7 +20,6 @@ async def last_event_after_the_loss(rig, response):
     return name.strip(), json.loads(data)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/fleets.md")
 @pytest.mark.parametrize("api", ["responses", "job", "followed job"])
 async def test_a_lost_stream_ends_with_an_error_event_of_its_api(rig, api):
     rig.script(automatic=False)
