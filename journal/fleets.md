@@ -44,6 +44,21 @@ Sending the claim to the fleet that gave the ticket would have needed new worker
 ## What went wrong
 
 - The restore first rewrote every key under `fleet/` on a second pass, as it does for leaderships. That put the backup's version back over a later one that the coordinator knew of. A test of the restore found it.
+- Devices left a fleet as soon as it did not answer. In the first run with real delays, a site that was killed for 30 s came back without its worker, and its chats stood for a minute. Devices now wait five minutes, and an engine that lacks a layer no longer counts as ready.
+
+## Against the targets
+
+[The manual](../docs/fleets.md#figures) has the methods. The kernel had no `netem`, so a process delays the packets between namespaces.
+
+| Target | Result | Why |
+| --- | --- | --- |
+| Three regions make 1.1 times one site's tokens | Not measured on the product | It needs thousands of devices at each site. The simulation above gave 1.13 to 1.15 |
+| First tokens lose under 0.5 s | **Missed** for short prompts: 0.30, 0.61 and 0.99 s | A binding is two writes in a row, the record and the watermark, and each waits for a far majority. With prompts of 7,000 tokens, the farthest site's requests waited for no prefill after their binding, so it does overlap. Sending both in one command should save 0.3 s |
+| No leader changes with those delays | None in 180 s, nor in three shorter runs | An hour was not run |
+| The others accept requests within 10 s of losing the primary's region | 7.9 and 7.8 s after a cut, and 5.6 and 9.4 s after a kill | Two runs, at a light load and not at the peak |
+| Overloading one model moves the other's p99 gap by under 10% | **Missed:** 69%, or 23 ms | Not traced. The calm model's only front process also forwards the whole crowd, which is the likely cause. The toy's gap is a hundredth of the real model's |
+| The primary stays under 0.7 of a core at 250,000 devices | **Missed:** 1.03 with one fleet, and 1.15 with six (`benchmarks.growth.store`, once each) | Each further leader adds its rounds. Heartbeats now remember their edition, but the earlier 0.90 was on a quicker machine, so that gain is unknown |
+| A new leader grants within 10 s at 250,000 devices | Not run again | Each of six leaders has 42,000 devices, and 40,000 took 5 s in the simulator |
 
 ## Publishing to many coordinators
 

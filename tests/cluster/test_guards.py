@@ -19,10 +19,11 @@ from tests.clusters import TIMEOUT_S, eventually
 
 pytestmark = pytest.mark.cluster
 
-ADMIN = r"/v1/(accounts|bans|devices|offenders|volunteer-terms|job-pause).*|/publish/.*"
+ADMIN = r"/v1/(accounts|bans|devices|offenders|volunteer-terms|job-pause|fleets).*|/publish/.*"
 USERS = r"/v1/(chat/completions|completions|(messages|responses|files|batches|models).*)"
 LISTS = r"(GET|HEAD) /v1/(files|batches)"  # Without keys, only their ids keep these private.
 PEERS = r"/keys.*"
+FRONTS = "/fleets/use"  # Another fleet's front shows a seal.
 # A device's own signature guards its attestation and its key, and the rest is public.
 OPEN = (
     r"/(|healthz|readyz|health|metrics|join/?|chat/?|chat-offline\.js|web/.*|slices/.*|relay/.*|\{file\})"
@@ -73,11 +74,14 @@ async def test_each_route_needs_its_key(tmp_path, monkeypatch, settings, chats_n
             port = own.port if role == "shoal.front" else own.public_port("origin")
             is_admins, is_users = re.fullmatch(ADMIN, path), re.fullmatch(USERS, path)
             is_peers = role != "shoal.front" and re.fullmatch(PEERS, path)
-            assert is_admins or is_users or is_peers or re.fullmatch(OPEN, path), f"who may call {path}?"
+            is_fronts = path == FRONTS
+            assert is_admins or is_users or is_peers or is_fronts or re.fullmatch(OPEN, path), (
+                f"who may call {path}?"
+            )
             filled = re.sub(r"\{\w+\}", "0" * 64, path)
             url = f"http://127.0.0.1:{own.peer_port('origin') if is_peers else port}{filled}"
             is_list = re.fullmatch(LISTS, f"{method} {path}")
-            is_guarded = bool(is_admins or is_peers or is_list or (is_users and chats_need_keys))
+            is_guarded = bool(is_admins or is_peers or is_fronts or is_list or (is_users and chats_need_keys))
             for headers in ({}, bearer("a-guess")):
                 assert (await status_of(method, url, headers) == 401) == is_guarded, (method, path)
             if is_admins:
