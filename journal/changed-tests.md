@@ -765,8 +765,11 @@ A model that had written none of these changes read every file in `tests`, `chec
 | The judges of errors and of kept answers (6db16cc5) | Yes for one fleet, where the layout is empty and nothing changes. With several, a fault at any front that may have been forwarded to is an excuse, which is wider than the one that was |
 | The other files of `checks`, `test_local` and `sweep` | Yes: options for several fleets. Their checks count as unsought only without those |
 | `open/test_calls` (4e06db94) | Its cases are in `test_calls_as_written`, with more that must pass and more that must be refused. The repeated key's case now has a key that takes strings, and also checks the JSON and a strict tool. **Nobody else has read this** |
+| The test of a first token's longer hold (be313ba8) | It came after 4bfc784f, and went with its rule |
+| `test_porters`, `test_carriers` (d6180072, e5f22e04) | Yes: new arguments, and a porter now comes with the fifth carrier. The assertions are the same |
+| `test_guards`, `open/test_lost_streams` | Stricter. The fleets' routes must give 401, and the second moved unchanged and must pass |
 | `test_portability`, `test_devices`, `test_forwarding` | Stricter: the stable ABI, an error's words in place of its status, and one more name |
 | `formats.json` | Yes. Only the digests of the unreleased 0.4.0 changed |
 | `tests/trunk`, `tests/model/gpu`, `cluster/test_fleets`, `test_true_errors` | Yes: new arguments and imports, with the same assertions |
 
-The last commit that this reading covers is b5aadc6b.
+The last commit that this reading covers is 7c9af685.
