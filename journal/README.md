@@ -67,6 +67,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [One budget, and a class for batch work](one-budget.md)
 - [The first token and the release buffer](release-buffer.md)
 - [Scheduling by lead, and protecting readers from a crowd](scheduling-by-lead.md)
+- [A pace from what tokens needed, and what the slowest gaps are made of](needed-pace.md)
 - [A paged cache, and attention over long contexts](paged-cache.md)
 - [System prompts that all accounts share](shared-prompts.md)
 - [Finding a prompt's cache](prefix-routing.md)

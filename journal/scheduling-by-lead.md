@@ -16,6 +16,8 @@ We first traced every engine on real sockets, on a quiet 32-core machine, at `5e
 **Sockets** below means that machine, with emulated devices and drafts, one run each, and no wrong answer. Scenarios were cut to 30 or 60 s without their outage.
 **Virtual** is `benchmarks/engine/scheduler.py`, mostly with 2.3 ms added to each call and 1.2 ms to each frame, one run each. A **replay** puts a run's recorded samplings and checks through a model of the buffer.
 
+[Later runs on sockets](needed-pace.md) replaced the pace below, and favour fewer replies.
+
 ## What we kept
 
 | Part | What it gains by itself |
