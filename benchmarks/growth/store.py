@@ -46,7 +46,6 @@ from shoal.store.base import StoreAway
 from shoal.store.election import KEY, Election
 from shoal.store.fleets import MAIN, FleetStore, prefix_of
 
-FLEETS = [MAIN, *(f"fleet-{index}" for index in range(1, int(sys.argv[1]) if sys.argv[1:] else 1))]
 PROCESSES, WARM_S, MEASURE_S = 10, 30.0, 15.0
 DISPATCHERS = len(size.processes("dispatcher"))
 HOLES_PER_S = 1 / 60  # Of a device.
@@ -94,7 +93,8 @@ async def lead(store, fleet: str, election: Election) -> None:
 async def steward(settings: Settings, name: str, tasks: asyncio.TaskGroup) -> None:
     """Under keys of its own, so that the real map names only processes that exist."""
     await asyncio.sleep(random.uniform(0, WARM_S / 2))
-    fleet = FLEETS[size.COORDINATORS.index(name) % len(FLEETS)]
+    number = size.COORDINATORS.index(name) % int(sys.argv[1] if sys.argv[1:] else 1)
+    fleet = f"fleet-{number}" if number else MAIN
     store = open_guarded(settings := replace(as_of(settings, name), fleet=fleet), may_name=False)
     mark_sync = IdentitySync(store, settings, 0)
     mark_sync.coordinators = size.COORDINATORS
