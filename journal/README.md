@@ -22,6 +22,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 | `faaec0d`, `8a0946a` | Releases 0.2.0 and 0.2.1 | [Their figures](figures-of-0.2.md); [what the fixes of 0.2.1 cost](cost-of-0.2.1.md) |
 | `6f978177` | Release 0.3.0, but for one fix | [Its figures on one machine](figures-of-0.3.0.md) |
 | Later ones | Release 0.3.0 | [On many machines](full-scale-0.3.0.md) |
+| From `2bd8079e` | Steps towards 0.4.0 | [Their figures, beside 0.3.1's](figures-of-0.4.0.md) |
 
 ## Decisions
 

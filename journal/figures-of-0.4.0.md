@@ -1,0 +1,98 @@
+# The figures of 0.4.0
+
+Every run of a scenario or of one layer that was timed on a quiet machine after [carriers](carriers.md), the worse ones too. Benchmarks of other parts are with their decisions.
+
+## Method
+
+Each batch had a fresh VM with 32 vCPUs. Where we looked it was an AMD EPYC of Zen 3, with AVX2 and no AVX-512. Its vCPUs scale like hyperthreads. It shares its host: a run is marked * if the host withheld over 45 CPU-seconds.
+Within a table, older code ran under the newer bench, [by `--release`](../scenarios/README.md#comparing-with-another-release), unless a note says otherwise. So compare within a table.
+Devices, drafts and the card are emulated. **No run broke a promise.** A cut of 15 + 30 s is the ramp and the timed part. A gap's three figures are its median, p99 and p99.9.
+
+## Real bytes
+
+`real-bytes.toml`, with 16 processes for the fleet. At about `2bd8079e` three pairs ran in turns, of which only the ranges survive:
+
+| | A layer, ms | Tokens a second | p99 gap, s | Dispatch, µs a row |
+| --- | --- | --- | --- | --- |
+| 0.3.1 | 54 to 56 | 1,334 to 1,366 | 0.22 | 568 to 587 |
+| `2bd8079e` | 25.7 to 26.2 | 2,515 to 2,565 | 0.125 | 766 to 783 |
+
+Single runs, cut to 8 + 20 s. The first three had seed 61021 and their own benches. The others had seed 61022 and the bench of `89260415`.
+
+| | A layer, ms | Tokens a second | Gap, ms | Dispatch, µs a row | Memory, GB | The emulator's lateness at p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `8466cd00` * | 27.8 | 2,330 | 106, 135, 226 | 817 | 9.0 | 5 |
+| With a porter | 26.4 | 2,453 | 98, 125, 286 | 840 | 9.6 | 5 |
+| That code with `carriers=2`, and so no porter | 25.2 | 2,626 | 91, 118, 231 | 698 | 7.9 | 3 |
+| `4bd2419c`, before [sockets in C](a-rows-bytes.md) | 28.2 | 2,319 | 105, 140, 182 | 883 | 9.6 | 4 |
+| `89260415`, with them | 27.2 | 2,415 | 103, 131, 205 | 834 | 7.3 | 4 |
+| Small packets (`real-bytes-paced.toml`), 0.3.1 | 65.4 | 1,119 | 230, 496, 793 | 772 | 5.5 | 5 |
+| Small packets, `4bd2419c` | 43.4 | 1,560 | 154, 247, 499 | 1,423 | 9.7 | 48 |
+| Small packets, `89260415` | 40.3 | 1,679 | 145, 268, 613 | 1,169 | 7.3 | 40 |
+
+The last two measured the emulator as much as the product. In one run, two carriers beat the default's four.
+
+## One layer at a fixed rate
+
+`python -m benchmarks.dispatch.real_bytes --rows N`. The coordinator has 16 cores unless the line says otherwise.
+
+| Code | Offered | Carried | A reply's median and p99, ms | Dispatch, µs a row | Its busiest process |
+| --- | --- | --- | --- | --- | --- |
+| About `2bd8079e` | 12,900 | 8,900 to 9,300 | A median over 3,000 | | Full |
+| The first porter | 12,900 | 7,094 | 151, 638 | 731 | 1.00 |
+| `feb5d149`, with 12 carriers and 2 porters * | 12,900 | 9,931 | 171, 416 | 690 | 0.99 |
+| `e5f22e04`, on 24 cores | 12,900 | 13,103 | 42, 87 | 580 | 0.94 |
+| `e5f22e04` | 11,000 | 11,051 | 18, 39 | 545 | 0.89 |
+
+In the third run, 13 cores idled while the dispatcher's own process was full. The fourth still logged jams of about 3 s, and its checks took 4.3 s at p99.
+
+## Why `drafted-tenth` had become slower
+
+It was cut to 15 + 30 s, on seeds 61001 and 61002, under the bench of `db69dbd3`.
+
+| | Tokens a second | Thousand rows a second | Drafts kept | A layer, ms | Of that, to devices | p99 gap, ms | p99.9 | Dispatch, µs a row | Its busiest process |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.3.1 | 5,857, 5,940 | 59, 59 | 0.58 | 23.6, 23.0 | 0.5 | 105, 110 | 150, 150 | 137, 139 | 0.78 |
+| `aaf59052`, the last with the split by role | 5,676, 5,944 | 57, 59 | 0.58 | 24.4, 23.2 | 0.5 | 105, 99 | 158, 131 | 149, 146 | 0.82 |
+| `07857257`, with carriers | 5,334, 5,404 | 54, 54 | 0.58 | 26.6, 26.2 | 2.7 | 105, 106 | 144, 143 | 172, 173 | 0.70 |
+| That with `carriers=0` | 5,189, 4,838 | 50, 43 | 0.60, 0.64 | 24.8, 22.8 | 0.2 | 99, 106 | 140, 138 | 120, 140 | 0.93 |
+| `db69dbd3`, with [scheduling by lead](scheduling-by-lead.md) too | 4,917, 5,093 | 56, 58 | 0.50 | 31.9, 30.4 | 3.3 | 114, 111 | 202, 194 | 171, 168 | 0.73 |
+| That with `carriers=0` | 5,208, 5,215 | 51, 48 | 0.58, 0.60 | 24.7, 22.8 | 0.2 | 94, 99 | 213, 192 | 118, 126 | 0.93 |
+
+- **Carriers in place of the split cost 9% of the tokens.** Their hop adds 2 ms to a layer. Turning them off is no cure, since one process is then full. The split had two cores for planning.
+- **The commits that brought scheduling by lead cost 6% more.** They send more rows for fewer tokens. We did not bisect them.
+
+Then came these single runs, each under its own bench:
+
+| | Seed | Tokens a second | A layer, ms | Gap, ms |
+| --- | --- | --- | --- | --- |
+| Calls go to carriers right after the tick * | 61001 | 4,839 | 32.4 | 91, 119, 166 |
+| That with a porter | 61001 | 4,693 | 33.8 | 93, 113, 183 |
+| `feb5d149` * | 61001 | 4,782 | 33.1 | 86, 125, 192 |
+| That with `carriers=1` | 61001 | 4,627 | 34.5 | 94, 116, 286 |
+| That with no pinned cores | 61001 | 4,811 | 32.6 | 89, 104, 187 |
+| `0dd18e15` | 62002 | 4,994 | | 84, 111, 160 |
+| With [new rules for drafts and pace](needed-pace.md) | 62002 | 5,315 | | 79, 102, 198 |
+
+So neither pinning nor the number of carriers was the cause.
+
+## Other scenarios, once each
+
+| Scenario | Code | Reply tokens a second | With prefill | A layer, ms | Gap, ms | First token at p99, short and long prompts, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `speed/lone-chat`, 5 + 20 s | 0.3.1 | 7.3 | | 10.4 | 128, 132, 133 | 0.49 |
+| | `85e4576c` | 7.1 | | 10.7 | 135, 140, 140 | 0.46 |
+| `real-chat-small`, 20 + 30 s, no outage | `feb5d149` | 3,033 | 14,778 | 20.4 | 91, 117, 419 | 2.2, 5.0 |
+| | `e5f22e04` * | 3,144 | 13,852 | 19.4 | 85, 118, 244 | 2.2, 5.8 |
+| `real-chat-drafted-small`, two windows of 30 s | `0dd18e15` * | 3,411, 3,686 | 15,573, 15,375 | | 73, 90, 474; 70, 83, 459 | 3.3, 9.4 |
+| `rush-small`, its calm window and its crowd's | `0dd18e15` | 1,576, 2,220 | 6,642, 13,333 | | 60, 66, 105; 76, 166, 626 | 3.8, 16.4 |
+| | With the new pace | 1,624, 2,173 | 6,721, 12,692 | | 56, 59, 124; 72, 116, 615 | 3.1, 18.5 |
+| `real-width-fifth` | `85e4576c` | 100 | 143 | 64.8 | 881, 1,360, 1,700 | 9.3, 8.9 |
+| | `047bd9d5` | 108 | 153 | 59.4 | 847, 1,110, 1,390 | 8.8, 8.5 |
+| `whole-server` | `85e4576c` | 690 | 3,315 | 116 | 312, 592, 902 | 4.1, 36 |
+| That cut to 20 + 25 s, with 16 processes for the fleet | `047bd9d5` | 981 | 4,328 | 82 | 195, 385, 853 | 3.7, 28 |
+| `whole-server-slow-card`, likewise | `047bd9d5` | 1,214 | 4,268 | 63 | 150, 329, 644 | 3.4, 28 |
+
+- The lone chat's coordinators took 3.7 GB under 0.3.1, and 4.0 GB after. In both, the report's way to dispatchers was negative, so a layer's parts can't be trusted with one chat.
+- **The three runs of a whole server measured the emulator,** which was 95, 600 and 436 ms late at p99. Only their CPU times count: 1,130, 888 and 900 µs a row, against an aim of 450.
+- Granite gave one chat 22.9 tokens a second under 0.3.1 and 26.9 under `e5f22e04`, on 8 vCPUs. Each side's replies ranged from about 20 to over 40, so that shows no gain.
