@@ -1,3 +1,4 @@
+import signal
 import stat
 import threading
 
@@ -7,7 +8,8 @@ import pytest
 
 from shoal.cli.desktop import choices, keeper
 from shoal.cli.desktop.choices import Choices
-from shoal.cli.traffic_cap import kept_cap_bytes
+from shoal.cli.traffic_cap import FILE_NAME as CAP_NAME
+from shoal.cli.traffic_cap import keep_cap, kept_cap_bytes
 from shoal.errors import BadInput
 from shoal.worker import control
 from shoal.worker.identity import CLUSTER_KEY_NAME, kept_cluster_key
@@ -54,7 +56,9 @@ def test_a_bad_choice_is_named_and_changes_nothing(tmp_path, change, complaint):
 @pytest.mark.cluster
 async def test_the_keeper_outlasts_a_crash_and_follows_new_choices(tmp_path, up):
     def workers():
-        return [each for each in psutil.Process().children() if f"--dir={folder}" in each.cmdline()]
+        children = psutil.Process().children()  # A killed one has no command until the keeper reaps it.
+        found = (each for each in psutil.process_iter(["cmdline"], ad_value=[]) if each in children)
+        return [each for each in found if f"--dir={folder}" in each.info["cmdline"]]
 
     async def serving(budget_bytes, other_than=None):
         def holds(status):
@@ -89,3 +93,28 @@ async def test_the_keeper_outlasts_a_crash_and_follows_new_choices(tmp_path, up)
         first.join()
     assert not workers()
     assert (folder / keeper.LOG_NAME).read_text().count(f"Device {device}") == 3
+
+
+def test_the_cap_that_is_shown_is_the_one_that_the_worker_reads(tmp_path):
+    choices.save(tmp_path, GOOD)
+    keep_cap(tmp_path, "none")
+    assert choices.load(tmp_path).monthly_traffic == "none"
+    (tmp_path / CAP_NAME).unlink()
+    assert choices.load(tmp_path) is None  # The worker would have no cap, so the window asks again.
+
+
+def test_a_keeper_ends_the_worker_that_a_killed_one_left_with_old_choices(tmp_path):
+    def waiting(folder):
+        return keeper.spawn("shoal", "worker", *words, f"--dir={folder}")
+
+    words = "http://127.0.0.1:1", "--budget=1GB", f"--identity={'0' * 64}"  # It dials nobody without that.
+    choices.save(tmp_path, GOOD)
+    (ended := threading.Event()).set()
+    with waiting(tmp_path) as left, waiting(tmp_path / "another") as other:
+        try:
+            keeper.keep(tmp_path, ended)
+            assert left.wait(20) == -signal.SIGKILL
+            assert other.poll() is None
+        finally:
+            left.kill()
+            other.kill()

@@ -7,9 +7,11 @@ import msgspec
 
 from shoal.cli.remote import coordinator_url, linked_key
 from shoal.cli.sizes import ByteSize
+from shoal.cli.traffic_cap import FILE_NAME as CAP_NAME
 from shoal.cli.traffic_cap import cap_bytes, keep_cap
 from shoal.errors import BadInput
 from shoal.system.durable import make_folder, write_whole
+from shoal.system.texts import read_text
 from shoal.worker.budget import fit_budget
 from shoal.worker.identity import CLUSTER_KEY_NAME, kept_cluster_key
 
@@ -32,8 +34,9 @@ class Choices(msgspec.Struct, frozen=True):
 def load(folder: Path) -> Choices | None:
     """None if they were never made, or can't be read. The window then asks."""
     try:
-        return msgspec.json.decode((folder / FILE_NAME).read_bytes(), type=Choices)
-    except (OSError, msgspec.DecodeError):
+        kept = msgspec.json.decode((folder / FILE_NAME).read_bytes(), type=Choices)
+        return msgspec.structs.replace(kept, monthly_traffic=read_text(folder / CAP_NAME).strip())
+    except (OSError, UnicodeError, msgspec.DecodeError):
         return None
 
 

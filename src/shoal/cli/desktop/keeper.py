@@ -18,11 +18,12 @@ from shoal.worker.identity import CLUSTER_KEY_NAME
 LOG_NAME, LOCK_NAME = "worker.log", "keeper.lock"
 LOG_BYTES = 1_000_000
 LOOK_S, RESTART_S = 0.5, 10.0
+OPTIONS = "-X", "utf8", "-P", "-m"
 
 
 def spawn(*words: str, **options: Any) -> "subprocess.Popen[str]":
     """Under `pythonw` it has no window either."""
-    command = [sys.executable, "-X", "utf8", "-P", "-m", *words]
+    command = [sys.executable, *OPTIONS, *words]
     return subprocess.Popen(command, stdin=subprocess.DEVNULL, encoding="utf-8", errors="replace", **options)
 
 
@@ -42,6 +43,7 @@ def keep(folder: Path, ended: threading.Event, restart_s: float = RESTART_S) -> 
     if not choices.load(folder):
         return
     with contextlib.suppress(Timeout), FileLock(folder / LOCK_NAME, 0):
+        _end_orphans(folder)
         log = RotatingFileHandler(folder / LOG_NAME, maxBytes=LOG_BYTES, backupCount=1, encoding="utf-8")
         log.setFormatter(logging.Formatter("%(asctime)s %(message)s"))
         with contextlib.closing(log):
@@ -51,6 +53,23 @@ def keep(folder: Path, ended: threading.Event, restart_s: float = RESTART_S) -> 
                     _run_once(folder, chosen, stamps, log, ended)
                 if stamps == _stamps(folder):
                     ended.wait(restart_s)
+
+
+def _end_orphans(folder: Path) -> None:
+    """A killed keeper's worker would hold the folder, and go on with its old cap and budget."""
+    opening = [*OPTIONS, "shoal", "worker"]
+    for process in psutil.process_iter(["cmdline"]):
+        words = (process.info["cmdline"] or [])[1:]
+        if words[: len(opening)] == opening and words[-1] == f"--dir={folder}":
+            _kill(process.pid)
+
+
+def _kill(pid: int) -> None:
+    """Windows has no gentle signal. A worker's receipts are on the disk, and the next one claims them."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        parent = psutil.Process(pid)
+        for process in (parent, *parent.children(recursive=True)):
+            process.kill()
 
 
 def _stamps(folder: Path) -> list[int]:
@@ -68,11 +87,7 @@ def _run_once(
         while worker.poll() is None and stamps == _stamps(folder) and not ended.wait(LOOK_S):
             pass
         if worker.poll() is None:
-            # Windows has no gentle signal. Its receipts are on the disk, and the next worker claims them.
-            with contextlib.suppress(psutil.NoSuchProcess):
-                parent = psutil.Process(worker.pid)
-                for process in (parent, *parent.children(recursive=True)):
-                    process.kill()
+            _kill(worker.pid)
         reader.join()
 
 
