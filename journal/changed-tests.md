@@ -773,3 +773,18 @@ A model that had written none of these changes read every file in `tests`, `chec
 | `tests/trunk`, `tests/model/gpu`, `cluster/test_fleets`, `test_true_errors` | Yes: new arguments and imports, with the same assertions |
 
 The last commit that this reading covers is 7c9af685.
+
+## 0.4.0: several fleets, and the volunteers' wheels
+
+A model that had written none of these changes read their diffs. It played no fault run.
+
+| Test | As strict? |
+| --- | --- |
+| `judge_errors`, `judge_replies` (6db16cc5) | Yes for one fleet. With an empty layout, `answerers` is the called front alone, the excuse of a fleet's own engines is off, and no version is left out of the rollouts. With several, an error is also excused by a fault at any front of another fleet with that model, though the request may not have gone there |
+| `test_local`: the unsought checks (6db16cc5) | Yes. Only the four new checks are added, and the set must still be equal |
+| `test_local`: the run with fleets (8f2a5808) | It is new. Any broken check fails it, but only the fleets' checks and `charges` must have a case |
+| `expert_backends` (3f99b99c) | Yes, with the same assertions. The known calls are now always made with the kernels, so this fixture no longer has them made by NumPy, which it did only if it came first |
+| `test_portability` (d367b601) | Stricter: it compiles for the stable ABI. It no longer compiles strictly without that, which only shows more of Python's headers |
+| `packaging/test_install` (629b0767) | Yes. The old test's end became a helper, unchanged. In the new test, the import of the kernels is the firm check, since the absence of a word from a log would pass if the warning were reworded |
+
+That reader changed one test, which nobody else has read. `test_desktop` read the command of a killed worker that was not yet reaped, which raised. It now counts that worker as gone, with the same assertions.
