@@ -756,9 +756,9 @@ A model that had written none of these changes read every file in `tests`, `chec
 
 | Test | As strict? |
 | --- | --- |
-| Three tests of `test_chains`, whose prompt went from three tokens to one (4dc88ee5) | **Laxer.** We ran them with the old prompt, and six cases fail: a full fleet gets 0.05 drafts a pass in place of none, and a loaded one up to 17% more. Prompts' rows no longer count against drafts, by decision, so even a tiny prompt lets a few in. No test bounds that |
-| `test_drafts_go_before_prompts…` (4dc88ee5) | It has changed sides, as the product has: short prompts no longer stop drafts, and replies must. Drafts get 20 s to return, where they had 10 |
-| `test_cadence`: the two limits of the delay (4dc88ee5) | **Laxer, as the product is by decision.** A token may be held 2 s longer than a first one, where it was 2 s in all. The limits went from 2 s to 2.3, and from 2 s to 3 |
+| Three tests of `test_chains`, whose prompt went from three tokens to one (4dc88ee5) | **Laxer.** We ran them with the old prompt, and six cases fail: a full fleet gets 0.05 drafts a pass in place of none, and a loaded one up to 17% more. Prompts' rows no longer count against drafts, by decision, so even a tiny prompt let a few in. **Mended in the product:** a few rows of prompts no longer explain a full fleet, and the tests have their old prompt again |
+| `test_drafts_go_before_prompts…` (4dc88ee5) | It has changed sides, as the product has: short prompts no longer stop drafts, and replies must. Drafts had been given 20 s to return, and have 10 again |
+| `test_cadence`: the two limits of the delay (4dc88ee5) | **Laxer, as the product is by decision.** A token may be held 2 s longer than a first one, where it was 2 s in all. The limits went from 2 s to 2.3, and from 2 s to 3. Where checks take up to 2 s, the old limit left no buffer: [lifting it](needed-pace.md#the-pace) took one fleet's replayed p99 gap from 298 to 226 ms |
 | `test_cadence`: the two tests of the stretch (4dc88ee5, 25cd5c08) | Their mechanism is gone. The successors check a calm pace, a slower one, its limit, its return, and that a pause does not move it. Since 25cd5c08, nothing says that two slow replies leave it alone, since that rule went too |
 | The shares of split chains, and `test_leads` (4dc88ee5) | Yes. Their loads and counts follow the new thresholds, with the same tolerances |
 | `test_outliers_whose_codes_add_up…` | Yes. At its new width it still fails on all three paths without the guard. We ran that |

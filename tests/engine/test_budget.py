@@ -159,7 +159,7 @@ def test_drafts_go_before_prompts_give_way_to_replies_and_then_return():
     engines.run(25)
     assert budget.drafts_a_pass == 0
     engines.replies = 0.2
-    engines.run(20)
+    engines.run(10)
     assert budget.drafts_a_pass == RULES.most_drafts
 
 

@@ -137,7 +137,7 @@ def test_chains_shorten_as_the_fleet_fills_down_to_none():
         fleet = drafted_fleet(acceptance=0.7, chance=0.7, split_trunk_share=0.0)
         fleet.health["fullness"] = fullness
         fleet.run(10)
-        fleet.finish(fleet.start(Reply([5], 200)))
+        fleet.finish(fleet.start(Reply(max_tokens=200)))
         drafts.append(fleet.metric("drafts_total") / passes(fleet))
     assert drafts == sorted(drafts, reverse=True)
     assert drafts[0] > 4 and 0 < drafts[2] < 2 and drafts[3] == 0
@@ -150,7 +150,7 @@ def test_a_loaded_fleet_gets_two_drafts_a_pass_and_then_fewer_by_degrees(gauge, 
     queue_s = level**2 * FULL_QUEUE_ROWS[1] * fleet.health["reply_s"]
     fleet.health |= {"busy": 1.0, gauge: level if gauge == "fullness" else queue_s}
     fleet.run(10)
-    fleet.finish(fleet.start(Reply([5], 200)))
+    fleet.finish(fleet.start(Reply(max_tokens=200)))
     assert fleet.metric("drafts_total") / passes(fleet) == pytest.approx(drafts, abs=0.05)
 
 
@@ -201,7 +201,7 @@ def test_a_drafter_hears_of_no_chat_while_something_is_scarce(scarce):
     else:
         fleet.health[scarce] = 1.0
     fleet.run(10)
-    reply = fleet.start(Reply([5], 200))
+    reply = fleet.start(Reply(max_tokens=200))
     fleet.run_until(lambda: len(reply.tokens) > 20)
     assert fleet.oracle.open_chats == 0
     fleet.busy = fleet.health["fullness"] = fleet.health["queue_s"] = fleet.health["backlog_s"] = 0.0

@@ -188,9 +188,10 @@ class Budget:
             allowance.most_flying_tokens = allowance.tokens_per_s * flight_s
 
     def _replies_share(self, usage: Usage) -> float:
-        """Of the rows that it has lately sent."""
+        """Of the rows that it has lately sent. A few rows of prompts can't be what fills a fleet."""
         others_per_s = sum(allowance.spent_per_s for allowance in self.allowances.values())
-        return 1 - others_per_s / (self.replies_per_s * usage.rows_a_bundle + others_per_s + 1)
+        least_per_s = self._rules.least_believed * self.fleet.tokens_per_s / self.engines
+        return 1 - others_per_s / max(self.replies_per_s * usage.rows_a_bundle + others_per_s, least_per_s, 1)
 
     def _allow_drafts(self, load: float, elapsed_s: float) -> None:
         """They fade and never switch off at once, since every reader would then wait for a whole pass."""
