@@ -58,6 +58,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [Where a layer's time goes, and what shortened it](a-layers-time.md)
 - [Several cores for a layer: cells by load, and a split by role](several-cores-a-layer.md)
 - [Carriers: many processes for a layer's bytes](carriers.md)
+- [The dispatcher's own core: porters, windows and loans](porters.md)
 - [The main job on a full machine: the accounts, and the limit that we met](a-full-machine.md)
 
 ### The engine: scheduling, prefill and the KV cache

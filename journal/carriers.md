@@ -66,7 +66,7 @@ We found one cause on a crowded machine. The dispatcher excused its own lag, but
 By the profile, sums probably also overflowed the ring of 4 MB, and then went through the pipe. Now each answer says when it may have come, calls get twice the recent wait as grace, and the ring has 16 MB. A test in virtual time shows the cure. **The rate has not been run again on a quiet machine.**
 
 What is left on the dispatcher's own core, in a profile under overload: Python 35 to 40%, planning's kernels 12 to 21%, copies 10%, and adding split rows' sums 2 to 6%. Waiting rows are scanned and sorted at each step, so a backlog feeds itself.
-Next we would move engines' links and the adding of sums to carriers, and keep waiting rows in order.
+[Porters](porters.md) came next.
 
 ## What gained nothing
 
