@@ -788,3 +788,22 @@ A model that had written none of these changes read their diffs. It played no fa
 | `packaging/test_install` (629b0767) | Yes. The old test's end became a helper, unchanged. In the new test, the import of the kernels is the firm check, since the absence of a word from a log would pass if the warning were reworded |
 
 That reader changed one test, which nobody else has read. `test_desktop` read the command of a killed worker that was not yet reaped, which raised. It now counts that worker as gone, with the same assertions.
+
+## 0.4.0: a last reading, to e7145a92
+
+A model that had written none of these changes read their diffs from 18a6d7b1. It ran only the 12 cases of the first row's tests and the budget's, which pass, and broke nothing to see a test fail.
+
+| Test | As strict? |
+| --- | --- |
+| The three tests of `test_chains` that had a shorter prompt (1969ff80) | Yes. They are again as they were at 18a6d7b1 |
+| `test_chains`: split chains, and a pass that is mostly computing | The loads stand to the new thresholds as the old ones did, and both old cases of computing remain. **Still laxer** in that nothing tests how soon splitting stops |
+| `test_leads` | Yes. The counts are still exact, and a short lead must still get more. A load of 0.515 lies as far between the new thresholds as 0.75 did between the old |
+| `test_budget`: drafts and prompts | **Turned round, as the product was by decision:** it wanted no drafts beside a flood of short prompts, and now wants two or more. Replies must still stop them, and they must return in the old 10 s. It does not bound what short prompts lose by that |
+| `test_cadence` | **Laxer in the two limits of the delay,** as above. One now reads `longest_buffer_s` from the product, but the other pins it. The two tests that went checked a mechanism that is gone |
+| `test_porters`: the count of loans (d6180072) | Yes. Its author lowered it from 1,000 to 500 before the first commit that has it, after seeing 979. It only shows that loans happened, and every answer must still equal the right sum |
+| `test_folded`: outliers | Yes: the same assertion, with the basis's new shape. That it fails without the guard rests on the earlier reader's run |
+| `deaths_in` of the checks | **Nearly.** The end of any trunk excuses one end of each engine, whichever trunk that used. The engine must itself say that its trunk ended, and the trunk's end is still counted |
+| `test_guards` | Stricter. The fleets' routes and `/fleets/use` must give 401 with no key and with a guess, and no route was added to the open ones |
+| `test_every_route` | Yes for every earlier route. **`/fleets/use` is exempt, though the list's comment does not fit it:** it checks a front's seal, and only then reads a body. No account's or operator's key opens it, and it only counts tokens against a minute's limit |
+| `test_calls_as_written`, for `open/test_calls` (4e06db94) | Stricter. All three slips are there, with four more calls that must be refused. The repeated key now takes strings, so a repeated number is not tested |
+| `test_desktop`: the keeper's workers (e0c7034e) | Yes. A worker that runs is still seen, and the assertions are the same. Only one that is dead and not yet reaped counts as gone |
