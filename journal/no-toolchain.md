@@ -17,6 +17,7 @@ A volunteer needed Python and a C compiler, or else computed ten times more slow
 - conda-forge's Python for Windows on Arm can't be installed: its libraries are missing. The headers are the same, so we take x86-64's, and make the import library from its list of names.
 - conda-forge's NSIS makes only programs of 32 bits, which our Wine can't run. We want to ship what we tried, so it is Debian's.
 - The first upgrade left the old worker running. A script looked for processes by their path, and `psutil` can't read that under Wine 8. Now the program has its own name, and `taskkill` ends it. That also needs no working Python.
+- The uninstaller deleted the whole folder of slices, though a volunteer may keep other files there, or link it to a drive. Two readings (model-run) found that, an orphaned worker that kept its old cap, and a cap that was shown but not in force. All are mended.
 
 ## What was tried (model-run, once each)
 

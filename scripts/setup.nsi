@@ -61,8 +61,9 @@ SectionEnd
 
 Section Uninstall
     ExecWait '${PYTHON} -m shoal worker pause 1m' ; It settles its credit first.
+    !insertmacro EndProcesses
+    ExecWait '${PYTHON} ${DESKTOP} delete-slices' ; Their folder may hold the user's own files too.
     !insertmacro RemoveProgram
-    RMDir /r "$APPDATA\shoal\worker\slices"
     Delete "$SMPROGRAMS\Shoal.lnk"
     DeleteRegValue HKCU "${WINDOWS}\Run" "Shoal"
     DeleteRegKey HKCU "${WINDOWS}\Uninstall\Shoal"

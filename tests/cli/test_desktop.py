@@ -1,3 +1,4 @@
+import os
 import signal
 import stat
 import threading
@@ -5,8 +6,10 @@ import threading
 import msgspec
 import psutil
 import pytest
+from click.testing import CliRunner
 
 from shoal.cli.desktop import choices, keeper
+from shoal.cli.desktop.__main__ import main
 from shoal.cli.desktop.choices import Choices
 from shoal.cli.traffic_cap import FILE_NAME as CAP_NAME
 from shoal.cli.traffic_cap import keep_cap, kept_cap_bytes
@@ -118,3 +121,26 @@ def test_a_keeper_ends_the_worker_that_a_killed_one_left_with_old_choices(tmp_pa
         finally:
             left.kill()
             other.kill()
+
+
+def test_a_key_is_dropped_for_another_cluster_even_if_the_cap_is_lost(tmp_path):
+    choices.save(tmp_path, GOOD)
+    (tmp_path / CAP_NAME).unlink()
+    choices.save(tmp_path, Choices("https://other.example.org", "1MB", "none"))
+    assert kept_cluster_key(tmp_path, None) is None
+
+
+def test_the_keeper_notices_an_edited_cap(tmp_path):
+    choices.save(tmp_path, GOOD)
+    before = keeper._stamps(tmp_path)
+    os.utime(tmp_path / CAP_NAME, ns=(1, 1))
+    assert keeper._stamps(tmp_path) != before
+
+
+def test_uninstalling_deletes_slices_and_none_of_the_owners_files(tmp_path):
+    (drive := tmp_path / "drive").mkdir()
+    (tmp_path / "slices").symlink_to(drive)
+    for name in ("a" * 64 + ".slice", "holiday.jpg"):
+        (drive / name).write_text("bytes")
+    assert CliRunner().invoke(main, [f"--dir={tmp_path}", "delete-slices"]).exit_code == 0
+    assert [file.name for file in drive.iterdir()] == ["holiday.jpg"]

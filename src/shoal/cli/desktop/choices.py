@@ -31,12 +31,20 @@ class Choices(msgspec.Struct, frozen=True):
         return [self.link, f"--budget={self.budget}", f"--device={'auto' if self.gpu else 'cpu'}", *trust]
 
 
+def _saved(folder: Path) -> Choices | None:
+    try:
+        return msgspec.json.decode((folder / FILE_NAME).read_bytes(), type=Choices)
+    except (OSError, msgspec.DecodeError):
+        return None
+
+
 def load(folder: Path) -> Choices | None:
     """None if they were never made, or can't be read. The window then asks."""
+    if not (saved := _saved(folder)):
+        return None
     try:
-        kept = msgspec.json.decode((folder / FILE_NAME).read_bytes(), type=Choices)
-        return msgspec.structs.replace(kept, monthly_traffic=read_text(folder / CAP_NAME).strip())
-    except (OSError, UnicodeError, msgspec.DecodeError):
+        return msgspec.structs.replace(saved, monthly_traffic=read_text(folder / CAP_NAME).strip())
+    except (OSError, UnicodeError):
         return None
 
 
@@ -51,7 +59,7 @@ def save(folder: Path, typed: Choices) -> None:
         cap_bytes(typed.monthly_traffic)
     except click.BadParameter as error:
         raise BadInput(error.message) from None
-    if (earlier := load(folder)) and earlier.link != url:
+    if (earlier := _saved(folder)) and earlier.link != url:
         (folder / CLUSTER_KEY_NAME).unlink(missing_ok=True)
     keep_cap(folder, typed.monthly_traffic)
     write_whole(folder / FILE_NAME, msgspec.json.encode(msgspec.structs.replace(typed, link=url)))

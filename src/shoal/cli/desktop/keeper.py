@@ -13,6 +13,7 @@ import psutil
 from filelock import FileLock, Timeout
 
 from shoal.cli.desktop import choices
+from shoal.cli.traffic_cap import FILE_NAME as CAP_NAME
 from shoal.worker.identity import CLUSTER_KEY_NAME
 
 LOG_NAME, LOCK_NAME = "worker.log", "keeper.lock"
@@ -73,7 +74,7 @@ def _kill(pid: int) -> None:
 
 
 def _stamps(folder: Path) -> list[int]:
-    files = (folder / name for name in (choices.FILE_NAME, choices.CA_NAME, CLUSTER_KEY_NAME))
+    files = (folder / name for name in (choices.FILE_NAME, choices.CA_NAME, CAP_NAME, CLUSTER_KEY_NAME))
     return [file.stat().st_mtime_ns for file in files if file.exists()]
 
 
