@@ -8,6 +8,21 @@ Each batch had a fresh VM with 32 vCPUs. Where we looked it was an AMD EPYC of Z
 Within a table, older code ran under the newer bench, [by `--release`](../scenarios/README.md#comparing-with-another-release), unless a note says otherwise. So compare within a table.
 Devices, drafts and the card are emulated. **No run broke a promise.** A cut of 15 + 30 s is the ramp and the timed part. A gap's three figures are its median, p99 and p99.9.
 
+## Beside 0.3.1
+
+The code and the bench were `536e9822`. Each scenario ran in three pairs, in turns, on seeds 63001 to 63003.
+
+| | Tokens a second | A layer, ms | Median gap, ms | p99 | p99.9 | First token at p99, s | Dispatch, µs a row | Engines | Memory, GB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `real-bytes`, 8 + 20 s, 0.3.1 | 1,276, 1,394, 1,335 | 57.2, 52.1, 54.2 | 204, 188, 198 | 244, 222, 229 | 403, 243, 374 | 1.27, 1.12, 1.23 | 615, 549, 577 | 419, 376, 388 | 5.5 |
+| `536e9822` | 2,329, 2,700, 2,625 | 28.9, 24.9, 25.7 | 98, 84, 87 | 120, 99, 105 | 183, 199, 185 | 1.19, 1.01, 1.00 | 812, 736, 753 | 508, 458, 472 | 7.4 |
+| `drafted-tenth`, 15 + 30 s, 0.3.1 | 5,754, 5,967, 6,087 | 23.3, 23.2, 22.6 | 80, 75, 73 | 109, 86, 84 | 196, 99, 100 | 1.25, 1.27, 1.34 | 145, 136, 133 | 52, 51, 51 | 5.5 |
+| `536e9822` | 5,417, 5,404, 5,402 | 28.1, 28.2, 28.1 | 79, 79, 78 | 91, 91, 91 | 203, 203, 199 | 1.28, 1.28, 1.28 | 163, 166, 162 | 50, 50, 49 | 7.3 |
+
+- **With real bytes it makes 1.8 to 2.0 times the tokens, at under half the p99 gap.** A row costs dispatch a third more CPU. The fleet had 16 processes, of which the busiest used 0.83 to 0.88 of a core. That is over the 0.8 that we ask for, and it was 4 to 6 ms late at p99.
+- **At toy width with drafts it makes 6 to 11% fewer.** In two of the three pairs its p99 gap is 6 to 9% longer, and its p99.9 gap twice as long. First tokens no longer come later.
+- Both releases' p99 gaps on `drafted-tenth` are shorter here than further down, probably because the bench's clients no longer add their own delays.
+
 ## Real bytes
 
 `real-bytes.toml`, with 16 processes for the fleet. At about `2bd8079e` three pairs ran in turns, of which only the ranges survive:
@@ -43,8 +58,10 @@ The last two measured the emulator as much as the product. In one run, two carri
 | `feb5d149`, with 12 carriers and 2 porters * | 12,900 | 9,931 | 171, 416 | 690 | 0.99 |
 | `e5f22e04`, on 24 cores | 12,900 | 13,103 | 42, 87 | 580 | 0.94 |
 | `e5f22e04` | 11,000 | 11,051 | 18, 39 | 545 | 0.89 |
+| `536e9822`, on 24 cores | 12,900 | 10,189 | 125, 231 | 697 | 0.99 |
 
 In the third run, 13 cores idled while the dispatcher's own process was full. The fourth still logged jams of about 3 s, and its checks took 4.3 s at p99.
+**The last run lost that rate again.** Unlike the fourth and fifth, its code splits prompts' rows under strain, and a row brought 75 kB from devices in place of 50. It also had another seed.
 
 ## Why `drafted-tenth` had become slower
 
