@@ -61,7 +61,7 @@ The last two measured the emulator as much as the product. In one run, two carri
 | `536e9822`, on 24 cores | 12,900 | 10,189 | 125, 231 | 697 | 0.99 |
 
 In the third run, 13 cores idled while the dispatcher's own process was full. The fourth still logged jams of about 3 s, and its checks took 4.3 s at p99.
-**The last run lost that rate again.** Unlike the fourth and fifth, its code splits prompts' rows under strain, and a row brought 75 kB from devices in place of 50. It also had another seed.
+**The last run lost that rate again.** Unlike the fourth and fifth, its code splits prompts' rows under strain, and a row brought 75 kB from devices in place of 50. It also had another seed. So that rule is back, as in `e5f22e04`.
 
 ## Why `drafted-tenth` had become slower
 

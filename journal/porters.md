@@ -61,7 +61,8 @@ Each ran once, and every answer and credit was right.
 | `e5f22e04`, by default | 8, 2 | 11,000 | 11,051 | 18, 39 | 0.86 | 545 |
 
 The third run jammed at least twice, and left 1,310 rows unsent. The later runs also have cheaper carriers and a cheaper emulator, so these lines don't show what each change gains.
-`e5f22e04` still [kept prompts' rows whole](#what-gained-nothing). A row then brought 50 kB from devices, against 74 kB in the run before, so that rule may pay more here than on the rig.
+**A wrong guess: we deleted the rule that keeps prompts' rows whole under strain, and put it back.** With 17,000 offered, the rig carried 16,731 and 15,117 with it, and 18,291 and 17,377 without. Replies' medians were 20 and 26 ms against 26 and 31.
+But the rig's carriers move no bytes. On the quiet machine, one run without the rule [carried 10,189](figures-of-0.4.0.md#one-layer-at-a-fixed-rate), against 13,103 on another seed, and a row brought 75 kB in place of 50. The dispatcher's code differed in nothing else.
 
 `real-chat-small.toml`, cut to 20 + 30 s, did 14,778 tokens of work a second before loans. It did 13,852 after, while the host withheld much CPU. Its dispatchers were 0.85 to 0.9 full, and have no porters.
 
@@ -86,7 +87,6 @@ Two carriers beat four on a machine that is full. We take it that each wakes les
 
 ## What gained nothing
 
-- **Keeping prompts' rows whole under strain** ([patch](whole-rows.patch)). With 17,000 offered, the rig carried 16,731 and 15,117 with it, and 18,291 and 17,377 without. Replies' medians were 20 and 26 ms against 26 and 31. It might pay where carriers are the limit, which the rig can't show.
 
 ## Rules, one at a time
 

@@ -87,6 +87,14 @@ def test_a_prompt_queues_at_a_near_holder_rather_than_be_shared_by_far_ones(queu
     assert len(Layer(near, *[holder({at}, 0.06) for at in WHOLE]).fill()) == calls
 
 
+@pytest.mark.parametrize(("strain", "rows_per_s", "calls"), [(0.9, 100, 4), (1, 100, 0), (1, 2000, 4)])
+def test_a_strained_dispatcher_splits_no_prompt_that_the_largest_holders_can_carry(strain, rows_per_s, calls):
+    layer = Layer(holder(WHOLE, 0.01, uplink_at=NOW + 0.1), *[holder({at}, 0.06) for at in WHOLE])
+    layer.pool.rows_per_s = rows_per_s
+    layer.pool.arrange(NOW, overload=strain)
+    assert len(layer.fill()) == calls
+
+
 @pytest.mark.parametrize(("call_cost_rows", "calls"), [(0.0, 2), (0.2, 1)])
 def test_rows_share_a_call_if_that_costs_them_less_than_a_call_costs(call_cost_rows, calls):
     rules = {"call_cost_rows": call_cost_rows, "queue_weight": 0.0}

@@ -96,6 +96,7 @@ class Rules:
     straining_busy: tuple[float, float] = 0.65, 0.8  # Or as its own core fills, before frames queue for it.
     overloaded_batch_s: float = 1 / 3  # With longer ones, checks outlast the engines' release buffer.
     overloaded_steps: float = 1.0  # Steps and learning then take up to so much longer to come round.
+    whole_rows_margin: float = 1.2  # Fully strained, prompts wait for the largest holders if those have this.
     linger_batches: float = 0.25  # Proofs wait this long for a batch to fill.
     kept_for_sums: float = 3.0  # The largest holders, up to so many times what sums have lately needed.
     rank_units: float = 4.0  # Proofs wait this long, times its rank, before one of those is asked.

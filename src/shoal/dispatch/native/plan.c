@@ -103,6 +103,7 @@ static bool cover_row(Plan *p, Item item) {
 static inline bool has_open(Plan *p, Size count) {
     for (; count == p->open_count && p->examined < p->l->holder_count; p->examined++) {
         const Size holder = p->examined;
+        if (!p->l->takes_prompts[holder]) continue;
         if (!SEAT(handicap_s, holder) && (SEAT(next_door, holder) || is_free(p, holder))) p->open[p->open_count++] = holder;
     }
     return count < p->open_count;

@@ -58,7 +58,7 @@ typedef struct {
     X(bool, uncovered, slices, ranking) X(bool, unserved, slices, ranking) X(double, booked, 2, pool)        \
     X(double, lowest_rank, slices, ranking) X(double, slice_pieces_per_s, slices, ranking)                   \
     X(int64_t, asked, slices, pool) X(int64_t, queued, slices, pool) X(double, served_at, slices, pool)    \
-    X(double, piece_s, holders, ranking)                                                                    \
+    X(double, piece_s, holders, ranking) X(bool, takes_prompts, holders, ranking)                           \
     X(double, emptied_at, slices, pool) X(uint16_t, slice_of, l->experts, layer)
 
 #define ARRAY(type, name, ...) type *name;

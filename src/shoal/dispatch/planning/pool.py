@@ -168,6 +168,8 @@ class Pool:
         if self.on_probation:  # Or engines would leave for a standby that has not met the liars.
             ranking.strength = self._members.strength(self._seats)
         self._note_rates(now)
+        if overload == 1:
+            ranking.keep_rows_whole(rules.whole_rows_margin * self.rows_per_s)
         if self.waiting_prompts:
             ranking.keep_nearest_for_replies(now)
         sums_per_s = self.booked_per_s[0]

@@ -53,6 +53,7 @@ class Ranking:
         self.uncovered = self.slices_without(self._ready)  # No holder that counts takes calls now.
         self.unserved = self.slices_without(handicap_s < inf)  # Nor does any other.
         self.lacks_holders = bool(self.uncovered.any())
+        self.takes_prompts = np.ones(self.holder_count, np.bool_)
         self.strength = members.strength(seats)
         self._measure(counts if counts.any() else ~counts, demand / demand.sum())
 
@@ -84,6 +85,16 @@ class Ranking:
         for size in np.flatnonzero(serving):
             kept = self.seats[self._sizes == size][: round(rules.kept_for_replies * serving[size])]
             short_until[kept] = np.maximum(short_until[kept], now + rules.review_s * rules.kept_for_replies)
+
+    def keep_rows_whole(self, rows_per_s: float) -> None:
+        """Each part of a split row costs the dispatcher as much as a whole one. So prompts wait for the
+        largest holders, if those can carry so many rows."""
+        is_large = self._ready & (2 * self._sizes > self._sizes.max(initial=0))
+        if is_large.any() and not self.slices_without(is_large).any():
+            seat, top_k = self.seats[is_large], self._layer.top_k
+            row_s = np.maximum(self._table.sum_s[seat], top_k * self._table.expert_s[seat])
+            if (self._sizes[is_large] / len(self.uncovered) / row_s).sum() > rows_per_s:
+                self.takes_prompts = is_large
 
     def rank_provers(self, kept_per_s: float, now: float) -> None:
         """Proofs go first to the quickest holders that sums don't want, and then to the smallest others.
