@@ -807,3 +807,9 @@ A model that had written none of these changes read their diffs from 18a6d7b1. I
 | `test_every_route` | Yes for every earlier route. **`/fleets/use` is exempt, though the list's comment does not fit it:** it checks a front's seal, and only then reads a body. No account's or operator's key opens it, and it only counts tokens against a minute's limit |
 | `test_calls_as_written`, for `open/test_calls` (4e06db94) | Stricter. All three slips are there, with four more calls that must be refused. The repeated key now takes strings, so a repeated number is not tested |
 | `test_desktop`: the keeper's workers (e0c7034e) | Yes. A worker that runs is still seen, and the assertions are the same. Only one that is dead and not yet reaped counts as gone |
+
+## 0.4.0: a dispatcher that was no longer the busiest
+
+`test_a_busy_dispatcher[compact]` failed in a full run on a quiet machine, and again alone. The status was right: at 13,000 tokens a second the engine was 92% busy, and the dispatcher 79%. So the test no longer made the bottleneck that it names.
+We did not find out how much of that is a cheaper dispatcher, and how much a dearer engine. Its experts are now 128 wide, in place of 16, so that checks cost more. The assertion and its limits are the same.
+Held for 56 of 60 samples, the dispatcher was then 91 and 96% busy, against the engine's 80 and 61. Nobody else has read this change.

@@ -111,7 +111,7 @@ async def test_a_busy_dispatcher(tmp_path, proofs):
         "experts": 256,
         "top_k": 64,
         "hidden": 16,
-        "intermediate": 16,
+        "intermediate": 128,  # Checks must cost more than the engine's tokens.
         "hot_share": 0.05,
         **proofs,
     }
