@@ -183,6 +183,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A late retry took its prompt's price back](a-late-retry-took-its-prompt-back.md)
 - [A finished reply lost its charge](a-finished-reply-lost-its-charge.md)
 - [A long job paid again](a-long-job-paid-again.md)
+- [An id that a restore forgot paid twice](a-forgotten-id-paid-twice.md)
 - [An account was short after an upgrade](an-upgrade-was-short.md)
 - [A response had half of its usage's details](half-of-a-usages-details.md)
 - [After a lost engine, a retry paid for its prompt again](a-lost-engine-charged-a-prompt-again.md)

@@ -65,6 +65,7 @@ class Reading(msgspec.Struct, array_like=True, gc=False):
     costs: dict[int, Cost] = {}  # By choice.
     requests: int = 0  # In a reading that only counts those.
     charged: int = 0  # Against the limit.
+    id_key: str = ""  # Of its id's idempotency record, if the store keeps one. A restore may forget that.
 
 
 class Charge(msgspec.Struct, array_like=True, gc=False):

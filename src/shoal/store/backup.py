@@ -55,11 +55,13 @@ async def back_up(
     spare_bytes: int = 0,
     last: str = "",
     reconcile: Callable[[Store, Copied], Awaitable[None]] | None = None,
+    first: str = "",
 ) -> int:
     """Copy every record, and return how many there were, without the identity.
 
     Records are independent, but for those under `prefix`. Those agree with each other if the
     record `guard` did not change while they were read, and if those under `last` were read after the rest.
+    Those under `first` are read before all others, and so are no newer than any that they stem from.
     `reconcile` comes last, and makes any other records agree that depend on each other.
     It leaves `spare_bytes` of its disk free, or fails.
     """
@@ -71,12 +73,18 @@ async def back_up(
             )
         db.execute("INSERT OR REPLACE INTO records VALUES (?, ?, ?)", (key, *record))
 
+    def write_other(key: str, record: Record) -> None:
+        if not (first and key.startswith(first)):
+            write(key, record)
+
     try:
         with drafting(path) as draft, contextlib.closing(_connect(draft, "nolock=1")) as db:
             db.execute("PRAGMA journal_mode = OFF")
             db.execute("CREATE TABLE records (key TEXT PRIMARY KEY, value BLOB, revision INTEGER)")
-            await _copy(store, write, "", prefix)
-            await _copy(store, write, prefix_end(prefix), prefix_end(""))
+            if first:
+                await _copy(store, write, first, prefix_end(first))
+            await _copy(store, write_other, "", prefix)
+            await _copy(store, write_other, prefix_end(prefix), prefix_end(""))
             await _copy_guarded(store, db, write, prefix, guard, last or prefix)
             if reconcile:
                 await reconcile(store, Copied(db, write))

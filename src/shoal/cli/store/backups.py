@@ -11,6 +11,7 @@ from shoal.cluster.stores import (
 )
 from shoal.config.settings import Settings
 from shoal.errors import BadInput
+from shoal.front.accounts.use_records import TOTALS
 from shoal.front.jobs.backups import reconcile
 from shoal.ledger import records
 from shoal.store import backup
@@ -27,7 +28,7 @@ def back_up(file: Path, config: Settings) -> None:
     count = with_store(
         config,
         lambda store: backup.back_up(
-            store, file, records.PREFIX, records.HEAD, spare, records.DAYS, reconcile
+            store, file, records.PREFIX, records.HEAD, spare, records.DAYS, reconcile, first=TOTALS
         ),
     )
     click.echo(f"Wrote {count} records to {file}.")

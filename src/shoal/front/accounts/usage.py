@@ -47,9 +47,9 @@ class Usage:
         self._meters: dict[Meter, None] = {}  # Until the store has all of them.
         self._counters: dict[str, Meter] = {}  # Of requests, by account, until a write takes them.
         self._unsaved: set[Meter] = set()
-        self._is_outdated = (
-            False  # Its file has readings that the store has too, or a write to it has failed.
-        )
+        self._fresh: set[int] = set()  # The readings not yet written, unless the store was away since.
+        # Its file has readings that the store has too, or a write to it has failed.
+        self._is_outdated = False
         self._has_file = False  # One that ends with a whole block of this process's.
         self._adopted: list[Path] = []  # Other files. Those of readings go once its own has all of theirs.
         self._writing, self._saving = asyncio.Lock(), asyncio.Lock()
@@ -106,7 +106,10 @@ class Usage:
         page = await self._pages.get(lambda: use_records.read_page(self._store, *place), place)
         return {index: Cost(cost.prompt) for index, cost in page.charge_of(_name(request)).costs.items()}
 
-    def follow(self, meter: Meter, minute: int, request: str) -> None:
+    def follow(self, meter: Meter, minute: int, request: str, has_record: bool = False) -> None:
+        if has_record and meter.reading.account != ANONYMOUS.name:
+            meter.reading.id_key = request
+            self._fresh.add(meter.reading.id)
         self._follow(meter, minute, _name(request))
 
     def _follow(self, meter: Meter, minute: int, request: bytes) -> None:
@@ -168,10 +171,12 @@ class Usage:
 
     async def _write(self, is_due: Callable[[Meter], bool]) -> None:
         async def write_each(accounts: Iterator[tuple[str, list[Meter]]]) -> None:
-            with contextlib.suppress(StoreAway):
+            try:
                 for account, meters in accounts:
                     with use_records.passing_damage():
                         await self._write_account(account, meters)
+            except StoreAway:
+                self._fresh.clear()  # It may come back by a forced start.
 
         async with self._writing:
             due = defaultdict[str, list[Meter]](list)
@@ -207,7 +212,7 @@ class Usage:
     ) -> dict[Meter, Charge]:
         try:
             own = [meter.reading for meter in meters]
-            pages[minute], charges = await use_records.merge(self._store, account, minute, own)
+            pages[minute], charges = await use_records.merge(self._store, account, minute, own, self._fresh)
         except BadInput as error:  # The page is full.
             log.error("the account %r is not charged for some requests: %s", account, error)
             charges = [Charge() for _ in meters]
@@ -218,6 +223,7 @@ class Usage:
             meter.has_news = True
             return
         meter.on_stored(charge)
+        self._fresh.discard(meter.reading.id)
         if meter.has_ended and not meter.has_news:
             del self._meters[meter]
             self._is_outdated = True

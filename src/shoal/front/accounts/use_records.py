@@ -1,9 +1,10 @@
 """The store's pages and totals of use. `shoal.front.charges` says what they hold."""
 
+import asyncio
 import contextlib
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from functools import partial
 from typing import TypeVar
 
@@ -11,7 +12,8 @@ import msgspec
 
 from shoal.errors import BadInput
 from shoal.front.accounts import legacy, readings
-from shoal.front.charges import RETRIED_FOR_MINUTES, Charge, Page, Reading, Total
+from shoal.front.charges import RETRIED_FOR_MINUTES, Charge, Page, Reading, Total, minute_of
+from shoal.front.ids import records as ids
 from shoal.store.base import Store, StoreAway, scan_all
 from shoal.store.sound import damaged_key, scan_sound, sound_page
 
@@ -21,7 +23,7 @@ SETTLED_KEY = "clock/settled"  # A running time from before which no job is stil
 COPIES = "readings/"  # By front, while it has no keeper: a block of readings for each of its processes.
 FIRST_MINUTE = 1  # The ids of releases before 0.4 count as bound in the one before.
 PAGE_KEPT_S = 2 * 60 * RETRIED_FOR_MINUTES  # So every reading has at least a day to reach its page.
-SWEPT_AT_ONCE = 8
+SWEPT_AT_ONCE, IDS_READ_AT_ONCE = 8, 32
 UNUSED = {"requests": 0, "tokens": 0}
 
 Kept = TypeVar("Kept", Page, Total, float, dict[str, bytes])
@@ -73,14 +75,44 @@ async def read_page(store: Store, account: str, minute: int) -> Page:
     return Page()
 
 
-async def merge(store: Store, account: str, minute: int, own: list[Reading]) -> tuple[Page, list[Charge]]:
+async def _is_still_bound(store: Store, reading: Reading) -> bool:
+    with passing_damage():
+        if (record := await store.get(ids.PREFIX + reading.id_key)) is None:
+            return False
+        if record.value != ids.LOST:  # No retry of a lost id is accepted.
+            bound = ids.decode(record.value)
+            return bool(bound.version) and minute_of(bound.minute, reading.minute) == reading.minute
+    return True
+
+
+async def merge(
+    store: Store, account: str, minute: int, own: list[Reading], fresh: Container[int] = ()
+) -> tuple[Page, list[Charge]]:
+    """A reading whose id a restore has forgotten adds nothing, since its retry pays in another page.
+
+    The `fresh` readings' ids were just bound in this very store. So was any that the page knows.
+    """
     charges: list[Charge] = []
+    doubted: list[Reading] = []
+    bound: set[int] = set()
 
     def merging(page: Page) -> Page:
-        charges[:] = map(page.merge, own)
+        charges.clear()
+        doubted.clear()
+        for each in own:
+            if not each.id_key or each.request in page.charges or each.id in fresh or each.id in bound:
+                charges.append(page.merge(each))
+            else:
+                charges.append(Charge())
+                doubted.append(each)
         return page
 
-    return await _change(store, _page_key(account, minute), Page, merging), charges
+    page = await _change(store, key := _page_key(account, minute), Page, merging)
+    for at in range(0, len(doubted), IDS_READ_AT_ONCE):
+        some = doubted[at : at + IDS_READ_AT_ONCE]
+        answers = await asyncio.gather(*(_is_still_bound(store, each) for each in some))
+        bound.update(each.id for each, is_bound in zip(some, answers, strict=True) if is_bound)
+    return await _change(store, key, Page, merging) if bound else page, charges
 
 
 async def count(store: Store, account: str, pages: dict[int, Page]) -> None:
