@@ -195,6 +195,7 @@ Throwaway code that decided something before the product was built. Only its fin
 
 ## Checks, tests and documents
 
+- [Emulated devices beside their dispatchers](devices-beside-dispatchers.md)
 - [Bugs](bugs/README.md), by area: how each was found, its cause and its fix
 - [Real machines](real-machines.md)
 - [The black-box check, with a greedy account](bystanders.md), and [with a herd and true errors](surges.md)

@@ -14,9 +14,9 @@ LIFETIME = timedelta(days=820)  # Apple's systems refuse over 825 days, from any
 CLOCK_SLACK = timedelta(days=1)
 
 
-def make_authority() -> tuple[str, str]:
+def make_authority(key: ec.EllipticCurvePrivateKey | None = None) -> tuple[str, str]:
     """Its certificate and its key."""
-    key, name = ec.generate_private_key(ec.SECP256R1()), _name("Shoal cluster authority")
+    key, name = key or ec.generate_private_key(ec.SECP256R1()), _name("Shoal cluster authority")
     certificate = (
         _draft(name, key, AUTHORITY_LIFETIME, signs_certificates=True)
         .issuer_name(name)

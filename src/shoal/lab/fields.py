@@ -34,6 +34,7 @@ BENCH_FIELDS = (
     "bound_tokens_per_s",
     "work_over_bound",
     "uplink_share",
+    "beside_share",
     "unpaced_gap_p99_s",
     "unpaced_gap_p50_s",
     "drafts_kept_share",

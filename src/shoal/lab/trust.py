@@ -1,4 +1,4 @@
-"""TLS for a run on one machine, with an authority that is made for it."""
+"""TLS for a run. Its authority follows from its secret, so parts trust each other without a shared file."""
 
 import os
 import ssl
@@ -6,16 +6,26 @@ from functools import cache
 from pathlib import Path
 from typing import Any
 
-from shoal.deploy.deployment import add_coordinators
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from shoal.config.secrets import Secrets
+from shoal.deploy.certificates import make_authority, make_certificate
+from shoal.system.durable import write_private
 from shoal.wire.tls import client_context
 
+KEY_BYTES = 31  # Any such number is below the curve's order.
 
-def certify_loopback(folder: Path) -> dict[str, Any]:
-    """Returns the coordinators' settings. This process, and those that it starts, then trust only them."""
-    (certified,) = add_coordinators(folder / "tls", ["127.0.0.1"], {})
-    os.environ["SSL_CERT_FILE"] = str(certified.ca_file)
+
+def certify(folder: Path, secret: str, host: str = "127.0.0.1") -> dict[str, Any]:
+    """Returns settings for coordinators on `host`. This process and its children then trust only the run."""
+    drawn = Secrets.unchanged(secret.strip()).derive("lab authority")[:KEY_BYTES]
+    authority, key = make_authority(ec.derive_private_key(int.from_bytes(drawn), ec.SECP256R1()))
+    ca_file, cert_file = folder / "ca.pem", folder / "coordinator.pem"
+    write_private(ca_file, authority)
+    write_private(cert_file, make_certificate("lab", [host, "127.0.0.1", "localhost"], authority, key))
+    os.environ["SSL_CERT_FILE"] = str(ca_file)
     trusted.cache_clear()
-    return {"tls": True, "ca_file": str(certified.ca_file), "cert_file": str(certified.cert_file)}
+    return {"tls": True, "ca_file": str(ca_file), "cert_file": str(cert_file)}
 
 
 @cache

@@ -15,6 +15,7 @@ from shoal.model.experts.expert import Slice, compute
 from shoal.model.experts.work import BOTH, Row, Work, encode_work
 from shoal.model.format import Model, SliceInfo
 from shoal.wire import frames, messages, sockets
+from shoal.wire.cluster_map import Cell
 from shoal.wire.connection import Connection
 
 TIMEOUT_S = 60
@@ -89,6 +90,7 @@ class Stage:
         self.peers: list[Peer] = []
         self.fetches: Counter[str] = Counter()
         self.calls = count(1)
+        self.cells: list[Cell] = []
 
     def work(self, wants: int) -> bytes:
         values = np.arange(self.models[0].manifest.architecture.hidden).astype(np.int8)
@@ -105,6 +107,7 @@ class Stage:
     async def serving(self) -> AsyncIterator["Stage"]:
         app = web.Application()
         app.add_routes([web.get("/v1/directory", self._directory), web.get("/files/{hash}", self._file)])
+        app.add_routes([web.get("/v1/status", self._status)])
         dispatcher = await sockets.serve(
             "127.0.0.1", 0, None, lambda link, _, address: Peer(self, link, address)
         )
@@ -116,6 +119,9 @@ class Stage:
 
     async def _directory(self, request: web.Request) -> web.Response:
         return web.Response(body=msgspec.json.encode(messages.Directory([self.device_url], [self.url])))
+
+    async def _status(self, request: web.Request) -> web.Response:
+        return web.Response(body=msgspec.json.encode({"cells": self.cells}))
 
     async def _file(self, request: web.Request) -> web.Response:
         wanted = request.match_info["hash"]

@@ -15,7 +15,7 @@ from shoal.errors import BadInput
 from shoal.system.texts import read_text
 
 PRIVATE_NETWORKS = ["10.0.0.0/8", "100.64.0.0/10", "127.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16"]
-FIRST_PORT_OFFSET = 10
+ARRIVALS_PORT_OFFSET, FIRST_PORT_OFFSET = 1, 10
 
 
 class Hosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -24,22 +24,26 @@ class Hosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     cores: Annotated[int, msgspec.Meta(ge=1, le=1024)]
     port: Annotated[int, msgspec.Meta(ge=1, le=65535)] = 8600
     fleet_networks: list[str] = msgspec.field(default_factory=PRIVATE_NETWORKS.copy)
+    fleets: list[str] = []  # The host of each fleet part.
 
     def settings(self, index: int) -> dict[str, Any]:
-        host, listen = self.coordinators[index], "0.0.0.0"
-        with contextlib.suppress(ValueError):
-            listen = str(ipaddress.ip_address(host))
+        host = self.coordinators[index]
         return {
-            "listen": listen,
+            "listen": listen_for(host),
             "peer_host": host,
             "public_host": host,
             "port": self.port,
             "first_port": self.port + FIRST_PORT_OFFSET,
             "cores": self.cores,
             "trusted_proxies": self.fleet_networks,
-            "tls": False,
             "api_keys": False,
         }
+
+
+def listen_for(host: str) -> str:
+    with contextlib.suppress(ValueError):
+        return str(ipaddress.ip_address(host))
+    return "0.0.0.0"
 
 
 def load_hosts(path: Path, coordinators: int) -> Hosts:
@@ -49,6 +53,8 @@ def load_hosts(path: Path, coordinators: int) -> Hosts:
         raise BadInput(f"{path}: {error}") from None
     if len(set(hosts.coordinators[:coordinators])) < coordinators:
         raise BadInput(f"{path}: `coordinators` needs {coordinators} different hosts")
+    if len(set(hosts.fleets)) < len(hosts.fleets):
+        raise BadInput(f"{path}: `fleets` names a host twice")
     return hosts
 
 

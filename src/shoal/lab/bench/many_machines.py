@@ -1,18 +1,21 @@
 """One part of a run on several machines. Parts share a start time, and otherwise only meet as strangers."""
 
 import asyncio
+import contextlib
 import logging
+import math
 import shutil
 from pathlib import Path
 
+from shoal.config.secrets import Secrets
 from shoal.config.settings import Settings
 from shoal.deploy.local import plan_cluster, wait_for_status
 from shoal.errors import BadInput
 from shoal.lab.bench import parts
 from shoal.lab.bench.gauges import LAST_READING_S, watch_metrics
-from shoal.lab.bench.hosts import Hosts, Part
+from shoal.lab.bench.hosts import ARRIVALS_PORT_OFFSET, Hosts, Part, listen_for
 from shoal.lab.bench.journal import Journal, Restarted, Struck, Usage, only, read_journals
-from shoal.lab.bench.models import make_versions
+from shoal.lab.bench.models import make_versions, plant_keys
 from shoal.lab.bench.observer import newest_status, probe_front, watch_status
 from shoal.lab.bench.parts import BenchOptions, Clients, Run, meanwhile
 from shoal.lab.bench.pool import open_pool
@@ -20,8 +23,11 @@ from shoal.lab.bench.stage import Stage
 from shoal.lab.bench.usage import Meter
 from shoal.lab.clock import Clock
 from shoal.lab.fleet.launch import Fleet, count_shards
-from shoal.lab.fleet.plan import FleetPlan
+from shoal.lab.fleet.moving import taking_arrivals
+from shoal.lab.fleet.plan import FleetFolder, FleetPlan, Neighbours
 from shoal.lab.scenario import IsolateCoordinator, Scenario
+from shoal.lab.trust import certify
+from shoal.model.format import Model
 from shoal.system.cores import usable_cores
 
 log = logging.getLogger(__name__)
@@ -46,8 +52,12 @@ async def run_part(
     folder: Path,
 ) -> None:
     """The ramp begins at the Unix time `start_at`, and the warm-up at once."""
-    if scenario.tls or scenario.paced or scenario.model.folded:
-        raise BadInput("a scenario with `tls`, `paced` or `folded` runs on one machine, without --part")
+    if scenario.paced:
+        raise BadInput("a `paced` scenario runs on one machine, without --part")
+    if part.kind == "fleet" and hosts.fleets and len(hosts.fleets) != part.of:
+        raise BadInput(
+            f"there are {part.of} fleet parts, but the hosts file has {len(hosts.fleets)} `fleets`"
+        )
     clock = Clock(start_at + scenario.ramp_s)
     if part.kind != "coordinator" and clock.now_s() > -scenario.ramp_s:
         raise BadInput(f"--start-at was {clock.now_s() + scenario.ramp_s:.0f} s ago")
@@ -57,7 +67,10 @@ async def run_part(
         raise BadInput(f"{out} exists, and only a coordinator's part can resume")
     for path in (out, folder):
         path.mkdir(parents=True, exist_ok=True)
-    common = parts.common_settings(scenario, options.release, folder)
+    common = parts.common_settings(scenario, options.release, folder) | {"tls": False}
+    if scenario.tls:
+        own_host = hosts.coordinators[part.number if part.kind == "coordinator" else 0]
+        common |= certify(folder, hosts.secret, own_host)
     overrides = [options.over(common | hosts.settings(index)) for index in range(scenario.coordinators)]
     plan = plan_cluster(folder, overrides)
     try:
@@ -66,7 +79,10 @@ async def run_part(
         else:
             run = await _prepare(scenario, plan, hosts.secret, out, folder)
             async with meanwhile(Meter([]).run(clock, Journal(out))):
-                await (_run_fleet if part.kind == "fleet" else _run_clients)(run, clock, part, options)
+                if part.kind == "fleet":
+                    await _run_fleet(run, clock, part, options, hosts)
+                else:
+                    await _run_clients(run, clock, part, options)
     finally:
         _trim_logs(out)
     shutil.rmtree(folder, ignore_errors=True)
@@ -97,8 +113,17 @@ async def _run_coordinator(
         alive_s = max((entry.until_s for entry in only(Usage, earlier)), default=None)
         Journal(out).add(Restarted(index, alive_s, clock.now_s()), durable=True)
     stage = Stage(scenario, plan, [index], secret, out, options.release)
-    async with stage.running(bootstrap=first_start), meanwhile(Meter([plan[index]]).run(clock, Journal(out))):
+
+    async def prepare() -> Run:
         run = await _prepare(scenario, plan, secret, out, folder)
+        if scenario.model.folded:
+            await asyncio.to_thread(plant_keys, run.versions[0], [plan[index]], secret)
+        return run
+
+    # The model is published once all have started, and an origin must then find its keys.
+    prepared = await prepare() if first_start and scenario.model.folded else None
+    async with stage.running(bootstrap=first_start), meanwhile(Meter([plan[index]]).run(clock, Journal(out))):
+        run = prepared or await prepare()
         while clock.now_s() < -scenario.ramp_s - 1:
             stage.coordinators[index].check_running()
             await asyncio.sleep(1)
@@ -125,12 +150,31 @@ async def _linger(run: Run, clock: Clock) -> None:
         await asyncio.sleep(LINGER_POLL_S)
 
 
-async def _run_fleet(run: Run, clock: Clock, part: Part, options: BenchOptions) -> None:
-    shards = options.fleet_processes or count_shards(run.scenario, usable_cores(), part.of)
-    plan = FleetPlan(run.scenario, run.urls, run.toy_slice_bytes, shards, part.number, part.of)
-    async with Fleet(plan, run.out / "fleet") as fleet:
+async def _run_fleet(run: Run, clock: Clock, part: Part, options: BenchOptions, hosts: Hosts) -> None:
+    host = hosts.fleets[part.number] if hosts.fleets else None
+    cores = math.ceil(usable_cores() * (parts.FLEET_SHARE if host in hosts.coordinators else 1))
+    shards = options.fleet_processes or count_shards(run.scenario, cores, part.of)
+    neighbours = _neighbours(run, hosts) if host else None
+    plan = FleetPlan(run.scenario, run.urls, run.toy_slice_bytes, shards, part.number, part.of, neighbours)
+    async with contextlib.AsyncExitStack() as stack:
+        fleet = await stack.enter_async_context(Fleet(plan, run.out / "fleet"))
+        if host:
+            folder = FleetFolder(run.out / "fleet")
+            await stack.enter_async_context(taking_arrivals(plan, folder, clock, listen_for(host)))
         fleet.begin(clock.time_zero)
         await parts.settle_fleet(run, fleet)
+
+
+def _neighbours(run: Run, hosts: Hosts) -> Neighbours:
+    dispatchers = {
+        each.process_name("dispatcher", index): each.public_url("ws", each.public_port("dispatcher", index))
+        for each in run.plan
+        for index in range(each.count("dispatcher"))
+    }
+    slices = Model.open(run.versions[0]).manifest.slices
+    layers = {info.hash: layer for layer, infos in enumerate(slices) for info in infos}
+    key = Secrets.unchanged(run.secret.strip()).derive("arrivals").hex()
+    return Neighbours(hosts.fleets, hosts.port + ARRIVALS_PORT_OFFSET, key, dispatchers, layers)
 
 
 async def _run_clients(run: Run, clock: Clock, part: Part, options: BenchOptions) -> None:

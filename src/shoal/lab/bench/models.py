@@ -52,10 +52,11 @@ def make_versions(scenario: Scenario, folder: Path) -> list[Path]:
 def plant_keys(folder: Path, coordinators: Sequence[Settings], secret: str) -> None:
     """An origin can't read folded slices, but makes no keys that it finds in its library."""
     model, check_secret = Model.open(folder), Secrets.unchanged(secret.strip()).derive("check")
+    libraries = [Library(settings.library_dir, check_secret) for settings in coordinators]
     shape, hashes = model.manifest.architecture, list(model.manifest.slices_by_hash())
+    hashes = [each for each in hashes if not all(library.keys_file(each).exists() for library in libraries)]
     slices = (folded.FoldedSlice(view_tensors(model.read(each))) for each in hashes)
     all_keys = folded.make_keys(Checker(check_secret, shape.hidden, shape.intermediate), slices)
-    libraries = [Library(settings.library_dir, check_secret) for settings in coordinators]
     for slice_hash, keys in zip(hashes, all_keys, strict=True):
         for library in libraries:
             library.save_keys(slice_hash, keys)

@@ -58,7 +58,8 @@ async def probe_front(index: int, url: str, clock: Clock, journal: Journal) -> N
         while True:
             sent_s = clock.now_s()
             try:
-                async with aiohttp.request("GET", f"{url}/healthz", timeout=aiohttp.ClientTimeout(TIMEOUT_S)):
+                timeout = aiohttp.ClientTimeout(TIMEOUT_S)
+                async with aiohttp.request("GET", f"{url}/healthz", timeout=timeout, ssl=trusted()):
                     if missed:
                         journal.add(Unreachable(index, reached_s, clock.now_s()))
                     reached_s, missed = sent_s, False

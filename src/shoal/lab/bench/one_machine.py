@@ -19,7 +19,7 @@ from shoal.lab.bench.gauges import LAST_READING_S, watch_metrics
 from shoal.lab.bench.journal import Journal
 from shoal.lab.bench.models import make_versions, plant_keys
 from shoal.lab.bench.observer import Json, watch_status
-from shoal.lab.bench.parts import BenchOptions, Clients, Run, meanwhile
+from shoal.lab.bench.parts import COORDINATORS_SHARE, FLEET_SHARE, BenchOptions, Clients, Run, meanwhile
 from shoal.lab.bench.pool import ProcessPool, open_pool
 from shoal.lab.bench.stage import Stage
 from shoal.lab.bench.switchboard import proxied_hosts
@@ -30,14 +30,12 @@ from shoal.lab.fleet.launch import Fleet, count_shards
 from shoal.lab.fleet.plan import FleetPlan
 from shoal.lab.load.audit import trunk_bytes
 from shoal.lab.scenario import IsolateCoordinator, Scenario
-from shoal.lab.trust import certify_loopback
+from shoal.lab.trust import certify
 from shoal.model.format import Model
 from shoal.system.cores import core_numbers, usable_cores
 
 log = logging.getLogger(__name__)
 
-# They add up to more than the machine, because no process is busy all the time.
-COORDINATORS_SHARE, FLEET_SHARE = 3 / 4, 3 / 8
 PINNING_CORES = 16  # A run that gives its coordinators so many has the machine to itself.
 SESSIONS_PER_CORE, DEVICES_PER_CORE = 10, 500  # A small scenario gets no more cores than this.
 START_TIMEOUT_S = 240.0
@@ -70,7 +68,8 @@ async def warmed_up(
     """A cluster that has the model, and its fleet. The pool must not have started a process yet."""
     cable = Cable() if scenario.paced else None
     proxied = any(isinstance(event, IsolateCoordinator) for event in scenario.events)
-    plan = _plan(scenario, options, folder, proxied)
+    secret = new_secret()
+    plan = _plan(scenario, options, folder, secret, proxied)
     shards = options.fleet_processes or count_shards(scenario, max(1, int(usable_cores() * FLEET_SHARE)))
     log.info(
         "coordinators: %d, with %d dispatchers and %d engines; fleet processes: %d",
@@ -78,7 +77,6 @@ async def warmed_up(
         *(sum(settings.count(kind) for settings in plan) for kind in ("dispatcher", "engine")),
         shards,
     )
-    secret = new_secret()
     stage = Stage(scenario, plan, range(len(plan)), secret, out, options.release)
     async with stage.running(bootstrap=True, proxied=proxied):
         run = Run(scenario, plan, await pool.run(make_versions, scenario, folder), out, secret)
@@ -89,14 +87,16 @@ async def warmed_up(
             yield Ready(run, stage, fleet)
 
 
-def _plan(scenario: Scenario, options: BenchOptions, folder: Path, proxied: bool) -> list[Settings]:
+def _plan(
+    scenario: Scenario, options: BenchOptions, folder: Path, secret: str, proxied: bool
+) -> list[Settings]:
     sessions = sum(kind.sessions for kind in scenario.chats)
     needed = math.ceil(sessions / SESSIONS_PER_CORE + scenario.device_count / DEVICES_PER_CORE)
     if scenario.model.architecture == "deepseek_v3_trunk":
         needed = usable_cores()
     cores = options.cores or min(needed, int(usable_cores() * COORDINATORS_SHARE))
     common = parts.common_settings(scenario, options.release, folder) | {"api_keys": False}
-    common |= certify_loopback(folder) if scenario.tls else {}
+    common |= certify(folder, secret) if scenario.tls else {}
     common |= {"cores": max(2, cores // scenario.coordinators), "trusted_proxies": ["127.0.0.0/8"]}
     hosts: list[Json] = [proxied_hosts(index) if proxied else {} for index in range(scenario.coordinators)]
     if cores >= PINNING_CORES:

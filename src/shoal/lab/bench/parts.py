@@ -39,6 +39,8 @@ from shoal.system.memory import usable_memory_bytes
 log = logging.getLogger(__name__)
 
 UNTHROTTLED_GBIT = 1e6
+# Of a machine that they share. They add up to more than it, because no process is busy all the time.
+COORDINATORS_SHARE, FLEET_SHARE = 3 / 4, 3 / 8
 # Fewer layers make tokens sooner, and a client process that is busy with them would add to their gaps.
 SESSIONS_PER_LAYER, SESSIONS_PER_PROCESS = 25, (100, 500)
 AUDIT_BATCH = 4  # Conversations to a task.

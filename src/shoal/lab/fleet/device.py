@@ -22,7 +22,7 @@ from shoal.model.experts.expert import Slice
 from shoal.model.experts.work import PROOFS, SUMS
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.credentials import Credentials
-from shoal.wire.messages import MAX_NAME_CHARS, Directory
+from shoal.wire.messages import MAX_NAME_CHARS, Assignment, Directory
 from shoal.worker.core import Worker
 from shoal.worker.receipts import MAX_RESULT_BYTES, Receipts
 
@@ -45,6 +45,7 @@ class EmulatedDevice:
     __slots__ = (
         "_charges",
         "_faked",
+        "_first_url",
         "_lies",
         "_lost_connections",
         "_started",
@@ -52,6 +53,7 @@ class EmulatedDevice:
         "absences",
         "book",
         "call",
+        "on_first_grant",
         "present",
         "profile",
         "replays",
@@ -61,8 +63,10 @@ class EmulatedDevice:
         "worker",
     )
 
-    def __init__(self, profile: Profile, world: World) -> None:
-        self.profile, self._world = profile, world
+    def __init__(self, profile: Profile, world: World, first_url: str = "") -> None:
+        """With a `first_url`, it asks for no directory before it dials."""
+        self.profile, self._world, self._first_url = profile, world, first_url
+        self.on_first_grant: Callable[[EmulatedDevice, Assignment], None] | None = None
         self.call: TappedCall | None = None  # The one that the worker is reading. It answers at once.
         self.book = Dues(profile.group.name)
         self.timeline = Timeline(profile, world.rng)
@@ -114,6 +118,9 @@ class EmulatedDevice:
             await self.present.wait()
 
     async def find_dispatchers(self) -> list[str]:
+        if url := self._first_url:
+            self._first_url = ""
+            return [url]
         await self.sleep(HANDSHAKE_ROUND_TRIPS * self.timeline.rtt_s)
         url = self._world.rng.choice(self._world.urls).rstrip("/")
         body = await http_get(self._world.http, f"{url}/v1/directory")
@@ -151,6 +158,12 @@ class EmulatedDevice:
         proving_s = charges.proving_s(call.pieces) if call.nonce else 0.0
         call.due = self.timeline.answer(expert_times, call.result_bytes, proving_s)
         done(sums, proofs)
+
+    def note_assignment(self, assignment: Assignment) -> None:
+        """Before the worker reads it."""
+        if assignment.slices and (tell := self.on_first_grant):
+            self.on_first_grant = None
+            tell(self, assignment)
 
     def go_away(self, *, losing_connections: bool) -> None:
         """Falls silent, with its sockets open."""

@@ -7,6 +7,16 @@ import msgspec
 from shoal.lab.scenario import Scenario
 
 
+class Neighbours(msgspec.Struct, frozen=True):
+    """What devices need to move between the fleet's machines."""
+
+    hosts: list[str]  # By machine.
+    port: int
+    key: str
+    dispatchers: dict[str, str]  # Their URLs, by name.
+    layers: dict[str, int]  # By slice hash.
+
+
 class FleetPlan(msgspec.Struct, frozen=True):
     scenario: Scenario
     urls: list[str]  # The coordinators' fronts.
@@ -14,6 +24,7 @@ class FleetPlan(msgspec.Struct, frozen=True):
     shards: int  # Processes on this machine.
     machine: int = 0
     machines: int = 1
+    neighbours: Neighbours | None = None
 
 
 class FleetFolder:
@@ -25,6 +36,9 @@ class FleetFolder:
 
     def joined(self, shard: int) -> Path:
         return self.path / f"shard-{shard}.joined"
+
+    def arrivals(self, shard: int) -> Path:
+        return self.path / f"shard-{shard}.arrivals"
 
     def log(self, shard: int) -> Path:
         return self.path / f"shard-{shard}.log"

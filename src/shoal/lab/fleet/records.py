@@ -72,6 +72,7 @@ class ShardRecord(msgspec.Struct):
     unsettled_devices: int
     answered: Answered = msgspec.field(default_factory=Answered)
     traffic: dict[str, int] = {}  # On the real sockets in the timed part, as `tcp.read_traffic` counts it.
+    host: str | None = None  # Of its machine, if it was told.
 
 
 def write_record(record: ShardRecord, folder: Path, shard: int) -> None:

@@ -110,6 +110,8 @@ class EmulatedConnection:
                 frame = messages.encode(message)
             elif isinstance(message, messages.Refusal):
                 self._settle_all(now)
+            elif isinstance(message, messages.Assignment):
+                self._device.note_assignment(message)
             self.tap.on_control(message, now)
             if self.tap.leases.hashes is not leased:
                 self.note_holding()

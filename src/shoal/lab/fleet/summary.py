@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import accumulate
 from typing import Any, NamedTuple
+from urllib.parse import urlsplit
 
 from shoal.errors import BadInput
 from shoal.lab import recovery
@@ -64,6 +65,7 @@ def summarize(
         **recovery.coverage_fields(scenario, gaps),
         "moved_share": recovery.moved_share(scenario, swaps, versions[0].slices, versions[-1].slices),
         "uplink_share": _uplink_share(scenario, seconds),
+        "beside_share": _beside_share(records),
         "coordinator_gbit": _busiest_intake_bytes(seconds, coordinators) * 8 / 1e9 / duration_s,
         "emulator_late_p99_ms": _late_p99_s(records) * 1000,
         "unsettled_devices": sum(record.unsettled_devices for record in records),
@@ -167,6 +169,16 @@ def _uplink_share(scenario: Scenario, seconds: list[Second]) -> float:
     sent_bytes = sum(sum(second.intake_bytes.values()) for second in seconds)
     offered_bytes_per_s = sum(group.count * group.up_bytes_per_s for group in scenario.devices)
     return sent_bytes / scenario.duration_s / offered_bytes_per_s
+
+
+def _beside_share(records: list[ShardRecord]) -> float | None:
+    """Of the bytes that devices sent, those for a dispatcher on their own machine."""
+    sent: defaultdict[bool, float] = defaultdict(float)
+    for record in records:
+        for second in record.seconds if record.host else ():
+            for url, size_bytes in second.intake_bytes.items():
+                sent[urlsplit(url).hostname == record.host] += size_bytes
+    return sent[True] / (sent[True] + sent[False]) if sent else None
 
 
 def _busiest_intake_bytes(seconds: list[Second], coordinators: Mapping[str, str]) -> float:
