@@ -202,6 +202,22 @@ async def test_a_dead_or_hung_porters_bundles_are_dropped_and_another_starts(ser
     await ported_engine(served)
 
 
+@pytest.mark.parametrize("later_bytes", [0, memory.RING_BYTES // 2 + 1])
+async def test_a_silent_porter_is_killed_early_if_its_loans_would_fill_a_carriers_ring(served, later_bytes):
+    await ported_engine(served)
+    [first] = served.staff.members
+    with memory.new_ring() as file:
+        writer, reader = memory.RingWriter(file), LendingReader(file)
+    first.child.process.send_signal(signal.SIGSTOP)
+    vectors = pack(np.arange(32)), bytes(later_bytes), b"."
+    lent, *_ = [each for each, _ in reader.keep(writer.place([(vector, 0) for vector in vectors]))]
+    next(iter(first.remote.links.values())).send(Unadded(99, False, [[lent]], 32))
+    assert lent.borrower and not reader.newly_taken()
+    pings = first.remote.pings
+    await eventually(lambda: first not in served.staff.members or first.remote.pings > pings + 10)
+    assert (first in served.staff.members, bool(reader.newly_taken())) == (not later_bytes, bool(later_bytes))
+
+
 async def test_a_message_that_cannot_be_handled_or_sent_ends_only_its_link(served):
     (bad, _), (unsent, _), (link, heard) = [await ported_engine(served) for _ in range(3)]
     bad.send(Rows(9, toy().version, 0, Priority.REPLY, False, b"no row"))

@@ -66,6 +66,16 @@ class LendingReader(RingReader):
                 sums.popleft()
         return super().newly_taken()
 
+    def is_held_up_by(self, borrower: Borrower) -> bool:
+        """Whether half of it can't be freed until that porter returns a loan."""
+        sums = self._sums
+        return bool(
+            sums
+            and sums[0].borrower is borrower
+            and sums[0].loan > borrower.returned
+            and sums[-1].position - sums[0].position > shared_memory.RING_BYTES // 2
+        )
+
     def end(self) -> None:
         """Its carrier writes no more. The sums that are left are read here, and keep it mapped."""
         self.has_ended = True

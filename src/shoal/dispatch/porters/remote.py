@@ -14,6 +14,8 @@ from shoal.dispatch.porters.lane import Lane
 from shoal.wire.peers import Message
 from shoal.wire.row_messages import Rows
 
+BLOCKING_PINGS = 2  # It has then had the time of two to answer the first.
+
 OnMessage = Callable[[Link, Any], None]  # It gets None when the link has ended.
 
 
@@ -38,6 +40,10 @@ class Lender(Borrower):
         for each in cast(list[Sum], sums):
             each.borrower, each.loan = self, loan
         return places
+
+    @property
+    def holds_up_a_ring(self) -> bool:
+        return any(ring.is_held_up_by(self) for ring in self._mapped)
 
     def unmap_ended(self) -> None:
         for ring in [ring for ring in self._mapped if ring.has_ended]:
@@ -104,6 +110,11 @@ class RemotePorter:
         self.silent_pings += 1
         self._lane.send_ahead(Ping(self.pings))
         self._lender.unmap_ended()
+
+    @property
+    def holds_up_others(self) -> bool:
+        """It is silent, and its loans will soon leave a carrier no room for any engine's sums."""
+        return self.silent_pings >= BLOCKING_PINGS and self._lender.holds_up_a_ring
 
     def end(self) -> None:
         """Its process is dead or dying, and all its links with it."""

@@ -101,6 +101,8 @@ class Staff:
             self._end(member, "has exited")
         elif remote.silent_pings >= (crew.HUNG_PINGS if remote.pongs else crew.START_PINGS):
             self._end(member, "does not answer, so it is killed")
+        elif remote.holds_up_others:
+            self._end(member, "does not return the sums that it has borrowed, so it is killed")
         else:
             remote.ping()
         spent_s, member.counted_cpu_s = remote.cpu_s - member.counted_cpu_s, remote.cpu_s
