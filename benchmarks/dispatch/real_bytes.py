@@ -5,6 +5,7 @@
 The fleet and the model are one layer of scenarios/real-bytes.toml. Eight stand-ins for engines offer rows at
 a fixed rate, at random times: replies' singly, and prompts' 32 at a time. They compare every total, so the
 fleet must have no liars. The ledger is audited as in `shoal bench`. A row counts once it is checked.
+A scenario may pause or slow its coordinator.
 The full rate needs 32 cores. It prints its report as JSON, and exits with 3 if a promise is broken.
 """
 
@@ -191,7 +192,7 @@ async def play(scenario: Scenario, options: parts.BenchOptions, rows_per_s: floa
             async with parts.meanwhile(Meter(run.plan).run(clock, Journal(out))):
                 *seen, _, _ = await asyncio.gather(
                     *(pool.run(play_stand_ins, task) for task in tasks),
-                    stage.play(clock, run.origin_gbit, {}),
+                    stage.play(clock, run.origin_gbit, parts.coordinator_events(scenario)),
                     parts.settle_fleet(run, fleet),
                 )
     return seen
