@@ -13,9 +13,10 @@ from shoal.model.experts.work import PROOFS
 
 BATCH, DEVICE_S, TICK_S = 32, 0.25, 0.005
 OFFERED_PER_TICK = 3  # Batches.
+STARVED_BY = 15
 
 
-def play(pieces_per_s, seconds=10.0, pause_s=0.0):
+def play(pieces_per_s, seconds=10.0, pause_s=0.0, starved_s=0.0):
     """Returns the later half's pieces a second and waits, and how often prompts were held back."""
     tables, rules, answers, waits_s, free_at, held_back = Tables(), Rules(), [], [], 0.0, 0
     intake, seat = Intake(tables, rules), tables.seats.claim()
@@ -35,7 +36,8 @@ def play(pieces_per_s, seconds=10.0, pause_s=0.0):
                 slot, calls = tables.calls.claim(), tables.calls
                 calls.seat[slot], calls.wants[slot], calls.pieces[slot] = seat, PROOFS, BATCH
                 calls.overdue_at[slot], comes_at = 0.0, now + DEVICE_S
-                free_at = max(free_at, comes_at, (1 + pause_s) * (comes_at > 1)) + BATCH / pieces_per_s
+                free_at = max(free_at, comes_at, (1 + pause_s) * (comes_at > 1))
+                free_at += BATCH / pieces_per_s * (STARVED_BY if 1 < free_at < 1 + starved_s else 1)
                 heapq.heappush(answers, (free_at, slot, free_at - comes_at))
         held_back += intake.is_full and now > seconds / 2
     return len(waits_s) * BATCH / (seconds / 2), waits_s, held_back
@@ -50,4 +52,9 @@ def test_a_carrier_that_cannot_keep_up_stays_busy_with_a_short_queue(pieces_per_
 @pytest.mark.parametrize("pause_s", [0, 0.5])
 def test_one_that_keeps_up_is_not_held_back_even_after_a_pause(pause_s):
     carried, _, held_back = play(30000, pause_s=pause_s)
+    assert carried == pytest.approx(OFFERED_PER_TICK * BATCH / TICK_S, 0.01) and not held_back
+
+
+def test_one_that_was_starved_for_seconds_has_all_its_work_back_two_seconds_later():
+    carried, _, held_back = play(30000, seconds=14, starved_s=4)
     assert carried == pytest.approx(OFFERED_PER_TICK * BATCH / TICK_S, 0.01) and not held_back

@@ -144,6 +144,8 @@ class Rules:
     standing_check_s: float = 0.015
     window_cut: float = 0.85
     window_growth: float = 1.05
+    idle_checks: float = 0.9  # If this share waited under half as long, what held it up has passed.
+    idle_window_growth: float = 1.5
     least_window: int = 512
     porters_at_carriers: tuple[int, ...] = 5, 8  # With fewer, the hop costs more than it spares.
     least_ported_row_bytes: int = 1024

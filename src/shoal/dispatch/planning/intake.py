@@ -37,7 +37,10 @@ class Intake:
                     min(window, owed[carrier]) * rules.window_cut, rules.least_window
                 )
             elif window < 2 * owed[carrier]:
-                self._windows[carrier] = window * rules.window_growth
+                its = held_s.get(carrier)
+                is_idle = its and np.quantile(its, rules.idle_checks) < rules.standing_check_s / 2
+                growth = rules.idle_window_growth if is_idle else rules.window_growth
+                self._windows[carrier] = window * growth
         self._carriers = len(set(seats.carrier[seats.taken].tolist()) - {0})
         self._tables.proof_room.fill(inf)
 
