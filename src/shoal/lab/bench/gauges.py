@@ -12,7 +12,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from shoal.lab.bench.journal import Counters, Gauge, Journal
 from shoal.lab.bench.layer_time import COUNTERS
-from shoal.lab.bench.observer import POLL_S, TIMEOUT_S
+from shoal.lab.bench.observer import TIMEOUT_S
 from shoal.lab.card import figures
 from shoal.lab.clock import Clock
 from shoal.lab.load.timing import WINDOW_S
@@ -20,6 +20,7 @@ from shoal.lab.trust import trusted
 
 MEDIAN, P99 = "shoal_unpaced_gap_p50_seconds", "shoal_unpaced_gap_p99_seconds"
 DRAFTS, KEPT = "shoal_drafts_total", "shoal_drafts_kept_total"
+READ_EVERY_S = 2.0
 LAST_READING_S = 5.0  # After the timed part, until the last calls are answered and show in the metrics.
 
 
@@ -32,7 +33,7 @@ async def watch_metrics(urls: Sequence[str], clock: Clock, journal: Journal) -> 
                 "GET", f"{url}/metrics", timeout=timeout, raise_for_status=True, ssl=trusted()
             ) as reply:
                 note_metrics(await reply.text(), round(clock.now_s(), 3), journal)
-        await asyncio.sleep(2 * POLL_S)
+        await asyncio.sleep(READ_EVERY_S / len(urls))
 
 
 def note_metrics(text: str, at_s: float, journal: Journal) -> None:

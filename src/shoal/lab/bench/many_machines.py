@@ -15,7 +15,7 @@ from shoal.lab.bench import parts
 from shoal.lab.bench.gauges import LAST_READING_S, watch_metrics
 from shoal.lab.bench.hosts import ARRIVALS_PORT_OFFSET, Hosts, Part, listen_for
 from shoal.lab.bench.journal import Journal, Restarted, Struck, Usage, only, read_journals
-from shoal.lab.bench.models import make_versions, plant_keys
+from shoal.lab.bench.models import make_versions, plant_files, plant_keys
 from shoal.lab.bench.observer import newest_status, probe_front, watch_status
 from shoal.lab.bench.parts import BenchOptions, Clients, Run, meanwhile
 from shoal.lab.bench.pool import open_pool
@@ -118,11 +118,14 @@ async def _run_coordinator(
         run = await _prepare(scenario, plan, secret, out, folder)
         if scenario.model.folded:
             await asyncio.to_thread(plant_keys, run.versions[0], [plan[index]], secret)
+            plant_files(run.versions[0], plan[index])
         return run
 
     # The model is published once all have started, and an origin must then find its keys.
     prepared = await prepare() if first_start and scenario.model.folded else None
-    async with stage.running(bootstrap=first_start), meanwhile(Meter([plan[index]]).run(clock, Journal(out))):
+    journal = Journal(out)
+    chores = Meter([plan[index]]).run(clock, journal), watch_metrics([plan[index].url], clock, journal)
+    async with stage.running(bootstrap=first_start), meanwhile(*chores):
         run = prepared or await prepare()
         while clock.now_s() < -scenario.ramp_s - 1:
             stage.coordinators[index].check_running()
@@ -181,17 +184,15 @@ async def _run_clients(run: Run, clock: Clock, part: Part, options: BenchOptions
     """The first of these parts is also the operator, who publishes and watches the status."""
     journal = Journal(run.out)
     processes = options.client_processes or parts.count_client_processes(run.scenario, part.of)
-    chores = [probe_front(index, url, clock, journal) for index, url in enumerate(run.urls)]
+    own_fronts = list(enumerate(run.urls))[part.number :: part.of]
+    chores = [probe_front(index, url, clock, journal) for index, url in own_fronts]
     if part.number == 0:
-        chores += [
-            _publish_all(run, clock),
-            watch_status(run.urls, clock, journal),
-            watch_metrics(run.urls, clock, journal),
-        ]
+        chores += [_publish_all(run, clock), watch_status(run.urls, clock, journal)]
     with open_pool(processes) as pool:
         clients = Clients(run, pool, processes, part.number, part.of)
         async with meanwhile(*chores):
             await clients.play(clock)
+            # An audit would take the cores of coordinators and devices that are still being read.
             await clock.sleep_until(run.scenario.duration_s + LAST_READING_S)
     await clients.audit(clock)
 

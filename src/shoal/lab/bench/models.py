@@ -1,5 +1,6 @@
 """The toy model's versions. Every machine makes the same bytes from the scenario."""
 
+import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -60,6 +61,14 @@ def plant_keys(folder: Path, coordinators: Sequence[Settings], secret: str) -> N
     for slice_hash, keys in zip(hashes, all_keys, strict=True):
         for library in libraries:
             library.save_keys(slice_hash, keys)
+
+
+def plant_files(folder: Path, coordinator: Settings) -> None:
+    """Spares the warm-up a copy of a wide model to each machine, which has made the same files."""
+    model, library = Model.open(folder), Library(coordinator.library_dir)
+    for file_hash in model.manifest.files():
+        with contextlib.suppress(FileExistsError):
+            (library.files / file_hash).hardlink_to(model.path(file_hash))
 
 
 def largest_slice_bytes(folder: Path) -> int:
