@@ -15,6 +15,7 @@ from shoal.lab.bench.gauges import gauge_fields
 from shoal.lab.bench.journal import Counters, Gauge, Sighting, Usage, only, read_journals
 from shoal.lab.bench.layer_time import growth, layer_fields
 from shoal.lab.bench.records import ClientsRecord, LedgerRecord, load_records
+from shoal.lab.bench.slowest import slowest_gap_fields, slowest_process_fields
 from shoal.lab.bench.usage import usage_fields
 from shoal.lab.bound import bound_tokens_per_s
 from shoal.lab.card.figures import card_fields
@@ -63,7 +64,9 @@ def merge(scenario: Scenario, folders: Sequence[Path]) -> Merged:
         "tokens_checked": findings.tokens_checked,
         **timing.gap_fields(gaps, duration_s),
         **gauge_fields(only(Gauge, entries), duration_s),
+        **slowest_gap_fields(scenario, timings, gaps, timed_faults),
         **layer,
+        **slowest_process_fields(only(Counters, entries), duration_s),
         "emulated_acceptance": scenario.drafts and scenario.drafts.acceptance,
         "emulated_fit": scenario.drafts and scenario.drafts.fit,
         **requests,
