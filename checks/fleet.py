@@ -27,6 +27,7 @@ DEVICE_ENVIRONMENT = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
 FIRST_DROUGHT_MS, DROUGHT_MS, DROUGHT_EVERY_MS = 14_000, 7_000, 100_000
 LIAR_LIFE_MS = 15_000  # A liar is soon barred, so another identity takes its place.
 PROVERS, GPUS = 9, 3
+LURKERS = 3  # A ring is often barred for its sums before it is asked for a compact proof.
 UNPINNED = "replayer", "quitter", "creditor", "shirker"
 CALM_END_MS = 10_000
 SPOIL_GAP_MS = 60_000
@@ -66,6 +67,7 @@ class Fleet:
             liars += ["bluffer", "framer"]
             if any(map(is_rounded, self._plan.models)):
                 liars += ["colluder", "accomplice", "accomplice"]
+                roles += ["lurker"] * LURKERS
         else:
             self._journal.add(Unsought(SPLIT_CHECKS))
         if "colluder" not in liars:
