@@ -21,8 +21,19 @@ So this model finishes no more of these tasks. Nine runs that ended with an erro
 The gain is that the agent decides. Whoever prefers the error sets `strict`. The one 422 left is a call of `list_files_args`, which is no tool.
 
 Ten other tasks with four other tools, written after the change, had 422 in 3 of 30 runs. One call had a stray key with `{}`, so empty lists and objects are now left out too.
-The others had no name, or `parameters` in place of `arguments`. Those 30 runs then had 2, and 30 with new seeds had 4. **So the aim of at most 2 in 30 is missed on new tasks.**
+The others had no name, or `parameters` in place of `arguments`. Those 30 runs then had 2, and 30 with new seeds had 4. That missed the aim of at most 2 in 30.
 Of those four, one gave two sets of arguments, and the texts of the other three were not looked at. Taking `parameters` for `arguments`, and passing unknown names on, are the next things to try.
+
+Thirty runs say little about a rate of one in twenty. So the release's code, which also takes the slips of [the second reading](#a-second-reading), played two more sets of ten model-written tasks, each with four new tools.
+Both were written before either ran, and nothing was changed after.
+
+| Tasks | 422 in each 30 runs, on new seeds | In all |
+| --- | --- | --- |
+| The first ten | 1 | 1 of 30 |
+| A library's | 1, 0, 1, 2, 2, 1 | 7 of 180 |
+| A railway's | 2, 1, 3, 0 | 6 of 120 |
+
+**That is 1.3 in 30 on new tasks, so the aim is met on average, and was missed in one batch of ten.** Three of the 13 gave two different sets of arguments. The others were no call in the model's format, or named no tool.
 
 Of six questions about the weather at temperature 0, four got 422 before, and none does now.
 

@@ -39,3 +39,11 @@ But the request had a tool. Its reference has 831 tokens of prompt and 64 of rep
 The judge excuses a reply that has begun, but a call shows nothing until it is named. So the check can still fail this way when tokens are four or five times slower than usual. It was left, since any cure would excuse more.
 
 A 422 for a value would also fail these runs. The reference gave none to 400 drawn requests with their schemas and tools.
+
+## A check that had no case
+
+A full run of 0.4.0's suite failed in `compact`, with no promise broken: `compact: colluding` had no case, and a check without one fails.
+A ring's devices lie in whatever they are asked first, and are then barred. Only those that are asked for a compact proof before any sum give a case. In one record that was 4 of the 8 accomplices that met any load.
+
+So the run now has three lurkers too, as the ring's own test does. Each lies in its first compact proof, however long it must wait. In the one record that we looked at, all three had done so within 4 s, before any fault.
+Two runs without them had 6 and 5 cases, and two with them 9 and 12. The ring, the faults, the seed and the judge are as they were.

@@ -24,4 +24,7 @@ A backup reads the totals first. Its pages were already read before the ids.
 
 **Tests.** `tests/front/accounts/test_restored.py`.
 
+A second reader killed real coordinators under six streams and a job, restored a backup from two minutes before, and retried each id. Before the fix the account paid 5,462 tokens for 5,020.
+With it, it paid exactly what it owed, in SQLite and in MongoDB. Without a restore, abandoned streams were still charged.
+
 **Cost.** A reading that is sent or saved is 41 bytes longer, with an id of the client's. After an outage of the store, each running reply that it had not heard of takes one read.
