@@ -134,7 +134,8 @@ class Upgrade:
             if await fence.call_off():
                 folders.unfence(folder)  # If another run succeeds, the member fences it after this one ends.
                 raise Declined(
-                    f"{error}\nThis run has not upgraded the store, and until one does, the old release can use it."
+                    f"{error}\nThis run has not upgraded the store. "
+                    "Until one does, the old release can use it."
                 ) from None
             if await self._is_past_backup(store):
                 return
