@@ -140,6 +140,7 @@ def report(folder):
     timings, traces = [each for record in records for each in record.timings], read_traces(folder)
     gaps = gap_table(pairs := list(match(timings, traces, zero_s)))
     decodes = np.array([decode for trace in traces for decode in trace.decodes]).T
+    reviews = np.concatenate([np.loadtxt(path, ndmin=2) for path in folder.glob("*.reviews")]).T
     firsts = np.array(
         [
             (
@@ -165,12 +166,14 @@ def report(folder):
         part_s, own = 0.01 * np.sum(clock == part), gaps[:, part_of(gaps[0]) == part]
         _, decode_s, drafts, tokens = decodes[:, part_of(decodes[0]) == part]
         _, first_s, read = firsts[:, part_of(firsts[0]) == part]
+        _, slowdown, devices, dispatchers, held_s = reviews[:, part_of(reviews[0]) == part].mean(1)
         is_short = read <= SHORT_PROMPT_TOKENS
         print(
             f"{part:.0f}: {own.shape[1] / part_s:.0f}+{read.sum() / part_s:.0f}/s",
             f"first {ms(first_s[is_short], 0.5, 0.99)} long {ms(first_s[~is_short], 0.99)}",
             f"pass {1000 * decode_s.mean():.0f} drafts {drafts.mean():.2f} none {np.mean(drafts == 0):.2f}",
             f"made {1000 * decode_s.sum() / tokens.sum():.1f}",
+            f"slowdown {slowdown:.2f} loads {devices:.2f}/{dispatchers:.2f} wait {held_s:.1f}",
             accounts(own),
             f"best {1000 * best_p99_s(pairs, part, part_of, decode_s.sum() / tokens.sum()):.0f}",
         )

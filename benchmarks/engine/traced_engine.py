@@ -78,8 +78,13 @@ def main():
     file = (folder / f"{os.getpid()}.jsonl").open("ab", buffering=0)
     trace(lambda ended: file.write(msgspec.json.encode(ended) + b"\n"))
 
+    reviews = (folder / f"{os.getpid()}.reviews").open("a", buffering=1)
+
     @before(Chats, "review")
-    def _(*arguments):
+    def _(chats, *arguments):
+        budget = chats.scheduler.budget
+        loads = budget.fleet.devices_load, budget.fleet.dispatchers_load
+        print(time.monotonic(), budget.slowdown, *loads, budget.held_s, file=reviews)
         vars(rules).update(vars(Rules(**plan["rules"][int(turn_at(time.monotonic(), plan))])))
 
     run_role("engine", partial(service.main, rules=rules, drafter=choose_drafter))

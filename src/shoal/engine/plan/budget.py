@@ -32,6 +32,7 @@ class Usage(NamedTuple):
     idle_decode_s: float = 0.0
     busy: float = 0.0  # The share of its processors' time that the engine uses.
     rows_a_bundle: float = 1.0  # Of replies, lately.
+    wait_s: float = 0.0  # For a prompt that came now.
 
 
 class Allowance:
@@ -73,7 +74,7 @@ class Budget:
         self.drafts_a_pass = float(rules.most_drafts)
         self.slowdown = 0.0  # Its replies' time at a layer, over an idle fleet's. 0 without replies.
         self._held_reviews = 0  # Through so many in a row, prompts have waited for it here,
-        self._held_s = 0.0  # and for so long at any engine, less the time that none has.
+        self.held_s = 0.0  # and each for about so long, at the engines that hold any.
         self._rules = rules
         self._was_free = True
         self._usage = Usage()
@@ -132,9 +133,11 @@ class Budget:
 
     def _spare(self, usage: Usage, others: Collection[Load], elapsed_s: float) -> dict[Kind, float]:
         """By what share of the fleet each kind may grow here. Below 0, it must shrink."""
-        rules, holding = self._rules, sum(other.is_holding for other in others)
-        held_s = self._held_s + (elapsed_s if holding or self.is_holding else -elapsed_s)
-        self._held_s = min(max(held_s, 0.0), rules.long_waits_s[-1])
+        rules, waits_s = self._rules, [other.wait_s for other in others if other.is_holding]
+        holding = len(waits_s)
+        # A short queue may last for ever, so its length counts, and not only its age.
+        wait_s = min(fmean(waits_s + [usage.wait_s] * self.is_holding or [0.0]), rules.long_waits_s[-1])
+        self.held_s += min(max(wait_s - self.held_s, -elapsed_s), elapsed_s)
         # Dispatchers can't see devices that share cores with each other or the trunk. Only replies show that.
         slowdowns = [each for each in (self.slowdown, *(other.of_idle for other in others)) if each]
         slowdown = fmean(slowdowns or [0.0])
@@ -143,7 +146,7 @@ class Budget:
         self._is_beside_replies = bool(slowdowns)
         long_ceiling, sharers = rules.long_ceilings[-1], 1 + holding
         if self._is_beside_replies:
-            long_ceiling = float(np.interp(self._held_s, rules.long_waits_s, rules.long_ceilings))
+            long_ceiling = float(np.interp(self.held_s, rules.long_waits_s, rules.long_ceilings))
             if self._held_reviews < 2:  # The others have had no time to say whether they want their shares.
                 sharers = self.engines
         batch_spare = rules.long_ceilings[-1] - load
@@ -161,7 +164,7 @@ class Budget:
         flight_s = (fleet.layers * rules.flight_units + rules.check_units) * fleet.unit_s
         least_per_s = max(rules.long_of_replies * self.replies_per_s, rules.chunk_tokens / flight_s)
         # Replies may be slow whatever prompts do. So a queue that lasts gets more, while devices have room.
-        lasting = np.interp(self._held_s, rules.long_waits_s[1:], (0.0, rules.lasting_of_replies))
+        lasting = np.interp(self.held_s, rules.long_waits_s[1:], (0.0, rules.lasting_of_replies))
         room = np.interp(fleet.devices_load, (rules.long_ceilings[0], 1.0), (1.0, 0.0))
         lasting_per_s = float(lasting * room) * self.replies_per_s
         beside_short_per_s = rules.long_share * self.allowances[Kind.SHORT].spent_per_s

@@ -77,6 +77,7 @@ class Scheduler:
             idle_decode_s=admission.headroom.idle_decode_s,
             busy=busy,
             rows_a_bundle=1 + self.drafting.mean_drafts * (1 - self.drafting.split_share),
+            wait_s=admission.longest_wait_s,
         )
         self.budget.review(gauge, usage, others, elapsed_s)
         seen = Conditions(
