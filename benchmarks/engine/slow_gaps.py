@@ -134,9 +134,14 @@ def course(gaps, decodes, starts_s):
         yield f"{1000 * made_s:.0f}/{ms(own[1], 0.5)}/{100 * late:.1f}/{ms(own[4], 0.99)}"
 
 
-def report(folder):
+def timed_part(folder):
+    """The clients' records, when that part began by the engines' clock, and its length."""
     plan, records = json.loads((folder / "plan.json").read_text()), load_records(ClientsRecord, [folder])
-    zero_s, seconds = records[0].time_zero - plan["wall_s"], records[0].scenario.duration_s
+    return records, records[0].time_zero - plan["wall_s"], records[0].scenario.duration_s
+
+
+def report(folder):
+    plan, (records, zero_s, seconds) = json.loads((folder / "plan.json").read_text()), timed_part(folder)
     timings, traces = [each for record in records for each in record.timings], read_traces(folder)
     gaps = gap_table(pairs := list(match(timings, traces, zero_s)))
     decodes = np.array([decode for trace in traces for decode in trace.decodes]).T

@@ -26,6 +26,7 @@ class Engines:
         self.replies, self.capacity = replies, true_share * CAPACITY
         self.fleet = FleetUnits(LAYERS, 3 * ROW_S, ROW_S, CAPACITY)
         self.chats = 1  # At each engine, while there are replies.
+        self.wait_s = math.inf  # Of a prompt that comes to an engine which holds any.
         self.loads, self._now, self._bundles = [], 0.0, 0
         self.run(2)
 
@@ -61,11 +62,13 @@ class Engines:
         for budget in self.budgets:
             budget.engines = count
             others = [
-                Load(chats, 1, [], is_holding=each.is_holding) for each in self.budgets if each is not budget
+                Load(chats, 1, [], wait_s=self.wait_s, is_holding=each.is_holding)
+                for each in self.budgets
+                if each is not budget
             ]
             budget.review(
                 self.fleet,
-                Usage(chats, chats, self._bundles, self._bundles_s, LAYERS * ROW_S),
+                Usage(chats, chats, self._bundles, self._bundles_s, LAYERS * ROW_S, wait_s=self.wait_s),
                 others,
                 REVIEW_S,
             )
@@ -78,6 +81,14 @@ def test_a_burst_leaves_the_fleet_some_room_and_a_lasting_queue_fills_it(count):
     assert 0.6 < engines.loads[-1] <= max(engines.loads) < BURST
     engines.run(40, long=ALL)
     assert sum(engines.loads[-50:]) / 50 > 0.97 and engines.fleet.load < 1.2
+
+
+@pytest.mark.parametrize("count", [1, 8])
+def test_a_short_queue_leaves_the_fleet_that_room_however_long_it_lasts(count):
+    engines = Engines(count=count)
+    engines.wait_s = 2.0
+    engines.run(60, long=ALL)
+    assert 0.6 < engines.loads[-1] <= max(engines.loads) < BURST
 
 
 def test_where_no_reply_runs_a_prompt_has_the_whole_fleet_at_once():

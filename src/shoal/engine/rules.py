@@ -28,7 +28,7 @@ class Rules:
 
     # The budget. A ceiling is a load of the fleet, which is 1 when it is full, and more while work queues.
     short_ceiling: float = 2.0
-    long_ceilings: tuple[float, ...] = 0.8, 0.9, 1.15  # After prompts have been held for
+    long_ceilings: tuple[float, ...] = 0.8, 0.9, 1.15  # Where each prompt is held for
     long_waits_s: tuple[float, ...] = 0.0, 5.0, 20.0  # so long. Where no reply runs, the last holds at once.
     batch_ceiling: float = 0.55
     batch_growth: float = 0.25  # Beside chats it grows this much more slowly, so that their buffers keep up.
