@@ -168,6 +168,33 @@ async def test_a_tab_keeps_its_slice_if_the_next_ones_download_breaks_off(phone,
     assert (await script.welcome()).hello.holdings.cached == [hash_of(kept)]
 
 
+async def test_a_tab_keeps_its_slice_if_the_next_one_comes_with_wrong_bytes(phone, script, rng):
+    old, new = make_files(rng, 2)
+    page, peer = await serving(phone, script, [old], budget_bytes=max(len(old), len(new)))
+    script.grant(peer, new)
+    script.files[hash_of(new)] = new[::-1]
+    await peer.hear(messages.Holdings, lambda each: each.loading == hash_of(new))
+    await shows(page, "body", "does not match its hash")
+    script.grant(peer)
+    assert (await peer.hear(messages.Holdings, lambda each: not each.loading)).cached == [hash_of(old)]
+    script.grant(peer, old)
+    await assert_computes(peer, [old], random_work(rng, load([old]), 2, 2))
+
+
+async def test_a_full_tab_checks_a_resumed_slice_and_fetches_none_of_it_twice(phone, script, rng):
+    old, new = make_files(rng, 2, 2048, 1024)
+    _, peer = await serving(phone, script, [old], budget_bytes=max(len(old), len(new)))
+    script.mishaps = [lambda first_byte: first_byte, lambda body: body[:9_000_001]]
+    script.grant(peer, new)
+    await peer.hear(messages.Holdings, lambda each: each.loaded_bytes >= 9_000_001)
+    script.grant(peer)
+    await peer.hear(messages.Holdings, lambda each: not each.loading)
+    script.fetches.clear()
+    script.grant(peer, new)
+    await peer.holds(new)
+    assert [start for _, start in script.fetches] == [0, 9_000_001]  # The first only asks for a byte.
+
+
 async def test_a_tab_whose_storage_fills_up_still_changes_its_slice(phone, script, rng):
     old, new = make_files(rng, 2)
     _, peer = await serving(phone, script, [old], budget_bytes=max(len(old), len(new)))

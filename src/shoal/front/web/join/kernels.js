@@ -5,6 +5,7 @@ import { fromBase64, fromJson, toHex, viewOf } from "./bytes.js";
 
 const PAGE_BYTES = 65536;
 const LINE_BYTES = 64;
+const HASH_BLOCK_BYTES = 64;
 const HOLDER_WORDS = 10;
 const ARRAYS = ["gate_up", "down", "gate_up_scales", "down_scales", "sigmoid"]; // As in ShoalHolder.
 
@@ -88,6 +89,22 @@ export class Kernels {
     const { hash_begin: begin, hash_advance: advance, hash_finish: finish } = this.#exports;
     begin(address);
     return { advance, finish: (size) => toHex(this.bytes(finish(size), 32)) };
+  }
+
+  /** For bytes that have no place in memory. They only pass through `free`, so calls can go on between chunks. */
+  beginPassingHash(free) {
+    const hasher = this.beginHash(free);
+    let [size, rest] = [0, new Uint8Array()]; // The rest is short of a block.
+    const place = (chunk) => {
+      const bytes = this.bytes(free, rest.length + chunk.length);
+      bytes.set(rest);
+      bytes.set(chunk, rest.length);
+      this.#exports.hash_move(free);
+      size += chunk.length;
+      rest = bytes.slice(bytes.length - (size % HASH_BLOCK_BYTES));
+      return size;
+    };
+    return { add: (chunk) => hasher.advance(place(chunk)), finish: () => hasher.finish(place([])) };
   }
 
   #testAgainst(known) {

@@ -57,7 +57,7 @@ export class SliceCache {
     this.#unfinished.shift();
   }
 
-  /** Downloads a slice's file in place of those of the `leaving` ones, which can serve meanwhile. */
+  /** Downloads and checks a slice's file in place of those of the `leaving` ones, which can serve meanwhile. */
   async fetchBeside(leaving, offer, origin, signal) {
     if (!this.#cache.works) return;
     for (const hash of leaving) {
@@ -66,18 +66,32 @@ export class SliceCache {
     }
     const unfinished = await this.#begin(offer);
     const file = await this.#cache.open(offer);
+    let hasher;
     const sink = {
       size_bytes: offer.size_bytes,
-      loadedBytes: file.size,
-      rewind: () => (sink.loadedBytes = 0),
+      rewind: () => {
+        sink.loadedBytes = 0;
+        hasher = this.#kernels.beginPassingHash(this.#end);
+      },
       append: (chunk) => {
         expectRoom(sink, chunk);
         if (!file.write(chunk, sink.loadedBytes)) throw new Error(this.#cache.trouble);
+        hasher.add(chunk);
         unfinished.storedBytes = sink.loadedBytes += chunk.length;
       },
     };
     try {
+      sink.rewind();
+      const storedBytes = Math.min(file.size, offer.size_bytes);
+      for (const step = new Uint8Array(Math.min(READ_STEP_BYTES, storedBytes)); sink.loadedBytes < storedBytes; ) {
+        const chunk = step.subarray(0, storedBytes - sink.loadedBytes);
+        file.read(chunk, sink.loadedBytes);
+        hasher.add(chunk);
+        sink.loadedBytes += chunk.length;
+        await sleep(0); // Calls go on meanwhile.
+      }
       await receive(`${origin}/${offer.hash}`, sink, this.#throttle, signal);
+      expectHash(hasher.finish(), offer);
     } catch (error) {
       if (error instanceof Damaged) {
         file.empty();
@@ -170,6 +184,10 @@ function expectRoom(sink, chunk) {
   if (sink.loadedBytes + chunk.length > sink.size_bytes) throw new Damaged("the slice is longer than granted");
 }
 
+function expectHash(found, { hash }) {
+  if (found !== hash) throw new Damaged("the slice does not match its hash");
+}
+
 /** One slice on its way in. */
 class Sink {
   #kernels;
@@ -196,7 +214,7 @@ class Sink {
         await sleep(0); // Calls go on meanwhile.
       }
       await fetchRest(this);
-      if (this.#hasher.finish(this.loadedBytes) !== this.hash) throw new Damaged("the slice does not match its hash");
+      expectHash(this.#hasher.finish(this.loadedBytes), this);
     } catch (error) {
       if (error instanceof Damaged) file.empty();
       throw error;
