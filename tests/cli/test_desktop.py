@@ -14,7 +14,7 @@ from shoal.cli.desktop.choices import Choices
 from shoal.cli.traffic_cap import FILE_NAME as CAP_NAME
 from shoal.cli.traffic_cap import keep_cap, kept_cap_bytes
 from shoal.errors import BadInput
-from shoal.worker import control
+from shoal.worker import control, login_service
 from shoal.worker.identity import CLUSTER_KEY_NAME, kept_cluster_key
 from tests.clusters import chat, chat_body, status_when
 
@@ -31,6 +31,54 @@ def test_the_key_of_a_link_is_kept_privately_and_for_that_cluster_alone(tmp_path
     assert (kept_cluster_key(tmp_path, None), kept_cap_bytes(tmp_path)) == ("secret", None)
     choices.save(tmp_path, msgspec.structs.replace(kept, link="https://other.example.org"))
     assert kept_cluster_key(tmp_path, None) is None
+
+
+def test_one_clusters_authority_is_not_trusted_for_the_next(tmp_path):
+    choices.save(tmp_path, Choices("https://shoal.example.org", "1MB", "50GB"))
+    (tmp_path / choices.CA_NAME).write_text("the first cluster's")
+    choices.save(tmp_path, Choices("https://other.example.org", "1MB", "50GB"))
+    assert not any(each.startswith("--ca") for each in choices.load(tmp_path).arguments(tmp_path))
+
+
+def test_an_authority_is_trusted_again_when_its_link_comes_back(tmp_path):
+    links, trusted = ["https://a.example:8600", "https://a.example:8601"], tmp_path / choices.CA_NAME
+    trusted.write_text(links[0])  # Before the first link, as the manual allows.
+    assert not choices.save(tmp_path, Choices(links[0], "1MB", "none"))
+    assert "If this link needs one" in choices.save(tmp_path, Choices(links[1], "1MB", "none"))
+    trusted.write_text(links[1])
+    for link in (links[1], *links, links[0]):
+        assert not choices.save(tmp_path, Choices(link, "1MB", "none"))
+        assert trusted.read_text() == link
+
+
+@pytest.fixture(params=["terminal", "service"])
+def another_lends(request, tmp_path, monkeypatch):
+    """From a folder in which the window has been used before. Gives who does."""
+    choices.save(tmp_path, Choices("http://127.0.0.1:1", "1MB", "50GB"))
+    monkeypatch.setattr(keeper, "spawn", lambda *words, **_: pytest.fail(f"it started {words}"))
+    if request.param == "terminal":
+        with control.folder_lock(tmp_path):
+            yield request.param
+        return
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
+    service = login_service.systemd(["shoal", f"--dir={tmp_path}"], {})
+    service.file.parent.mkdir(parents=True)
+    service.file.write_bytes(service.content)
+    yield request.param
+
+
+def test_choices_that_would_miss_the_worker_are_refused(tmp_path, another_lends):
+    before = choices.load(tmp_path)
+    with pytest.raises(BadInput, match=another_lends):
+        keeper.put_in_force(tmp_path, Choices("http://127.0.0.1:2", "2MB", "1GB"))
+    assert choices.load(tmp_path) == before
+
+
+def test_the_keeper_starts_no_second_worker_beside_it(tmp_path, another_lends):
+    ended = threading.Event()
+    ended.wait = lambda _: ended.set()
+    keeper.keep(tmp_path, ended)
+    assert ended.is_set()
 
 
 @pytest.mark.parametrize(
@@ -89,6 +137,7 @@ async def test_the_keeper_outlasts_a_crash_and_follows_new_choices(tmp_path, up)
         (worker,) = workers()
         worker.kill()
         assert await serving(10**9, worker) == device
+        assert not keeper.obstacle(folder)
         choices.save(folder, Choices(cluster.url, "500MB", "none"))
         assert await serving(500 * 10**6) == device
     finally:

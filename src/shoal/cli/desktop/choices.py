@@ -1,6 +1,8 @@
 """What a volunteer has chosen in the window. It is kept in the worker's folder."""
 
+import contextlib
 from pathlib import Path
+from urllib.parse import quote_plus, urlsplit
 
 import click
 import msgspec
@@ -48,8 +50,8 @@ def load(folder: Path) -> Choices | None:
         return None
 
 
-def save(folder: Path, typed: Choices) -> None:
-    """Bad ones change nothing. A link's key is kept apart, and is never shown to another cluster."""
+def save(folder: Path, typed: Choices) -> str:
+    """Bad ones change nothing. A key and a `ca.pem` hold for one link alone. Returns what the window adds."""
     if not typed.link:
         raise BadInput("paste the cluster's link first")
     make_folder(folder)
@@ -59,8 +61,21 @@ def save(folder: Path, typed: Choices) -> None:
         cap_bytes(typed.monthly_traffic)
     except click.BadParameter as error:
         raise BadInput(error.message) from None
+    note, trusted = "", folder / CA_NAME
     if (earlier := _saved(folder)) and earlier.link != url:
         (folder / CLUSTER_KEY_NAME).unlink(missing_ok=True)
+        with contextlib.suppress(FileNotFoundError):
+            aside = trusted.replace(_set_aside(folder, earlier.link))
+            note = f"{CA_NAME} is now {aside.name}. If this link needs one, put it in {folder}."
     keep_cap(folder, typed.monthly_traffic)
     write_whole(folder / FILE_NAME, msgspec.json.encode(msgspec.structs.replace(typed, link=url)))
     kept_cluster_key(folder, key)
+    if not trusted.exists() and (aside := _set_aside(folder, url)).exists():
+        aside.replace(trusted)
+        return ""
+    return note
+
+
+def _set_aside(folder: Path, url: str) -> Path:
+    """Where a link's `ca.pem` waits until that link is pasted again."""
+    return folder / f"ca-of-{quote_plus(urlsplit(url).netloc)}.pem"

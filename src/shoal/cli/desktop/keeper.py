@@ -14,9 +14,13 @@ from filelock import FileLock, Timeout
 
 from shoal.cli.desktop import choices
 from shoal.cli.traffic_cap import FILE_NAME as CAP_NAME
+from shoal.errors import BadInput
+from shoal.worker import control, login_service
 from shoal.worker.identity import CLUSTER_KEY_NAME
+from shoal.worker.upgrading import command_line
 
 LOG_NAME, LOCK_NAME = "worker.log", "keeper.lock"
+WORKER_LOCK_NAME = "kept-worker.lock"  # The keeper holds it while its own worker runs.
 LOG_BYTES = 1_000_000
 LOOK_S, RESTART_S = 0.5, 10.0
 OPTIONS = "-X", "utf8", "-P", "-m"
@@ -31,6 +35,40 @@ def spawn(*words: str, **options: Any) -> "subprocess.Popen[str]":
 def start(folder: Path) -> None:
     """A second keeper ends at once."""
     spawn("shoal.cli.desktop", f"--dir={folder}", "keep", start_new_session=True)
+
+
+def obstacle(folder: Path) -> str:
+    """Why the window's choices can't be in force. Another's worker has options that the window lacks."""
+    if login_service.uses(folder):
+        remove = command_line(sys.executable, "-m", "shoal", "worker", "--remove-service")
+        return (
+            f"A service lends from this folder, with its own options. To choose here instead, run: {remove}"
+        )
+    try:  # It looks twice, since the keeper's worker may start or end meanwhile.
+        if not _has_worker(folder) and control.is_running(folder) and not _has_worker(folder):
+            return (
+                "A terminal's worker lends from this folder, with its own options. To choose here, stop it."
+            )
+    except BadInput as error:
+        return str(error)
+    return ""
+
+
+def _has_worker(folder: Path) -> bool:
+    try:
+        with FileLock(folder / WORKER_LOCK_NAME, control.POLL_S):
+            return False
+    except Timeout:
+        return True
+
+
+def put_in_force(folder: Path, typed: choices.Choices) -> str:
+    """As `choices.save`, but refused if they would not reach the worker, whose cap and key they'd change."""
+    if why := obstacle(folder):
+        raise BadInput(why)
+    note = choices.save(folder, typed)
+    start(folder)
+    return note
 
 
 def last_words(folder: Path) -> str:
@@ -50,8 +88,9 @@ def keep(folder: Path, ended: threading.Event, restart_s: float = RESTART_S) -> 
         with contextlib.closing(log):
             while not ended.is_set():
                 stamps = _stamps(folder)
-                if chosen := choices.load(folder):
-                    _run_once(folder, chosen, stamps, log, ended)
+                if (chosen := choices.load(folder)) and not obstacle(folder):
+                    with FileLock(folder / WORKER_LOCK_NAME):
+                        _run_once(folder, chosen, stamps, log, ended)
                 if stamps == _stamps(folder):
                     ended.wait(restart_s)
 

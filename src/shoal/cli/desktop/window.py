@@ -19,15 +19,17 @@ QUESTIONS = "The cluster's link", "Memory and disk to lend", f"Most traffic a mo
 
 
 def describe(folder: Path) -> str:
-    if not choices.load(folder):
-        return "Paste the link that the cluster's operator gave you. Lending then starts at each login."
     try:
+        obstacle = keeper.obstacle(folder)
+        if not (obstacle or choices.load(folder)):
+            return "Paste the link that the cluster's operator gave you. Lending then starts at each login."
         status = control.ask(folder)
     except (BadInput, OSError) as error:
         return str(error)
     if not status:
-        return f"The worker is starting.\n{keeper.last_words(folder)}"
-    return "\n".join(f"{label}: {text}" for label, text in status_rows(status).items())
+        return obstacle or f"The worker is starting.\n{keeper.last_words(folder)}"
+    rows = (f"{label}: {text}" for label, text in status_rows(status).items())
+    return "\n".join([obstacle, *rows]).strip()
 
 
 class Window(ttk.Frame):
@@ -64,9 +66,8 @@ class Window(ttk.Frame):
 
     def _save(self) -> None:
         link, budget, cap = (answer.get().strip() for answer in self._answers)
-        choices.save(self._folder, choices.Choices(link, budget, cap, self._gpu.get()))
-        self._complaint.configure(text="")
-        keeper.start(self._folder)
+        note = keeper.put_in_force(self._folder, choices.Choices(link, budget, cap, self._gpu.get()))
+        self._complaint.configure(text=note)
 
     def _refresh(self, asked: "Future[str]") -> None:
         if asked.done():
