@@ -27,7 +27,6 @@ def lay_out(python: Path, wheel: Path, app: Path) -> None:
         for file in python.glob(pattern):
             shutil.copy(file, app)
     shutil.copy(ROOT / "LICENSE", app)
-    (app / "pythonw.exe").rename(app / "shoal-lender.exe")  # So its processes can be told from others.
     # With this file Python ignores PYTHONPATH and the user's other packages.
     (app / f"python{PYTHON.replace('.', '')}._pth").write_text("Lib\nDLLs\nLib/site-packages\n")
     libraries = app / "Lib/site-packages"

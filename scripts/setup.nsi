@@ -1,5 +1,6 @@
 ; Installs the worker for this user alone. Its identity and receipts are elsewhere, and are never touched.
 Target amd64-unicode
+!include LogicLib.nsh
 ManifestDPIAware true
 SetCompressor lzma
 Name "Shoal ${VERSION}"
@@ -14,18 +15,24 @@ AutoCloseWindow true
 UninstallText "This removes Shoal and its slices. Your identity, to which your credit belongs, stays in $APPDATA\shoal."
 
 !define WINDOWS "Software\Microsoft\Windows\CurrentVersion"
-!define PROGRAM "shoal-lender.exe"
-!define PYTHON '"$INSTDIR\${PROGRAM}"'
+!define PYTHON '"$INSTDIR\$Program"'
 !define DESKTOP "-m shoal.cli.desktop"
+
+; Its processes are ended by name, and an administrator can end anybody's. So each user's has its own name.
+Var Program
 
 ; The folder is emptied, so nobody may choose another.
 !macro FixFolder
     StrCpy $INSTDIR "$LOCALAPPDATA\Programs\Shoal"
+    FindFirst $0 $Program "$INSTDIR\shoal-lender*.exe" ; The user may have had another name then.
+    FindClose $0
 !macroend
 
 !macro EndProcesses
-    nsExec::Exec '"$SYSDIR\taskkill.exe" /F /IM ${PROGRAM}'
-    Sleep 1000
+    ${If} $Program != ""
+        nsExec::Exec '"$SYSDIR\taskkill.exe" /F /IM "$Program"'
+        Sleep 1000
+    ${EndIf}
 !macroend
 
 !macro RemoveProgram
@@ -47,12 +54,14 @@ Section
     !insertmacro RemoveProgram
     SetOutPath $INSTDIR
     File /r "${APP}/*"
+    ExpandEnvStrings $Program "shoal-lender-%USERNAME%.exe"
+    Rename "$INSTDIR\pythonw.exe" "$INSTDIR\$Program"
     WriteUninstaller "$INSTDIR\uninstall.exe"
     WriteRegStr HKCU "${WINDOWS}\Uninstall\Shoal" "DisplayName" "Shoal"
     WriteRegStr HKCU "${WINDOWS}\Uninstall\Shoal" "DisplayVersion" "${VERSION}"
     WriteRegStr HKCU "${WINDOWS}\Uninstall\Shoal" "UninstallString" '"$INSTDIR\uninstall.exe"'
     WriteRegStr HKCU "${WINDOWS}\Run" "Shoal" '${PYTHON} ${DESKTOP} keep'
-    CreateShortcut "$SMPROGRAMS\Shoal.lnk" "$INSTDIR\${PROGRAM}" "${DESKTOP}"
+    CreateShortcut "$SMPROGRAMS\Shoal.lnk" "$INSTDIR\$Program" "${DESKTOP}"
     IfSilent 0 +3
         Exec '${PYTHON} ${DESKTOP} keep'
         Return
