@@ -146,6 +146,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [Kernels for Windows and Arm, without either at hand](portability.md)
 - [Wheels and a Windows installer, built on Linux](no-toolchain.md)
 - [Any GPU, through `wgpu`, and never trusted](any-gpu.md)
+- [Giving a GPU back to its owner](giving-way.md)
 - [A known-answer test that catches small mistakes](known-answer-test.md)
 - [A worker that people leave on](resting.md)
 

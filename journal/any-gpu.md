@@ -43,9 +43,9 @@ Metal has no such setting. There, and on any GPU that is not discrete, the budge
 ## Why it is off by default
 
 Its speed is unknown. On the software GPU, a row of eight full-size experts took 108 ms, against 29 ms on one core, which says nothing of a real one.
-CuPy's experts stay until a gaming GPU has timed both. If one row of eight takes under 1.2 ms here, delete them, and make `auto` the default. `gpu_choice.race` gives that figure.
+CuPy's experts stay until a gaming GPU has timed both. If one row of eight takes under 1.2 ms here, delete them, and make `auto` the default. `benchmarks.worker.gpu` gives that figure.
 
-Not built: choosing among several GPUs, choosing again after the start, and giving way to a game before the GPU fails. If the free memory at the start is less than a slice, the worker says that its budget is too small, and does not take the CPU.
+Not built: choosing among several GPUs, and choosing again after the start. [Giving way to a game](giving-way.md) came later. If the free memory at the start is less than a slice, the worker says that its budget is too small, and does not take the CPU.
 
 ## Granite on failing cards
 

@@ -30,6 +30,7 @@ from shoal.worker.budget import fit_budget
 from shoal.worker.console import CurrentStderr, harmless_output
 from shoal.worker.control import folder_lock
 from shoal.worker.cpu import lower_priority
+from shoal.worker.giving_way import GivingWay, meter_for
 from shoal.worker.gpu_choice import choose_gpu
 from shoal.worker.hours import Hours
 from shoal.worker.identity import FILE_NAME, Identity, await_identity, kept_cluster_key, load_identity
@@ -123,7 +124,7 @@ def _find_identity(folder: Path, device_id: str | None, installs: bool) -> Ident
     default="low",
     show_default=True,
     envvar="SHOAL_PRIORITY",
-    help="Low lets this machine's other programs go first.",
+    help="Low lets this machine's other programs go first, on its GPU too.",
 )
 @click.option(
     "--hours", type=_hours, metavar="SPANS", help="Lend only then, by the local clock: 22-7,9:30-17."
@@ -210,6 +211,8 @@ def command(
     )  # Windows gives it a window.
     if is_typed() and not (daily_traffic or monthly_traffic or is_service or has_run(folder)):
         ask_for_cap(folder)
+    meter = meter_for(compute) if priority == "low" else None
+    giving_way = GivingWay(meter) if meter else None
     terms = Terms(
         urls=list(map(coordinator_url, urls)),
         folder=folder,
@@ -224,6 +227,7 @@ def command(
         hours=hours,
         cpu_percent=cpu_share,
         on_battery=on_battery,
+        giving_way=giving_way,
         ca=ca,
         fleet=fleet,
         cluster_key=kept_cluster_key(folder, next(filter(None, map(linked_key, urls)), None)),
@@ -236,7 +240,11 @@ def command(
             raise click.ClickException(f"It lends nothing yet, and keeps trying: {obstacle}")
         return
     try:
-        with harmless_output(), folder_lock(folder):
+        with (
+            harmless_output(),
+            folder_lock(folder),
+            giving_way.watching() if giving_way else contextlib.nullcontext(),
+        ):
             print(f"Device {identity.id}", file=sys.stderr)
             lending = asyncio.run(_lend(terms, identity, compute, priority))
     except Timeout:

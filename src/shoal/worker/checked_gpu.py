@@ -26,9 +26,14 @@ class CheckedGpu:
     """No call waits for a start or an upload. A thread of its own does those, when a call has wanted them."""
 
     def __init__(
-        self, cpu: Compute, name: str, room_bytes: int, monotonic: Callable[[], float] = time.monotonic
+        self,
+        cpu: Compute,
+        name: str,
+        room_bytes: int,
+        monotonic: Callable[[], float] = time.monotonic,
+        model_ids: tuple[int, int] = (0, 0),
     ) -> None:
-        self.room_bytes = room_bytes
+        self.room_bytes, self.model_ids = room_bytes, model_ids
         self.calls = 0  # That the present process has answered rightly.
         self._cpu, self._name, self._monotonic = cpu, name, monotonic
         self._secret = secrets.token_bytes(32)

@@ -33,6 +33,7 @@ def choose_gpu(cpu: Compute, budget_bytes: int, *, insists: bool) -> CheckedGpu 
     try:
         with contextlib.closing(GpuProcess()) as process:
             name, room_bytes = _try_out(process, cpu, budget_bytes, insists)
+            model_ids = process.model_ids()
     except GpuFailed as error:
         if insists:
             raise BadInput(f"there is no usable GPU: {error}") from None
@@ -40,7 +41,7 @@ def choose_gpu(cpu: Compute, budget_bytes: int, *, insists: bool) -> CheckedGpu 
         return None
     if room_bytes < budget_bytes:
         log.warning("Lending only %.0fMB, since %s has no more room.", room_bytes / 10**6, name)
-    return CheckedGpu(cpu, name, room_bytes)
+    return CheckedGpu(cpu, name, room_bytes, model_ids=model_ids)
 
 
 def _try_out(process: GpuProcess, cpu: Compute, budget_bytes: int, insists: bool) -> tuple[str, int]:

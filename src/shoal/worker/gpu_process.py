@@ -53,6 +53,10 @@ class GpuProcess:
         name, kind = self._ask(SETUP_DEADLINE_S, "describe")
         return name, kind
 
+    def model_ids(self) -> tuple[int, int]:
+        vendor_id, device_id = self._ask(SETUP_DEADLINE_S, "model_ids")
+        return vendor_id, device_id
+
     def room_bytes(self, wanted_bytes: int) -> int:
         return int(self._ask(SETUP_DEADLINE_S, "room_bytes", wanted_bytes))
 

@@ -24,6 +24,7 @@ from shoal.worker.core import Worker
 from shoal.worker.disk_cache import DiskCache
 from shoal.worker.display import Display
 from shoal.worker.downlink import Downlink
+from shoal.worker.giving_way import GivingWay
 from shoal.worker.hours import Hours
 from shoal.worker.identity import Identity
 from shoal.worker.machine import Machine, Uplink
@@ -60,6 +61,7 @@ class Terms:
     hours: Hours | None = None
     cpu_percent: float | None = None  # Of all cores together.
     on_battery: bool = False
+    giving_way: GivingWay | None = None
     ca: Path | None = None
     cluster_key: str | None = None  # For a private cluster that is not its owner's own, on this machine.
     fleet: str | None = None  # In place of the one that the cluster offers.
@@ -85,7 +87,9 @@ class Lending:
         memory.name = memory.name if terms.name is None else terms.name
         memory.owner = memory.owner if terms.owner is None else terms.owner
         self._traffic = Traffic(memory, terms.caps)
-        self._rest = Rest(self._traffic, terms.hours, on_battery=terms.on_battery)
+        self._rest = Rest(
+            self._traffic, terms.hours, on_battery=terms.on_battery, giving_way=terms.giving_way
+        )
         self._rest.pause(control.read_pause(terms.folder))
         uplink = self._uplink = Uplink(terms.up_bytes_per_s, self._count)
         downlink = self._downlink = Downlink(terms.down_bytes_per_s, self._count)

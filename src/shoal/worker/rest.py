@@ -1,4 +1,4 @@
-"""When the owner wants the device to rest: in a pause, past a cap, outside its hours, and on battery."""
+"""When the owner wants the device to rest: in a pause, past a cap, off hours, on battery, and for a game."""
 
 import asyncio
 import contextlib
@@ -10,6 +10,7 @@ from pathlib import Path
 
 import psutil
 
+from shoal.worker.giving_way import GivingWay
 from shoal.worker.hours import Hours
 from shoal.worker.traffic import Traffic
 
@@ -49,9 +50,17 @@ def describe_pause(until: float) -> str:
 
 
 class Rest:
-    def __init__(self, traffic: Traffic, hours: Hours | None = None, *, on_battery: bool) -> None:
+    def __init__(
+        self,
+        traffic: Traffic,
+        hours: Hours | None = None,
+        *,
+        on_battery: bool,
+        giving_way: GivingWay | None = None,
+    ) -> None:
         self.paused_until = 0.0  # In Unix time.
         self._traffic, self._hours, self._on_battery = traffic, hours, on_battery
+        self._giving_way = giving_way
         self._stirred = asyncio.Event()
         self._is_count_saved = True
 
@@ -85,6 +94,8 @@ class Rest:
             return "it can't save its count of traffic; it goes on when its disk has room"
         if self._hours and now not in self._hours:
             return f"outside its hours; it goes on at {self._hours.next_start(now)}"
+        if self._giving_way and self._giving_way.is_due:
+            return "another program needs the GPU; it goes on two minutes after that is done"
         return "on battery; it goes on when plugged in" if not self._on_battery and is_on_battery() else ""
 
     async def other_reason(self, known: str) -> str:

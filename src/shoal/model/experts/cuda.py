@@ -136,6 +136,10 @@ _gpu = functools.cache(_Gpu)
 _turn = threading.Lock()
 
 
+def pci_address() -> str:
+    return str(cupy.cuda.Device().pci_bus_id)
+
+
 def room_bytes() -> int:
     """How much the GPU can hold of slices."""
     try:

@@ -84,6 +84,10 @@ class Gpu:
         """Its name, and its kind: DiscreteGPU, IntegratedGPU, CPU or Unknown."""
         return self._info["device"], self._info["adapter_type"]
 
+    def model_ids(self) -> tuple[int, int]:
+        """Its maker's and its model's numbers on the PCI bus."""
+        return self._info["vendor_id"], self._info["device_id"]
+
     def room_bytes(self, wanted_bytes: int) -> int:
         """How much of that it can hold now. WebGPU doesn't tell, so this allocates until it is refused."""
         taken: list[Any] = []
