@@ -61,3 +61,6 @@ Neither way reaches a mean of 5 ms at 100,000 rows a second. So batches keep one
 - **A negative `layer_devices_ms`.** The way to the devices is a mean over all calls of the whole run. In one run the ramp's prompts overloaded the dispatchers, so a frame waited 11.6 ms over the whole run and 6.1 in the timed part. The way came out as 18 ms, of a reply's 21.6.
   A device can't tell replies' calls from others, so no better mean is to be had. Such a split is now left out.
 - **The hash only added up a row's words,** so sums in the wrong order passed the audit. Each word now has its own factor.
+- **The audit missed a flipped bit of KV** in 8 of 10 tries, since a row reads two bytes of keys at each of two earlier positions. Reading all of them would cost the CPU time that is to be measured.
+  But a real card reads a host's page only when it copies it. So an entry's keys now follow from its scales, and the card checks each page that it copies, once at each depth. It then saw 10 of 10.
+  The check goes by depth because a prompt's next chunk starts before the last has written its deeper layers.

@@ -18,6 +18,7 @@ from shoal.lab.fields import BENCH_FIELDS
 
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
 SMOKE = SCENARIOS / "smoke.toml"
+TINY = Path(__file__).with_name("real-bytes-tiny.toml")
 WARM_UP_S = 40
 
 
@@ -120,6 +121,28 @@ def test_parts_merge_and_only_its_own_record_excuses_a_restarted_coordinator(sta
     assert (report["missed_deadlines"], report["deadlines_excused"]) == (cut, 0)
     assert report["faults"][0].startswith("unreachable c0")
     assert report["pieces_per_core_s"] is None
+
+
+@pytest.mark.cluster
+def test_parts_send_real_bytes_and_trust_each_other_by_their_secret(start, tmp_path):
+    scenario, hosts = tmp_path / "scenario.toml", tmp_path / "hosts.toml"
+    scenario.write_text(
+        f'extends = "{TINY}"\nduration_s = 30\n[expect.max]\n[expect.min]\ntokens_checked = 1'
+    )
+    hosts.write_text(
+        'coordinators = ["127.0.0.1"]\nfleets = ["127.0.0.2", "127.0.0.1"]\n'
+        f'cores = 2\nport = {reserve_ports(32)}\nsecret = "{new_secret()}"'
+    )
+    shared = scenario, "--hosts", hosts, "--start-at", time.time() + WARM_UP_S, "--out", tmp_path / "out"
+    assert "2 `fleets`" in finish(start(*shared, "--part", "fleet:0/3"), 2)
+    parts = "coordinator:0", "fleet:0/2", "fleet:1/2", "clients:0/1"
+    _, *others = (start(*shared, "--part", part) for part in parts)
+    for part in others:
+        finish(part)
+    finish(start(scenario, "--merge", tmp_path / "out", "--out", tmp_path))
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["beside_share"] is not None
+    assert "https://" in next(tmp_path.rglob("c0.log")).read_text()
 
 
 @pytest.mark.parametrize(

@@ -18,6 +18,7 @@ from shoal.model.toy import make_toy
 from shoal.model.toy_trunk import DEEPSEEK_V3
 from shoal.model.trunk.arena import HEAD, ORDER, Arena
 from shoal.model.trunk.client import TrunkClient, pages_in
+from shoal.model.trunk.kv_cache import PAGE_TOKENS
 from tests.engine.fleet import Fleet, Pair
 from tests.promises.toys import HIDDEN, Reply
 
@@ -70,6 +71,35 @@ def test_the_audit_sees_a_damaged_cache(model, fleet_of):
     fleet.trunk.arena.pages[0] ^= 1
     fleet.run_until(lambda: reply.done)
     with pytest.raises(AssertionError):
+        reply.assert_exact()
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_the_audit_sees_one_flipped_bit_in_a_page_that_is_copied_to_the_card(model, fleet_of, seed):
+    fleet, rng = fleet_of(), np.random.default_rng(seed)
+    reply = fleet.start(Reply(range(100), max_tokens=20, model=model))
+    fleet.run_until(lambda: reply.tokens)
+    arena, shape, width = fleet.trunk.arena, model.manifest.architecture, HashedTrunk.of(model, 0).key_width
+    depths = arena.pages[0].view(np.uint8).reshape(-1, PAGE_TOKENS * (width + 8))
+    keys, scales = np.split(depths[rng.integers(shape.dense_layers + shape.layers)], [PAGE_TOKENS * width])
+    damaged = scales if seed % 2 else keys
+    damaged[rng.integers(len(damaged))] ^= 1 << int(rng.integers(8))
+    arena.stamps[0] += 1000
+    fleet.run_until(lambda: reply.done)
+    with pytest.raises(AssertionError):
+        reply.assert_exact()
+
+
+def test_whole_pages_that_are_copied_again_at_any_moment_change_no_reply(model, fleet_of):
+    fleet = fleet_of(lies=0.05)
+    replies = [fleet.start(Reply(range(at, at + 200), max_tokens=20, model=model)) for at in range(3)]
+
+    def has_finished():
+        fleet.trunk.arena.stamps[:] += 1000
+        return all(reply.done for reply in replies)
+
+    fleet.run_until(has_finished)
+    for reply in replies:
         reply.assert_exact()
 
 

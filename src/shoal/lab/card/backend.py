@@ -4,6 +4,7 @@ import threading
 from time import monotonic, sleep, thread_time
 
 import numpy as np
+from numpy.typing import NDArray
 
 from shoal.lab import _kernels
 from shoal.lab.card.figures import BATCHES, CHARGED, COUNTERS, CPU, LATE, UPLOADS
@@ -13,6 +14,8 @@ from shoal.lab.scenario import Card
 from shoal.model.trunk.arena import FIELDS, STAGE, Arena, each_order
 from shoal.model.trunk.gpu.held_pages import HeldPages
 from shoal.model.trunk.gpu.shapes import MAX_ROWS, pages_that_fit
+
+UNCHECKED = 1  # As in native/card.c.
 
 
 class EmulatedCard:
@@ -27,16 +30,18 @@ class EmulatedCard:
         self._trunk = *sizes, trunk.easy_below, trunk.scale, *(table.data for table in tables)
         self._times, self._held = Times(shape, card), HeldPages(self.most_pages)
         self._views: dict[int, tuple[memoryview, ...]] = {}
+        self._depth, self._copies = shape.cached_layers, dict[int, NDArray[np.uint8]]()
         self._lock, self._free_at, self._busy_s = threading.Lock(), 0.0, 0.0
 
     def attach(self, number: int, arena: Arena) -> None:
         rows = arena.tokens, arena.tables, arena.hidden, arena.expert_output, arena.routed
-        parts = *rows, arena.pages, arena.logits, np.zeros((len(arena.tokens), 2), np.uint64)
+        copies = self._copies[number] = np.zeros((len(arena.pages), self._depth), np.uint8)
+        parts = *rows, arena.pages, arena.logits, np.zeros((len(arena.tokens), 2), np.uint64), copies
         self._views[number] = tuple(part.data for part in parts)
         self._held.attach(number, arena)
 
     def detach(self, number: int) -> None:
-        del self._views[number]
+        del self._views[number], self._copies[number]
         self._held.detach(number)
 
     def busy_s(self) -> float:
@@ -63,4 +68,7 @@ class EmulatedCard:
         """A pass's pages are looked for once, at its start."""
         firsts = (order for order in each_order(orders) if not order.stage)
         last_rows = [order._replace(position=order.position + order.rows - 1) for order in firsts]
-        return len(self._held.find(np.array(last_rows)).uploads)
+        uploads = self._held.find(np.array(last_rows)).uploads
+        for upload in uploads:
+            self._copies[upload.arena][upload.page] = UNCHECKED
+        return len(uploads)

@@ -6,7 +6,8 @@ logits, all from tables with a real trunk's distributions.
 
 The share `acceptance` of the logits follow from the token and the position alone. Those are the ones that
 the multi-token module guesses. The last logit always has the state, so a reply's digest shows any mistake
-in what the state took in. Of the KV, that is only a sample.
+in what the state took in. Of the KV, that is only a sample. But an entry's keys follow from its scales, so
+the card checks every byte of a page that is copied to it, and a damaged one changes the state.
 """
 
 from collections.abc import Sequence
@@ -63,7 +64,7 @@ class HashedTrunk:
     def attend(self, cache: KVCache, states: States, first: int, layer: int) -> States:
         at = np.arange(first, first + len(states), dtype=np.uint64)
         for depth in depths_of(self.shape, layer):
-            keys = _windows(self.values, states, self.key_width)[:, None]
+            keys = _windows(self.values, _mix(states >> 16), self.key_width)[:, None]
             scales = np.stack([states >> 40, states >> 16 & 0xFFFFFF], axis=1).astype(np.float32)
             cache.write(depth, first, Entries(keys, keys[..., :0], scales[:, None]))
             seen = cache.read(depth, first + len(states))

@@ -2,10 +2,12 @@
  * Only the lab runs this, on its own engines' orders, so their numbers are not checked. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include <math.h>
 #include <stdint.h>
 #include <string.h>
 
 enum { WINDOWS = 1 << 20, PICKS = 1 << 12, PAGE = 64, PANEL = 16, PICK_BYTES = 6, NEVER = -1000 };
+enum { WHOLE, UNCHECKED, DAMAGED }; /* A copy of a page, at one depth. */
 enum { FOLLOW_ITSELF = -4, DRAFT_HEAD, FOLLOW_MODEL, HEAD };
 
 typedef struct {
@@ -18,7 +20,7 @@ typedef struct {
 } Rows;
 
 typedef struct {
-    Rows tokens, tables, hidden, expert_output, routed, pages, logits, states;
+    Rows tokens, tables, hidden, expert_output, routed, pages, logits, states, copies;
 } Arena;
 
 typedef struct {
@@ -63,10 +65,46 @@ static Entry entry_at(const Trunk *trunk, const Arena *arena, const Order *order
     return (Entry){pairs, (float *)(stretch + PAGE * width) + at};
 }
 
+static const char *keys_of(const Trunk *trunk, uint64_t state) {
+    return row_of(trunk->values, mix(state >> 16) % WINDOWS);
+}
+
+static int is_whole(const Trunk *trunk, Entry entry) {
+    uint64_t state = 0;
+    for (int i = 0; i < 2; i++) {
+        const float scale = entry.scales[i * PAGE];
+        if (signbit(scale) || !(scale < 1 << 24) || scale != (float)(uint32_t)scale) return 0;
+        state = state << 24 | (uint32_t)scale;
+    }
+    const char *keys = keys_of(trunk, state << 16);
+    int differs = 0;
+    for (int i = 0; i < trunk->key_width / 2; i++) differs |= memcmp(entry.pairs + i * PANEL, keys + 2 * i, 2);
+    return !differs;
+}
+
+/* Of the pages before an order, at the depths that it reads. It checks each new copy once. */
+static uint64_t count_damaged(const Trunk *trunk, const Arena *arena, const Order *order) {
+    const int32_t *table = row_of(arena->tables, order->first);
+    const int last = trunk->dense_layers + order->stage;
+    uint64_t damaged = 0;
+    for (int first = 0; order->stage >= 0 && first < order->position; first += PAGE)
+        for (int depth = order->stage ? last : 0; depth <= last; depth++) {
+            uint8_t *copy = (uint8_t *)row_of(arena->copies, table[first / PAGE]) + depth;
+            if (*copy == UNCHECKED) {
+                int whole = 1;
+                for (int at = first; whole && at < first + PAGE && at < order->position; at++)
+                    whole = is_whole(trunk, entry_at(trunk, arena, order, depth, at));
+                *copy = whole ? WHOLE : DAMAGED;
+            }
+            damaged += *copy == DAMAGED;
+        }
+    return damaged;
+}
+
 static uint64_t attend(const Trunk *trunk, const Arena *arena, const Order *order, int depth, int position,
                        uint64_t state) {
     const Entry own = entry_at(trunk, arena, order, depth, position);
-    const char *keys = row_of(trunk->values, state % WINDOWS);
+    const char *keys = keys_of(trunk, state);
     for (int i = 0; i < trunk->key_width / 2; i++) memcpy(own.pairs + i * PANEL, keys + 2 * i, 2);
     own.scales[0] = (float)(state >> 40);
     own.scales[PAGE] = (float)(state >> 16 & 0xFFFFFF);
@@ -95,11 +133,11 @@ static void score(const Trunk *trunk, float *logits, uint64_t key, uint64_t stat
     logits[trunk->vocab - 1] = NEVER - (float)(state >> 20 & 0x7FFFFF);
 }
 
-static void move_row(const Trunk *trunk, const Arena *arena, const Order *order, int row) {
+static void move_row(const Trunk *trunk, const Arena *arena, const Order *order, int row, uint64_t damaged) {
     const int slot = order->slot + row, position = order->position + row, stage = order->stage;
     uint64_t *states = row_of(arena->states, slot), *hidden = row_of(arena->hidden, slot); /* Now, first. */
     if (!stage) states[0] = states[1] = embed(arena, slot, position);
-    uint64_t state = stage ? add_experts(trunk, arena, slot, states[0]) : states[0];
+    uint64_t state = damaged + (stage ? add_experts(trunk, arena, slot, states[0]) : states[0]);
     if (stage >= 0) {
         const int last = trunk->dense_layers + stage;
         for (int depth = stage ? last : 0; depth <= last; depth++)
@@ -125,8 +163,8 @@ static int as_rows(PyObject *view, void *rows) {
 }
 
 static int as_arena(PyObject *views, Arena *a) {
-    Rows *parts[] = {&a->tokens, &a->tables, &a->hidden, &a->expert_output,
-                     &a->routed, &a->pages,  &a->logits, &a->states};
+    Rows *parts[] = {&a->tokens, &a->tables, &a->hidden, &a->expert_output, &a->routed,
+                     &a->pages,  &a->logits, &a->states, &a->copies};
     const Py_ssize_t count = sizeof parts / sizeof *parts;
     if (!views || !PyTuple_Check(views) || PyTuple_GET_SIZE(views) != count) return PyErr_BadArgument();
     for (Py_ssize_t i = 0; i < count; i++)
@@ -153,8 +191,10 @@ PyObject *run_card(PyObject *Py_UNUSED(module), PyObject *args) {
     }
     if (!PyErr_Occurred()) {
         PyThreadState *saved = PyEval_SaveThread();
-        for (size_t i = 0; i < count; i++)
-            for (int row = 0; row < orders[i].rows; row++) move_row(&t, arenas + i, orders + i, row);
+        for (size_t i = 0; i < count; i++) {
+            const uint64_t damaged = count_damaged(&t, arenas + i, orders + i);
+            for (int row = 0; row < orders[i].rows; row++) move_row(&t, arenas + i, orders + i, row, damaged);
+        }
         PyEval_RestoreThread(saved);
     }
     PyMem_Free(arenas);
