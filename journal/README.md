@@ -196,7 +196,6 @@ Throwaway code that decided something before the product was built. Only its fin
 
 ## Checks, tests and documents
 
-- [Emulated devices beside their dispatchers](devices-beside-dispatchers.md)
 - [Bugs](bugs/README.md), by area: how each was found, its cause and its fix
 - [Real machines](real-machines.md)
 - [The black-box check, with a greedy account](bystanders.md), and [with a herd and true errors](surges.md)
@@ -214,6 +213,7 @@ Throwaway code that decided something before the product was built. Only its fin
 - [What the emulator costs](emulator.md)
 - [Real bytes as the benchmark](real-bytes-benchmark.md)
 - [A cheaper emulator of real bytes](cheaper-real-bytes.md)
+- [Emulated devices beside their dispatchers](devices-beside-dispatchers.md)
 - [Packages with one job, and the field's words](names.md): what older pages call door, lane, job, mark, tally and shelf
 - [Making the docs a manual](manual.md), and [where they contradicted each other](contradictions.md)
 

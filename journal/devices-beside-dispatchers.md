@@ -27,3 +27,24 @@ An assignment lists its dispatchers in sorted order, so the primary comes from `
 
 - Devices and their coordinator share cores.
 - A power cut would take a machine's devices and their records, so the victim must have none. Its layers then pay for the tunnel, as do all layers after a failover.
+
+## On one machine
+
+Three coordinators, each with a fleet part in its own network namespace, shared three cores of a crowded VM. The kernel had no `netem`, so the cables had no delay, and these runs show where the packets go and not what that gains.
+The scenario was three layers of `fifth.toml`, with 646 devices and 20 chats for 30 s, once each way.
+
+| | `beside_share` | Packets between the namespaces, warm-up and store included | A layer, ms |
+| --- | --- | --- | --- |
+| Without `fleets` | | 373,000 | 14.8 |
+| With | 0.9999 | 261,000 | 15.9 |
+
+With TLS, folded experts and 0.3.1's coordinators, `beside_share` was 0.9998. With two cells to a layer it was 0.92, probably because two cells of one layer had the same two dispatchers, so that an assignment did not say which was meant.
+`placement.repair` gives no such pair in seven layouts of 30 to 240 coordinators.
+
+## Real bytes in parts
+
+- Each part derives the authority's key from the run's secret, so no file is copied.
+- At 60 layers the model takes 30 core-seconds and 0.62 GB, and a coordinator's check keys 27 s and 1.4 GB. A coordinator's part makes both before it starts, since its origin can't make keys of folded slices.
+- An oracle takes 160 µs for a prompt's row and 500 for a reply's, and about 1 GB. It reads each chat's system prompt anew, so drafts begin late in a crowd.
+- The sizing in `scenarios/README.md` takes 750 µs a row for dispatch, 950 for the emulator, 450 for the engine and 250 for the oracle.
+- Every clients part used to probe every front twice a second, and one part read one coordinator's metrics a second. Neither would do for hundreds of machines.

@@ -27,3 +27,11 @@ On seeds 5, 6 and 7 of `smoke.toml`, on three cores, it was 0, 0 and 0.19 ms bef
 **Test.** `test_slow_calls_change_no_way_to_the_devices_whenever_they_come` wants the exact time. It replaces the expected failure, which wanted any time above 0 from totals of the timed part.
 
 **Cost.** This one figure includes the ramp, where the load is lower, so in a crowded run it may read a little short. A bench lasts until at least 5 s after its timed part.
+
+## The warm-up's ticks
+
+**How it showed.** In three of three runs in parts at toy width, the way to the devices was null, and with it `layer_devices_ms`. Both sides had counted the same calls, to within one.
+
+**Cause.** The tick that is taken off was a mean over all frames since the start. It was 5 to 14 ms, against 0.5 to 1.3 in the timed part, so some frames of the warm-up had waited long.
+
+**Fix.** That tick counts from the ramp on. The test is `test_frames_that_waited_in_the_warm_up_change_no_way_to_the_devices`.

@@ -88,6 +88,14 @@ def test_slow_calls_change_no_way_to_the_devices_whenever_they_come(at_s):
     assert sum(fields[part] for part in FIELDS[1:]) == pytest.approx(fields["layer_ms"])
 
 
+def test_frames_that_waited_in_the_warm_up_change_no_way_to_the_devices():
+    dispatcher = readings("c0/dispatcher-0", DISPATCHER)
+    for reading in dispatcher:
+        reading.totals["frame_seconds_total"] += 200
+    fields = layer_fields(readings("c0/engine-0", ENGINE) + dispatcher, EMULATED, 10, ramp_s=2)
+    assert fields["layer_parts_ms"]["to_devices"] == pytest.approx(3)
+
+
 @pytest.mark.parametrize("call_s", [0.05, 0.02])
 def test_a_way_that_no_reply_can_have_taken_is_not_shown_as_measured(call_s):
     both = readings("c0/engine-0", ENGINE) + readings("c0/dispatcher-0", DISPATCHER)

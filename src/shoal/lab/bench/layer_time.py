@@ -26,14 +26,16 @@ Totals = dict[str, float]
 
 
 def layer_fields(
-    readings: Sequence[Counters], emulated: EmulatedCalls | None, duration_s: float
+    readings: Sequence[Counters], emulated: EmulatedCalls | None, duration_s: float, ramp_s: float = 0.0
 ) -> dict[str, Any]:
     grown, whole = growth(readings, duration_s)
     if not (emulated and grown.keys() >= COUNTERS and all(grown[count] for count in MEANS.values())):
         return dict.fromkeys([*FIELDS, "layer_parts_ms"])
     away, in_engine, at_dispatcher, queued, _, tick = _means_ms(grown)
     # Only the whole run has the same calls on both sides. A few slow ones would outweigh a short way.
-    *_, call, any_tick = _means_ms(whole)
+    *_, call, _ = _means_ms(whole)
+    # The warm-up has few calls, and many greetings that wait for keys to load.
+    *_, any_tick = _means_ms(growth(readings, duration_s, -ramp_s)[0])
     to_devices = call - any_tick - 1000 * emulated.call_s
     to_dispatchers, lag = away - at_dispatcher - tick, 1000 * emulated.lag_s
     at_devices = at_dispatcher - queued - tick - to_devices - lag
@@ -60,14 +62,14 @@ def _means_ms(totals: Totals) -> list[float]:
     return [1000 * totals[seconds] / totals[count] for seconds, count in MEANS.items()]
 
 
-def growth(readings: Sequence[Counters], duration_s: float) -> tuple[Totals, Totals]:
-    """Of each counter over all processes, in the timed part and in all. A restarted one counts from 0."""
+def growth(readings: Sequence[Counters], until_s: float, from_s: float = 0.0) -> tuple[Totals, Totals]:
+    """Of each counter over all processes, in that span and in all. A restarted one counts from 0."""
     grown: Totals = defaultdict(float)
     whole: Totals = defaultdict(float)
     latest: dict[str, Counters] = {}
     for reading in sorted(readings, key=lambda each: each.at_s):
         before, latest[reading.process] = latest.get(reading.process, reading), reading
-        timed_s = min(reading.at_s, duration_s) - max(before.at_s, 0)
+        timed_s = min(reading.at_s, until_s) - max(before.at_s, from_s)
         steps = {name: total - before.totals.get(name, 0) for name, total in reading.totals.items()}
         is_new = before is reading or min(steps.values()) < 0
         for name, step in steps.items():

@@ -51,7 +51,7 @@ def merge(scenario: Scenario, folders: Sequence[Path]) -> Merged:
     fleet = fleet_fields(scenario, folders, serving_spans(only(Sighting, entries), clients[0].slices))
     usage = usage_fields(scenario, only(Usage, entries), fleet["pieces_used"])
     series = fleet.pop("series") | usage.pop("series")
-    layer = layer_fields(only(Counters, entries), fleet.pop("sum_calls"), duration_s)
+    layer = layer_fields(only(Counters, entries), fleet.pop("sum_calls"), duration_s, scenario.ramp_s)
     grown, _ = growth(only(Counters, entries), duration_s)
     timed_faults = [fault for fault in faults if fault.do != "copy_disk"]
     before = [each.settled for each in only(Sighting, entries) if each.at_s < -scenario.ramp_s]

@@ -64,7 +64,7 @@ class HashedTrunk:
     def attend(self, cache: KVCache, states: States, first: int, layer: int) -> States:
         at = np.arange(first, first + len(states), dtype=np.uint64)
         for depth in depths_of(self.shape, layer):
-            keys = _windows(self.values, _mix(states >> 16), self.key_width)[:, None]
+            keys = _windows(self.values, _mix(states >> np.uint64(16)), self.key_width)[:, None]
             scales = np.stack([states >> 40, states >> 16 & 0xFFFFFF], axis=1).astype(np.float32)
             cache.write(depth, first, Entries(keys, keys[..., :0], scales[:, None]))
             seen = cache.read(depth, first + len(states))
