@@ -54,7 +54,9 @@ Section
     !insertmacro RemoveProgram
     SetOutPath $INSTDIR
     File /r "${APP}/*"
-    ExpandEnvStrings $Program "shoal-lender-%USERNAME%.exe"
+    UserInfo::GetName
+    Pop $0
+    StrCpy $Program "shoal-lender-$0.exe"
     Rename "$INSTDIR\pythonw.exe" "$INSTDIR\$Program"
     WriteUninstaller "$INSTDIR\uninstall.exe"
     WriteRegStr HKCU "${WINDOWS}\Uninstall\Shoal" "DisplayName" "Shoal"
