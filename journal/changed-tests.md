@@ -813,3 +813,11 @@ A model that had written none of these changes read their diffs from 18a6d7b1. I
 `test_a_busy_dispatcher[compact]` failed in a full run on a quiet machine, and again alone. The status was right: at 13,000 tokens a second the engine was 92% busy, and the dispatcher 79%. So the test no longer made the bottleneck that it names.
 We did not find out how much of that is a cheaper dispatcher, and how much a dearer engine. Its experts are now 128 wide, in place of 16, so that checks cost more. The assertion and its limits are the same.
 Held for 56 of 60 samples, the dispatcher was then 91 and 96% busy, against the engine's 80 and 61. Nobody else has read this change.
+
+## 0.4.0: lurkers in the black-box check
+
+A model that had not written the change read it, and the counts of [two runs with it and two without](margins-of-the-checks.md#a-check-that-had-no-case).
+
+| Test | As strict? |
+| --- | --- |
+| `test_local[compact]`: three lurkers join the fleet | Yes. They are added to all earlier devices, and the ring, the faults, the seed and the judge are unchanged. `compact: colluding` asks what it did: that a compact proof which is flawless for other weights is called wrong. A lone lurker can now supply its case, but it never required that the ring's false sums were in the same row. The creditor and the shirker have other numbers, and so other draws |
