@@ -48,3 +48,13 @@ With TLS, folded experts and 0.3.1's coordinators, `beside_share` was 0.9998. Wi
 - An oracle takes 160 µs for a prompt's row and 500 for a reply's, and about 1 GB. It reads each chat's system prompt anew, so drafts begin late in a crowd.
 - The sizing in `scenarios/README.md` takes 750 µs a row for dispatch, 950 for the emulator, 450 for the engine and 250 for the oracle.
 - Every clients part used to probe every front twice a second, and one part read one coordinator's metrics a second. Neither would do for hundreds of machines.
+
+## At full size
+
+In one run on 60 VMs of 8 cores, with real chats and drafts at toy width, 39,323 moves were made and all 40,000 devices were in the records. Each of the 180 processes ended with about 222.
+
+**`beside_share` was only 0.74.** I had expected nearly 1. On the 24 machines that I looked at, all but about 1% of the rest went to the cell's standby. The map had not changed: 97 of 120 dispatchers said at times that they were starved, so engines turned to their standbys.
+The VMs were 37% idle, yet a dispatcher waited for a core for 0.17 of the time on average. Its neighbours were eight carriers, the tunnel, and three processes of devices that took 1.1 cores, and the worst VM had 47% of its time stolen.
+How much of that starvation the devices caused was not measured.
+
+Of a layer's 52.8 ms, the way to the devices still took 6.5, and that to the dispatchers 5.5. No run of the same size without `fleets` says what the move gained.
