@@ -89,10 +89,13 @@ static PyObject *deal_queues(const Plan *p, Queue *queues, double standing_share
     for (Size prover = 0; calls && open && prover < l->holder_count; prover++) {
         const Size holder = l->provers[prover];
         const double growth = is_short(p, holder) || SEAT(next_door, holder) ? 1 : l->proof_growth;
-        if (isinf(SEAT(handicap_s, holder)) || queue_s(p, holder) >= growth * batch_s(p, holder) / 2) continue;
+        const double piece_s = later(SEAT(proof_s, holder), SEAT(expert_s, holder));
+        /* One whole batch keeps it busy. Each further one would only delay a check. */
+        const double longest_s = sooner(growth * batch_s(p, holder) / 2, l->most_proofs * piece_s);
+        if (isinf(SEAT(handicap_s, holder)) || queue_s(p, holder) >= longest_s) continue;
         if (p->t->proof_room[SEAT(carrier, holder)] <= 0) continue;
         const Size found = find_offers(p, queues, prover, standing_share, offers);
-        const double fit = batch_s(p, holder) / later(SEAT(proof_s, holder), SEAT(expert_s, holder));
+        const double fit = batch_s(p, holder) / piece_s;
         const Size size = (Size)fmin(later(fit + 0.5, 1), (double)l->most_proofs);
         const Size most = (Size)fmin(later(growth * fit + 0.5, 1), (double)l->most_proofs);
         Size offered = 0;
