@@ -5,6 +5,7 @@
         --rules '{"most_drafts": 2}'
 
 Sets of rules take turns within one run, so they meet the same fleet. The start of each turn is left out.
+A set's key "dispatcher" has rules for those.
 A token is late if it left as soon as it was checked. Otherwise the release buffer chose its gap.
 """
 
@@ -33,14 +34,18 @@ NEAR_S = 0.5  # A client's first and last token come so soon after an engine's, 
 def play(options, folder):
     lines = [f'extends = "{options.scenario.resolve()}"', *options.line]
     (folder / "scenario.toml").write_text("\n".join(lines))
+    sets = options.rules or [{}]
     plan = {
         "turn_s": options.turn_s,
-        "rules": options.rules or [{}],
+        "dispatch_rules": [rules.pop("dispatcher", {}) for rules in sets],
+        "rules": sets,
         "wall_s": time.time() - time.monotonic(),
     }
     (folder / "plan.json").write_text(json.dumps(plan))
     command = [sys.executable, "-m", "shoal", "bench", folder / "scenario.toml", "--out", folder / "out"]
     command += ["--set", "modules.engine=benchmarks.engine.traced_engine", *options.more]
+    if any(plan["dispatch_rules"]):
+        command += ["--set", "modules.dispatcher=benchmarks.engine.varied_dispatcher"]
     variables = os.environ | {"TRACES": str(folder), "PYTHONPATH": str(Path(__file__).parents[2])}
     return subprocess.run(command, env=variables, stdout=subprocess.DEVNULL).returncode
 
@@ -182,6 +187,10 @@ def report(folder):
             accounts(own),
             f"best {1000 * best_p99_s(pairs, part, part_of, decode_s.sum() / tokens.sum()):.0f}",
         )
+    if strains := [np.loadtxt(path, ndmin=2).reshape(-1, 3) for path in folder.glob("*.strains")]:
+        times_s, *levels = np.concatenate(strains).T
+        means = (np.mean(levels, 1, where=part_of(times_s) == part) for part in range(len(plan["rules"])))
+        print("sharing/strain", *(f"{sharing:.2f}/{strain:.2f}" for sharing, strain in means))
     if len(plan["rules"]) == 1:
         print(*course(gaps, decodes, np.arange(zero_s, zero_s + seconds, COURSE_S)))
 

@@ -30,6 +30,11 @@ class Trace(msgspec.Struct):
     decodes: list[tuple[float, float, int, int]] = []  # Each one's end, time, drafts and tokens.
 
 
+def read_plan():
+    folder = Path(os.environ["TRACES"])
+    return folder, json.loads((folder / "plan.json").read_text())
+
+
 def turn_at(monotonic_s, plan):
     """Which of the plan's sets of rules holds then."""
     return monotonic_s // plan["turn_s"] % len(plan["rules"])
@@ -73,8 +78,7 @@ def choose_drafter(role):
 
 
 def main():
-    folder, rules = Path(os.environ["TRACES"]), Rules()
-    plan = json.loads((folder / "plan.json").read_text())
+    (folder, plan), rules = read_plan(), Rules()
     file = (folder / f"{os.getpid()}.jsonl").open("ab", buffering=0)
     trace(lambda ended: file.write(msgspec.json.encode(ended) + b"\n"))
 
