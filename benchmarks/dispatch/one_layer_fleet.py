@@ -37,7 +37,7 @@ DOWNLOAD_S = 2.0  # For all of a device's slices.
 class World:
     """The clock, the dispatcher with its timer, and the market's link."""
 
-    def __init__(self, scenario, model, rules, make_policy):
+    def __init__(self, scenario, model, rules, make_policy, cpu_clock=float):
         self.market, self.downloads, self._serials = None, 0, itertools.count(1)
         self.scale = Scale(scenario, max(info.size_bytes for info in model.manifest.slices[0]))
         self.now, self.rng, self.charges = 0.0, scenario.stream("one layer"), Charges(scenario.model)
@@ -47,7 +47,7 @@ class World:
         checker = Checker(SECRET, scenario.model.hidden, scenario.model.intermediate)
         keyring = Keyring(SECRET, lambda held: checker.make_keys(self.slices[held]))
         parts = CreditWriter(None), keyring, [SECRET], Venue("", SECRET)
-        self.dispatcher = Dispatcher(*parts, 30, rules, make_policy)
+        self.dispatcher = Dispatcher(*parts, 30, rules, make_policy, cpu_clock)
         cluster = ClusterMap(1, 1, "", [], [], [], [Cell(0, ("d",))], [model.version], model.version)
         self.dispatcher.follow(Duties("d", cluster, lambda _: model.manifest), 0.0)
         self.tell(self, Lead(1))

@@ -12,7 +12,7 @@ class BusyWorld(World):
 
     def __init__(self, cpu, *arguments):
         self.busy_s, self._cpu, self._free_at, self._inbox = 0.0, cpu, 0.0, []
-        super().__init__(*arguments)
+        super().__init__(*arguments, lambda: self.busy_s)
 
     def timed(self, action, *arguments):
         if action != self._turn:

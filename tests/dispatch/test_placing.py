@@ -7,7 +7,7 @@ import pytest
 
 from shoal.dispatch import _kernels
 from shoal.dispatch.rules import Rules
-from shoal.dispatch.tables import ITEM, Tables
+from shoal.dispatch.tables import ITEM, Move, Tables, pack_items
 from tests.dispatch.made_up import Member, make_pool, make_row
 
 NOW, WHOLE = 100.0, {0, 1, 2, 3}
@@ -36,6 +36,16 @@ class Layer:
 
     def fill(self, rows=1, units=2.0):
         return self._place(_kernels.fill, rows, rows, units)
+
+    def deal(self, rows):
+        """The seats that get those rows' proofs."""
+        tables, pool, head = self.tables, self.pool, self.tables.rows.claim(rows)
+        _kernels.load(tables.bound, pool.bound, head, rows * self._row, NOW, "job", True)
+        slots = head + np.arange(rows)
+        for move in Move.SUM_PLACED, Move.SUM_ASKED:
+            _kernels.move(tables.bound, pack_items(slots, tables.rows.unchecked[slots]), move)
+        batches = _kernels.deal(tables.bound, pool.bound, slots, 0.0, NOW)
+        return [pool.ranking.seats.item(place) for place, _ in batches]
 
     def _place(self, kernel, rows, bundle_rows, argument):
         """For each seat that gets any work, its picks of each row."""
@@ -118,3 +128,13 @@ def test_a_laptop_proves_before_a_phone_unless_the_gpu_is_too_few_for_the_sums(s
     ranking = Layer(holder(WHOLE, 0.01), holder({0, 1}, 0.02), holder({0}, 0.05)).pool.ranking
     ranking.rank_provers(Rules().kept_for_sums * sums_per_s, NOW)
     assert ranking.seats[ranking.provers[0]] == first
+
+
+@pytest.mark.parametrize(("queued_batches", "provers"), [(0.9, [0]), (1.1, [1])])
+def test_proofs_queue_behind_one_whole_batch_at_most_however_long_batches_may_be(queued_batches, provers):
+    layer = Layer(holder({0}, 0.05), holder({0}, 0.06), slices=1)
+    pool, seats = layer.pool, layer.tables.seats
+    seats.proof_s[:2] = 0.05 / pool.most_proofs
+    seats.uplink_at[0] = NOW + queued_batches * 0.05
+    pool.arrange(NOW, overload=1.0)
+    assert pool.ranking.batch_s > 0.3 and layer.deal(pool.most_proofs) == provers
