@@ -105,6 +105,15 @@ def test_a_strained_dispatcher_splits_no_prompt_that_the_largest_holders_can_car
     assert len(layer.fill()) == calls
 
 
+@pytest.mark.parametrize(("strain", "waiting_prompts", "seat"), [(0, 0, 0), (0, 1, 2), (0.5, 0, 2)])
+def test_under_load_the_nearest_holder_is_won_back_for_replies(strain, waiting_prompts, seat):
+    serving = {"replies_until": NOW + 1, "short_until": NOW + 1}
+    layer = Layer(holder(WHOLE, 0.005), holder(WHOLE, 0.006, **serving), holder(WHOLE, 0.007))
+    layer.pool.waiting_prompts = waiting_prompts
+    layer.pool.arrange(NOW, overload=strain)
+    assert list(layer.fill()) == [seat]
+
+
 @pytest.mark.parametrize(("call_cost_rows", "calls"), [(0.0, 2), (0.2, 1)])
 def test_rows_share_a_call_if_that_costs_them_less_than_a_call_costs(call_cost_rows, calls):
     rules = {"call_cost_rows": call_cost_rows, "queue_weight": 0.0}

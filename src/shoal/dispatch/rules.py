@@ -80,8 +80,8 @@ class Rules:
     # A batch of prompt rows is so many of its device's units long.
     batch_units: float = 2.0
     least_batch_share: float = 0.25  # Of that, while few rows wait.
-    # Any batch is short for a holder that has had a reply's row lately, and, while prompts wait, for
-    # the nearest of its size.
+    # Any batch is short for a holder that has had a reply's row lately, and, while prompts wait or the
+    # dispatcher is strained, for the nearest of its size.
     short_batch_units: float = 1 / 3
     short_batch_trips: float = 8.0
     kept_for_replies: float = 1.5  # Times those that have had one.

@@ -170,7 +170,7 @@ class Pool:
         self._note_rates(now)
         if overload == 1:
             ranking.keep_rows_whole(rules.whole_rows_margin * self.rows_per_s)
-        if self.waiting_prompts:
+        if self.waiting_prompts or overload:
             ranking.keep_nearest_for_replies(now)
         sums_per_s = self.booked_per_s[0]
         ranking.rank_provers(inf if self.waiting_prompts else rules.kept_for_sums * sums_per_s, now)

@@ -79,7 +79,7 @@ class Ranking:
         return np.asarray(~self.holds.compress(holders, 0).any(0))
 
     def keep_nearest_for_replies(self, now: float) -> None:
-        """While prompts wait, a near holder that once took a long batch would always get the next."""
+        """Under load, a near holder that once took a long batch would always get the next."""
         short_until, rules = self._table.short_until, self._rules
         serving = np.bincount(self._sizes[now < self._table.replies_until[self.seats]])
         for size in np.flatnonzero(serving):
