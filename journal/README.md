@@ -23,6 +23,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 | `6f978177` | Release 0.3.0, but for one fix | [Its figures on one machine](figures-of-0.3.0.md) |
 | Later ones | Release 0.3.0 | [On many machines](full-scale-0.3.0.md) |
 | From `2bd8079e` | Steps towards 0.4.0 | [Their figures, beside 0.3.1's](figures-of-0.4.0.md) |
+| From `a603040a` | The same, with real chats and drafts at full size | [Where the time goes](where-the-time-goes.md) |
 
 ## Decisions
 

@@ -10,7 +10,7 @@ import signal
 import sys
 import time
 import urllib.request
-from collections import Counter, defaultdict
+from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
@@ -66,15 +66,15 @@ def fetch(url: str) -> str:
 
 def metrics(url: str) -> dict[str, dict[str, float]]:
     """By process. A name keeps its other labels, and zeros and buckets are left out."""
-    found: defaultdict[str, Counter[str]] = defaultdict(Counter)
+    found: defaultdict[str, dict[str, float]] = defaultdict(dict)
     for line in fetch(f"{url}/metrics").splitlines():
         key, _, value = line.rpartition(" ")
         name, _, labels = key.removeprefix("shoal_").removesuffix("}").partition("{")
         if not line.startswith("#") and not name.endswith(("_bucket", "_created")) and float(value):
             pairs = dict(pair.replace('"', "").split("=", 1) for pair in labels.split('",') if pair)
             process = pairs.pop("process", "")
-            found[process][" ".join([name, *pairs.values()])] += float(f"{float(value):.6g}")  # type: ignore[assignment]
-    return {process: dict(values) for process, values in found.items()}
+            found[process][" ".join([name, *pairs.values()])] = float(f"{float(value):.6g}")
+    return found
 
 
 def status(url: str) -> dict[str, Any]:
