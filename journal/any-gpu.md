@@ -56,3 +56,23 @@ The CPU computed a share of the calls, which was not measured.
 
 That worker's child also died three times with no signal from us. The likely cause is the noise: `pack_all` packs in place, and given random 64-bit values it overruns its buffer and aborts.
 Here that only ends the child. With `--device cuda` the same code runs in the worker itself, so it is a [known issue](../docs/known-issues.md).
+
+## Granite with the Windows build (model-run, once each)
+
+At `fb85f700`, or one commit before, Granite 3.1 1B ran on two Linux workers with the software GPU, and on the installed Windows build under Wine 8. Each lent 500 MB, so each was the only holder of some slices.
+Three clients asked for replies of six tokens, on three cores of a busy machine. Every 12 s a Linux worker's GPU process was killed or frozen, if it had one.
+
+| The Windows worker | Its faults | Signals on Linux | Replies equal to the reference | Slowest | Linux calls that the GPU computed |
+| --- | --- | --- | --- | --- | --- |
+| Under its keeper, with **Lend the GPU** | Killed once | 9 | 36 of 36, in 150 s | 82 s | 52% |
+| Under its keeper, on the CPU | Killed once | 12 | 136 of 136, in 150 s | 28 s | 18% |
+| With `--device gpu`, through Vulkan | Its GPU process was frozen twice and killed twice | 9 | 59 of 59, in 120 s | 24 s | 50% |
+
+Text and digest were compared. All three workers earned credit in each run, and nobody was barred. The CPU's share is what it computed while a failed GPU rested or was loaded again.
+
+The first run's 82 s are Wine's doing. Without a Vulkan loader its Direct3D 12 fails an assertion, and the worker waited its full 60 s for that process before it took the CPU.
+With Mesa's loader, Wine also offers a made-up GeForce through Direct3D 12, whose device is lost at once. So the third run had `WGPU_BACKEND_TYPE=Vulkan`, and **Direct3D has still never computed anything.**
+
+## Still no card
+
+Two more requests for an H200 got none. So `benchmarks.worker.gpu`, `benchmarks.model.gpu` with today's packing, and `benchmarks.model.gpu_trunk` have not run on one. CuPy's experts stay.

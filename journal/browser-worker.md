@@ -61,3 +61,8 @@ These were decided by reasoning, and the alternatives were not built.
   expected to limit it first, so it uses one.
 - A second tab waits for a Web Lock. Stealing the lock would let the newest tab win at once, but a frozen first tab
   would keep its memory, and the device would hold twice its budget.
+
+## A full tab checks the next slice before its own goes
+
+A full tab downloads its next slice to a file, but hashed it only while loading it, when the serving slice had already made room. Wrong bytes then cost it both.
+WebCrypto hashes only whole buffers, which would take a second slice's memory. So each chunk now passes through the kernels' scratch space and their SHA-256. The slice is hashed again as it loads; that cost was not measured.

@@ -34,3 +34,4 @@ A program that asks for all the memory at once is refused before it has made any
 
 The suite runs a whole worker on Mesa's software GPU, with a script in place of `nvidia-smi`. When that names a busy process, the GPU's process ends and the worker leaves the cluster. Afterwards it computes exact replies on the GPU again.
 The other two readers get counts in the forms that their makers document.
+Under Wine 8, which lacks the counter, the Windows worker said once that it can't tell, and went on lending. With a stand-in for `pdh.dll`, compiled against MinGW's `pdh.h`, it read the planted loads and skipped an invalid one (model-run, once).

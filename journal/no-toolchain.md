@@ -36,5 +36,31 @@ Wine 8 needed a stand-in for `bcryptprimitives.dll`, and `WINEDLLOVERRIDES="ucrt
 
 The suite installs the Linux wheel with no compiler and serves with it, and runs the keeper on Linux. It does not run Wine or the window.
 
-**Never run:** real Windows, the installer's own pages, both wheels for macOS, and that for Windows on Arm. Wine has no adapter, so the CPU computed. Without a display the GPU's process said so. With one it ended at once, which we did not trace.
+**Never run:** real Windows, the installer's own pages, both wheels for macOS, and that for Windows on Arm. Wine has no adapter, so the CPU computed. Without a display the GPU's process said so. With one it ended at once, in Wine's own Direct3D. [Through Vulkan it computes](any-gpu.md#granite-with-the-windows-build-model-run-once-each).
 The keeper holds 140 MB under Wine, since it imports the worker's libraries to read the choices.
+
+## Windows keeps two ways to start at login
+
+| To keep only | Why not |
+| --- | --- |
+| The keeper | 0.3.1's manual gives `--install-service` on Windows, with any options. The keeper knows four, and the tasks that exist would still need the code that removes them |
+| The scheduled task | It has never run, since Wine only pretends to schedule. It shows a console, and can't follow the window's choices |
+
+Both use the same folder by default, and so raced for it at login. Now the service has it: the keeper starts no worker while a service is installed there, or while a terminal's worker runs.
+The window then says so and refuses to save, since saving would also change that worker's cap and key. We did not let it replace the service, which would silently drop options such as `--hours`.
+
+## One user's installer ended another's worker
+
+`taskkill` ends by name, and an administrator may end anybody's process. Its filter by user is the usual cure, but we could not have tried that under Wine. So the program's name now holds the account's.
+A wrong guess: we first took that from `%USERNAME%`, which under Wine named the other user. It now comes from the system.
+
+| Two users under Wine, once each | Before | Now |
+| --- | --- | --- |
+| The second installs | The first one's keeper and worker were ended | They ran on, also through an upgrade |
+| The second, named `bob é`, uninstalls | Not tried | His two processes and his program were gone, and hers ran on |
+
+The suite has no Wine, so no test guards this.
+
+## A `ca.pem` holds for one link
+
+Nothing tells whether a volunteer put the file there for the old link or for the one that is about to be pasted. Deleting it might lose the right one. So it is renamed after the old link's host, the window says so, and it comes back with that link.
