@@ -6,6 +6,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterator
+from itertools import pairwise
 from pathlib import PurePath
 
 import psutil
@@ -69,7 +70,7 @@ class GivingWay:
 
 
 def _is_owners(pid: int) -> bool:
-    """Workers don't give way to each other."""
+    """Not another worker, nor a coordinator's trunk: their load follows this worker's own."""
     try:
         words = psutil.Process(pid).cmdline()
     except psutil.NoSuchProcess:  # In a container, the driver may name this very worker by the host's number.
@@ -77,4 +78,5 @@ def _is_owners(pid: int) -> bool:
     except psutil.AccessDenied:
         return True
     is_worker = "worker" in words and "shoal" in (PurePath(word).stem for word in words)
-    return not (is_worker or pid == os.getpid() or "shoal.worker.gpu_child" in words)
+    is_part = any(flag == "-m" and name.startswith("shoal.") for flag, name in pairwise(words))
+    return not (is_worker or is_part or pid == os.getpid())
