@@ -821,3 +821,18 @@ A model that had not written the change read it, and the counts of [two runs wit
 | Test | As strict? |
 | --- | --- |
 | `test_local[compact]`: three lurkers join the fleet | Yes. They are added to all earlier devices, and the ring, the faults, the seed and the judge are unchanged. `compact: colluding` asks what it did: that a compact proof which is flawless for other weights is called wrong. A lone lurker can now supply its case, but it never required that the ring's false sums were in the same row. The creditor and the shirker have other numbers, and so other draws |
+
+## 0.4.0: the last changes
+
+A model that had written none of these changes read their diffs from 13e6a516.
+
+| Test | As strict? |
+| --- | --- |
+| `test_desktop`: one cluster's authority, for `open/test_desktop` (01ea860f) | Yes. It is the open test, which now passes. The keeper's test gained an assertion |
+| `test_protocol`: a slice with wrong bytes, for `open/test_tab_downloads` (ffdaf3ed) | Stricter. The tab must also compute with the slice that it kept |
+| `test_budget` (320e5c29) | Yes. The older cases now state an endless wait, which gives the ceiling that their lasting queue gave. A short queue is a new case, and there the product changed by decision |
+| `test_intake` (71cff85d) | Yes. Without `starved_s` the carrier is as quick as before |
+| `test_card`, and the card's hash (a13657fd) | Stricter. The older cases are unchanged |
+
+The new tests of porters, giving way, moving devices, the window and the tab passed while their processes were stopped at random for up to 1.5 s.
+The run in parts with real bytes has a fixed warm-up of 40 s. On one shared core its cells were placed 15 s before that ended, and it passed.
