@@ -23,9 +23,10 @@ A quarter of the card, two looks 5 s apart, and two minutes of calm are guesses.
 It is one more reason to rest. A rest already settles the credit, leaves the cluster and drops the slices, and `wgpu`'s process ends with the last of them. CuPy keeps its context and its scratch space.
 We did not let the CPU stand in: a game wants the cores and the uplink too, and the dispatcher would go on expecting a GPU's pace.
 
-Two cases would make a worker rest and wake for ever, so neither counts as the owner's load:
+Three cases would make a worker rest and wake for ever, so none counts as the owner's load:
 
 - Another worker on the same card. Each would see the other, rest, and come back together.
+- A coordinator's trunk on the same card, which idles once the worker's slices are uncovered. The first version missed this, and a reading (model-run) found it.
 - A process that the worker can't find. In a container, NVIDIA's driver names the worker itself by the host's number. So a worker there does not give way.
 
 A program that asks for all the memory at once is refused before it has made any load. Nothing tells us of that.

@@ -8,6 +8,7 @@ import sys
 import psutil
 import pytest
 
+from shoal.process.supervisor import MODULES
 from shoal.worker import control, gpu_load
 from shoal.worker.giving_way import CALM_S, GivingWay
 from tests.clusters import TIMEOUT_S, chat, chat_body, eventually, status_when
@@ -81,12 +82,13 @@ def test_it_gives_way_to_a_lasting_load_and_waits_out_a_lull():
     ("words", "is_due"),
     [
         (["-m", "shoal.worker.gpu_child"], False),
+        (["-m", MODULES["trunk"]], False),
         (["/opt/bin/shoal", "worker"], False),
         (["-m", "shoal", "worker"], False),
         (["/home/shoal/game", "worker"], True),
     ],
 )
-def test_it_gives_way_neither_to_itself_nor_to_another_worker(words, is_due):
+def test_it_gives_way_neither_to_itself_nor_to_its_clusters_other_parts(words, is_due):
     with program(*words) as pid:
         giving = GivingWay(lambda: [(pid, 1.0), (os.getpid(), 1.0), (2**22 + 1, 1.0)])
         giving.look(), giving.look()
