@@ -238,6 +238,7 @@ def judge(folder: Path, models: tuple[Path, ...], skew_ms: int) -> None:
 @click.option("--herd", default=2000, help="Chats in a herd, if the faults have any.")
 @click.option("--set", "settings", multiple=True, metavar="KEY=VALUE", help="For every coordinator.")
 @click.option("--arithmetic", default=1, help="Of the models. Compact proofs need level 2.")
+@click.option("--hidden", default=64, help="The models' width.")
 @click.option("--multi-token", is_flag=True, help="The models have a module that drafts.")
 @click.option("--no-judge", is_flag=True, help="Only record.")
 @click.option("--inside", is_flag=True, hidden=True)
@@ -257,12 +258,13 @@ def local(
     herd: int,
     settings: tuple[str, ...],
     arithmetic: int,
+    hidden: int,
     multi_token: bool,
     no_judge: bool,
     inside: bool,
 ) -> None:
     """Run three coordinators here under random faults, record, and judge."""
-    toy = [f"--arithmetic={arithmetic}", *(["--multi-token"] if multi_token else [])]
+    toy = [f"--arithmetic={arithmetic}", f"--hidden={hidden}", *(["--multi-token"] if multi_token else [])]
     if layout != "one" and {"harm", "herd"} & set(FAULTS[faults]):
         raise click.UsageError("several fleets need other --faults, such as nodes")
     if inside:
