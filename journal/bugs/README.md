@@ -318,6 +318,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A full disk or a paused terminal ended a worker, or stuck it](workers-that-ended-or-stuck.md)
 - [A new owner was lost, and an emptied name stayed public](labels-that-did-not-change.md)
 - [A silent origin or proxy held up each download, or all for good](a-silent-origin-held-up-downloads.md)
+- [A download whose device had gone raised in the origin](a-gone-downloader-raised-in-the-origin.md)
 - [`--install-service` reported success for a service that could never lend](a-service-that-could-never-lend.md)
 - [Through Squid, a worker never reached a cluster without TLS](no-tunnel-without-tls.md)
 - [Start and Stop during an outage dropped the warning of unconfirmed credit](a-start-dropped-the-warning.md)

@@ -18,6 +18,7 @@ _ACKNOWLEDGED = struct.Struct("120xQ")
 _SO_MEMINFO, _SEND_BUFFER = 55, struct.Struct("12xI4xI")  # Its size, and what it holds.
 _CLOSED, _CLOSE_WAIT = b"\x07", b"\x08"  # States of a connection.
 _UNMEASURED_US = 2**32 - 1
+_UNTOLD = AttributeError, OSError, struct.error, ValueError  # The last is uvloop's, once it has closed.
 
 
 def sent_s(connection: socket.socket) -> float:
@@ -34,7 +35,7 @@ def dialled_s(connection: socket.socket) -> float:
 
 def taken_bytes(connection: socket.socket) -> int:
     """What the other end has acknowledged, or 0 if the kernel does not say."""
-    with contextlib.suppress(AttributeError, OSError, struct.error):
+    with contextlib.suppress(*_UNTOLD):
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ACKNOWLEDGED.size)
         return int(_ACKNOWLEDGED.unpack(info)[0])
     return 0
@@ -52,7 +53,7 @@ def untaken_bytes(connection: socket.socket) -> int:
 
 
 def _send_buffer(connection: socket.socket) -> tuple[int, int]:
-    with contextlib.suppress(AttributeError, OSError, struct.error):
+    with contextlib.suppress(*_UNTOLD):
         info = connection.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _SEND_BUFFER.size)
         return _SEND_BUFFER.unpack(info)
     return 0, 0
@@ -61,7 +62,7 @@ def _send_buffer(connection: socket.socket) -> tuple[int, int]:
 def check_open(connection: socket.socket) -> None:
     """Raises if the other end has hung up, though what it sent before is still unread."""
     state = b""
-    with contextlib.suppress(AttributeError, OSError):
+    with contextlib.suppress(*_UNTOLD):
         state = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
     if state in (_CLOSED, _CLOSE_WAIT):
         raise ConnectionResetError
@@ -69,7 +70,7 @@ def check_open(connection: socket.socket) -> None:
 
 def _read(connection: socket.socket) -> tuple[float, float]:
     ago_ms = round_trip_us = 0
-    with contextlib.suppress(AttributeError, OSError, struct.error):
+    with contextlib.suppress(*_UNTOLD):
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
         ago_ms, round_trip_us = _TCP_INFO.unpack(info)
     heard_s = time.monotonic() - max(ago_ms / 1000 - KERNEL_TICK_S, 0.0)
