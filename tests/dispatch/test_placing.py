@@ -139,11 +139,23 @@ def test_a_laptop_proves_before_a_phone_unless_the_gpu_is_too_few_for_the_sums(s
     assert ranking.seats[ranking.provers[0]] == first
 
 
-@pytest.mark.parametrize(("queued_batches", "provers"), [(0.9, [0]), (1.1, [1])])
-def test_proofs_queue_behind_one_whole_batch_at_most_however_long_batches_may_be(queued_batches, provers):
+@pytest.mark.parametrize(("queued_calls", "provers"), [(0.9, [0]), (1.1, [1])])
+def test_proofs_queue_behind_one_whole_call_at_most_however_batches_grow(queued_calls, provers):
     layer = Layer(holder({0}, 0.05), holder({0}, 0.06), slices=1)
     pool, seats = layer.pool, layer.tables.seats
-    seats.proof_s[:2] = 0.05 / pool.most_proofs
-    seats.uplink_at[0] = NOW + queued_batches * 0.05
+    seats.proof_s[:2], seats.uplink_at[0] = 0.25 / pool.most_proofs, NOW + queued_calls * 0.25
+    pool.booked[1] = 1e6  # So it is full, and batches grow.
     pool.arrange(NOW, overload=1.0)
-    assert pool.ranking.batch_s > 0.3 and layer.deal(pool.most_proofs) == provers
+    assert pool.proof_growth * pool.ranking.batch_s > 0.9 and layer.deal(pool.most_proofs) == provers
+
+
+@pytest.mark.parametrize("proof_s", [1e-6, 1e-4, 1e-2])
+@pytest.mark.parametrize(("strain", "booked"), [(0.0, 0.0), (0.0, 1e9), (1.0, 1e9)])
+def test_a_holder_that_is_free_for_prompts_is_free_for_proofs(proof_s, strain, booked):
+    taken = []
+    for queue_s in np.geomspace(1e-3, 1, 30):
+        layer = Layer(holder({0}, 0.05, proof_s=proof_s, uplink_at=NOW + queue_s), slices=1)
+        layer.pool.booked[1] = booked
+        layer.pool.arrange(NOW, overload=strain)
+        taken.append((bool(layer.fill()), bool(layer.deal(layer.pool.most_proofs))))
+    assert (True, True) in taken and (True, False) not in taken
