@@ -836,3 +836,7 @@ A model that had written none of these changes read their diffs from 13e6a516.
 
 The new tests of porters, giving way, moving devices, the window and the tab passed while their processes were stopped at random for up to 1.5 s.
 The run in parts with real bytes has a fixed warm-up of 40 s. On one shared core its cells were placed 15 s before that ended, and it passed.
+
+## Waiting devices
+
+`test_identities_that_come_and_go_while_the_origin_is_full_do_not_pile_up` watched the queue through `waiting_devices`, which now leaves out devices that have gone. So it also asserts that the queue itself is empty. All its old assertions stay.

@@ -239,7 +239,21 @@ def test_identities_that_come_and_go_while_the_origin_is_full_do_not_pile_up():
             bazaar.leave(sybil)
         bazaar.run(1.5)
     assert bazaar.market.status()["waiting_devices"] == 0
+    assert len(bazaar.market.allocator.volunteers) == 0
     assert len(bazaar.market.roster.devices) == 1
+
+
+def test_devices_that_have_left_do_not_count_as_waiting():
+    bazaar = Bazaar(layers(1, 1))
+    bazaar.market.origin_bytes_per_s = 1
+    bazaar.stalled.add(bazaar.join("loading", 1, slices=1)[0].device)
+    bazaar.run(5)
+    phones = bazaar.join("phone", 30, slices=1)
+    bazaar.run(0.5)
+    for phone in phones[:10]:
+        bazaar.leave(phone)
+    bazaar.run(1.5)
+    assert bazaar.market.status()["waiting_devices"] == 20
 
 
 def test_a_new_leader_replaces_a_lost_holder_as_soon_as_the_old_one_would():

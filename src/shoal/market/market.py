@@ -148,7 +148,7 @@ class Market:
     def status(self) -> dict[str, Any]:
         return status.describe(self.holdings, self.roster) | {
             **self._census.describe(),
-            "waiting_devices": len(self.allocator.volunteers),
+            "waiting_devices": self.allocator.volunteers.count_present(),
             "moves": self.allocator.moves,
             "rollout_wait": rollouts.explain(self.holdings, self._plateau.is_reached) or self._warming(),
             "rollout_idle": self._plateau.is_reached and not self._warming(),

@@ -54,6 +54,11 @@ class Volunteers:
         """Those with free room, unless their network has used its turn."""
         return len(self._homeless) + len(self._growing) + len(self._refused)
 
+    def count_present(self) -> int:
+        """The queues also hold devices that have left, until their turn comes."""
+        queued = (turn.device for turn in itertools.chain(self._homeless, self._growing))
+        return sum(device.present for device in itertools.chain(queued, (each for _, each in self._refused)))
+
     @property
     def reviewing(self) -> bool:
         return bool(self._movers or self._spanners)
