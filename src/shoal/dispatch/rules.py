@@ -109,6 +109,7 @@ class Rules:
     # Larger ones weigh less for each proof, and delay checks. So they grow only as the pool fills.
     growing_fullness: tuple[float, float] = 0.5, 0.8
     full_proof_growth: float = 3.0
+    harmless_queue_s: float = 0.2  # So does a holder's queue, but beyond this only to one whole call.
 
     # A holder counts unless it keeps missing calls, or its smallest call is slower than the timeout.
     # That is so many of the median device's units, within what is of use to a person who waits.

@@ -90,9 +90,9 @@ static PyObject *deal_queues(const Plan *p, Queue *queues, double standing_share
         const Size holder = l->provers[prover];
         const double growth = is_short(p, holder) || SEAT(next_door, holder) ? 1 : l->proof_growth;
         const double piece_s = later(SEAT(proof_s, holder), SEAT(expert_s, holder));
-        /* Prompts may queue for half a usual batch. Beyond that, one whole call is enough to keep it busy. */
-        const double usual_s = batch_s(p, holder) / 2;
-        const double longest_s = later(usual_s, sooner(growth * usual_s, l->most_proofs * piece_s));
+        /* Prompts may queue for half a usual batch. A longer queue holds up checks, and one call keeps it busy. */
+        const double usual_s = batch_s(p, holder) / 2, enough_s = later(l->most_proofs * piece_s, l->harmless_queue_s);
+        const double longest_s = later(usual_s, sooner(growth * usual_s, enough_s));
         if (isinf(SEAT(handicap_s, holder)) || queue_s(p, holder) >= longest_s) continue;
         if (p->t->proof_room[SEAT(carrier, holder)] <= 0) continue;
         const Size found = find_offers(p, queues, prover, standing_share, offers);
