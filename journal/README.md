@@ -208,7 +208,7 @@ Throwaway code that decided something before the product was built. Only its fin
 - [What the fixes of 0.3.1 cost](cost-of-0.3.1.md)
 - [What the fixes of 0.4.0 cost](cost-of-0.4.0.md)
 - [Records of clients under faults, for 0.3.1](records-of-0.3.1.md), and [for 0.4.0](records-of-0.4.0.md)
-- [All the testers' cases, run on 0.3.1](all-cases-of-0.3.1.md)
+- [All the testers' cases, run on 0.3.1](all-cases-of-0.3.1.md), and [on 0.4.0](all-cases-of-0.4.0.md)
 - [What 0.3.0 admitted, and what became of it](admitted.md)
 - [Tests that were changed](changed-tests.md), and [the time that the tests take](test-time.md)
 - [What the emulator costs](emulator.md)

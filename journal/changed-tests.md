@@ -812,7 +812,11 @@ A model that had written none of these changes read their diffs from 18a6d7b1. I
 
 `test_a_busy_dispatcher[compact]` failed in a full run on a quiet machine, and again alone. The status was right: at 13,000 tokens a second the engine was 92% busy, and the dispatcher 79%. So the test no longer made the bottleneck that it names.
 We did not find out how much of that is a cheaper dispatcher, and how much a dearer engine. Its experts are now 128 wide, in place of 16, so that checks cost more. The assertion and its limits are the same.
-Held for 56 of 60 samples, the dispatcher was then 91 and 96% busy, against the engine's 80 and 61. Nobody else has read this change.
+Held for 56 of 60 samples, the dispatcher was then 91 and 96% busy, against the engine's 80 and 61.
+
+A model that had not written the change read it, and ran both cases twice on eight cores. **It is as strict:** only the load changed, and the status must still name a dispatcher in 10 of 12 samples.
+In one more run of each, the status named the dispatcher in 60 and 61 of 70 samples, and otherwise no limit, as while chats begin. At the end it was 61 and 84% busy, against the engine's 26 and 47.
+So the engine is no longer near. But with compact proofs the dispatcher was only 54 to 69% busy there, and is named from 50%. With fewer cores than that, the test could fail.
 
 ## 0.4.0: lurkers in the black-box check
 

@@ -1,0 +1,93 @@
+# All the testers' cases, run on 0.4.0
+
+Independent tests (model-run) left a script for each bug that they found. The scripts run the real programs, and are not part of the project.
+A model that had written none of this release ran all 351 at `13e6a516`, eighteen at a time on eight cores. 23 of them had shown a bug of 0.3.1, and the rest bugs that were fixed earlier.
+
+| Verdict | Scripts |
+| --- | --- |
+| The promise holds | 345, many of them [mended](#what-was-mended) |
+| It holds, unchanged, when it runs [with fewer others](#the-crowded-machine) | 5 |
+| A [known issue](../docs/known-issues.md) | 1 |
+| A regression, a loss or a wrong answer | 0 |
+
+The known issue is `burst_makes_deadlines_late`. Of 12,000 streams, about 11,000 got their 504 late, by up to 1.1 s. Its front ran for 7.4 s, and waited 12 s for a core.
+
+In the first pass 329 held. 13 more held once they were mended, and 3 once they had a package cache, MongoDB 7 or a local checkpoint.
+
+## The bugs of 0.3.1
+
+These are the losses, wrong answers, holes and regressions that had scripts. All those exit 0.
+
+| Bug | Script | What it shows now |
+| --- | --- | --- |
+| One damaged record cost all later writes | `one_bit_costs_all_later_writes` | After the repair, credit is 2,532 as before, and the id has its first answer |
+| A late job's result was gone at once | `finished_job_is_gone_at_once` | It can be read |
+| An old release gave a second answer | `older_release_gives_second_answer` | 0.2.0 answers nothing, and this release then gives the first answer |
+| A restore brought back a key or a file | `restore_revives_revoked_key`, `delete_is_lost_with_one_disk` | 401, and 404 for both files |
+| A tunnel opened `shoal up` | `tunnel_opens_keyless_up_to_strangers`, `tunnel_lets_stranger_compute_chats` | 401 on four routes. The far worker computed 0 of 9,900 pieces |
+| A replaced admin key worked again | `upgrade_keeps_stolen_admin_key`, `second_upgrade_refuses_latest_secret` | Every key of 0.2.1 gets 401, and that of the next rotation works |
+| A service made a new identity | `absent_drive_gives_service_new_identity` | No other identity earns |
+| A failover put honest devices on probation | `failover_puts_veterans_on_probation` | 4.2 chats a second before the kill, and 3.6 after |
+| A hung disk stopped credit and deletes | `hung_disk_stops_credit`, `hung_disk_never_answers_delete` | 20 chats earn 12,920, against 12,960 before. The delete gets 200 |
+
+The other twelve never had a script, so this run says nothing of them: begun jobs at an upgrade, a damaged upload, a wrong import, a nameless directory, two bugs of charges, forced JSON, a lone clock, two of unpaid work, conda-forge's Python, and unsafe defaults. The project's own tests cover those.
+The scripts of the 11 smaller bugs of 0.3.1 exit 0 too.
+
+## The crowded machine
+
+The eight cores had no idle time. Each of these failed once so, and held unchanged with seven at a time.
+
+| Script | Crowded | With seven at a time |
+| --- | --- | --- |
+| `failover_puts_veterans_on_probation` | In its set-up, a liar had too little work within 60 s | It holds |
+| `engine_crashes_when_wide_version_retires` | A status took over the script's 1.5 s. Its processes logged 24 times that they were starved, or no longer so, and none crashed | No engine crashes |
+| `downloads_behind_one_address` | Its control got 269 Mbit/s, and needs 300 | One address gets 1,841 Mbit/s |
+| `retries_hold_large_bodies` | One of 175 chats ended 0.55 s late | None of 221 |
+| `burst_blames_store` | A connection was closed without a response | All 5,000 get a reply or 429 |
+
+We repeated the last with timing, on the crowded cores. The client wrote its request 2 s after it had dialled, on each of the 357 connections that were closed.
+That fits the [limit of 4,096 connections](../docs/deployment.md) for an address that has shown no key, which 0.3.1 has too.
+
+## What was mended
+
+59 scripts and their shared helpers were changed. Nobody else has read these mends.
+
+| Why | The mend |
+| --- | --- |
+| A restore needs `--replace` | It is given, except to an old release |
+| `shoal up` needs its key | The two scripts of tunnels keep the defaults, and only their owner sends the key. `retried_batch_runs_twice` sends it too. The others ask for the old default |
+| Modules, a function's arguments, a prompt and the table `records` have changed | They have the new ones |
+| The error about damage now names `shoal store repair` | The script checks that it does, and runs that in place of a restore |
+| A restore on a new machine waits for the other folders | `old_store_serves_after_real_restore` runs `shoal store stop-waiting` |
+| An upload reads each slice back, by a signed address | The stand-in for S3 ignores the signature |
+| `systemd_oom_stops_coordinator` looked in the working folder | It looks in the checkout |
+| They were [stale under 0.3.1](all-cases-of-0.3.1.md#stale-scripts) | As there. `one_tool_frees_all_tools` now makes its checked tool strict |
+
+Eight scripts upgraded without the command, or went back. They now run `shoal store upgrade`, or `shoal up`, which does that itself.
+
+| Script | What it demands now |
+| --- | --- |
+| `going_back_bars_honest_worker`, `going_back_serves_staged_version`, `retry_after_going_back_gets_409`, `second_upgrade_refuses_latest_secret` | 0.2.1 stops by itself with an error, and no byte of the store changes. This release then starts, and must pass the script's check. A retry must get its first answer, where 410 was allowed |
+| `up_cannot_go_back` | 0.2.1 stops with an error. Credit and an id's answer are kept through both starts of this release |
+| `upgrade_keeps_stolen_admin_key` | The upgrade is refused while the other old coordinator runs, which goes on serving. The stolen key never works, at either |
+| `upgrade_forgets_real_restore` | As before: the revoked key gets no answer from the old store |
+| `older_release_gives_second_answer` | As before, and this release must then give the first answer |
+
+These ask for less than their originals, since the product has changed by decision:
+
+- The two scripts of admin keys accept that the latest key of 0.2.1 gets 401, if the upgrade says to rotate it, and the new key works.
+- `tool_choice_none_leaks_call` got 422 for all three requests, and `record_schema_dead_end` for one of two. [As under 0.3.1](all-cases-of-0.3.1.md#a-second-reading-of-the-copies), they accept that.
+- `one_tool_frees_all_tools` no longer shows that a tool which is not strict is checked.
+
+**A script can hold for the wrong reason.** `going_back_serves_staged_version` first held with "staging is refused", because its admin key had ended at the upgrade. It now rotates the key, and staging must work.
+So we read the last line of each script that held. One more looked wrong. In `store_pause_throws_batch_work_away`, the account paid 160 tokens less than its results' totals, and they showed only 152 as cached.
+Without the pause they show all 160. A line that ends while the store is away leaves `cached_tokens` out, and still gets its cached tokens free.
+
+## Changes that nobody else had read
+
+| Change | How it was tried | Found |
+| --- | --- | --- |
+| [An id that a restore forgot](bugs/a-forgotten-id-paid-twice.md) (`113c525d`) | Six streams and a job, a kill of every process, the restore of a backup from two minutes before, and retries. Once each in SQLite, and with two coordinators on MongoDB | Before the fix, the client's own ids paid 5,462 tokens for 5,020. With it, each account pays what its replies show. Without a restore, streams that nobody retries are still charged |
+| The uninstaller (`dbb7a631`) | Its command, on Linux, with a linked folder that held other files, a subfolder and links with slices' names. Not on Windows | It deletes only slices, and follows no link to a file |
+| Python's words between tags (`d63aebc0`) | 22 texts under 7 schemas, strict and not, in four formats, whole and by the character | Nothing. `None of them` stays a string, and so does `True` where a string is allowed and no tag says otherwise |
+| Whole rows under strain (`4c8d48b7`) | Read only | Nothing. It only narrows who is asked, is made anew with each ranking, and needs large holders of every slice |
