@@ -844,3 +844,13 @@ The run in parts with real bytes has a fixed warm-up of 40 s. On one shared core
 ## Waiting devices
 
 `test_identities_that_come_and_go_while_the_origin_is_full_do_not_pile_up` watched the queue through `waiting_devices`, which now leaves out devices that have gone. So it also asserts that the queue itself is empty. All its old assertions stay.
+
+## The first hold, and a noisy precondition
+
+[Real chats' gap](real-chats-gap.md) raised the limit of a first token's hold from 1 to 1.25 s.
+
+| Test | As strict? |
+| --- | --- |
+| `test_cadence`: the delay has a limit | It states the new limit, so it allows 0.25 s more, by decision |
+| `test_takeover`: a moved reply is not held back | Yes. Its precondition is that the hold is at its limit, whatever that is. The reply must still go on within 0.5 s |
+| `test_chains`: a network that is slow only under load | Yes. It asked that passes took twice their idle time at the last instant, though that figure swings from 1.7 to 4. It now asks that of three quarters of the run. What drafts must gain is unchanged |

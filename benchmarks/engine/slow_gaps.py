@@ -55,6 +55,10 @@ def read_traces(folder):
     return [decode(line) for path in folder.glob("*.jsonl") for line in path.read_bytes().splitlines()]
 
 
+def read_columns(folder, pattern):
+    return np.loadtxt([line for path in folder.glob(pattern) for line in path.read_text().splitlines()]).T
+
+
 def match(timings, traces, zero_s):
     """Each client's token times, with its engine's trace unless it moved or was cut off."""
     by_length = defaultdict(list)
@@ -150,7 +154,7 @@ def report(folder):
     timings, traces = [each for record in records for each in record.timings], read_traces(folder)
     gaps = gap_table(pairs := list(match(timings, traces, zero_s)))
     decodes = np.array([decode for trace in traces for decode in trace.decodes]).T
-    reviews = np.concatenate([np.loadtxt(path, ndmin=2) for path in folder.glob("*.reviews")]).T
+    reviews = read_columns(folder, "*.reviews")
     firsts = np.array(
         [
             (
@@ -187,8 +191,8 @@ def report(folder):
             accounts(own),
             f"best {1000 * best_p99_s(pairs, part, part_of, decode_s.sum() / tokens.sum()):.0f}",
         )
-    if strains := [np.loadtxt(path, ndmin=2).reshape(-1, 3) for path in folder.glob("*.strains")]:
-        times_s, *levels = np.concatenate(strains).T
+    if any(plan["dispatch_rules"]):
+        times_s, *levels = read_columns(folder, "*.strains")
         means = (np.mean(levels, 1, where=part_of(times_s) == part) for part in range(len(plan["rules"])))
         print("sharing/strain", *(f"{sharing:.2f}/{strain:.2f}" for sharing, strain in means))
     if len(plan["rules"]) == 1:

@@ -96,6 +96,15 @@ def test_the_pace_is_the_quickest_that_would_have_kept_tokens_on_time():
     assert pace_after(slow_tenth, 20, 60) == pytest.approx(CALM_GAP_S)
 
 
+def test_a_much_slower_pace_is_taken_only_where_late_tokens_would_set_the_p99():
+    def pace_with_one_late_token_in(tokens):
+        return pace_after([0.4] * 4 + [0.9] + [0.4] * (tokens - 5), 20)
+
+    assert pace_with_one_late_token_in(100) == pytest.approx(DECODE_S + 0.4 / 4, rel=0.02)
+    assert pace_with_one_late_token_in(150) == pytest.approx((1 + Rules().mild_stretch) * DECODE_S)
+    assert pace_with_one_late_token_in(250) == pytest.approx(CALM_GAP_S)
+
+
 def test_the_pace_has_a_limit_and_a_pause_does_not_move_it():
     assert pace_after([0.4, 1.2] + [0.4] * 98, 20) == pytest.approx((1 + Rules().most_stretch) * DECODE_S)
     assert pace_after([0.4] * 20 + [5.0] * 80, 20) == pytest.approx(CALM_GAP_S)
@@ -135,7 +144,7 @@ def test_a_reply_that_is_all_checked_empties_a_buffer_of_eight_tokens_within_a_d
 
 def test_the_delay_has_a_limit():
     cadence = cadence_after([30.0], [30.0])
-    assert (release_at(cadence, 7.0, math.inf), release_at(cadence, 7.0, 6.0)) == (8.0, 10.0)
+    assert (release_at(cadence, 7.0, math.inf), release_at(cadence, 7.0, 6.0)) == (8.25, 10.25)
 
 
 def test_a_first_token_waits_only_for_its_check_and_the_buffer_then_fills():

@@ -171,10 +171,12 @@ def test_a_network_that_is_slow_only_under_load_does_not_shut_drafts_out():
     def tokens_of(fleet):
         fleet.finish(fleet.start(Reply(max_tokens=50)))
         replies = [fleet.start(Reply([5], 400, seed)) for seed in range(12)]
+        of_idle = []
         for _ in range(600):
             fleet.now += 1.5 * TURN_S
             fleet.turn()
-        assert fleet.engine._chats.admission.headroom.of_idle > 2
+            of_idle.append(fleet.engine._chats.admission.headroom.of_idle)
+        assert sum(each > 2 for each in of_idle) > 0.75 * len(of_idle)
         return sum(len(reply.tokens) for reply in replies)
 
     assert tokens_of(drafted_fleet(acceptance=0.8, chance=0.8)) > 1.5 * tokens_of(Fleet())

@@ -138,7 +138,7 @@ def test_a_reply_that_has_moved_is_not_held_back_for_the_slow_checks_of_the_faul
     pair.successor.judges = True
     pair.successor.finish(struck)
     pair.successor.run(0.2)
-    assert pair.successor.engine._chats._cadence.first_delay_s == 1
+    assert pair.successor.engine._chats._cadence.first_delay_s == Rules().longest_first_delay_s
     reply = pair.start(Reply(max_tokens=60))
     pair.fleet.run_until(lambda: reply.tokens)
     before, moved_at = len(reply.tokens), pair.successor.now

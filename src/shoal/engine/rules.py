@@ -28,8 +28,8 @@ class Rules:
 
     # The budget. A ceiling is a load of the fleet, which is 1 when it is full, and more while work queues.
     short_ceiling: float = 2.0
-    long_ceilings: tuple[float, ...] = 0.8, 0.9, 1.15  # Where each prompt is held for
-    long_waits_s: tuple[float, ...] = 0.0, 5.0, 20.0  # so long. Where no reply runs, the last holds at once.
+    long_ceilings: tuple[float, ...] = 0.7, 0.8, 1.15  # Where each prompt is held for
+    long_waits_s: tuple[float, ...] = 0.0, 7.0, 20.0  # so long. Without replies, the last holds at once.
     batch_ceiling: float = 0.55
     batch_growth: float = 0.25  # Beside chats it grows this much more slowly, so that their buffers keep up.
     draft_loads: tuple[float, ...] = 0.35, 0.8, 0.9, 0.98  # At which a pass has the most, two, one and none.
@@ -64,7 +64,7 @@ class Rules:
     # Releasing tokens.
     paced: bool = True
     checked_quantile: float = 0.995  # A first token is held for as long as this share of checks take,
-    longest_first_delay_s: float = 1.0  # but no longer than this.
+    longest_first_delay_s: float = 1.25  # but no longer than this.
     ample_holds: float = 2.25  # A buffer is ample once it holds tokens for so many times as long.
     longest_buffer_s: float = 2.0  # It holds them at most so much longer than a first token.
     pace_memory: float = 0.85  # What is left of the gap at which tokens are made, after each review.
@@ -72,6 +72,8 @@ class Rules:
     most_stretch: float = 0.6  # and by this at most. In between, the pace is the quickest at which
     late_share: float = 0.005  # only this share of them would have been late,
     needs_memory_s: float = 30.0  # over so long.
+    mild_stretch: float = 0.15  # A slower pace would itself be the p99 gap,
+    most_late_share: float = 0.009  # so it is taken only to keep the late ones under this share.
     own_pace_gain: float = 2.0  # A reply has its own pace if its drafts gain so many times more, or less.
     first_burst_decodes: float = 1.5  # Where drafts bring tokens in bursts, the holds grow by these.
     burst_decodes: float = 6.0

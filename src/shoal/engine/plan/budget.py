@@ -155,7 +155,7 @@ class Budget:
             batch_spare = min(batch_spare, rules.batch_growth * batch_spare)
         return {
             Kind.SHORT: (rules.short_ceiling - load) / sharers,
-            Kind.LONG: min(long_ceiling - max(load, self._crowd.load), 1.0) / sharers,
+            Kind.LONG: min(long_ceiling - load, 1 - self._crowd.load, 1.0) / sharers,
             Kind.BATCH: batch_spare / self.engines,
         }
 

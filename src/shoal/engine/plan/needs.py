@@ -30,20 +30,19 @@ class Needs:
     def __init__(self, rules: Rules) -> None:
         self._rules = rules
         self._counts, self._tokens = np.zeros(STEPS), 0.0
-        self._reviewed_at = -math.inf
+        self._faded_at = -math.inf
 
     def add(self, need_s: float, tokens: int) -> None:
         """Of tokens that were checked together, only the first needs anything."""
         self._counts[min(int(math.log(max(need_s / LEAST_S, 1)) / STEP), STEPS - 1)] += 1
         self._tokens += tokens
 
-    def review(self, now: float) -> float:
-        """Returns the pace."""
-        rules = self._rules
-        late_steps = int(
-            np.searchsorted(self._counts[::-1].cumsum(), rules.late_share * self._tokens, "right")
-        )
-        left, self._reviewed_at = math.exp((self._reviewed_at - now) / rules.needs_memory_s), now
+    def pace_s(self, late_share: float) -> float:
+        """At which only this share of the tokens would have been late."""
+        late_steps = int(np.searchsorted(self._counts[::-1].cumsum(), late_share * self._tokens, "right"))
+        return LEAST_S * math.exp(STEP * (STEPS - late_steps)) if late_steps < STEPS else 0.0
+
+    def fade(self, now: float) -> None:
+        left, self._faded_at = math.exp((self._faded_at - now) / self._rules.needs_memory_s), now
         self._counts *= left
         self._tokens *= left
-        return LEAST_S * math.exp(STEP * (STEPS - late_steps)) if late_steps < STEPS else 0.0
