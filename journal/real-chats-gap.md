@@ -63,7 +63,7 @@ So a queue is now cut only beyond 0.2 s and half a usual batch. That fleet then 
 | Up to 1.5 s | 82 | 54 | 92 | 0.86 |
 
 Sockets and virtual fleets disagree, so we took 15%, which lies between the two rows and was not itself replayed. The virtual column has 11 to 18 runs, mostly of the family.
-The row for the p99.9 cut that by 6 to 19% on sockets, for 2 to 4% of the p99 where nothing else is amiss. The p99 comes first, so we left it out.
+The row for the p99.9 cut that by 9 to 23% on sockets, for 2 to 4% of the p99 where nothing else is amiss. The p99 comes first, so we left it out.
 
 **A first token may be held for 1.25 s.** On slow fleets checks take 1 to 2 s, and the pace stood at its limit on four of six fresh ones at load 0.9.
 A hold of 1.5 s is better still, and halves the p99.9 on sockets. But it made first tokens 12 to 15% later there, and up to 27% on those fleets, where 1.25 s costs 6 to 16%.
@@ -89,3 +89,10 @@ On sockets it matters most with drafts. The runs had the 0.8 at 10 s and the 1.1
 - **Replies' proofs in batches that don't grow.** On three fleets it cut checks' p99 by 28 to 40%, but cost 6 to 12% of the capacity, as much as no growth at all.
 - **No prompts for holders that serve replies, or more such holders.** Virtual p99 gaps were 87 and 86 ms, against 83.
 - **Letting laptops prove while prompts wait for GPUs.** Checks took no less.
+
+## What is left
+
+- **The pass.** On `real-chat-small` a layer takes 18.6 ms against 0.3.1's 15.0, and the p99 is now only 1.1 times the gap at which tokens are made. So no rule of the engine can reach 0.3.1's 76 ms there.
+- **A crowd.** On `rush-small` the windows were 59 and 98 ms with the old pace, and 57 and 76 to 80 in replays of the new one. In the crowd's first five seconds checks go from 0.5 to 1.1 s at p99, as the dispatcher's batches lengthen, and 4.6% of tokens are late.
+  A buffer grows by a twenty-fifth of the time, so it can't follow. Lengthening batches over some seconds is what to try, though it would relieve an overloaded dispatcher later.
+- **The p99.9 with drafts.** A late token waits for a whole pass. 0.3.1 stretched every drafted reply by 12%, so hardly any was late on a steady fleet. We chose the p99, as above.
