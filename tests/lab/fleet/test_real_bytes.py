@@ -91,6 +91,17 @@ async def test_a_proof_that_is_cut_off_half_made_is_claimed_and_owed(leased: Lea
     assert (leased.peer.results, leased.device.book.account.sent) == ([], PIECES)
 
 
+async def test_a_wiped_device_claims_without_its_slice(leased: Leased) -> None:
+    work = leased.call(BOTH)
+    await until(lambda: leased.peer.results)
+    leased.device.wipe()
+    leased.peer.connection.close()
+    again = await leased.stage.peer(1)
+    await until(lambda: leased.device.book.account.acknowledged)
+    assert [(claim.sums, claim.proofs) for claim in again.claims] == [expert.compute(leased.dense, work)]
+    assert not leased.device.slice_cache.slices
+
+
 async def test_traffic_is_counted_once_on_the_socket(leased: Leased) -> None:
     (session,), tally = leased.device.sessions, leased.world.tally
     session.count_traffic()

@@ -185,6 +185,14 @@ class EmulatedDevice:
             session.wake()
         self._note_holdings()
 
+    def wipe(self) -> None:
+        """Its slices go. A real worker would still have its results, so any that were not kept are made."""
+        receipts = self.worker.receipts
+        for receipt in receipts.all:
+            if not receipt.result and (slices := receipt.slices_in(self.slice_cache.slices)):
+                receipts.keep_result(receipt, compute(slices, receipt.work), always=True)
+        self.slice_cache.wipe()
+
     def replay(self, frame: bytes, size_bytes: float) -> None:
         if self.replays:
             for session in self.sessions:

@@ -81,7 +81,7 @@ class Faults:
                     )
         if isinstance(event, events.Outage | events.DropSlice):
             for device in set(devices).intersection(self._own(draw_share(victims, event.wiped, rng))):
-                device.slice_cache.wipe()
+                device.wipe()
 
     def _own(self, numbers: list[int]) -> list[EmulatedDevice]:
         return [self._devices[number] for number in numbers if number in self._devices]
