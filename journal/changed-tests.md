@@ -837,6 +837,13 @@ A model that had written none of these changes read their diffs from 13e6a516.
 | `test_budget` (320e5c29) | Yes. The older cases now state an endless wait, which gives the ceiling that their lasting queue gave. A short queue is a new case, and there the product changed by decision |
 | `test_intake` (71cff85d) | Yes. Without `starved_s` the carrier is as quick as before |
 | `test_card`, and the card's hash (a13657fd) | Stricter. The older cases are unchanged |
+| `test_giving_way` (99f17a8e) | Stricter: a trunk is one more case |
+| `test_placing`: the queue of proofs (7290dea2) | **It allows a longer queue, as the product does again.** The first limit shut proofs out of holders that prompts kept busy: with 16 GPUs a layer, in virtual time, replies' p99 check rose from 0.14 to 5.4 s, and is now 0.11 s. A new test holds the rule that it broke |
+| `test_failures`: identities that come and go (e3aae056) | Yes. The new assertion sees the queue that the status no longer shows |
+| `test_cadence`: the delay has a limit (76be59b8) | **Laxer by 0.25 s, as the product is by decision.** It still pins both limits |
+| `test_takeover`: a moved reply (76be59b8) | Yes. The hold that must not apply is longer, and the 0.5 s stay |
+| `test_chains`: slow only under load (76be59b8) | Yes. Only the precondition changed. It holds for 97 and 86% of the two runs, alike in two tries, and the last instant's figure is 1.7. Drafts gain 2.6 times, where 1.5 are asked |
+| `test_budget`: a burst's room (76be59b8) | Stricter, though unedited: its limit follows the ceiling, from 0.9 to 0.8 |
 
 The new tests of porters, giving way, moving devices, the window and the tab passed while their processes were stopped at random for up to 1.5 s.
 The run in parts with real bytes has a fixed warm-up of 40 s. On one shared core its cells were placed 15 s before that ended, and it passed.
