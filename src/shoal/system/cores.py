@@ -32,8 +32,13 @@ def pin_to(core: int) -> None:
 
 
 def unpin(like: int) -> None:
-    """Lets each thread of this process use the cores that another may."""
+    """Lets each thread of this process use the cores that another may, but the one that it inherited.
+
+    Its parent is pinned there, and Linux often wakes a process on its waker's core. See journal/the-hop.md.
+    """
     if sys.platform == "linux":
+        allowed = os.sched_getaffinity(like)
+        cores = allowed - os.sched_getaffinity(0) or allowed
         for thread in Path("/proc/self/task").iterdir():
             with contextlib.suppress(ProcessLookupError):
-                os.sched_setaffinity(int(thread.name), os.sched_getaffinity(like))
+                os.sched_setaffinity(int(thread.name), cores)
