@@ -157,5 +157,5 @@ That independent test ran the server under uvloop and the sanitizers, on loopbac
 Before the fix, 11 of 1,144 connections never ended, and the port then refused most new ones. After it, all 4,227 ended, every message that came back was whole, and nothing was logged. The added `poll` for each read was not timed by itself.
 `aiofastnet` also stops after a short read, but ends a connection whose write fails, and peers' links write at every tick. That is from reading, as is this: the new hash and dot products cover the same bytes as before, and no ring's place is reused before its reader has copied it.
 
-It also read the lending of sums to porters, and found no way for a lent sum to be overwritten before it is read. A frozen porter does hold its loans until it is killed, so by reading all carriers' sums may then wait for up to 3 s.
+It also read the lending of sums to porters, and found no way for a lent sum to be overwritten before it is read. A frozen porter does hold its loans, so it is now [killed before they fill a ring](porters.md#a-porter-that-hangs).
 At fa7d780b, `python -m checks local --seed 9503 --seconds 90 --faults carriers --arithmetic 2 --multi-token` passed on a toy of width 2,048, whose sums go through the rings. Carriers and porters were struck eight times, and all 340 whole replies were exact.

@@ -1,6 +1,6 @@
 # The dispatcher's own core: porters, windows and loans
 
-**One layer carried 13,103 real rows a second, with replies' median at 42 ms, and 11,051 at 18 ms. The aim was 12,900 under 20 ms. The regression at toy width is not mended, and real chats still do about 14,000 tokens of work a second, of 20,000.**
+**One layer carried 13,103 real rows a second, with replies' median at 42 ms, in one run of several, and 11,051 at 18 ms. The aim was 12,900 under 20 ms. The regression at toy width is not mended, and real chats still do about 14,000 tokens of work a second, of 20,000.**
 
 ## The problem
 
@@ -44,10 +44,36 @@ Now a carrier with a standing queue gets a window. We squeezed two real carriers
 We chose the promptest result's wait as the signal, as CoDel does, since a mean would take one pause for an overload. Stopping all deals while a carrier is behind was not built: batches are out for 250 ms, so it would then stand idle.
 
 **Sums that found the ring full went through the pipe.** That is far dearer, and a carrier that is blocked on its pipe hears of no room. Now they wait.
-We starved the rig for 4 s and offered 18,000. In the next 8 s it carried 4,908 before, and 15,253, 15,814 and 5,808 after. The last had a jam of 4.3 s, so **recovery can still be slow.**
+We starved the rig for 4 s and offered 18,000. In the next 8 s it carried 4,908 before, and 15,253, 15,814 and 5,808 after. The last had a jam of 4.3 s, which [the windows probably caused](#a-window-outlasted-its-cause).
 Letting them wait for only two pings gave 14,833 and 3,873, since a starved carrier reads its pings in bunches. The porter's first version had the same flaw, and died of 512 MB of unsent messages.
 
 **A carrier that was behind was killed as hung,** since its pongs lay behind its other news. Now only silence counts.
+
+### A window outlasted its cause
+
+A starved carrier's window is cut to 512 pieces, and then grew by 5% a review. Eleven such windows carry about 2,300 rows a second (derived), which is less than the replies alone, so their proofs queued for seconds after all was well.
+We ran the real `Intake` against one queue in virtual time, with devices that take 0.125 to 0.375 s. It had a fifteenth of its speed for 4 s. For the last column it was overloaded for good, at two speeds.
+
+| A window grows | All work is back after, s | The longest wait under a lasting overload, ms |
+| --- | --- | --- |
+| By 5% | 9.25 | 92, 92 |
+| By 5% more at each calm review | Not measured | 227, 179 |
+| By half, after 12 calm reviews | 3.5 | 92, 92 |
+| By 30%, if nine in ten checks waited under 15 ms | 2.0 | 96, 175 |
+| By half, if the median waited under 5 ms | 1.5 | 92, 169 |
+| By half, if nine in ten waited under 5 ms | 1.5 | 92, 92 |
+| **By half, if nine in ten waited under 7.5 ms** | 1.5 | 92, 125 |
+
+We took 7.5 ms and not 5, since a hop on a full machine [takes 3 ms by itself](the-hop.md).
+
+**Two wrong guesses.** We first thought that replies' proofs waited behind old prompts'. Without carriers, in virtual time, a fleet that was offered more than it could do never jammed, and one whose dispatcher froze for 3 s was clear 0.6 to 1.7 s later. That is the time for the replies that had come meanwhile.
+We then stopped a whole real coordinator for 80 or 90% of 4 s, at toy width with three carriers and 9,000 or 6,000 rows a second. Both jams were over within a second of the last stop, and in the run that we traced no window opened. So the carriers themselves must be short of CPU, and **the jam of 4.3 s was not reproduced on real processes.**
+
+### A porter that hangs
+
+Its loans keep every carrier's ring from being freed. A ring fills in under a second at the full rate (derived), and all engines' sums then waited until the porter was killed, after 3 s.
+Now it is killed once it has missed two pings and its oldest loan holds half of a ring. Its engines give it up after 0.8 s anyway.
+We turned down taking loans back. The porter would have to see that in shared memory between its copy and its write, and a slip there would be a wrong answer.
 
 ## On the bench
 
@@ -84,9 +110,6 @@ But the rig's carriers move no bytes. On the quiet machine, one run without the 
 A porter costs a hop, so none starts for narrow rows or for fewer than five carriers.
 
 Two carriers beat four on a machine that is full. We take it that each wakes less often for a row. But the same fleet needs seven or more at full load, and a socket can't move, so the default still goes by devices and cores.
-
-## What gained nothing
-
 
 ## Rules, one at a time
 
