@@ -91,8 +91,8 @@ Their records are gone, and this reading repeated none: it had three crowded cor
 | Credit of 564 in place of 376 after a restore; a failed fetch among 3,000 jobs | Nothing |
 | The front's soak and the leader's benchmark miss their limits on pauses | Nothing |
 | A false 429 and a false 503 that were mended by reading | Nothing |
-| In 0.4.0, on seed 9301 with carriers' faults: no dispatcher gave the check's creditor any work. In a second run of 45 s, a new version completed no reply | The machine's load was 85, and dispatchers logged that they were starved. The first has happened once before, also on crowded cores |
-| In 0.4.0, on five crowded cores: five late batches on seed 9201, and two 503s for a revoked key on seed 9502 | Both runs' coordinators were starved of CPU. Neither was repeated |
+| In 0.4.0, on seed 9301 with carriers' faults: no dispatcher gave the check's creditor any work. In a second run of 45 s, a new version completed no reply | The machine's load was 85, and dispatchers logged that they were starved. The first [came back on two cores](last-checks-of-0.4.0.md#three-earlier-failures), where the devices never finished starting |
+| In 0.4.0, on five crowded cores: five late batches on seed 9201, and two 503s for a revoked key on seed 9502 | Both runs' coordinators were starved of CPU. Both seeds [passed on eight cores](last-checks-of-0.4.0.md#three-earlier-failures). On too few, the batches were late again, behind chats, and keys took 4 s at a starved front |
 | The store's CPU beside a limping coordinator; leaks in a failover | A later soak without faults found and mended [one leak](bugs/retired-keys-stayed-in-memory.md) |
 | [Seed 12852 on crowded cores](records-of-0.3.1.md); [a bystander that waited 5.7 s](bugs/cached-scores-stall-engine.md) | Seeds 12861 to 12863 passed, on ten cores |
 | The suite's black-box checks fail on starved cores | The judge now knows [that its devices leave](bugs/the-check-forgot-that-its-devices-left.md) |
