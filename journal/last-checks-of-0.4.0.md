@@ -1,7 +1,7 @@
 # The last checks of 0.4.0
 
 These checks were model-run, by a model that had written none of Shoal and mended none of it. All ran on eight cores of one busy machine, with toy models.
-No reply was wrong, no id got a second answer, and no credit, job or file was lost. One target was missed in some runs: [the time after the loss of the primary's region](#the-primarys-region).
+No reply was wrong, no id got a second answer, and no credit, job or file was lost. One batch [was late](#runs), and one target was missed in some runs: [the time after the loss of the primary's region](#the-primarys-region).
 
 ## The promises
 
@@ -44,6 +44,9 @@ Each ran once. The seeds from 14000 on are new. Seeds 18 and 68 are the suite's,
 | 9201 | `13e6a516` | `carriers`, with jobs, crowds and the multi-token module | 559 | Passed |
 | 9301; 9502 | `fee73cb8` | `carriers`; `trunks` with carriers and porters | 638; 466 | Passed |
 
+**One more run failed,** and is not in the sums: seed 14211 at `af349b13`, with `nodes` and jobs, on cores that an upgrade shared. Its 639 replies were exact, but one batch of 14 left jobs broke `jobs: unwatched`, which allows 20 s after the last fault.
+It completed after 44 s. The two lines that ended last had waited 17 s behind chats, were decoded for 18 s, and waited 8 s for a slice in the drought and the last freeze. So it did run unwatched, but slowly: a full fleet gives batches one token in 50. Processes said 25 times that they were starved. The run was not repeated.
+
 ### What the rig needed
 
 It now speaks Messages, strikes carriers and porters, and judges charges. Ten accounts try each id at several fronts, with hang-ups and short deadlines, and then finish it. One of them leaves only jobs, and one only batches.
@@ -79,6 +82,7 @@ The outage is the longest time between two replies of a client that retried ever
 | Three members | `13e6a516` | 22 | 13 | 56 |
 | Three members | `a6c7e819` | 31 | 11 to refuse, and 6.5 with `--fail-jobs` | 92 |
 | Three members | `a6c7e819` | 27 | 15 | 54 |
+| Three members, beside a run of the check | `a6c7e819` | 31 | 18 | 47 |
 
 - All 54 stored things came back unchanged in each. Open jobs and lines ended with the reference's replies. A broken-off id got its old answer, or with tools 410.
 - Each rehearsal named the begun job with tools. In the fourth run another such job began just before the stop, and the command refused, as it should.
@@ -86,7 +90,7 @@ The outage is the longest time between two replies of a client that retried ever
 - Finished work kept its charge, retries were free, and new work was charged to the token. **The account whose jobs and batch were interrupted paid 14 to 17% more than their replies show.** It also had a cancelled job and two broken-off chats, which we did not price, so this does not measure the miscount that the changelog admits for 0.3.1.
 - The fourth run raised one alarm, for an account that paid 482 tokens more than its replies show. That fits the job that `--fail-jobs` ended, which has 486 in all. The script had counted it as free.
 - The fifth raised one for an account that paid 21 tokens too few. Two of its jobs had been stopped after 21 tokens each, so we first suspected lost use. But a job that 0.3.1 began shows no `cached_tokens`, and the script took that for none.
-  In a run with one account for each of four such jobs, all lacked the field, and the three with a cached prefix paid 10 tokens less than their totals. The two prompts' prefixes would be 10 and 11 tokens, which fits. The script now has bounds there.
+  In a run with one account for each of four such jobs, all lacked the field, and the three with a cached prefix paid 10 tokens less than their totals. The two prompts' prefixes would be 10 and 11 tokens, which fits. The script now has bounds there, and the sixth run passed.
 
 ## Two models and three regions
 
