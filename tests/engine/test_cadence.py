@@ -105,6 +105,16 @@ def test_a_much_slower_pace_is_taken_only_where_late_tokens_would_set_the_p99():
     assert pace_with_one_late_token_in(250) == pytest.approx(CALM_GAP_S)
 
 
+def test_where_passes_are_long_the_pace_keeps_its_whole_margin():
+    cadence = Cadence(Rules(mild_decodes_s=(DECODE_S / 4, DECODE_S / 2)))
+    for reply in range(20):
+        cadence.decodes.add(DECODE_S, reply)
+        cadence.lags.add(0.5, reply)
+        cadence.review(reply)
+        check_reply(cadence, [0.4] * 4 + [0.9] + [0.4] * 145)
+    assert cadence.pace_s == pytest.approx(DECODE_S + 0.4 / 4, rel=0.02)
+
+
 def test_the_pace_has_a_limit_and_a_pause_does_not_move_it():
     assert pace_after([0.4, 1.2] + [0.4] * 98, 20) == pytest.approx((1 + Rules().most_stretch) * DECODE_S)
     assert pace_after([0.4] * 20 + [5.0] * 80, 20) == pytest.approx(CALM_GAP_S)

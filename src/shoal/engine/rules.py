@@ -74,6 +74,7 @@ class Rules:
     needs_memory_s: float = 30.0  # over so long.
     mild_stretch: float = 0.15  # A slower pace would itself be the p99 gap,
     most_late_share: float = 0.009  # so it is taken only to keep the late ones under this share.
+    mild_decodes_s: tuple[float, float] = 0.5, 1.0  # With longer passes, that share is learnt too late.
     own_pace_gain: float = 2.0  # A reply has its own pace if its drafts gain so many times more, or less.
     first_burst_decodes: float = 1.5  # Where drafts bring tokens in bursts, the holds grow by these.
     burst_decodes: float = 6.0

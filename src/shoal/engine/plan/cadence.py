@@ -108,7 +108,8 @@ class Cadence:
         gap_s = mean_s / self.mean_burst
         self._made_gap_s = gap_s + rules.pace_memory * ((self._made_gap_s or gap_s) - gap_s)
         self._least_pace_s = (1 + rules.least_stretch) * self._made_gap_s
-        mild_s = min(self._needs.pace_s(rules.late_share), (1 + rules.mild_stretch) * self._made_gap_s)
+        mild = float(np.interp(self.decode_s, rules.mild_decodes_s, (rules.mild_stretch, rules.most_stretch)))
+        mild_s = min(self._needs.pace_s(rules.late_share), (1 + mild) * self._made_gap_s)
         needed_s = min(self._needs.pace_s(rules.most_late_share), (1 + rules.most_stretch) * self._made_gap_s)
         self.pace_s = max(mild_s, needed_s, self._least_pace_s)
         self._needs.fade(now)
