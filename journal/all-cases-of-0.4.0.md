@@ -13,6 +13,7 @@ A model that had written none of this release ran all 351 at `13e6a516`, eightee
 The known issue is `burst_makes_deadlines_late`. Of 12,000 streams, about 11,000 got their 504 late, by up to 1.1 s. Its front ran for 7.4 s, and waited 12 s for a core.
 
 In the first pass 329 held. 13 more held once they were mended, and 3 once they had a package cache, MongoDB 7 or a local checkpoint.
+One held by luck: [a later run](#a-later-run) showed an outage that 0.3.1 has the code for too.
 
 ## The bugs of 0.3.1
 
@@ -50,7 +51,7 @@ That fits the [limit of 4,096 connections](../docs/deployment.md) for an address
 
 ## What was mended
 
-59 scripts and their shared helpers were changed. Nobody else has read these mends.
+58 scripts and their shared helpers were changed. Nobody else has read these mends.
 
 | Why | The mend |
 | --- | --- |
@@ -63,7 +64,7 @@ That fits the [limit of 4,096 connections](../docs/deployment.md) for an address
 | `systemd_oom_stops_coordinator` looked in the working folder | It looks in the checkout |
 | They were [stale under 0.3.1](all-cases-of-0.3.1.md#stale-scripts) | As there. `one_tool_frees_all_tools` now makes its checked tool strict |
 
-Eight scripts upgraded without the command, or went back. They now run `shoal store upgrade`, or `shoal up`, which does that itself.
+Eight scripts upgraded without the command, or went back. Those that upgrade now run `shoal store upgrade`, or `shoal up`, which does that itself.
 
 | Script | What it demands now |
 | --- | --- |
@@ -90,4 +91,16 @@ Without the pause they show all 160. A line that ends while the store is away le
 | [An id that a restore forgot](bugs/a-forgotten-id-paid-twice.md) (`113c525d`) | Six streams and a job, a kill of every process, the restore of a backup from two minutes before, and retries. Once each in SQLite, and with two coordinators on MongoDB | Before the fix, the client's own ids paid 5,462 tokens for 5,020. With it, each account pays what its replies show. Without a restore, streams that nobody retries are still charged |
 | The uninstaller (`dbb7a631`) | Its command, on Linux, with a linked folder that held other files, a subfolder and links with slices' names. Not on Windows | It deletes only slices, and follows no link to a file |
 | Python's words between tags (`d63aebc0`) | 22 texts under 7 schemas, strict and not, in four formats, whole and by the character | Nothing. `None of them` stays a string, and so does `True` where a string is allowed and no tag says otherwise |
+| Slips around a call (`4e06db94`) | 382 random replies of one to three calls, with stray commas, keys and repeated arguments | Nothing wrong passed. 192 gave exactly the calls that were written. 190 were refused, of which 151 had a conflict put in on purpose |
 | Whole rows under strain (`4c8d48b7`) | Read only | Nothing. It only narrows who is asked, is made anew with each ranking, and needs large holders of every slice |
+
+## A later run
+
+We ran 151 of the scripts again at `813bd250`, sixteen at a time: those of dispatchers, workers and engines, and the longest. 145 held, and `burst_makes_deadlines_late` showed as before.
+Three of the crowded five above failed again, and held again with fewer others. `tls_burst_dropped_as_idle` gave no verdict twice, because its own client stalled for 25 and 8 s. It had held in the first run.
+
+**`restart_fails_accepted_long_jobs` showed a real outage.** One of two coordinators is stopped for 40 s, and jobs that fit only there must wait for it. Once it was back, it stayed out of the map for 345 s. The jobs then ended well.
+We first took that for the crowd. But on idle cores, no line of the batch had ended after 95 s, in two runs of two at `13e6a516`, and two of two at `813bd250`.
+
+The leader deletes the record of a coordinator that has been silent for long. It also took the first new record for that old one, and deleted it. So the coordinator was mapped only if it happened to write again between a delete and the next reading.
+The mend gives a record that was not in the last reading time to change. With it, the first line ended 12 to 17 s after the return, in four runs of four. Nobody else had read it when this was written.
