@@ -67,7 +67,10 @@ We ran the real `Intake` against one queue in virtual time, with devices that ta
 We took 7.5 ms and not 5, since a hop on a full machine [takes 3 ms by itself](the-hop.md).
 
 **Two wrong guesses.** We first thought that replies' proofs waited behind old prompts'. Without carriers, in virtual time, a fleet that was offered more than it could do never jammed, and one whose dispatcher froze for 3 s was clear 0.6 to 1.7 s later. That is the time for the replies that had come meanwhile.
-We then stopped a whole real coordinator for 80 or 90% of 4 s, at toy width with three carriers and 9,000 or 6,000 rows a second. Both jams were over within a second of the last stop, and in the run that we traced no window opened. So the carriers themselves must be short of CPU, and **the jam of 4.3 s was not reproduced on real processes.**
+We then stopped a whole real coordinator for 80 or 90% of 4 s, at toy width with three carriers and 9,000 or 6,000 rows a second. Both jams were over within a second of the last stop, and in the run that we traced no window opened. So the carriers themselves must be short of CPU.
+
+**That reproduced it.** We let two real carriers run for a twentieth of 4 s, at toy width and 6,000 rows a second, once each on crowded cores. The jam outlasted that by 6.9 s with the old growth, and by 3.1 s with the new. The 16 timed seconds carried 2,288 and 4,942 rows a second.
+So it is shorter, and not gone. A window still needs about two seconds to grow from its least, and 3 s of rows have piled up by then. Letting replies' proofs pass a full window is the next thing to try.
 
 ### A porter that hangs
 
@@ -87,6 +90,7 @@ Each ran once, and every answer and credit was right.
 | `e5f22e04`, by default | 8, 2 | 11,000 | 11,051 | 18, 39 | 0.86 | 545 |
 
 The third run jammed at least twice, and left 1,310 rows unsent. The later runs also have cheaper carriers and a cheaper emulator, so these lines don't show what each change gains.
+**That rate was not repeated.** Three later runs at 12,900, on a disturbed host, carried 11,255, 7,771 and 5,404.
 **A wrong guess: we deleted the rule that keeps prompts' rows whole under strain, and put it back.** With 17,000 offered, the rig carried 16,731 and 15,117 with it, and 18,291 and 17,377 without. Replies' medians were 20 and 26 ms against 26 and 31.
 But the rig's carriers move no bytes. On the quiet machine, one run without the rule [carried 10,189](figures-of-0.4.0.md#one-layer-at-a-fixed-rate), against 13,103 on another seed, and a row brought 75 kB in place of 50. The dispatcher's code differed in nothing else.
 

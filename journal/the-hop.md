@@ -1,6 +1,6 @@
 # Where a carrier's hop waits
 
-**A call and its result wait for cores, and not for pipes or timers. On idle cores a hop takes 0.1 ms, and on the full bench 1 to 2 ms. Two small changes won back about a millisecond each. A layer of `real-bytes.toml` still takes about 26 ms, of an aim of 20.**
+**A call and its result wait for cores, and not for pipes or timers. On idle cores a hop takes 0.1 ms, and on the full bench 1 to 2 ms. Keeping carriers off their dispatcher's core won back 1.4 ms at real width, and nothing at toy width. A layer of `real-bytes.toml` still takes about 26 ms, of an aim of 20.**
 
 ## The problem
 
@@ -60,12 +60,12 @@ In a run of its own, real-time priority cut the way to devices from 3.5 ms to 0.
 | 3 | 2,459 | 27.0 | 110 | 789 | 7.2 |
 | **4, the default** | 2,616 | 25.6 | 101 | 789 | 7.6 |
 
-[An earlier run](porters.md#toy-width-and-a-third-of-the-load) had two ahead by 2.6 ms. So time does not tell them apart, and two save 7 to 17% of the CPU. But two would be full at well under half of a layer's load, and sockets can't move. The default stays.
+[An earlier run](porters.md#toy-width-and-a-third-of-the-load) had two ahead by 1.2 to 2.6 ms. So time does not tell them apart, and two save 7 to 17% of the CPU. But two would be full at well under half of a layer's load, and sockets can't move. The default stays.
 At toy width and 6,000 rows a second, on crowded cores, two took 218 and 219 µs a row and four 228 and 243. Replies took 12.1 ms with either. That was too little for a rule by width, which would leave a fleet short of carriers after a wider model is published.
 
 ## The nearest holders
 
-Most of real chats' loss was reported at the devices. We played one layer of `real-chat-small.toml` in virtual time, under the real ticker at about 0.87 of a core, with a random hop of 0.3 ms each way and prompts paced at 7,500 rows a second.
+Most of real chats' loss was reported at the devices. We played one layer of `real-chat-small.toml` in virtual time, with a throwaway script on `tests/dispatch/starved.py`: the real ticker at about 0.87 of a core, with a random hop of 0.3 ms each way and prompts paced at 7,500 rows a second.
 Replies went to GPUs that were up to 0.7 ms farther than they need be. A near GPU that takes one long batch of prompts is the first free for the next. [The rule against that](dispatch-rules.md) acted only while prompts waited at the dispatcher, and engines now pace them.
 
 | A reply at its dispatcher, ms | Seed 1 | Seed 2 | Seed 3 |
@@ -77,12 +77,12 @@ Replies went to GPUs that were up to 0.7 ms farther than they need be. A near GP
 | Before, without strain; without keeping rows whole | 15.2; 14.9 | | |
 | Before, with a dispatcher that takes no time | 12.5 | | |
 
-Kept at all times, they made short prompts a quarter to a third slower on four of six fleets of the family at load 0.3, for no gain in the gap. So the rule now also acts under strain, and not otherwise.
+Kept at all times, they made short prompts a quarter to a third slower on four of six fleets of the family at load 0.3, for little or no gain in the gap. So the rule now also acts under strain, and not otherwise.
 On sockets, at toy width and 10,000 rows a second, replies' median was 13.2 and 13.6 ms with it, and 14.4 and 13.7 without, on crowded cores. **Whole runs of `real-chat-small.toml` on the bench showed no gain:** 14.4 ms at the devices, before and after.
 
 ## Wrong guesses
 
-- **That the hop's noise misleads the planner.** In virtual time, a hop of 1.5 ms each way in place of 0.3 added 2.1 to 2.2 ms to a reply, which is just its own length. Excusing every delay, or never sharing calls, changed nothing.
+- **That the hop's noise misleads the planner.** In virtual time, a hop of 1.5 ms each way in place of 0.3 added 2.1 to 2.2 ms to a reply, which is just its own length. Excusing every delay changed nothing.
 - **That short time slices would let a carrier in.** They did on six cores, where its wait fell from 0.32 to 0.17 in separate runs. On the bench the dispatcher then waited instead.
 
 ## What stands in the way
@@ -91,5 +91,27 @@ On sockets, at toy width and 10,000 rows a second, replies' median was 13.2 and 
 | --- | --- | --- |
 | A layer of real bytes in 20 ms | 25.6 | 13.6 are at the devices. The rest is five queues in a row, at processes that are 0.4 to 0.75 busy and share hyperthreads with the emulator: 1.6 in the engine, 3.1 between it and the dispatcher, 3.6 there and 3.2 at carriers. With dispatch and engines that take no time, a layer would take 12 to 13.5 (virtual) |
 | 2.2 times 0.3.1's tokens | [1.8 to 2.0](figures-of-0.4.0.md#beside-031) | The same |
-| 345 µs a row | 730 to 790 | On a Xeon with AVX-512, at 1,500 rows a second, a row took 735. Of that, the dispatcher's own process took 290, of which half is the interpreter and no function of ours over 4%. Of a carrier, checks are 44%, the interpreter 18, TLS 12 and Linux 10. Checks, TLS, Linux and copies alone come to about 420, so even a dispatcher wholly in C would miss |
+| 345 µs a row | 730 to 790 | On a Xeon with AVX-512, at 1,500 rows a second, a row took 735. Of that, the dispatcher's own process took 290, of which half is the interpreter. Of a carrier, checks are 44%, the interpreter 18, TLS 12 and Linux 10. Checks, TLS, Linux and copies alone come to about 430 (derived), so dispatch without any Python would still miss |
 | 20,000 tokens of real chats' work | 13,100 to 14,500 | The busiest dispatcher's own core is 0.85 to 0.9 full, at about 11,000 rows a second. [Sending a tick's calls from one kernel](porters.md#what-is-left) is the next step |
+
+## Faults
+
+Carriers and porters were killed and frozen together, under load. `benchmarks.dispatch.strikes` ran one layer of `real-bytes.toml`, with its 667 devices, three carriers and two porters, on six crowded cores. The bench audits every token and credit.
+
+| Seed | Code | Chats | Strikes | Killed, paused, hung | Tokens audited | Promises broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 71101 | `71cff85d` | 30 | 14 | 15, 20, 11 | 25,806 | None |
+| 71102 | `8118363b` | 40, with drafts | 18 | 19, 12, 24 | 49,836 | None |
+| 71104 | `b0689e8e` | 40, with drafts and liars | 11 | 14, 13, 11 | 36,263 | None; 26 lies were refused |
+
+Their p99.9 gaps were 3.8 to 4.5 s. The last two missed the limit of no uncovered slice, since a strike may take all carriers and there was no standby.
+
+`python -m checks local --faults carriers --arithmetic 2 --lease-s 8` ran on the same cores, with three coordinators and their faults in between.
+
+| Seed | Code | Width | Strikes | Exact replies | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 71201 | `94055902` | 7,168 | 12 | All 418 | **Failed:** the origin [logged an exception](bugs/a-gone-downloader-raised-in-the-origin.md), which is mended. One check had nothing to check |
+| 71202 | `813bd250` | 7,168 | 20 | All 767 | **Failed:** over half a minute after the last fault, three requests missed deadlines of 15 s without a cause, and four short ones took over 8 s. Every other promise held |
+| 71203 | `46b01916` | 2,048 | 20 | All 1,172 | Passed |
+
+In the second, engines logged overload, with passes of 0.4 s for three layers, and a dispatcher that it was starved. Its devices compute real rows on the same six cores.
