@@ -32,7 +32,8 @@ class Membership:
             for name in waited:
                 waited[name] += elapsed_s
         for name, (edition, member) in beats.items():
-            self._silent_s.setdefault(name, LIVE_S)
+            if name not in self._editions:  # It may be back, so it gets time to change before it is `gone`.
+                self._silent_s[name] = min(self._silent_s.get(name, LIVE_S), LIVE_S)
             if self._editions.get(name, edition) != edition:
                 self._silent_s[name] = 0.0
                 if serving is None or serving in member.ready:
