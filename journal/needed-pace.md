@@ -8,6 +8,8 @@ Nobody knew which wait the slowest gaps were.
 **Sockets** below means a 32-core machine with emulated devices and drafts, one run each, with every answer and credit right. **Virtual** is `benchmarks.engine.scheduler --cpu 0.6`, one run each.
 A **replay** puts a run's recorded samplings and checks through the real release buffer under other rules, so it has no noise but can't change the drafts.
 
+[Later runs](real-chats-gap.md) found that this pace overshoots where checks are slow, and changed it.
+
 ## The accounts
 
 `benchmarks.engine.slow_gaps` traces every engine, and matches its replies with the clients' records. It sorts the slowest 1% of gaps by cause. *Way* means that the client's gap was a tenth longer than the engine's.

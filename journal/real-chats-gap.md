@@ -65,6 +65,9 @@ So a queue is now cut only beyond 0.2 s and half a usual batch. That fleet then 
 Sockets and virtual fleets disagree, so we took 15%, which lies between the two rows and was not itself replayed. The virtual column has 11 to 18 runs, mostly of the family.
 The row for the p99.9 cut that by 9 to 23% on sockets, for 2 to 4% of the p99 where nothing else is amiss. The p99 comes first, so we left it out.
 
+At 60 layers the mild limit failed. The pace remembers only some twenty passes there, and lagged behind a rising load: two virtual replays with drafts gave 1.25 and 1.40 s, where the old rule gave 0.86 and 1.38.
+So the limit fades as a pass grows from 0.5 to 1 s, and deep models keep the old rule. No run at full size tried the mild limit by itself.
+
 **A first token may be held for 1.25 s.** On slow fleets checks take 1 to 2 s, and the pace stood at its limit on four of six fresh ones at load 0.9.
 A hold of 1.5 s is better still, and halves the p99.9 on sockets. But it made first tokens 12 to 15% later there, and up to 27% on those fleets, where 1.25 s costs 6 to 16%.
 
@@ -84,15 +87,31 @@ On sockets it matters most with drafts. The runs had the 0.8 at 10 s and the 1.1
 | That with `full_slowdown` at 1.7, and a third of the floor | 4,054 | 12,839 | 47 | 53; 66; 159 | 16.3 |
 | **The new ceilings,** with the old pace and hold | 4,043 | 13,721 | 49 | 52; 68; 193 | 13.8 |
 
+## Other fleets
+
+Virtual, on seeds 1011 to 1020 of `shoal family` with `--bursts` at load 0.3, over `07857257`, which came before scheduling by lead. Replays of seven had helped to choose the pace. The dispatchers differ too.
+
+| | Worst window's p99 | Work | Long prompts' p99 |
+| --- | --- | --- | --- |
+| Median (range) | 0.86 (0.34 to 1.09) | 1.00 (0.90 to 1.04) | 1.18 (1.09 to 1.51) |
+
+So [the fleet that was 1.29 times worse](needed-pace.md#other-fleets) no longer is, and documents pay for it.
+
 ## What failed
 
-- **Replies' proofs in batches that don't grow.** On three fleets it cut checks' p99 by 28 to 40%, but cost 6 to 12% of the capacity, as much as no growth at all.
+- **Fewer drafts where a full fleet slows replies** ([the patch](fewer-drafts.patch)). With 40,000 devices on 60 VMs, a layer took 53 ms against 0.3.1's 35, and we blamed its drafts.
+  Allowing 1.1 a pass, and not 4.3, left it at 47 ms. The p99 gap went from 2.7 to 3.3 s, with 13% fewer tokens, though that run also had the changes above and the mild limit. In virtual time the patch alone cost 17% of the tokens.
+- **Replies' proofs in batches that don't grow.** On three fleets it cut checks' p99 by 28 to 40%, but cost 6 to 12% of the capacity, as much as no growth at all. [The patch](replies-proofs.patch), on `a6c7e819`, has it as `reply_batches=2`.
 - **No prompts for holders that serve replies, or more such holders.** Virtual p99 gaps were 87 and 86 ms, against 83.
 - **Letting laptops prove while prompts wait for GPUs.** Checks took no less.
 
 ## What is left
 
+The changes did not run together on sockets when we chose them. [The figures of 0.4.0](figures-of-0.4.0.md) has any later runs.
+
 - **The pass.** On `real-chat-small` a layer takes 18.6 ms against 0.3.1's 15.0, and the p99 is now only 1.1 times the gap at which tokens are made. So no rule of the engine can reach 0.3.1's 76 ms there.
-- **A crowd.** On `rush-small` the windows were 59 and 98 ms with the old pace, and 57 and 76 to 80 in replays of the new one. In the crowd's first five seconds checks go from 0.5 to 1.1 s at p99, as the dispatcher's batches lengthen, and 4.6% of tokens are late.
+- **Full size.** The engine's idle time is inflated there, so a layer of five times the idle one reads as a slowdown of 2.25. The devices' backlog is the worst of 60 layers', and so the load jumps between 0.6 and 1.7. We changed neither.
+- **A strained dispatcher keeps prompts' rows whole** while the GPUs could carry what the layer *has been* carrying. In virtual time at 60 layers, with drafts, a backlog then stood for a minute on a fleet that was 64% booked. That cause is an inference.
+- **A crowd.** On `rush-small`, with the old ceilings and pace, the windows were 59 and 98 ms and long prompts took 22 s. The windows were 57 and 76 to 80 in replays of the new one. In the crowd's first five seconds checks go from 0.5 to 1.1 s at p99, as the dispatcher's batches lengthen, and 4.6% of tokens are late.
   A buffer grows by a twenty-fifth of the time, so it can't follow. Lengthening batches over some seconds is what to try, though it would relieve an overloaded dispatcher later.
 - **The p99.9 with drafts.** A late token waits for a whole pass. 0.3.1 stretched every drafted reply by 12%, so hardly any was late on a steady fleet. We chose the p99, as above.
