@@ -112,6 +112,6 @@ The changes did not run together on sockets when we chose them. [The figures of 
 - **The pass.** On `real-chat-small` a layer takes 18.6 ms against 0.3.1's 15.0, and the p99 is now only 1.1 times the gap at which tokens are made. So no rule of the engine can reach 0.3.1's 76 ms there.
 - **Full size.** The engine's idle time is inflated there, so a layer of five times the idle one reads as a slowdown of 2.25. The devices' backlog is the worst of 60 layers', and so the load jumps between 0.6 and 1.7. We changed neither.
 - **A strained dispatcher keeps prompts' rows whole** while the GPUs could carry what the layer *has been* carrying. In virtual time at 60 layers, with drafts, a backlog then stood for a minute on a fleet that was 64% booked. That cause is an inference.
-- **A crowd.** On `rush-small`, with the old ceilings and pace, the windows were 59 and 98 ms and long prompts took 22 s. The windows were 57 and 76 to 80 in replays of the new one. In the crowd's first five seconds checks go from 0.5 to 1.1 s at p99, as the dispatcher's batches lengthen, and 4.6% of tokens are late.
+- **A crowd.** On `rush-small`, with the old ceilings and pace, the windows were 59 and 98 ms and long prompts took 22 s. The windows were 57 and 76 to 80 in replays of the new pace. In the crowd's first five seconds checks go from 0.5 to 1.1 s at p99, as the dispatcher's batches lengthen, and 4.6% of tokens are late.
   A buffer grows by a twenty-fifth of the time, so it can't follow. Lengthening batches over some seconds is what to try, though it would relieve an overloaded dispatcher later.
 - **The p99.9 with drafts.** A late token waits for a whole pass. 0.3.1 stretched every drafted reply by 12%, so hardly any was late on a steady fleet. We chose the p99, as above.
