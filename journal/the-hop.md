@@ -106,6 +106,8 @@ Carriers and porters were killed and frozen together, under load. `benchmarks.di
 
 Their p99.9 gaps were 3.8 to 4.5 s. The last two missed the limit of no uncovered slice, since a strike may take all carriers and there was no standby.
 
+The whole of `real-bytes.toml` then ran for 70 s on the bench, at `af349b13`, with two porters a layer and seed 71103. In 16 strikes, 18 processes were killed, 27 paused and 15 hung. **No promise was broken,** over 91,809 tokens. The host withheld 559 CPU-seconds, and its windows' p99 gaps were 0.24, 3.0 and 7.0 s.
+
 `python -m checks local --faults carriers --arithmetic 2 --lease-s 8` ran on the same cores, with three coordinators and their faults in between.
 
 | Seed | Code | Width | Strikes | Exact replies | Verdict |
@@ -115,3 +117,4 @@ Their p99.9 gaps were 3.8 to 4.5 s. The last two missed the limit of no uncovere
 | 71203 | `46b01916` | 2,048 | 20 | All 1,172 | Passed |
 
 In the second, engines logged overload, with passes of 0.4 s for three layers, and a dispatcher that it was starved. Its devices compute real rows on the same six cores.
+So we take it for a lack of CPU, but **that is not shown.** The same seed on 32 cores had not ended when its limit of 540 s came, and its record was lost. On six cores, recording and judging had taken about seven minutes.
