@@ -75,6 +75,7 @@ def main() -> None:
     "--payer-key", envvar="CHECK_PAYER_KEY", show_envvar=True, help="Of the unused account `payer`."
 )
 @click.option("--admin-key", envvar="SHOAL_ADMIN_KEY", show_envvar=True, help="To read that account's use.")
+@click.option("--awaited", hidden=True, default="", help="A version to probe for after the load.")
 def clients(
     urls: tuple[str, ...],
     ca: Path | None,
@@ -88,6 +89,7 @@ def clients(
     api_keys: tuple[str, ...],
     payer_key: str | None,
     admin_key: str | None,
+    awaited: str,
 ) -> None:
     """Chat with the fronts at these URLs."""
 
@@ -95,7 +97,7 @@ def clients(
         async with open_session(ca, reuse=False) as session, open_session(ca, reuse=True) as health:
             common = session, journal, list(urls), list(api_keys), seed, names
             async with asyncio.TaskGroup() as group:
-                group.create_task(Clients(*common).run(users, crowd, seconds, health, ca))
+                group.create_task(Clients(*common).run(users, crowd, seconds, health, ca, awaited))
                 if jobs:
                     group.create_task(JobClients(*common).run(seconds))
                 else:

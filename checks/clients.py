@@ -19,6 +19,7 @@ from checks.web import NETWORK_ERRORS, open_session, total
 PROBE_GAP_S, HEALTH_GAP_S, HEALTH_TIMEOUT_S = 0.5, 0.1, 1.5
 SLOW_HEALTH_MS = 150
 LINGER_S, RECOVERY_S = 5.0, 90.0
+DEVICES_OUTLAST_S = 15
 CROWD_GAP_S, CROWD_TOKENS, CROWD_SEEDS = 10.0, 48, 16
 FIRST_RUSH_S, RUSH_GAP_S = 15.0, 50.0  # Every other one meets a drought, so a quick fleet has a queue too.
 RUSH_PROMPTS, RUSH_DEADLINE_S = 8, 30
@@ -53,10 +54,17 @@ class Clients:
         self._run = secrets.token_hex(4)
         self._ids = (f"{self._run}-{number}" for number in itertools.count())
         self._accepted: dict[str, Content] = {}
+        self._served: set[str] = set()  # The versions that have completed a reply.
         self._stalls = Stalls()
 
     async def run(
-        self, users: int, crowd: int, seconds: float, health: aiohttp.ClientSession, ca: Path | None
+        self,
+        users: int,
+        crowd: int,
+        seconds: float,
+        health: aiohttp.ClientSession,
+        ca: Path | None,
+        version: str = "",
     ) -> None:
         until = now_ms() + int(seconds * 1000)
         watchers = [asyncio.create_task(self._watch(health, url)) for url in self._urls]
@@ -74,8 +82,9 @@ class Clients:
             if self._revoked_key:
                 group.create_task(self._return_revoked(until))
             await asyncio.gather(self._probe(until), *(self._use(until) for _ in range(users)))
+            rollout = asyncio.create_task(self._await_version(version, until + DEVICES_OUTLAST_S * 1000))
             await asyncio.gather(*map(self._await_recovery, self._urls))
-        await asyncio.gather(*(self._revisit() for _ in range(LAST_REVISITS)))
+        await asyncio.gather(rollout, *(self._revisit() for _ in range(LAST_REVISITS)))
         for watcher in watchers:
             watcher.cancel()
 
@@ -217,6 +226,13 @@ class Clients:
                 await self._ask(request, content | {"model": name}, "revisit")
             await self._ask(request, content, "revisit")
 
+    async def _await_version(self, version: str, until: int) -> None:
+        """A rollout stands still while all devices are frozen, which a short run does at its load's end."""
+        async with asyncio.TaskGroup() as group:
+            while version and version not in self._served and now_ms() < until:
+                group.create_task(self._ask(next(self._ids), self._prompts.probe(), "probe", deadline_s=12))
+                await asyncio.sleep(PROBE_GAP_S)
+
     async def _await_recovery(self, url: str) -> None:
         until = now_ms() + RECOVERY_S * 1000
         while now_ms() < until:
@@ -266,6 +282,8 @@ class Clients:
             self._journal.add(attempt)
         if attempt.status == 200 and purpose not in ("prying", "neighbour", "second", "hog", "revoked"):
             self._accepted.setdefault(request, content)
+        if attempt.outcome == "done":
+            self._served.update(attempt.versions)
         return attempt
 
     async def _watch(self, session: aiohttp.ClientSession, url: str) -> None:

@@ -12,6 +12,7 @@ from functools import cached_property
 from pathlib import Path
 
 from checks import network, payer
+from checks.clients import DEVICES_OUTLAST_S
 from checks.coordinator import SHOAL, Coordinator
 from checks.faults import Saboteur
 from checks.findings import CALM_CHECKS, HARM_CHECKS, LIMP_CHECKS, MODEL_CHECKS, SIBLING_CHECKS, SURGE_CHECKS
@@ -28,7 +29,6 @@ CHECKS = [sys.executable, "-m", "checks"]
 PRIVATE = ["unshare", "--user", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 TOY = ["--layers", "3", "--experts", "32", "--experts-per-slice", "8"]
 START_S, STORE_S = 120, 90
-DEVICES_OUTLAST_S = 15
 SHORTEST_FAULT_S = 2
 UNLIMITED = ["--chats", "0", "--requests-per-minute", "0"]
 LEAST_CALM_S = 40  # For a fault to wear off, and a spell of greed to follow.
@@ -84,9 +84,10 @@ class Run:
         load = [f"--seconds={seconds + calm_s}", f"--crowd={crowd}", *(["--jobs"] if jobs else [])]
         homes = [f"--home={name}" for name in self._wanted if len(self._wanted) > 1]
         load += [f"--name={name}" for name in (DEFAULT_MODEL, OTHER) if OTHER in self._wanted]
+        awaited = f"--awaited={version_of(self._models[1])}"
         recorders = [
             self._on_load_host([*CHECKS, "devices", *common, *models, *lasting, *homes, f"--fleet={fleet}"]),
-            self._on_load_host([*CHECKS, "clients", *common, *load]),
+            self._on_load_host([*CHECKS, "clients", *common, *load, awaited]),
             subprocess.Popen(
                 [*self._greed.enter, *CHECKS, "greed", *common, f"--seconds={seconds + calm_s}"], cwd=ROOT
             ),

@@ -11,7 +11,7 @@ The main job is 40,000 devices, 60 layers and 5,000 real chats with drafts. One 
 
 ## Method
 
-The scenario is `fitted/real-chat-drafted-short.toml`: a ramp of 60 s, 120 timed seconds, and a carrier's outage from 65 to 95 s. It ran [in parts](../scenarios/README.md#on-several-machines) on shared VMs of 8 cores, whose network is tunnelled.
+The scenario is `real-chat-drafted-short.toml`: a ramp of 60 s, 120 timed seconds, and a carrier's outage from 65 to 95 s. It ran [in parts](../scenarios/README.md#on-several-machines) on shared VMs of 8 cores, whose network is tunnelled.
 Devices and drafts are emulated, and rows have a toy's width, with links charged for real ones. Every streamed token and all credit were audited.
 
 `benchmarks.cluster.sample_machine` read each machine's `/proc` every 2 s and its `/metrics` every 6. `benchmarks.cluster.time_table` makes the tables from that, the fronts' logs and the clients' records.

@@ -7,12 +7,15 @@ import math
 import sys
 import time
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import psutil
 
-from shoal.worker.giving_way import GivingWay
 from shoal.worker.hours import Hours
 from shoal.worker.traffic import Traffic
+
+if TYPE_CHECKING:  # It loads NumPy, which a worker's controls should not wait for.
+    from shoal.worker.giving_way import GivingWay
 
 LOOK_EVERY_S = 5.0
 POWER_SUPPLIES = Path("/sys/class/power_supply")
@@ -56,7 +59,7 @@ class Rest:
         hours: Hours | None = None,
         *,
         on_battery: bool,
-        giving_way: GivingWay | None = None,
+        giving_way: "GivingWay | None" = None,
     ) -> None:
         self.paused_until = 0.0  # In Unix time.
         self._traffic, self._hours, self._on_battery = traffic, hours, on_battery
