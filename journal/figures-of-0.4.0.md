@@ -6,11 +6,73 @@ Every run of a scenario or of one layer that was timed on a quiet machine after 
 
 Each batch had a fresh VM with 32 vCPUs. Where we looked it was an AMD EPYC of Zen 3, with AVX2 and no AVX-512. Its vCPUs scale like hyperthreads. It shares its host: a run is marked * if the host withheld over 45 CPU-seconds.
 Within a table, older code ran under the newer bench, [by `--release`](../scenarios/README.md#comparing-with-another-release), unless a note says otherwise. So compare within a table.
-Devices, drafts and the card are emulated. **No run broke a promise.** A cut of 15 + 30 s is the ramp and the timed part. A gap's three figures are its median, p99 and p99.9.
+Devices, drafts and the card are emulated. **No run of the product's own code broke a promise;** [a faulty experiment did](#an-experiment-that-broke-a-promise). A cut of 15 + 30 s is the ramp and the timed part. A gap's three figures are its median, p99 and p99.9.
+
+## The release
+
+The code and the bench were `9dfbff9f`, whose source is the release's. It ran in turns with 0.3.1. *Withheld* is the CPU that the host took over a whole run.
+
+`real-bytes`, cut to 8 + 20 s, with 16 processes for the fleet:
+
+| Seeds 65001 to 65003 | 0.3.1 | 0.4.0 |
+| --- | --- | --- |
+| Tokens a second | 1,273, 1,429, 1,387 | 2,507, 2,636, 2,660 |
+| A layer, ms | 56.3, 50.3, 52.0 | 25.8, 25.1, 24.8 |
+| Of that, at the devices | | 12.9, 14.1, 13.1 |
+| In the dispatcher | 32.8, 26.6, 29.7 | 3.2, 2.9, 2.7 |
+| In the engine | 1.3, 1.1, 1.2 | 1.8, 1.4, 1.4 |
+| On the way to dispatchers and devices | | 7.1, 6.3, 7.1 |
+| Median gap, ms | 207, 184, 191 | 88, 85, 84 |
+| p99 | 236, 217, 217 | 121, 100, 98 |
+| p99.9 | 293, 418, 407 | 237, 179, 215 |
+| First token at p99, s | 1.39, 1.29, 1.27 | 1.26, 1.17, 1.09 |
+| Dispatch, µs a row | 600, 534, 538 | 814, 776, 744 |
+| Engines, µs a row | 389, 357, 369 | 494, 480, 464 |
+| Memory, GB | 5.4 to 5.5 | 7.7 |
+| The fleet's busiest process, cores | 0.35 to 0.38 | 0.78 to 0.82 |
+| Withheld, s | 2, 0, 0 | 2, 2, 13 |
+
+**It makes 1.8 to 2.0 times the tokens, at about half the p99 gap.** That misses the aims: 2.2 times, a layer in 20 ms, and 0.6 of dispatch's CPU for a row, which is 1.4 times as much instead.
+
+`real-chat-small`, cut to 20 + 30 s with no outage. **These three pairs measured the host,** which took 5 to 28% of all the CPU, and less in each run than in the one before. So they favour 0.4.0, which ran second.
+
+| Seeds 65001 to 65003 | 0.3.1 * | 0.4.0 * |
+| --- | --- | --- |
+| Withheld, s | 1,007, 610, 522 | 765, 568, 192 |
+| Reply tokens a second | 1,353, 2,409, 2,752 | 1,857, 2,247, 3,168 |
+| With prefill | 6,506, 9,713, 10,278 | 8,136, 9,354, 12,960 |
+| A layer, ms | 48.0, 24.9, 21.0 | 33.1, 27.7, 20.0 |
+| Median gap, ms | 214, 109, 90 | 143, 117, 84 |
+| p99 | 287, 141, 142 | 175, 133, 97 |
+| p99.9 | 757, 167, 164 | 273, 246, 166 |
+| First token at p99, s | 2.0, 2.0, 1.9 | 1.6, 1.5, 1.9 |
+| For long prompts | 16.7, 17.7, 14.2 | 15.6, 12.7, 7.8 |
+
+## Real chats before the last changes to the pace
+
+Single pairs, cut to 20 + 30 s. [Real chats' gap](real-chats-gap.md) has the sweeps that followed, and [the hop](the-hop.md) has those of carriers.
+
+| Scenario | Code | Reply tokens a second | With prefill | p99 gap, ms | Long prompts' first token at p99, s |
+| --- | --- | --- | --- | --- | --- |
+| `real-chat-small` | 0.3.1 * | 3,401 | 12,363 | 86 | 13.4 |
+| | `e7145a92` * | 2,445 | 12,622 | 158 | 5.0 |
+| `real-chat-drafted-small` | 0.3.1 * | 3,381 | 12,503 | 85 | 13.3 |
+| | `e7145a92` * | 2,982 | 14,674 | 128 | 6.5 |
+| `real-chat-small`, seed 64001 | 0.3.1 | 3,579 | 13,872 | 76 | 16.7 |
+| | `13e6a516` | 3,173 | 13,099 | 115 | 9.2 |
+
+In the last pair a layer took 15.0 and 18.2 ms. The devices' part grew from 10.2 to 14.4 ms, and the coordinators' fell from 4.2 to 2.3.
+On a disturbed host, single pairs of 0.3.1 and `13e6a516` made 1,245 and 2,421 tokens a second on `real-bytes`, and 3,433 and 3,782 on `fifth`.
+
+## An experiment that broke a promise
+
+A sweep of dispatchers' rules ran by mistake on a source that lacked one of them. Two such runs reported 73,717 and 95,393 credits lost, and no wrong answer.
+In the second, whose logs we read, dispatchers crashed 150 times, and 200 devices still held claims when the ledger was read. The bench counts an unsettled claim as lost.
+We infer that the unknown rule made each dispatcher crash whenever its turn came, to the very end. The same sweep on its own source broke no promise. These runs don't show whether those claims would have been paid once the crashes stopped.
 
 ## Beside 0.3.1
 
-The code and the bench were `536e9822`. Each scenario ran in three pairs, in turns, on seeds 63001 to 63003.
+This was before the last changes to the pace and to carriers. The code and the bench were `536e9822`. Each scenario ran in three pairs, in turns, on seeds 63001 to 63003.
 
 | | Tokens a second | A layer, ms | Median gap, ms | p99 | p99.9 | First token at p99, s | Dispatch, µs a row | Engines | Memory, GB |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -59,9 +121,11 @@ The last two measured the emulator as much as the product. In one run, two carri
 | `e5f22e04`, on 24 cores | 12,900 | 13,103 | 42, 87 | 580 | 0.94 |
 | `e5f22e04` | 11,000 | 11,051 | 18, 39 | 545 | 0.89 |
 | `536e9822`, on 24 cores | 12,900 | 10,189 | 125, 231 | 697 | 0.99 |
+| `13e6a516` *, three runs | 12,900 | 11,255, 7,771, 5,404 | | | |
+| `13e6a516` * | 11,000 | 11,002 | A median of 25 | | |
 
 In the third run, 13 cores idled while the dispatcher's own process was full. The fourth still logged jams of about 3 s, and its checks took 4.3 s at p99.
-**The last run lost that rate again.** Unlike the fourth and fifth, its code splits prompts' rows under strain, and a row brought 75 kB from devices in place of 50. It also had another seed. So that rule is back, as in `e5f22e04`.
+**The sixth run lost that rate again.** Unlike the fourth and fifth, its code splits prompts' rows under strain, and a row brought 75 kB from devices in place of 50. It also had another seed. So that rule is back, as in `e5f22e04`.
 
 ## Why `drafted-tenth` had become slower
 
