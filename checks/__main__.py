@@ -75,7 +75,9 @@ def main() -> None:
     "--payer-key", envvar="CHECK_PAYER_KEY", show_envvar=True, help="Of the unused account `payer`."
 )
 @click.option("--admin-key", envvar="SHOAL_ADMIN_KEY", show_envvar=True, help="To read that account's use.")
-@click.option("--awaited", hidden=True, default="", help="A version to probe for after the load.")
+@click.option(
+    "--awaited", hidden=True, type=(str, float), default=("", 0), help="A version, and seconds past the load."
+)
 def clients(
     urls: tuple[str, ...],
     ca: Path | None,
@@ -89,7 +91,7 @@ def clients(
     api_keys: tuple[str, ...],
     payer_key: str | None,
     admin_key: str | None,
-    awaited: str,
+    awaited: tuple[str, float],
 ) -> None:
     """Chat with the fronts at these URLs."""
 

@@ -19,7 +19,6 @@ from checks.web import NETWORK_ERRORS, open_session, total
 PROBE_GAP_S, HEALTH_GAP_S, HEALTH_TIMEOUT_S = 0.5, 0.1, 1.5
 SLOW_HEALTH_MS = 150
 LINGER_S, RECOVERY_S = 5.0, 90.0
-DEVICES_OUTLAST_S = 15
 CROWD_GAP_S, CROWD_TOKENS, CROWD_SEEDS = 10.0, 48, 16
 FIRST_RUSH_S, RUSH_GAP_S = 15.0, 50.0  # Every other one meets a drought, so a quick fleet has a queue too.
 RUSH_PROMPTS, RUSH_DEADLINE_S = 8, 30
@@ -64,7 +63,7 @@ class Clients:
         seconds: float,
         health: aiohttp.ClientSession,
         ca: Path | None,
-        version: str = "",
+        awaited: tuple[str, float] = ("", 0),
     ) -> None:
         until = now_ms() + int(seconds * 1000)
         watchers = [asyncio.create_task(self._watch(health, url)) for url in self._urls]
@@ -82,7 +81,8 @@ class Clients:
             if self._revoked_key:
                 group.create_task(self._return_revoked(until))
             await asyncio.gather(self._probe(until), *(self._use(until) for _ in range(users)))
-            rollout = asyncio.create_task(self._await_version(version, until + DEVICES_OUTLAST_S * 1000))
+            version, more_s = awaited
+            rollout = asyncio.create_task(self._await_version(version, until + int(more_s * 1000)))
             await asyncio.gather(*map(self._await_recovery, self._urls))
         await asyncio.gather(rollout, *(self._revisit() for _ in range(LAST_REVISITS)))
         for watcher in watchers:
@@ -229,7 +229,7 @@ class Clients:
     async def _await_version(self, version: str, until: int) -> None:
         """A rollout stands still while all devices are frozen, which a short run does at its load's end."""
         async with asyncio.TaskGroup() as group:
-            while version and version not in self._served and now_ms() < until:
+            while version not in self._served and now_ms() < until:
                 group.create_task(self._ask(next(self._ids), self._prompts.probe(), "probe", deadline_s=12))
                 await asyncio.sleep(PROBE_GAP_S)
 

@@ -12,7 +12,6 @@ from functools import cached_property
 from pathlib import Path
 
 from checks import network, payer
-from checks.clients import DEVICES_OUTLAST_S
 from checks.coordinator import SHOAL, Coordinator
 from checks.faults import Saboteur
 from checks.findings import CALM_CHECKS, HARM_CHECKS, LIMP_CHECKS, MODEL_CHECKS, SIBLING_CHECKS, SURGE_CHECKS
@@ -29,6 +28,8 @@ CHECKS = [sys.executable, "-m", "checks"]
 PRIVATE = ["unshare", "--user", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 TOY = ["--layers", "3", "--experts", "32", "--experts-per-slice", "8"]
 START_S, STORE_S = 120, 90
+DEVICES_OUTLAST_S = 15
+ROLLOUT_S = 25  # After the last fault.
 SHORTEST_FAULT_S = 2
 UNLIMITED = ["--chats", "0", "--requests-per-minute", "0"]
 LEAST_CALM_S = 40  # For a fault to wear off, and a spell of greed to follow.
@@ -84,15 +85,17 @@ class Run:
         load = [f"--seconds={seconds + calm_s}", f"--crowd={crowd}", *(["--jobs"] if jobs else [])]
         homes = [f"--home={name}" for name in self._wanted if len(self._wanted) > 1]
         load += [f"--name={name}" for name in (DEFAULT_MODEL, OTHER) if OTHER in self._wanted]
-        awaited = f"--awaited={version_of(self._models[1])}"
+        blackout_in_s = seconds + DEVICES_OUTLAST_S - CALM_END_MS / 1000 - self._lease_s
+        faults_s = blackout_in_s - 8
+        more_s = min(faults_s + ROLLOUT_S - seconds - calm_s, DEVICES_OUTLAST_S)
+        load += ["--awaited", version_of(self._models[1]), str(max(more_s, 0))]
         recorders = [
             self._on_load_host([*CHECKS, "devices", *common, *models, *lasting, *homes, f"--fleet={fleet}"]),
-            self._on_load_host([*CHECKS, "clients", *common, *load, awaited]),
+            self._on_load_host([*CHECKS, "clients", *common, *load]),
             subprocess.Popen(
                 [*self._greed.enter, *CHECKS, "greed", *common, f"--seconds={seconds + calm_s}"], cwd=ROOT
             ),
         ]
-        blackout_in_s = seconds + DEVICES_OUTLAST_S - CALM_END_MS / 1000 - self._lease_s
         with Journal(self._out / "record" / "faults.log.gz") as journal:
             if calm_s < LEAST_CALM_S:
                 journal.add(Unsought(CALM_CHECKS))
@@ -102,7 +105,7 @@ class Run:
                     Layout(self._fleet_of, dict(zip(map(version_of, self._models), names, strict=False)))
                 )
                 journal.add(Unsought([] if OTHER in self._wanted else MODEL_CHECKS))
-            self._sabotage(journal, turns, herd, time.monotonic() + blackout_in_s - 8)
+            self._sabotage(journal, turns, herd, time.monotonic() + faults_s)
             if any(recorder.wait() for recorder in recorders):
                 raise RuntimeError("a recorder failed")
             for line in (line for each in self._coordinators for line in each.deaths()):

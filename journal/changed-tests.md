@@ -865,7 +865,7 @@ The run in parts with real bytes has a fixed warm-up of 40 s. On one shared core
 ## 0.4.0: a rollout that met the last freeze
 
 The black-box run with fleets failed `exact: after publishing` in a full run on a quiet machine. Its load lasts 32 s. It publishes at 21 s, and freezes every device from 31 to 37 s.
-The rollout had 97% of its bar when the freeze began. The two fleets switched at 40 and 44 s, when the clients had stopped. So the run raced a rollout against its own freeze, and no promise names such a time.
+The rollout had 97% of its bar when the freeze began. The two fleets switched at 40 and 44 s, when the clients had stopped. So the run raced a rollout against its own freeze, and gave it 9 s after the last fault, where the check's own page allows 25.
 
-If the new version has completed no reply when the load ends, the clients now go on probing until it has, or until the devices leave, 15 s later. The judge, the faults and the seed are the same, and a rollout that never ends still fails.
-**It is laxer in time:** a rollout has about 10 s more, in every run of `checks local`. Why this one needed over 10 s for toy slices was not traced. Downloads were still running when it was frozen, and a coordinator had just been killed.
+If the new version has completed no reply when the load ends, the clients now go on probing until it has, up to those 25 s, and only while the devices stay. The judge, the faults and the seed are the same, and a rollout that never ends still fails.
+**The suite's two short runs are laxer in time,** by about 10 s. Its four long ones are unchanged. A second reader confirmed from the logs that the test was wrong, and asked for that bound, which the first form lacked. Why this one needed over 10 s for toy slices was not traced. Downloads were still running when it was frozen, and a coordinator had just been killed.
