@@ -51,7 +51,7 @@ That fits the [limit of 4,096 connections](../docs/deployment.md) for an address
 
 ## What was mended
 
-58 scripts and their shared helpers were changed. Nobody else has read these mends.
+58 scripts and their shared helpers were changed. Another model [has read these mends](#a-second-reading-of-the-mends).
 
 | Why | The mend |
 | --- | --- |
@@ -104,3 +104,35 @@ We first took that for the crowd. But on idle cores, no line of the batch had en
 
 The leader deletes the record of a coordinator that has been silent for long. It also took the first new record for that old one, and deleted it. So the coordinator was mapped only if it happened to write again between a delete and the next reading.
 The mend gives a record that was not in the last reading time to change. With it, the first line ended 12 to 17 s after the return, in four runs of four. Nobody else had read it when this was written.
+
+## A second reading of the mends
+
+A model that had written neither the release nor the mends read the whole diff, and the logs of the five laxer scripts. **None hides a loss, a wrong answer or a hole.**
+
+| Script | What it asks less | Verdict |
+| --- | --- | --- |
+| `second_upgrade_refuses_latest_secret` | The latest key of 0.2.1 may get 401. It no longer goes back, since that is refused | [Documented](../docs/secrets.md#if-copies-of-the-secret-differ), and the upgrade says so. It also demands that both old keys stay dead |
+| `upgrade_keeps_stolen_admin_key` | The same. Before the rotation it also gives the stale coordinator the latest secret, and restarts it | Documented. We ran it without that step, as below |
+| `tool_choice_none_leaks_call` | All three requests get 422, so it sees no message at all | [Documented](../docs/tools.md), and so since 0.3.1. No call leaks, but OpenAI would give a message. It would also hold if every such request were refused |
+| `record_schema_dead_end` | The format gets 422. The tool is not strict, so its call now comes with the forbidden key, and that half tests nothing | Documented. We ran it with a strict tool, which gets 422 with the field's name |
+| `one_tool_frees_all_tools` | Its checked tool is now strict | [Documented](../docs/tools.md#tools-that-are-not-strict). The bug would still show, and so would a refusal of every call |
+
+Without its extra step, the rotation is refused, and says that the copies differ. After the copy and a rotation, the stale coordinator answers 400 to every admin key until it is restarted.
+The manual says to restart it, but that error names only the copy. No old key worked at any time.
+
+The other mends are as strict, or stricter, but for these:
+
+- Those that ask `shoal up` for its old default no longer try the new one. That matters only for `other_sites_page_reads_local_chats`. We ran it with the defaults too, and the page got no slice and no row.
+- `upgrade_forgets_real_restore` would now hold if the upgrade merely failed. In both logs that we read, the upgrade ended well, and the revoked key got 503.
+- `long_string_too_intricate` and `second_import_guts_first` differ [as they did under 0.3.1](all-cases-of-0.3.1.md#a-second-reading-of-the-copies).
+
+## Installed as users do
+
+At `42a28c5e`, we installed a wheel that was built by way of the source distribution, and a git URL, each in a new environment outside any checkout.
+
+| In each | Result |
+| --- | --- |
+| `shoal up`, with its key, the toy model and two cores | Five chats of 40 tokens equal `shoal reference`, in text and digest |
+| `shoal bench` on a copy of `smoke.toml` | It exits 0, with 69 replies, no wrong answer, and no credit lost or doubled |
+
+`tests/packaging/test_install.py` already runs `shoal up` and one chat in both, against the checkout's reference. It runs neither the installed `shoal reference` nor `shoal bench`.

@@ -844,6 +844,7 @@ A model that had written none of these changes read their diffs from 13e6a516.
 | `test_takeover`: a moved reply (76be59b8) | Yes. The hold that must not apply is longer, and the 0.5 s stay |
 | `test_chains`: slow only under load (76be59b8) | Yes. Only the precondition changed. It holds for 97 and 86% of the two runs, alike in two tries, and the last instant's figure is 1.7. Drafts gain 2.6 times, where 1.5 are asked |
 | `test_budget`: a burst's room (76be59b8) | Stricter, though unedited: its limit follows the ceiling, from 0.9 to 0.8 |
+| `test_cadence`: long passes (1c1d45c7) | Stricter: it adds a case, and changes none. It was read by a further model, which also agrees on the three tests that 76be59b8 edited |
 
 The new tests of porters, giving way, moving devices, the window and the tab passed while their processes were stopped at random for up to 1.5 s.
 The run in parts with real bytes has a fixed warm-up of 40 s. On one shared core its cells were placed 15 s before that ended, and it passed.
