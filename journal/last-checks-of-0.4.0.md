@@ -1,6 +1,6 @@
 # The last checks of 0.4.0
 
-These checks were model-run, by a model that had written none of Shoal and mended none of it. All ran on eight cores of one busy machine, with toy models.
+These checks were model-run, by models that had written none of Shoal and mended none of it. Each ran on eight cores of one busy machine, with toy models. They were [repeated after the last fixes](#after-the-last-fixes).
 No reply was wrong, no id got a second answer, and no credit, job or file was lost. One batch [was late](#runs), and one target was missed in some runs: [the time after the loss of the primary's region](#the-primarys-region).
 
 ## The promises
@@ -118,3 +118,55 @@ Three more cuts, on three cores, gave first events after 7.1 and 8.0 s, 8.0 and 
 In the run of 12.4 s, MongoDB had a new primary after 3.0 s, and committed again after 5.7 s. The first attempt got `store_away` after 5 s. The second spent 4.0 s on looking its id up, and 1.8 s on binding and saving.
 A log of the store's retries in the later cuts showed attempts that were given up while they dialled the new primary: after `DIAL_S`, 0.5 s, and after `ATTEMPT_S`, 1 s. Both suit one site, but TCP, TLS and authentication take about a second at 150 to 200 ms.
 Scaling them by the round trip is the thing to try. We did not, so it is not shown how much of the miss they cause.
+
+## After the last fixes
+
+Another model repeated the checks at `42a28c5e`, with ten new seeds. Each ran once, and none broke a rule. Two ran side by side on 16 cores, and the regions and both upgrades shared eight of those. Other work started on the same cores for 20 s.
+The product changed once more afterwards: `worker/rest.py` imports a name only for its type. That change was read, and is not in these runs.
+
+| Seed | Judge, and faults | Completed replies, or outcome |
+| --- | --- | --- |
+| 15000 | The rig: 13 faults and 3 publishes. Among them were a lost leader, cuts, freezes, an old disk and a full one | 1,983 |
+| 15001 | The rig: two models, three regions and a closed fleet | A new reply came 7.1 s after the loss of the primary. One pass does not close [that miss](#the-primarys-region) |
+| 15002; 15003 | Upgrades from 0.3.1, with SQLite; with three members | Outages of 7.8 s; 24.6 s |
+| 15004 | The check: `nodes`, with jobs and compact proofs | 969 |
+| 15005 | `carriers`, with compact proofs and the multi-token module | 604 |
+| 15006 | `trunks`, with compact proofs | 660 |
+| 15007 | `nodes`, with jobs and `--fleets both` | 708 |
+| 15008 | `harms` | 949 |
+| 15009 | The rig: nine faults, most of kinds that 15000 had not drawn. A drought, all coordinators killed, carriers or porters struck, and a coordinator away for 40 s | 895 |
+
+| Promise | The check's cases | The rig's | Broken |
+| --- | --- | --- | --- |
+| A completed reply equals the reference | 3,890 | 2,878, of which 260 through Messages | 0 |
+| A request ends before its deadline | 6,440 | 3,247, and 140 across regions | 0 |
+| A retry never gets a second answer | 1,736 retries | 705 ids | 0 |
+| No result of an ended lease is used | 1,644 | 69 | 0 |
+| A lie, or another version's result, is refused | 311 | 22 | 0 |
+| Each right result is credited once | 298,880 results | 23 devices' totals | 0 |
+| Confirmed credit survives any crash | 38,301 readings | 9,367 | 0 |
+| Without a holder, requests wait or are refused | 360 | 7 | 0 |
+| An accepted job outlives every fault, and ends once | 88 jobs | 297 responses and 45 batches | 0 |
+| An account pays what its replies show | 5 accounts | 23 accounts, 18 of them to the token | 0 |
+| A named model never gets another. Work may be claimed at any fleet | 888 replies; 437 claims | 106 replies, whole or broken off | 0 |
+| A closed request never reaches an open fleet | – | 4 requests while it was cut off | 0 |
+| An upgrade keeps jobs, files, ids and charges, and old workers go on | – | 340 | 0 |
+
+What [was not checked before](#the-promises) was not checked now.
+
+### A coordinator that is back
+
+`9dfbff9f` had a second reader, who found no fault. A record that was absent at the last reading gets `away_s` to change before it is deleted. Until it changes, it is neither live nor in the map. Its test fails on the earlier code.
+No planned run kept a coordinator away from its leader for that long, so seed 15009 was added. Its coordinator left the map after 30 s, came back with an empty disk, and was in the map 3.2 s after it had started.
+
+### The rig's three laxer rules
+
+They were judged, and tightened, before these runs. The rig's falsifications were not played again.
+
+| Rule | Verdict | Now |
+| --- | --- | --- |
+| Only paid tickets must not overlap | [The protocol](../docs/protocol.md) lets a probe share numbers, but this spared every unpaid ticket | Only a known probe is spared, or an unpaid ticket of at most four pieces, as a probe has. 302,434 tickets were compared in the two runs with faults |
+| A key's look-up may give 503 at a deadline of up to 3 s | Fair during an election, but it passed for the whole fault | Only in the fault's first 5 s, and only once the deadline has nearly passed |
+| An upgrade's charges allow for failed jobs and absent `cached_tokens` | Fair: the changelog has both, and admits 0.3.1's double charge | Kept. But the account that has one chat open at a time may overpay by one reply, and no longer by all |
+
+The rig had also dropped its rule that cells were split, with nothing in its place. It now fails if a fault finds no carrier or porter to strike.
