@@ -10,7 +10,7 @@ Devices, drafts and the card are emulated. **No run of the product's own code br
 
 ## The release
 
-The code and the bench were `9dfbff9f`, whose source is the release's. It ran in turns with 0.3.1. *Withheld* is the CPU that the host took over a whole run.
+The code and the bench were `9dfbff9f`. Only a worker's rule for resting changed after it. It ran in turns with 0.3.1. *Withheld* is the CPU that the host took over a whole run.
 
 `real-bytes`, cut to 8 + 20 s, with 16 processes for the fleet:
 
@@ -47,6 +47,23 @@ The code and the bench were `9dfbff9f`, whose source is the release's. It ran in
 | p99.9 | 757, 167, 164 | 273, 246, 166 |
 | First token at p99, s | 2.0, 2.0, 1.9 | 1.6, 1.5, 1.9 |
 | For long prompts | 16.7, 17.7, 14.2 | 15.6, 12.7, 7.8 |
+
+Then one pair each ran on seed 65004. Real chats were cut as above, and `drafted-tenth` to 15 + 30 s.
+
+| Scenario | Code | Withheld, s | Reply tokens a second | With prefill | A layer, ms | Gap, ms | First token: median, p99, and long prompts' p99, s | Memory, GB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `real-chat-small` | 0.3.1 * | 423 | 2,922 | 10,869 | 19.2 | 83, 136, 184 | 1.37, 1.88, 12.2 | 5.3 |
+| | 0.4.0 * | 54 | 3,180 | 13,112 | 19.0 | 81, 88, 108 | 1.47, 1.90, 9.2 | 8.6 |
+| `real-chat-drafted-small` | 0.3.1 | 13 | 3,801 | 14,158 | 16.1 | 58, 73, 428 | 1.36, 2.51, 13.0 | 5.5 |
+| | 0.4.0 | 26 | 3,997 | 13,122 | 27.6 | 52, 60, 250 | 1.65, 2.17, 14.1 | 8.8 |
+| `drafted-tenth` | 0.3.1 | 4 | 6,100 | 8,273 | 22.5 | 73, 84, 92 | 1.07, 1.29, 1.5 | 5.6 |
+| | 0.4.0 | 3 | 5,334 | 7,260 | 27.4 | 76, 88, 208 | 1.36, 1.65, 2.1 | 7.4 |
+
+- **`real-chat-small` has no fair pair.** 0.3.1's one quiet run, in the next section, had another seed. Beside it, 0.4.0's quietest has a p99 gap of 88 ms against 76, and 5% less work. Its long prompts wait 9.2 s against 16.7. The aims were 20,000 tokens of work and 6 s.
+- **With real chats and drafts the p99 gap is 17% shorter,** for 7% less work. The aim was 47 ms, with no less work.
+- **`drafted-tenth` is worse in every figure.** It makes 13% fewer tokens, and first tokens come 28% later at p99, where a tenth was allowed. The aims were 70 ms and 6,700 tokens.
+
+We did not time `fifth`, `small-gpus-fifth`, `rush-small`, a lone chat or a weak drafter on this code, nor the first release beside it.
 
 ## Real chats before the last changes to the pace
 
@@ -123,9 +140,11 @@ The last two measured the emulator as much as the product. In one run, two carri
 | `536e9822`, on 24 cores | 12,900 | 10,189 | 125, 231 | 697 | 0.99 |
 | `13e6a516` *, three runs | 12,900 | 11,255, 7,771, 5,404 | | | |
 | `13e6a516` * | 11,000 | 11,002 | A median of 25 | | |
+| `9dfbff9f`, on 24 cores | 12,900 | 12,693 | 30, 482 | 568 | 0.97 |
 
 In the third run, 13 cores idled while the dispatcher's own process was full. The fourth still logged jams of about 3 s, and its checks took 4.3 s at p99.
 **The sixth run lost that rate again.** Unlike the fourth and fifth, its code splits prompts' rows under strain, and a row brought 75 kB from devices in place of 50. It also had another seed. So that rule is back, as in `e5f22e04`.
+The last run carried 10,343 in its first window, and 12,936 to 13,475 in the other five. It left 4,170 rows unsent, and its emulator was 140 ms late at p99. The aim was a steady 12,900, with a median under 20 ms.
 
 ## Why `drafted-tenth` had become slower
 
