@@ -144,17 +144,17 @@ We ran the mended scripts at `42a28c5e` for 20 minutes, 22 to 52 at a time on 12
 | Verdict | Scripts |
 | --- | --- |
 | The promise holds | 260 |
-| It failed at first, and held unchanged in a later try | 22 |
+| It failed at first, and held unchanged in a later try | 25 |
 | The known issue, `burst_makes_deadlines_late` | 1 |
-| It failed, and time ran out before a quiet try ended | 3 |
+| It failed, and time ran out before a quiet try ended | 0 |
 | It did not run, or did not end | 65 |
 
 None showed a loss or a wrong answer. All scripts of 0.3.1's bugs ran. Those that did not run are mostly of schemas, rollouts, keys and the front's memory.
 Of those that held later, seven had lacked their templates in our copy. Most others had failed in their set-up, two of them twice. In `no_replace_after_force_start`, a member was still starting.
 
-- `retries_hold_large_bodies` twice had one chat of 88 or 182 end late, by 0.9 and 0.25 s, as in the first crowded run.
-- `burst_blames_store` lost a connection, as in the first crowded run.
-- `long_prompts_starve_short_lane` had no later long prompt answered, so its set-up failed. We did not trace that.
+- `retries_hold_large_bodies` twice had one chat of 88 or 182 end late, by 0.9 and 0.25 s, as in the first crowded run. It held on quiet cores.
+- `burst_blames_store` lost a connection, as in the first crowded run. It held on quiet cores.
+- `long_prompts_starve_short_lane` had no later long prompt answered, so its set-up failed. We did not trace that. It held on quiet cores.
 
 **`late_sums_hold_up_prompts` showed its fault once,** while the process that plays all its devices was starved. Chats waited for the holder whose sums grew slower, and three missed their 10 s before it was called slow.
 It had measured 102 pieces a second at the start, against 690 to 3,890 in four runs that held. Two of those were new tries of the same source. We did not trace why its calls went unhedged.
