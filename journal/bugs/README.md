@@ -184,6 +184,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A finished reply lost its charge](a-finished-reply-lost-its-charge.md)
 - [A long job paid again](a-long-job-paid-again.md)
 - [An id that a restore forgot paid twice](a-forgotten-id-paid-twice.md)
+- [A carrier hung up without a word](a-carrier-hung-up-without-a-word.md)
 - [An account was short after an upgrade](an-upgrade-was-short.md)
 - [A response had half of its usage's details](half-of-a-usages-details.md)
 - [After a lost engine, a retry paid for its prompt again](a-lost-engine-charged-a-prompt-again.md)

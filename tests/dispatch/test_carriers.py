@@ -19,6 +19,7 @@ from shoal.dispatch import _kernels
 from shoal.dispatch import shared_memory as memory
 from shoal.dispatch.carriers import backlog, child, crew
 from shoal.dispatch.carriers import messages as m
+from shoal.dispatch.carriers.carrier import MOST_UNASKED_A_PING
 from shoal.dispatch.carriers.crew import Crew, spare_cores
 from shoal.dispatch.planning.calls import REPLY
 from shoal.dispatch.rules import Rules
@@ -172,6 +173,18 @@ async def test_a_carried_stranger_is_limited_too_and_a_neighbour_still_serves(st
             stranger._connection.send(frame)
         await served.ask(*engine)
     assert stranger.refusal
+
+
+async def test_a_carrier_that_ends_a_flood_before_its_dispatcher_would_says_why(start, monkeypatch):
+    served = await start(carriers=1)
+    stranger = await served.stranger(NAT)
+    [member] = served.crew.members
+    monkeypatch.setattr(member.remote, "ping", lambda: None)
+    monkeypatch.setattr(member.child.link, "on_frame", lambda news: None)
+    for _ in range(2 * MOST_UNASKED_A_PING):
+        stranger._connection.send(HEARTBEAT)
+    await eventually(stranger.closed.is_set)
+    assert stranger.refusal and "too many messages" in stranger.refusal.reason
 
 
 async def test_a_carrier_turns_other_sites_pages_away(start):

@@ -16,10 +16,11 @@ from shoal.dispatch.carriers import messages as m
 from shoal.dispatch.carriers.backlog import Backlog
 from shoal.dispatch.devices.codec import CallCodec
 from shoal.dispatch.devices.tickets import Tickets
+from shoal.dispatch.limits import RETRY_AFTER_S
 from shoal.dispatch.shared_memory import LEAST_RING_BYTES, RingWriter, map_region
 from shoal.model.experts.proof import Checker, SliceKeys, key_shape
 from shoal.model.experts.work import PROOFS
-from shoal.wire import frames, sockets
+from shoal.wire import frames, messages, sockets
 from shoal.wire.cluster_map import ClusterMap
 
 log = logging.getLogger(__name__)
@@ -27,6 +28,7 @@ log = logging.getLogger(__name__)
 # A socket's frames that answer no call, from one ping to the next. The dispatcher limits them too, but one
 # read can bring a million before its word comes back.
 MOST_UNASKED_A_PING = 2048
+_FLOODED = messages.encode(messages.Refusal("too many messages that nobody asked for", RETRY_AFTER_S))
 
 
 class Holding(NamedTuple):
@@ -98,6 +100,7 @@ class CarriedDevice:
         if (owed := self.owed.pop(frames.call_of_result(frame), None)) is None:
             carrier.backlog.tell(m.Frame(self.number, frame))
             if not self._may_go_on():
+                self.socket.send(_FLOODED)
                 self.socket.close()
             return
         holding, ask, binding, waited_s = owed
