@@ -182,6 +182,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [Upgrading a fleet that nobody can order about](upgrades.md)
 - [Deleting the code that ran two releases together](deleting-side-by-side-code.md)
 - [One release at a time](one-release-at-a-time.md)
+- [Keeping 0.4.0 off an upgraded store](format-3.md)
 - [A status that names the cause](bottleneck.md)
 - [Finding the bad device and the slow chat](seeing-the-fleet.md)
 

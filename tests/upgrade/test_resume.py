@@ -2,8 +2,8 @@
 
 The fixtures `0.1.0-*` are from commit 2974171, with protocol 1. `e50028a-*` have protocol 2,
 `0.2.0-*` are from commit faaec0d, `fd5caab-*` from the first shipped build of 0.2.1,
-`8a0946a-*` from 0.2.1, `5d41ffb5-*` from 0.3.0, and `bd8e9b3f-*` from 0.3.1.
-The last two also have jobs and files, and the last has bans, a revoked key, a cancel and deletes.
+`8a0946a-*` from 0.2.1, `5d41ffb5-*` from 0.3.0, `bd8e9b3f-*` from 0.3.1, and `6431cd46-*` from 0.4.0.
+The last three also have jobs and files, and the last two have bans, a revoked key, a cancel and deletes.
 """
 
 import asyncio

@@ -99,7 +99,7 @@ def test_a_release_has_one_format(name):
 
 def test_a_format_has_one_revision_of_replies():
     """Only the format keeps two releases apart, and together they could give an id two answers."""
-    assert {2: 9}[FORMAT] == REPLY_REVISION
+    assert {2: 9, 3: 10}[FORMAT] == REPLY_REVISION
 
 
 def test_a_changed_field_changes_the_digest_and_a_renamed_class_does_not():

@@ -27,7 +27,7 @@ def is_fenced(folder: Path) -> bool:
 
 
 def is_current(folder: Path) -> bool:
-    return _format(folder) == FORMAT
+    return format_of(folder) == FORMAT
 
 
 def has_upgrade_at_work(folder: Path) -> bool:
@@ -40,7 +40,7 @@ def has_upgrade_at_work(folder: Path) -> bool:
 
 
 def refuse_later(folder: Path) -> None:
-    if _format(folder) > FORMAT:
+    if format_of(folder) > FORMAT:
         raise BadInput(f"a later release of Shoal has upgraded {folder}: install that release")
 
 
@@ -77,7 +77,8 @@ def make_current(folder: Path) -> None:
             write_whole(folder / LOCK / _NOTE, b"%d" % FORMAT)
 
 
-def _format(folder: Path) -> int:
+def format_of(folder: Path) -> int:
+    """0 if no release from 0.4 on has served there."""
     try:
         return int((folder / LOCK / _NOTE).read_bytes())
     except (OSError, ValueError):

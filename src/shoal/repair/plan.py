@@ -4,6 +4,7 @@ from pathlib import Path
 
 from msgspec.structs import asdict, replace
 
+from shoal.cluster import folders
 from shoal.cluster.state import read_saved
 from shoal.cluster.stores import is_embedded, secret_tag
 from shoal.config.settings import Settings
@@ -27,7 +28,7 @@ async def plan(store: Store, damage: Damage, settings: Settings, file: Path | No
     seen = identity.Witness(settings.dir).read()
     stored = await mending.get(identity.KEY)
     is_current = damage.is_fenced and await mending.get(BEGUN) is None
-    likely = formats.FORMAT if is_current else formats.FIRST
+    likely = (folders.format_of(settings.dir) or formats.FORMAT) if is_current else formats.FIRST
     own = identity.decode(stored) if stored else seen and replace(_as_stored(seen), format=likely)
     if file and _is_earlier_state(file, own):
         mending.history = file

@@ -1,13 +1,14 @@
 """A store has one format, and a release serves only its own.
 
-The identity names the format. Releases before 0.4 don't look, but they all need `records`. So the records
-have another name now, and `records` is a view that fails every read and write: the fence.
+The identity names the format, and releases from 0.4 on look there. Earlier ones don't, but they all need
+`records`. So the records have another name, and `records` is a view that fails every read and write: the
+fence.
 """
 
 from shoal.store.base import StoreAway
 
-FIRST, FORMAT = 1, 2  # Of all releases before 0.4, and of this one.
-FIRST_TABLE, TABLE = "records", f"records{FORMAT}"
+FIRST, FORMAT = 1, 3  # Of all releases before 0.4, and of this one. 0.4.0 has 2.
+FIRST_TABLE, TABLE = "records", "records2"
 NEEDS = "needs Shoal 0.4 or later"
 FENCE = f"this store {NEEDS}"
 

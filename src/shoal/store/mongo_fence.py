@@ -13,13 +13,13 @@ from pymongo.asynchronous.database import AsyncDatabase
 from pymongo.driver_info import DriverInfo
 
 from shoal.errors import BadInput
-from shoal.store.formats import FENCE, FIRST_TABLE, FORMAT, TABLE, Unfenced
+from shoal.store.formats import FENCE, FIRST_TABLE, TABLE, Unfenced
 
 log = logging.getLogger(__name__)
 
 Database = AsyncDatabase[dict[str, Any]]
 Listing = dict[str, dict[str, Any]]
-_FIRST_BARRIERS, BARRIERS = "barriers", f"barriers{FORMAT}"
+_FIRST_BARRIERS, BARRIERS = "barriers", "barriers2"
 _DRAFT = "barriers-draft-"
 DRIVER = DriverInfo("shoal")  # Releases before 0.4 give none.
 

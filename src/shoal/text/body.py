@@ -17,7 +17,7 @@ from shoal.text.options import PLAIN, Options
 from shoal.text.template import variables_taken
 
 # Rises with any change to what a request comes to. `request.lowest_revision` says which requests it touches.
-REPLY_REVISION = 9
+REPLY_REVISION = 10
 
 Kind = Literal["chat", "completion", "response", "message"]
 Verbosity = Literal["low", "medium", "high"]

@@ -8,9 +8,10 @@ from shoal.cluster.stores import is_of_earlier_release, lacks_embedded
 from shoal.config.settings import Settings
 from shoal.errors import BadInput
 from shoal.store.base import StoreAway
+from shoal.store.formats import FORMAT
 from shoal.system.durable import write_private
 
-CONFIG, KEPT_CONFIG = "shoal.toml", "before-upgrade.toml"
+CONFIG, KEPT_CONFIG = "shoal.toml", f"before-format-{FORMAT}.toml"
 
 
 def keep_earlier_settings(plan: Sequence[Settings]) -> None:
@@ -39,7 +40,8 @@ async def start_upgraded(
             await Upgrade(earlier[0], say, fails_jobs=fails_jobs).run()
         except Declined:
             for settings in plan:
-                folders.unfence(settings.dir)
+                if not folders.format_of(settings.dir):
+                    folders.unfence(settings.dir)
                 if (kept := settings.secret_file.with_name(KEPT_CONFIG)).exists():
                     kept.replace(kept.with_name(CONFIG))
             raise

@@ -3,6 +3,7 @@
 A step gets the store while no coordinator runs, in an upgrade or in the restore of an older backup. It may
 be killed anywhere, and then all steps run again. A repeated restore first puts back what they deleted.
 An upgrade that was paused may go on with a step while the store serves, so each write must be conditional.
+Only the raised format shuts out a release from 0.4 on, so a step must leave that one able to serve.
 """
 
 from collections.abc import Awaitable, Callable
@@ -22,6 +23,7 @@ async def guard_documents(store: Store, secrets: Secrets) -> None:
 
 MIGRATIONS: dict[int, list[Step]] = {
     2: [guard_documents, note_replaced_keys],
+    3: [],
 }
 
 

@@ -3,6 +3,8 @@
 Until the backup is noted in the store, no record has changed. SQLite's fence can come down again until then.
 MongoDB's can't, so all that may refuse is first tried without it. A run that was killed is simply repeated.
 Runs may overlap and be paused anywhere: after the fence's first command, they all take the same way forward.
+A store of 0.4 or later has its fence, and its release may serve until the format is raised. So each run
+looks and backs up anew.
 """
 
 import asyncio
@@ -26,7 +28,7 @@ from shoal.front.jobs import unfinishable
 from shoal.ledger import records
 from shoal.process.supervisor import own_folder
 from shoal.store import backup, drafts, formats, identity
-from shoal.store.base import Store, StoreAway, closing
+from shoal.store.base import Store, StoreAway, closing, upsert
 from shoal.store.formats import FORMAT
 from shoal.store.sqlite import SqliteStore
 from shoal.system.durable import free_name
@@ -39,6 +41,7 @@ BACKUP_NAME = "before-upgrade.backup"
 QUIET_S = 2.0  # A steward writes twice a second. One that sleeps through this meets the fence.
 TIMEOUT_S, LOOK_S = 120.0, 0.25  # For members to start.
 TOO_LATE = "The upgrade has begun, and the old release can no longer use the store."
+NOT_BEGUN = "This run has not upgraded the store. Until one does, the old release can use it."
 
 
 class Declined(BadInput):
@@ -70,8 +73,10 @@ class Upgrade:
             async with closing(open_own_or_shared(settings)) as store:
                 if await self._is_past_backup(store):
                     await fence.refuse_two_stores()
-                else:
+                elif found == formats.FIRST:
                     await self._begin(store, fence)
+                else:
+                    await self._begin_fenced(store)
                 if (found := await self._format()) < FORMAT:
                     await self._end_unproven_key(store, found)
                     await migrate(in_use(settings.secret_file), store, found)
@@ -114,7 +119,8 @@ class Upgrade:
 
     async def _is_past_backup(self, store: Store) -> bool:
         """In this order, since another run may have begun, and may end at any time."""
-        return await _has_begun(store) or await self._format() == FORMAT
+        has_begun, found = await _has_begun(store), await self._format()
+        return found == FORMAT or (has_begun and found == formats.FIRST)
 
     async def _begin(self, store: Store, fence: Fence) -> None:
         """Afterwards the store has its fence, and it is empty or some run has noted a backup."""
@@ -133,30 +139,44 @@ class Upgrade:
                 raise  # A command that has timed out may still take effect, so the folder's fence stays.
             if await fence.call_off():
                 folders.unfence(folder)  # If another run succeeds, the member fences it after this one ends.
-                raise Declined(
-                    f"{error}\nThis run has not upgraded the store. "
-                    "Until one does, the old release can use it."
-                ) from None
+                raise Declined(f"{error}\n{NOT_BEGUN}") from None
             if await self._is_past_backup(store):
                 return
             if isinstance(error, _JobsWouldFail):
                 way_back = await self._back_up(store)
                 raise BadInput(f"{TOO_LATE} Give --fail-jobs, or go back to it with {way_back}") from None
             raise BadInput(f"{error}\n{TOO_LATE} Mend that, and run this again.") from None
-        await store.put_if_absent(BEGUN, f"{file} on {self.settings.name}".encode(errors="replace"))
+        await store.put_if_absent(BEGUN, self._note_of(file))
+
+    async def _begin_fenced(self, store: Store) -> None:
+        try:
+            await self._check_old(store)
+            file = await self._back_up(store)
+            await self._check_old(store)  # The backup may have taken long.
+            if self.fails_jobs:
+                await self._check_jobs(store)
+        except (BadInput, OSError, StoreAway) as error:
+            if await self._is_past_backup(store):
+                return
+            raise Declined(f"{error}\n{NOT_BEGUN}") from None
+        await upsert(store, BEGUN, lambda _: self._note_of(file))
+
+    def _note_of(self, backup_file: Path) -> bytes:
+        return f"{backup_file} on {self.settings.name}".encode(errors="replace")
 
     async def _try_unfenced(self, store: Store) -> None:
-        await self._check_unfenced(store)
+        await self._check_old(store)
         file = self._backup_path.with_name(
             uuid4().hex + drafts.SUFFIX
         )  # After a kill, any backup removes it.
         # Without a guard, so that it writes nothing to the store.
         await backup.back_up(store, file, records.PREFIX, "", spare_bytes(self.settings, file.parent))
         file.unlink(missing_ok=True)
-        await self._check_unfenced(store)  # The backup may have taken long.
+        await self._check_old(store)  # The backup may have taken long.
 
-    async def _check_unfenced(self, store: Store) -> None:
-        if await is_in_use(store, QUIET_S):
+    async def _check_old(self, store: Store) -> None:
+        """Of a store that the old release could still serve. An embedded one has its folder's lock."""
+        if not has_embedded(self.settings) and await is_in_use(store, QUIET_S):
             raise BadInput("the store is in use: stop every coordinator of the old release")
         await self._check_store(store)
         if not self.fails_jobs:
