@@ -39,10 +39,13 @@ def ended(
     Once the operator has changed a volunteer's account, no key that the volunteer asks for counts.
     """
     fields = _fields(value)
-    is_older = msgspec.convert(fields.get("since", 0), int) < stamp
-    is_volunteers = fields.get("credit") is not None
-    if closed_only and is_older:
-        fields["account"] = msgspec.convert(fields["account"], dict[str, object]) | {"closed_only": True}
+    since = msgspec.convert(fields.get("since", 0), int)
+    is_older, is_volunteers = since < stamp, fields.get("credit") is not None
+    account = msgspec.convert(fields.get("account", {}), dict[str, object])
+    is_chosen_later = msgspec.convert(fields.get("fleets_since", since), int) >= stamp
+    if closed_only and not (is_chosen_later or account.get("closed_only")):
+        fields["account"] = account | {"closed_only": True}
+        value = msgspec.json.encode(fields)
     if by_operator and (is_older or is_volunteers):
         key = REPLACED if has_successor and (fields.get(_VALID) or fields.get(_SUSPENDED)) else None
         return msgspec.json.encode(fields | {_VALID: key, _SUSPENDED: None, "credit": None})
@@ -50,6 +53,21 @@ def ended(
         names = [name for name in (_VALID, _SUSPENDED) if fields.get(name) not in (None, ENDED)]
         return msgspec.json.encode(fields | dict.fromkeys(names, REPLACED))
     return value
+
+
+async def end_volunteers(store: Store, stamp: float) -> None:
+    """The keys that volunteers got before that stamp."""
+
+    def end(value: bytes) -> bytes:
+        fields = _fields(value)
+        if fields.get("credit") is None or msgspec.convert(fields.get("since", 0), int) >= stamp:
+            return value
+        ends = {name: ENDED for name in (_VALID, _SUSPENDED) if fields.get(name) not in (None, ENDED)}
+        return msgspec.json.encode(fields | ends) if ends else value
+
+    async for key, record in scan_sound(store, PREFIX + VOLUNTEERS):
+        if end(record.value) != record.value:
+            await update(store, key, end)
 
 
 async def revoked_accounts(store: Store) -> list[str]:

@@ -3,16 +3,19 @@
 import asyncio
 import json
 import time
-from unittest.mock import ANY, Mock
+from unittest.mock import ANY, AsyncMock, Mock
 
+import msgspec
 import pytest
 from click.testing import CliRunner
 
 from shoal.cli.main import main
+from shoal.cluster.fleets import CARDS_PREFIX, Card, Fleet
 from shoal.config.secrets import admin_key
 from shoal.front.accounts.keys import Account, Accounts
 from shoal.front.accounts.quotas import Deposit, Quotas
 from shoal.front.errors import ApiError
+from shoal.front.folder_wait import FolderWait
 from shoal.front.ids import records
 from shoal.front.ids.signed import SignedId
 from shoal.front.requests.prompts import Prompts
@@ -43,6 +46,17 @@ async def test_a_chat_needs_a_valid_key_and_the_store_never_holds_one(rig: Rig):
         assert (await rig.ask(chat(), Authorization=wrong))[0] == 401
     assert (await rig.ask(chat(), front=1, Authorization=good))[0] == 200
     assert not any(good[-48:].encode() in record.value for _, record in await rig.store.real.scan(""))
+
+
+async def test_a_rotation_must_name_its_fleets_while_a_folder_may_know_of_closed_only(rig: Rig, monkeypatch):
+    await bearer(rig, "create", "ada")
+    monkeypatch.setattr(FolderWait, "holds", AsyncMock(return_value=True))
+    await bearer(rig, "rotate", "ada")
+    card = msgspec.msgpack.encode(Card(Fleet("members", is_closed=True)))
+    await rig.store.real.put_if_absent(CARDS_PREFIX + "members", card)
+    refused = await keys(rig, "rotate", "ada")
+    assert refused.exit_code and "--closed-only or --any-fleet" in refused.output
+    await bearer(rig, "rotate", "ada", "--any-fleet")
 
 
 async def test_a_made_up_key_is_refused_without_asking_the_store(rig: Rig):

@@ -12,6 +12,7 @@ import msgspec
 
 from shoal.cluster import bans
 from shoal.cluster.endings.entries import (
+    FIRST_STAMP,
     Deleted,
     Entry,
     KeyEnded,
@@ -44,6 +45,7 @@ async def repeat(folder: Path, store: Store) -> None:
     await apply_orders(store, list(latest))
     if ends := [each.stamp for each in latest if isinstance(each.act, TermsEnded)]:
         await _end_terms(store, max(ends), found.founded)
+    await _end_volunteers_keys(store)
     while some := await asyncio.to_thread(lambda: list(itertools.islice(entries, HELD_AT_ONCE))):
         await _repeat_in_records(store, [each for each in dict.fromkeys(some) if latest.needs(each)])
 
@@ -52,6 +54,9 @@ async def repeat_keys(folder: Path, store: Store) -> None:
     """For a forced store that this folder's steward may not have met yet."""
     if (found := await identity.read(store)) and found.begun:
         latest = await _latest(folder, found)
+        await _end_volunteers_keys(
+            store, *(each.stamp for each in latest if isinstance(each.act, TermsEnded))
+        )
         await _repeat_in_records(store, [each for each in latest if isinstance(each.act, KeyEnded)])
 
 
@@ -84,6 +89,13 @@ async def _end_terms(store: Store, stamp: int, is_founded: bool) -> None:
             log.warning("the volunteers' terms were ended in the last store, so they are in this one")
             await update(store, TERMS_KEY, lambda _: b"")
         await note_keys_ended(store, stamp)
+
+
+async def _end_volunteers_keys(store: Store, *stamps: int) -> None:
+    """A repair may take an account from before the terms last ended. Ends before 0.4 order no keys."""
+    record = await store.get(KEYS_ENDED_KEY)
+    if (stamp := max([int((record and record.value) or 0), *stamps])) >= FIRST_STAMP:
+        await keys.end_volunteers(store, stamp)
 
 
 async def _repeat_in_records(store: Store, entries: list[Entry]) -> None:

@@ -13,12 +13,15 @@ from shoal.cluster import bans, trials
 from shoal.cluster.admin_keys import REPLACED, is_replaced
 from shoal.cluster.bans import Bans
 from shoal.cluster.endings.entries import Listed
+from shoal.cluster.fleets import read_fleets
 from shoal.front.accounts.keys import Account, Accounts, Limits
 from shoal.front.accounts.shares import ShareTerms
 from shoal.front.accounts.usage import Usage
 from shoal.front.accounts.use_records import UNUSED
 from shoal.front.errors import ApiError
+from shoal.front.folder_wait import FolderWait
 from shoal.front.http import authorize, json_response, read_json
+from shoal.front.ids.records import patiently
 from shoal.process.event_log import events
 from shoal.store.base import Store
 
@@ -38,6 +41,7 @@ class AdminRoutes:
         """The key is asked for each time, since it may be rotated."""
         self._store, self._accounts, self._usage = store, accounts, usage
         self._admin_key, self._folder, self._endings = admin_key, folder, accounts.endings
+        self._folder_wait = FolderWait(store)
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -86,7 +90,17 @@ class AdminRoutes:
     async def _rotate(self, request: web.Request) -> web.Response:
         await self.admit(request)
         limits = await read_json(request, Limits)
+        if limits.closed_only is None and await self._may_lack_closed_only():
+            message = (
+                "The store has gone back in time, and an absent coordinator may know that this account is "
+                "for closed fleets only. Give --closed-only or --any-fleet, or start that coordinator."
+            )
+            raise ApiError(409, "account_busy", message)
         return json_response({"key": await self._accounts.rotate(request.match_info["name"], limits)})
+
+    async def _may_lack_closed_only(self) -> bool:
+        is_waiting = await patiently(self._folder_wait.holds)
+        return is_waiting and any(fleet.is_closed for fleet in await read_fleets(self._store))
 
     async def _revoke(self, request: web.Request) -> web.Response:
         await self.admit(request)

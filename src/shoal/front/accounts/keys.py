@@ -6,9 +6,11 @@ A key ends in a seal, made with the cluster's secret, so that a made-up one cost
 import asyncio
 import hashlib
 import hmac
+import math
 import re
 import secrets
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Annotated
 
 import msgspec
@@ -23,8 +25,8 @@ from shoal.front.accounts.shares import Limit, ShareTerms, TokenLimit
 from shoal.front.cache import Cache
 from shoal.front.errors import ApiError
 from shoal.front.ids.records import patiently
-from shoal.store.base import Record, Store, scan_all, update, upsert
-from shoal.store.keys import ENDED, REPLACED
+from shoal.store.base import Record, Store, scan_all, upsert
+from shoal.store.keys import ENDED, REPLACED, end_volunteers
 
 KEY_PREFIX = "shoal_"
 KEY_TRUSTED_S = 5.0  # So a revoked key works on other fronts for at most this long.
@@ -75,6 +77,7 @@ class _Stored(msgspec.Struct, omit_defaults=True):
     credit: int | None = None  # A volunteer's, when it got its key. Its limits follow the operator's terms.
     owner: str = ""  # Its device's at that time, in one spelling.
     since: int = 0  # No entry in the log of endings up to this stamp is about its key.
+    fleets_since: int | None = None  # The same for `closed_only`, unless that is `since` too.
 
     def under(self, terms: ShareTerms | None) -> Account | None:
         if self.credit is None:
@@ -98,15 +101,6 @@ def _hash(key: str) -> str:
 
 def _read(record: Record) -> _Stored:
     return msgspec.json.decode(record.value, type=_Stored)
-
-
-def _with_volunteers_key_ended(value: bytes) -> bytes:
-    stored = msgspec.json.decode(value, type=_Stored)
-    if stored.credit is not None:
-        stored.key_hash = stored.key_hash and ENDED
-        stored.suspended_key_hash = stored.suspended_key_hash and ENDED
-    # It may have fields of `shoal.store.keys` too.
-    return msgspec.json.encode(msgspec.json.decode(value) | msgspec.to_builtins(stored))
 
 
 def _nonce(record: Record | None) -> str:
@@ -195,8 +189,7 @@ class Accounts:
         record = await patiently(lambda: self._store.get(shares.KEY))
         ended = None
         if terms and not (record and record.value):
-            async for key, _ in scan_all(self._store, f"account/{shares.ACCOUNT_PREFIX}"):
-                await update(self._store, key, _with_volunteers_key_ended)
+            await end_volunteers(self._store, math.inf)
             if record:  # A backup may have read the accounts before that, and the terms after.
                 ended = await self.endings.append(TermsEnded())
                 await note_keys_ended(self._store, ended.stamp)
@@ -304,13 +297,20 @@ class Accounts:
         for _ in range(MAX_TRIES):
             if (record := await self._get(name)) is None:
                 raise ApiError(404, "no_such_account", f"There is no account '{name}'.")
-            account = msgspec.structs.replace(_read(record).account, **msgspec.to_builtins(limits))
+            old = _read(record)
+            account = msgspec.structs.replace(old.account, **msgspec.to_builtins(limits))
             ended = await self.endings.append(
                 KeyEnded(name, has_successor=bool(key_hash), closed_only=account.closed_only)
             )
-            value = msgspec.json.encode(_Stored(account, key_hash, since=ended.stamp))
-            if await self._store.cas(f"account/{name}", record.edition, value):
-                self._by_key.clear()
+            if key_hash:  # Once the old key has ended, nothing may keep the new one from the caller.
                 await self.endings.save(ended)
+            new = _Stored(account, key_hash, since=ended.stamp)
+            if limits.closed_only is None:
+                new.fleets_since = old.since if old.fleets_since is None else old.fleets_since
+            swap = partial(self._store.cas, f"account/{name}", record.edition, msgspec.json.encode(new))
+            if await patiently(swap):
+                self._by_key.clear()
+                if not key_hash:
+                    await self.endings.save(ended)
                 return
         raise ApiError(409, "account_busy", f"Someone else is changing the account '{name}'.")

@@ -1,0 +1,79 @@
+"""What an ending does to an account, when the command fails or the store goes back."""
+
+from unittest.mock import AsyncMock
+
+import pytest
+
+from shoal.cluster import bans
+from shoal.cluster.endings import effects
+from shoal.cluster.endings.writer import Endings
+from shoal.front.accounts.keys import Account, Accounts, Limits
+from shoal.store import keys
+from shoal.store.base import StoreAway
+from tests.store.endings.test_copies import no_flushes, works  # noqa: F401
+from tests.store.fakes import MemoryStore
+from tests.store.test_identity import Coordinator, every_call_is_checked  # noqa: F401
+from tests.store.test_orders import TERMS
+from tests.store.test_restores import accounts, restored_copy
+
+
+@pytest.fixture
+async def store(tmp_path):
+    await Coordinator(tmp_path, "a", store := MemoryStore(), bootstrap=True).serve()
+    return store
+
+
+async def test_if_no_folder_can_save_it_a_rotation_leaves_the_key_and_a_revocation_ends_it(tmp_path, store):
+    key = await accounts(store).create(Account("ada"))
+    endings = Endings(store, tmp_path, AsyncMock(side_effect=StoreAway), lambda call: call())
+    failing = Accounts(store, True, bytes(32), bans.Bans, endings)
+    with pytest.raises(StoreAway):
+        await failing.rotate("ada", Limits())
+    assert await works(store, key)
+    with pytest.raises(StoreAway):
+        await failing.revoke("ada")
+    assert not await works(store, key)
+
+
+async def test_a_rotation_whose_write_gets_no_answer_still_gives_the_key(store):
+    async def lose_one_answer(call, key, effect):
+        answer = effect()
+        if call == "cas" and key == "account/ada" and not lost:
+            lost.append(answer)
+            raise StoreAway
+        return answer
+
+    lost = []
+    await accounts(store).create(Account("ada"))
+    key = await accounts(store.client(lose_one_answer)).rotate("ada", Limits())
+    assert lost and await works(store, key)
+
+
+@pytest.mark.parametrize("choice", [None, False])
+async def test_only_the_operators_later_choice_opens_an_account_that_a_late_folder_closes(
+    tmp_path, store, choice
+):
+    await accounts(store).create(Account("ada"))
+    restored = await restored_copy(store, tmp_path)
+    await accounts(store, tmp_path / "b").rotate("ada", Limits(closed_only=True))
+    await accounts(restored).revoke("ada")
+    await accounts(restored).rotate("ada", Limits(closed_only=choice))
+    key = await accounts(restored).rotate("ada", Limits(chats=3))
+    await effects.repeat(tmp_path / "b", restored)
+    assert (await accounts(restored).authenticate(key)).closed_only == (choice is None)
+
+
+@pytest.mark.parametrize("repeat", [effects.repeat, effects.repeat_keys])
+async def test_a_volunteers_record_from_before_the_end_of_the_terms_has_no_key(tmp_path, store, repeat):
+    async def give(device):
+        return await accounts(store).give_volunteer(device, await accounts(store).nonce(device), 10**9, {})
+
+    store = await restored_copy(store, tmp_path)
+    await accounts(store).set_terms(TERMS)
+    ended, before = await give("a" * 24), dict(store.records)
+    await accounts(store).set_terms(None)
+    await accounts(store).set_terms(TERMS)
+    later = await give("b" * 24)
+    store.records |= {key: record for key, record in before.items() if key.startswith(keys.PREFIX)}
+    await repeat(tmp_path / "a", store)
+    assert not await works(store, ended) and await works(store, later)
