@@ -3,10 +3,12 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from shoal.cluster.state import Follow, Uncovered
 from shoal.config.settings import Address
 from shoal.steward import hub
+from shoal.steward.planner import FIRST_STATE
 
 
 class Steward:
@@ -22,7 +24,9 @@ class Steward:
             self.hub._receive(type("Link", (), {"send": staticmethod(told.append)})(), Follow(audience))
 
     def follow(self, leader):
-        self.hub.dial_peers(SimpleNamespace(map=SimpleNamespace(leader=leader), all_addresses=self.addresses))
+        self.hub.dial_peers(
+            replace(FIRST_STATE, map=replace(FIRST_STATE.map, leader=leader), addresses=self.addresses)
+        )
 
     def _dial(self, host, port, security, follow, hear):
         self.hear[host] = hear

@@ -18,6 +18,7 @@ from shoal.cluster.endings import pages
 from shoal.cluster.endings.entries import Deleted, Entry, Listed
 from shoal.cluster.endings.folder import Folder
 from shoal.cluster.endings.writer import Endings
+from shoal.cluster.fleets import Fleet
 from shoal.cluster.state import Ask
 from shoal.front.accounts.admin import AdminRoutes
 from shoal.front.accounts.keys import Accounts
@@ -239,6 +240,23 @@ async def test_among_members_a_delete_needs_two_folders_unless_a_forced_start_ha
         await delete_through(link, store, tmp_path)
     with contextlib.nullcontext() if is_confirmed else pytest.raises(StoreAway):
         await Endings(store, tmp_path / "a", link.have_copied).add(Deleted("logged", b"", "part"), 10**10)
+
+
+@pytest.mark.parametrize("is_away", [False, True])
+async def test_a_forced_start_leaves_one_folder_alone_once_the_other_fleets_are_away(
+    tmp_path, monkeypatch, patient, is_away
+):
+    store, _ = await store_with_a_key(tmp_path)
+    link = await hubs_of(tmp_path, store, "a")
+    monkeypatch.setattr(Hub, "_dial", lambda *_: Mock(open=False, ask=AsyncMock()))
+    hub = link.hubs["a"]
+    hub._role = Mock(settings=Mock(store_members={each: each for each in "abc"}))
+    hub._role.settings.name = "a"
+    others = tuple(Fleet(each, addresses={each: each}, is_away=is_away) for each in "bc")
+    hub.dial_peers(replace(FIRST_STATE, addresses={"a": "a"}, fleets=others))
+    link.have_copied = partial(link.have_copied, among_members=True)
+    with contextlib.nullcontext() if is_away else pytest.raises(StoreAway):
+        await delete_through(link, store, tmp_path)
 
 
 async def test_a_delete_that_the_log_cannot_take_is_appended_later(tmp_path, monkeypatch, patient):

@@ -219,6 +219,10 @@ class Banned(Message):
     stored: bytes  # For `read_bans`.
 
 
+class Damage(Message):
+    stops: bool  # Whether damage in the store stops one of this coordinator's processes.
+
+
 class Metrics(Message):
     process: str
     values: dict[str, float]
@@ -227,6 +231,7 @@ class Metrics(Message):
     lost: dict[str, str]  # The origin's, for `CoordinatorRecord`.
     busy: list[str] = msgspec.field(default_factory=list)  # A front's, for the same.
     hindered: dict[str, str] = msgspec.field(default_factory=dict)  # The origin's, for the same.
+    is_stopped: bool = False  # By damage in the store.
 
 
 Question = Literal["status", "metrics", "ready", "copy", "copy everywhere", "keep"]
@@ -246,7 +251,7 @@ class Answer(Message):
 
 
 ToSteward = Follow | Metrics | Ask
-FromSteward = State | View | Confirmed | Uncovered | Banned | Neighbours | Answer
+FromSteward = State | View | Confirmed | Uncovered | Banned | Damage | Neighbours | Answer
 
 
 def round_s(state: State | None) -> float:

@@ -29,6 +29,7 @@ from shoal.cluster.state import (
     STATE_KEY,
     Banned,
     Confirmed,
+    Damage,
     Follow,
     Metrics,
     Neighbour,
@@ -50,7 +51,9 @@ from shoal.process.shared_counts import SharedCounts
 from shoal.process.steward_link import News, StewardLink
 from shoal.process.versions import Versions
 from shoal.runtime.threads import LOOK_S, look_at_threads
+from shoal.store import sound
 from shoal.store.base import Store, StoreAway
+from shoal.store.checksums import ADVICE
 from shoal.store.fleets import FleetStore
 from shoal.system.cores import pin_to
 from shoal.system.renewal import renew_forever
@@ -93,6 +96,7 @@ class Role:
         self._unfit: list[str] = []
         self.confirmed_at = -math.inf  # When its steward last asked the store, and was answered.
         self._stuck_threads = ""
+        self._is_damaged = False
         self._metric_readers: list[Callable[[], dict[str, float]]] = []
         self._own_metrics: dict[str, float] = {}
         self._steward = self.dial_steward(Follow("view"), self._hear)
@@ -179,6 +183,8 @@ class Role:
 
     def obstacle(self) -> str | None:
         """Why no request could be answered here, however many devices there were."""
+        if self._is_damaged:
+            return f"the store is damaged: {ADVICE}"
         if not (self.map and self.map.serving):
             return "it has no model to serve yet"
         if self.map.serving not in self._versions.runnable:
@@ -237,7 +243,11 @@ class Role:
             self._own_metrics = values
             serving = self.map.serving if self.map else None
             runnable, busy = self._versions.runnable, self.busy_versions()
-            self._steward.send(Metrics(self.name, values, runnable, serving, self.lost, busy, self.hindered))
+            self._steward.send(
+                Metrics(
+                    self.name, values, runnable, serving, self.lost, busy, self.hindered, sound.is_stopped()
+                )
+            )
             self._report_due.clear()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(METRICS_PERIOD_S):
@@ -251,6 +261,8 @@ class Role:
             self.on_bans()
         elif isinstance(news, Confirmed):
             self.confirmed_at = news.at_s
+        elif isinstance(news, Damage):
+            self._is_damaged = news.stops
         elif isinstance(news, Neighbours):
             self.neighbours = news.by_name
         elif isinstance(news, View):

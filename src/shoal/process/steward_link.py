@@ -13,6 +13,7 @@ from shoal.cluster.state import (
     Ask,
     Banned,
     Confirmed,
+    Damage,
     Follow,
     FromSteward,
     Neighbours,
@@ -28,7 +29,7 @@ from shoal.wire.peers import Dialer, Link, Security
 TIMEOUT_S = 5.0
 ANSWER_TIMEOUT_S = 3.0
 
-News = State | View | Confirmed | Uncovered | Banned | Neighbours
+News = State | View | Confirmed | Uncovered | Banned | Damage | Neighbours
 
 
 class StewardLink:

@@ -16,6 +16,7 @@ from shoal.cluster.state import (
     Ask,
     Banned,
     Confirmed,
+    Damage,
     Follow,
     Metrics,
     Neighbour,
@@ -33,6 +34,12 @@ from shoal.wire.peers import Link, serve
 
 METRICS_KEPT_S = 3.0
 COPIES = 2  # Of a user's act, before it is confirmed. So any one folder may be lost.
+
+
+def _present(state: State) -> set[str]:
+    """A fleet that is away has no leader to drop its coordinators from its card."""
+    others = (each for each in state.fleets if each.name != state.fleet and not each.is_away)
+    return set(state.addresses).union(*(each.addresses for each in others))
 
 
 class Hub:
@@ -86,6 +93,10 @@ class Hub:
     def announce_bans(self, stored: bytes) -> None:
         self._tell("view", Banned(stored))
 
+    def announce_damage(self) -> None:
+        """The steward reports its own, like any process."""
+        self._tell("view", Damage(any(each.is_stopped for each in self.reports().values())))
+
     def announce_neighbours(self, by_name: dict[str, Neighbour]) -> None:
         self._tell("view", Neighbours(by_name))
 
@@ -117,7 +128,7 @@ class Hub:
         leader = state.map.leader if state else ""
         addresses.pop(settings.name, None)
         # While members serve, a second machine is up. Only a forced start leaves one alone in the state.
-        is_alone = state is not None and state.all_addresses.keys() == {settings.name}
+        is_alone = state is not None and _present(state) == {settings.name}
         self._fewest_copies = COPIES if len(settings.store_members) > 1 and not is_alone else 1
         for address in self._peers.keys() - addresses.values():
             self._peers.pop(address).close()

@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from shoal.cluster.fleets import Card, Figures, Fleet, does_chores
-from shoal.cluster.publication import read_choice, read_publication
+from shoal.cluster.publication import Publication, read_choice, read_publication
 from shoal.cluster.state import MEMBERS_PREFIX, STATE_KEY, CoordinatorRecord, State, round_s
 from shoal.ledger.balances import Balances
 from shoal.ledger.folding import fold_forever
@@ -22,7 +22,7 @@ from shoal.process.role import Role
 from shoal.steward.cards import Cards
 from shoal.steward.membership import Membership
 from shoal.steward.planner import FIRST_STATE, Planner, as_dialled
-from shoal.store import cadence
+from shoal.store import cadence, sound
 from shoal.store.base import Store, StoreAway
 from shoal.store.fleets import FleetStore
 
@@ -63,7 +63,8 @@ class Leader:
             while True:
                 elapsed_s, last = time.monotonic() - last, time.monotonic()
                 try:
-                    await self._round(min(elapsed_s, MAX_COUNTED_ROUND_S))
+                    with sound.vital():
+                        await self._round(min(elapsed_s, MAX_COUNTED_ROUND_S))
                 except StoreAway as error:
                     log.debug("the store is away: %s", error)
                 await cadence.rest(round_s(self._state))
@@ -195,7 +196,7 @@ class Leader:
             return
         cards = self._cards = self._cards or Cards(self._shared, first.fleet, state.fleets)
         choice, members, _ = await asyncio.gather(
-            read_choice(self._store), self._store.scan(MEMBERS_PREFIX), cards.read(elapsed_s)
+            self._read_choice(state), self._store.scan(MEMBERS_PREFIX), cards.read(elapsed_s)
         )
         wanted, has_staging = choice
         is_staged = await self._read_publications(state, wanted) or (
@@ -228,13 +229,20 @@ class Leader:
         for name in roster.gone:
             await self._store.delete(MEMBERS_PREFIX + name)
 
+    async def _read_choice(self, state: State) -> tuple[str | None, bool]:
+        with sound.passing_damage():
+            return await read_choice(self._store)
+        return state.wanted, state.is_staged
+
     async def _read_publications(self, state: State, wanted: str | None) -> bool:
         """Returns whether the wanted one says to stage, which is all that a store of 0.3.0 has of that."""
         picks, is_staged = {}, False
         for version in filter(None, {*state.map.versions, wanted}):
             is_waiting = version == wanted and version != state.map.serving
             if is_waiting or version not in self._picks:
-                publication = await read_publication(self._store, version)
+                publication = Publication(state.is_staged and version == state.wanted)
+                with sound.passing_damage():
+                    publication = await read_publication(self._store, version)
                 picks[version] = publication.picks
                 is_staged |= is_waiting and publication.is_staged
             else:

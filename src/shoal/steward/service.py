@@ -37,7 +37,7 @@ from shoal.steward.leader import Leader
 from shoal.steward.planner import as_dialled
 from shoal.steward.ranging import Ranging
 from shoal.steward.saved_state import SavedState
-from shoal.store import cadence
+from shoal.store import cadence, sound
 from shoal.store.base import StoreAway
 from shoal.store.election import Election
 from shoal.store.fleets import FleetStore, prefix_of
@@ -92,9 +92,10 @@ class Steward:
     async def _visit_store(self) -> None:
         while True:
             try:
-                await self._heartbeat.beat(self._state, self._ranging.spread_s)
-                if not await self._follow_store():
-                    continue
+                with sound.vital():
+                    await self._heartbeat.beat(self._state, self._ranging.spread_s)
+                    if not await self._follow_store():
+                        continue
             except StoreAway as error:
                 if self._store_answers:
                     log.warning("the store is away, so the map stands still: %s", error)
@@ -151,6 +152,7 @@ class Steward:
             self._hub.dial_peers(self._state)
             self._ranging.own_fleet = self._state.addresses if self._state else ()
             self._announce()
+            self._hub.announce_damage()
             self._hub.announce_neighbours(self._ranging.neighbours)
             if (leader := self._sure_leader()) and (uncovered := leader.uncovered()) is not None:
                 self._hub.announce_uncovered(uncovered)
@@ -160,7 +162,8 @@ class Steward:
         while True:
             if (epoch := self._election.epoch) is not None:
                 try:
-                    await awaited.begin(self._store, self._role.settings)
+                    with sound.vital():
+                        await awaited.begin(self._store, self._role.settings)
                 except StoreAway:
                     await asyncio.sleep(TICK_S)
                     continue

@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from shoal.store import fleets
+from shoal.store import fleets, sound
 from shoal.store.base import Record, Store, StoreAway, scan_all, update
 
 log = logging.getLogger(__name__)
@@ -99,7 +99,8 @@ class Election:
         try:
             while True:
                 try:
-                    await self._beat(successor)
+                    with sound.vital():
+                        await self._beat(successor)
                     complaint = None
                 except StoreAway as error:
                     if complaint != str(error):

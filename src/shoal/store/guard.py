@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from shoal.store import formats, identity, lineage
+from shoal.store import formats, identity, lineage, sound
 from shoal.store.base import Record, Store, StoreAway
 from shoal.store.identity import RESTORING, StoreIdentity, Witness
 from shoal.store.watermark import Watermark
@@ -107,11 +107,19 @@ class Guarded:
     async def _write(self, key: str, call: Callable[[], Awaitable[T]]) -> T:
         answer, watermark = await self._call(call), self._expected.watermark
         if watermark and not key.startswith(watermark.beats):
-            while self._identity and not await watermark.count(self._identity):
-                await asyncio.shield(self._shared_check())
+            with sound.vital():
+                while self._identity and not await watermark.count(self._identity):
+                    await asyncio.shield(self._shared_check())
         return answer
 
     async def _call(self, call: Callable[[], Awaitable[T]]) -> T:
+        try:
+            return await self._checked(call)
+        except StoreAway as failure:
+            sound.report(failure)
+            raise
+
+    async def _checked(self, call: Callable[[], Awaitable[T]]) -> T:
         """Later checks run beside the call, and hold back only its answer."""
         if self._trusted_until is None:
             await asyncio.shield(self._shared_check())
@@ -137,8 +145,9 @@ class Guarded:
 
     async def _check(self) -> None:
         try:
-            if self._trusted_until is None or not await self._looks_unchanged():
-                await self._compare()
+            with sound.vital():
+                if self._trusted_until is None or not await self._looks_unchanged():
+                    await self._compare()
         except Refused:
             self._trusted_until = None
             raise

@@ -1,28 +1,73 @@
-"""For work on many unrelated records, which one damaged record must not stop."""
+"""Keeps one damaged record from stopping work on the others, and tells of it."""
 
+import contextlib
 import functools
 import logging
-from collections.abc import AsyncIterator
+import math
+import time
+from collections.abc import AsyncIterator, Iterator
 
 from shoal.store.base import MAX_PAGE, Record, Store, StoreAway, scan_large
 from shoal.store.checksums import ADVICE, Damaged
 
 log = logging.getLogger(__name__)
 
+STOPPED_FOR_S = 15.0  # Longer than any vital work rests before it tries again.
+
+_stopped_s = -math.inf  # When damage last stopped this process's vital work.
+
 
 def damaged_key(failure: StoreAway) -> str | None:
     return failure.__cause__.key if isinstance(failure.__cause__, Damaged) else None
 
 
+def is_damage(failure: StoreAway) -> bool:
+    """Of one record, or of the file around it."""
+    return ADVICE in str(failure)
+
+
 @functools.lru_cache(1000)
-def _report(key: str) -> None:
-    log.error("the store's record %r is damaged, and is passed over: %s", key, ADVICE)
+def _log_once(message: str) -> None:
+    log.error("%s", message)
+
+
+def report(failure: StoreAway) -> None:
+    if is_damage(failure):
+        _log_once(str(failure))
+
+
+@contextlib.contextmanager
+def passing_damage() -> Iterator[None]:
+    """A damaged record holds up only what needs it."""
+    try:
+        yield
+    except StoreAway as failure:
+        if not damaged_key(failure):
+            raise
+
+
+@contextlib.contextmanager
+def vital() -> Iterator[None]:
+    """For work without which the process is of no use."""
+    global _stopped_s
+    try:
+        yield
+    except StoreAway as failure:
+        if is_damage(failure):
+            _stopped_s = time.monotonic()
+            report(failure)
+        raise
+
+
+def is_stopped() -> bool:
+    """Whether damage keeps this process from its vital work."""
+    return time.monotonic() < _stopped_s + STOPPED_FOR_S
 
 
 def _key_to_pass(failure: StoreAway, prefix: str, after: str) -> str | None:
     if not isinstance(key := damaged_key(failure), str) or key <= after or not key.startswith(prefix):
         return None
-    _report(key)
+    report(failure)
     return key
 
 
