@@ -267,6 +267,7 @@ class World:
             assert requests <= self.requests and tokens <= self.owed(self.dearest)
         while self.open:
             await self.end(0)
+        await self.store_lines({0}, 0)  # As its last front does before a batch ends.
         await self.write(range(FRONTS), [], is_away=False)
         while self.late:
             await self.land(0)

@@ -238,6 +238,22 @@ async def test_a_write_that_waits_for_another_takes_what_came_meanwhile(tmp_path
     assert (await use_records.read_all(store))["ada"]["tokens"] == 111
 
 
+@pytest.mark.parametrize("is_killed", [False, True])
+async def test_a_batch_that_the_store_has_forgotten_is_not_charged(tmp_path, is_killed):
+    async def network(call, key, effect):
+        if is_away:
+            raise StoreAway
+        return effect()
+
+    front, is_away = started(store := MemoryStore(network=network), tmp_path), True
+    front.count_batch("ada", 1, "batch", 10)
+    add(front, tokens=1)
+    assert len(front.meters) == 1  # Its keeper gets these.
+    await (front.save() if is_killed else front.write())
+    is_away = False
+    assert (await (started(store, tmp_path) if is_killed else front).read_all())["ada"]["tokens"] == 1
+
+
 async def test_a_damaged_total_holds_up_neither_other_accounts_nor_the_sweep(tmp_path):
     async def network(call, key, effect):
         if key == "use/ada":

@@ -15,6 +15,7 @@ from shoal.front.accounts.keys import ANONYMOUS, Account
 from shoal.front.cache import Cache
 from shoal.front.charges import Charge, Cost, Limit, Meter, Page, Reading, minute_of
 from shoal.store.base import Store, StoreAway
+from shoal.store.sound import passing_damage
 from shoal.system.disk import Disk
 from shoal.system.durable import write_private
 
@@ -45,6 +46,7 @@ class Usage:
         self._coordinator, _, name = front.rpartition("/")
         self._path, self._disk = folder / (name + readings.SUFFIX), Disk()
         self._meters: dict[Meter, None] = {}  # Until the store has all of them.
+        self._batch_sums: dict[Meter, None] = {}  # Those too, but no file or copy gets them.
         self._counters: dict[str, Meter] = {}  # Of requests, by account, until a write takes them.
         self._unsaved: set[Meter] = set()
         self._fresh: set[int] = set()  # The readings not yet written, unless the store was away since.
@@ -123,24 +125,27 @@ class Usage:
 
     def count_request(self, account: str) -> None:
         if account not in self._counters:
-            self._counters[account] = self._ended(account, self.minute, "")
+            self._counters[account] = meter = Meter.new(account)
+            meter.has_ended = True
+            self.follow(meter, self.minute, "")
         self._counters[account].on_request()
 
     def count_batch(self, account: str, day: int, name: str, tokens: int) -> Meter:
-        """Its lines of that day have cost so much in all, by its record in the store."""
-        meter = self._ended(account, day, name)
+        """Its lines of that day have cost so much in all, by its record in the store.
+
+        Its next front finds that there too. Any other copy would outlast a restore that forgets those lines.
+        """
+        meter = Meter.new(account)
+        meter.has_ended = True
+        if account != ANONYMOUS.name:
+            self._batch_sums[meter] = None
+            meter.bind(day, _name(name), lambda meter: None)
         meter.on_batch(tokens)
         return meter
 
     async def make_sure_of(self, meter: Meter) -> None:
         """Returns once the store has all of it, or raises `StoreAway`."""
         await use_records.make_sure_of(self._store, filter(None, [meter.last_reading]))
-
-    def _ended(self, account: str, minute: int, request: str) -> Meter:
-        meter = Meter.new(account)
-        meter.has_ended = True
-        self.follow(meter, minute, request)
-        return meter
 
     async def read_all(self) -> dict[str, dict[str, int]]:
         await self.write()
@@ -159,7 +164,7 @@ class Usage:
         await self._write(lambda meter: with_running or meter.is_due)
         with contextlib.suppress(StoreAway):
             for path in [each for each in self._adopted if each.suffix == legacy.SUFFIX]:
-                with contextlib.suppress(OSError), use_records.passing_damage():  # It is tried again.
+                with contextlib.suppress(OSError), passing_damage():  # It is tried again.
                     await legacy.add_file(self._store, self._coordinator, path)
                     await self._drop(path)
 
@@ -173,14 +178,15 @@ class Usage:
         async def write_each(accounts: Iterator[tuple[str, list[Meter]]]) -> None:
             try:
                 for account, meters in accounts:
-                    with use_records.passing_damage():
+                    with passing_damage():
                         await self._write_account(account, meters)
             except StoreAway:
                 self._fresh.clear()  # It may come back by a forced start.
+                self._batch_sums.clear()
 
         async with self._writing:
             due = defaultdict[str, list[Meter]](list)
-            for meter in self._meters:
+            for meter in itertools.chain(self._meters, self._batch_sums):
                 if meter.has_news and is_due(meter):
                     due[meter.reading.account].append(meter)
             accounts = iter(due.items())
@@ -197,7 +203,7 @@ class Usage:
             del self._counters[account]
         try:
             for minute, meters in minutes.items():
-                with use_records.passing_damage():
+                with passing_damage():
                     answers |= await self._merge(account, minute, meters, pages)
             await use_records.count(self._store, account, pages)
         except BaseException:
@@ -225,7 +231,8 @@ class Usage:
         meter.on_stored(charge)
         self._fresh.discard(meter.reading.id)
         if meter.has_ended and not meter.has_news:
-            del self._meters[meter]
+            self._batch_sums.pop(meter, None)
+            self._meters.pop(meter, None)
             self._is_outdated = True
 
     async def _save_forever(self) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 from collections import defaultdict
-from collections.abc import Callable, Container, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable
 from functools import partial
 from typing import TypeVar
 
@@ -14,8 +14,8 @@ from shoal.errors import BadInput
 from shoal.front.accounts import legacy, readings
 from shoal.front.charges import RETRIED_FOR_MINUTES, Charge, Page, Reading, Total, minute_of
 from shoal.front.ids import records as ids
-from shoal.store.base import Store, StoreAway, scan_all
-from shoal.store.sound import damaged_key, scan_sound, sound_page
+from shoal.store.base import Store, scan_all
+from shoal.store.sound import passing_damage, scan_sound, sound_page
 
 PAGES, TOTALS = "charges/", "use/"
 RUNNING_KEY = "clock/charges"  # The cluster's running time in seconds. Each sweep adds to it.
@@ -29,16 +29,6 @@ UNUSED = {"requests": 0, "tokens": 0}
 Kept = TypeVar("Kept", Page, Total, float, dict[str, bytes])
 
 _encode = msgspec.msgpack.Encoder().encode
-
-
-@contextlib.contextmanager
-def passing_damage() -> Iterator[None]:
-    """A damaged record holds up only what needs it."""
-    try:
-        yield
-    except StoreAway as failure:
-        if not damaged_key(failure):
-            raise
 
 
 async def _change(store: Store, key: str, kind: type[Kept], change: Callable[[Kept], Kept]) -> Kept:
