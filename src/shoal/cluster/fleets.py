@@ -40,6 +40,10 @@ class Fleet(msgspec.Struct, frozen=True, omit_defaults=True):
     entrances: tuple[Entrance, ...] = ()
     is_away: bool = False  # Its card has stood still. The leader that reads it adds this.
 
+    def has(self, version: str) -> bool:
+        """By its hash, or the beginning of that."""
+        return any(each.startswith(version) for each in self.versions)
+
     def without_hosts(self) -> "Fleet":
         return msgspec.structs.replace(self, addresses={}, entrances=())
 

@@ -169,7 +169,7 @@ async def test_a_client_that_says_it_is_a_front_keeps_its_limits(rig):
 
 
 @with_keys
-@pytest.mark.parametrize("name, closed_only", [("near:closed", False), ("any:closed", False), ("near", True)])
+@pytest.mark.parametrize("name, closed_only", [("near:closed", False), (":closed", False), ("near", True)])
 async def test_a_request_that_insists_on_a_closed_fleet_never_reaches_an_open_one(rig, name, closed_only):
     await rig.arrange(*ONE_MODEL, closed=[1])
     key, body = await key_of(rig, closed_only=closed_only), chat(model=name)

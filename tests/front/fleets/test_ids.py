@@ -67,5 +67,5 @@ async def test_an_account_stays_closed_only_when_the_store_goes_back(rig):
 
 def test_a_job_from_before_there_were_fleets_goes_to_one_with_the_first_fleets_model():
     fleets = [Fleet("main", model="a", is_away=True), Fleet("empty"), Fleet("twin", model="a")]
-    assert keeper_of(Home(), fleets).name == "twin"
-    assert keeper_of(Home(), fleets[1:]) is None
+    assert keeper_of(Home(), "", fleets).name == "twin"
+    assert keeper_of(Home(), "", fleets[1:]) is None

@@ -15,11 +15,19 @@ TRIED_IN_A_FLEET = 2
 
 
 class Wish(NamedTuple):
-    """What a request insists on."""
+    """What a request insists on. Its first front decides this, and all later steps check it."""
 
-    model: str = ""  # Only if some fleet serves it, and the cluster has several.
+    model: str = ""  # Only if that is listed.
     version: str = ""  # Its beginning.
     is_closed: bool = False
+    is_unlisted: bool = False  # It may be a slip for a closed model's name, so no fleet takes it as new.
+
+
+class Listing(NamedTuple):
+    """What the names of models mean at one time."""
+
+    models: tuple[str, ...] = ()  # Empty where any name stands for a cluster's only model.
+    has_closed: bool = False
 
 
 class Home(NamedTuple):
@@ -28,6 +36,15 @@ class Home(NamedTuple):
     fleet: str = MAIN
     model: str = ""
     is_closed: bool = False
+    listing: Listing = Listing()
+    caller: str = ""  # The coordinator that forwarded the job.
+
+
+class Way(NamedTuple):
+    """To another fleet's front."""
+
+    fleet: str
+    entrance: Entrance
 
 
 def names_of(model: str) -> list[str]:
@@ -35,14 +52,24 @@ def names_of(model: str) -> list[str]:
     return list(dict.fromkeys(filter(None, [model.rpartition("/")[2], model])))
 
 
-def read_wish(given: str, must_be_closed: bool, fleets: Sequence[Fleet]) -> Wish:
-    name = given.strip().casefold()
-    is_closed, name = must_be_closed or name.endswith(CLOSED), name.removesuffix(CLOSED)
-    models = [fleet.model for fleet in fleets] if len(fleets) > 1 else []
-    whole = [model for model in models if model.casefold() == name]
-    short = [model for model in models if name in names_of(model.casefold())]
-    model = next(iter(whole or short), "")
-    return Wish(model, "" if model else version_in(name) or "", is_closed)
+def listing_of(fleets: Sequence[Fleet]) -> Listing:
+    has_closed = any(fleet.is_closed for fleet in fleets)
+    if len(fleets) < 2 and not has_closed:
+        return Listing()
+    return Listing(tuple(dict.fromkeys(fleet.model for fleet in fleets if fleet.model)), has_closed)
+
+
+def read_wish(given: str, must_be_closed: bool, listing: Listing) -> Wish:
+    given = given.strip()
+    insists = given.casefold().endswith(CLOSED)
+    name = given[: -len(CLOSED)] if insists else given
+    exact = [model for model in listing.models if model == name]
+    whole = [model for model in listing.models if model.casefold() == name.casefold()]
+    short = [model for model in listing.models if name.casefold() in names_of(model.casefold())]
+    model = next(iter(exact or whole or short), "")
+    version = "" if model else version_in(name) or ""
+    is_unlisted = listing.has_closed and bool(name) and not (model or version)
+    return Wish(model, version, must_be_closed or insists, is_unlisted)
 
 
 def default_model(fleets: Iterable[Fleet]) -> str:
@@ -54,6 +81,8 @@ def default_model(fleets: Iterable[Fleet]) -> str:
 def for_new(wish: Wish, fleets: Iterable[Fleet]) -> list[Fleet]:
     """A closed fleet's room is kept for those who insist on it, unless no open one has the model."""
     allowed = [fleet for fleet in fleets if fleet.serving and (fleet.is_closed or not wish.is_closed)]
+    if wish.is_unlisted:
+        return []
     if wish.version:
         able = [fleet for fleet in allowed if (fleet.serving or "").startswith(wish.version)]
     else:
@@ -62,19 +91,14 @@ def for_new(wish: Wish, fleets: Iterable[Fleet]) -> list[Fleet]:
 
 
 def for_retry(wish: Wish, version: str, fleets: Iterable[Fleet]) -> list[Fleet]:
-    return [
-        fleet
-        for fleet in fleets
-        if any(each.startswith(version) for each in fleet.versions)
-        and (fleet.is_closed or not wish.is_closed)
-    ]
+    return [fleet for fleet in fleets if fleet.has(version) and (fleet.is_closed or not wish.is_closed)]
 
 
 def ways(
     fleets: Iterable[Fleet], own: str, is_ready: bool, neighbours: Mapping[str, Neighbour]
-) -> list[Entrance | None]:
+) -> list[Way | None]:
     """None is this front. Fleets that are ready come first, and of those the nearest."""
-    ranked: list[tuple[bool, float, Sequence[Entrance | None]]] = []
+    ranked: list[tuple[bool, float, Sequence[Way | None]]] = []
     for fleet in fleets:
         heard = [each for each in fleet.entrances if each.coordinator in neighbours]
         if fleet.name == own:
@@ -83,9 +107,8 @@ def ways(
             random.shuffle(heard)
             heard.sort(key=lambda each: not neighbours[each.coordinator].is_ready)
             nearest_ms = min(neighbours[each.coordinator].round_trip_ms for each in heard)
-            ranked.append(
-                (not neighbours[heard[0].coordinator].is_ready, nearest_ms, heard[:TRIED_IN_A_FLEET])
-            )
+            some = [Way(fleet.name, each) for each in heard[:TRIED_IN_A_FLEET]]
+            ranked.append((not neighbours[heard[0].coordinator].is_ready, nearest_ms, some))
     return [way for *_, some in sorted(ranked, key=lambda each: each[:2]) for way in some]
 
 
@@ -106,11 +129,27 @@ def for_device(device: str, own: str, fleets: Sequence[Fleet]) -> list[Fleet]:
     return [each for each in ranked if each.model == ranked[0].model]
 
 
-def keeper_of(home: Home, fleets: Sequence[Fleet]) -> Fleet | None:
-    """The fleet that runs a job: its own, or while that is away or forgotten, the first that is like it."""
-    live = [fleet for fleet in fleets if not fleet.is_away]
-    own = (fleet for fleet in live if fleet.name == home.fleet)
+def is_like(home: Home, fleet: Fleet, fleets: Sequence[Fleet]) -> bool:
     # A job from before there were fleets names no model.
-    model = home.model or next((fleet.model for fleet in fleets if fleet.name == home.fleet), "")
-    alike = (fleet for fleet in live if model and (fleet.model, fleet.is_closed) == (model, home.is_closed))
-    return next(own, None) or next(alike, None)
+    model = home.model or next((each.model for each in fleets if each.name == home.fleet), "")
+    return bool(model) and (fleet.model, fleet.is_closed) == (model, home.is_closed)
+
+
+def keeper_of(home: Home, version: str, fleets: Sequence[Fleet]) -> Fleet | None:
+    """The fleet that runs a job, which may be bound to a `version`. None if it must wait for one.
+
+    Its own comes first, and then the one with the longest context. If none can, its own gives the cause.
+    """
+    own = next((fleet for fleet in fleets if fleet.name == home.fleet), None)
+    if version:
+        able = for_retry(Wish(is_closed=home.is_closed), version, fleets)
+        able += [own] if own and own.has(version) else []
+    else:
+        able = [fleet for fleet in fleets if is_like(home, fleet, fleets)]
+
+    def rank(fleet: Fleet) -> tuple[int, ...]:
+        return fleet is not own, -fleet.context, not own or fleet.serving != own.serving
+
+    if live := [fleet for fleet in able if not fleet.is_away]:
+        return min(live, key=rank)
+    return own if own and not own.is_away else None

@@ -1,18 +1,17 @@
 """What a front knows of the cluster's fleets. Where a stale answer would be wrong, it asks the store."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from shoal.cluster.fleets import Fleet, does_chores, read_fleets
 from shoal.front import errors
 from shoal.front.accounts.keys import Account
 from shoal.front.fleets import choice
-from shoal.front.fleets.choice import Home, Wish
+from shoal.front.fleets.choice import Home, Listing, Wish
 from shoal.front.ids.records import patiently
 from shoal.model.format import Model
 from shoal.process.role import Role
 from shoal.store.base import Store
 from shoal.store.turns import Turns
-from shoal.text.body import CLOSED
 
 
 class Fleets:
@@ -35,16 +34,21 @@ class Fleets:
 
     async def wish(self, given: str | None, account: Account) -> Wish:
         """A name that seems to be no model's may be that of one which has just begun to serve."""
-        wish = choice.read_wish(given or "", account.closed_only, self.all)
-        if not given or wish.model or wish.version or not self.are_several:
+        listing = choice.listing_of(self.all)
+        wish = choice.read_wish(given or "", account.closed_only, listing)
+        if not given or wish.model or wish.version or not (self.are_several or listing.has_closed):
             return wish
-        wish = choice.read_wish(given, account.closed_only, latest := await self._latest())
-        may_be_mistyped = (":" in given or "closed" in given.casefold()) and not (
-            wish.is_closed or wish.model
-        )
-        if may_be_mistyped and any(each.is_closed for each in latest):
-            raise errors.model_not_found(f"No such model is served. Only '{CLOSED}' may follow a name.")
-        return wish
+        return choice.read_wish(given, account.closed_only, choice.listing_of(await self._latest()))
+
+    def wish_of_job(self, given: str | None, account: Account, home: Home) -> Wish:
+        """A name means what it did when the job was accepted.
+
+        A job without a listing was accepted by a cluster's only fleet, or by an earlier release.
+        """
+        listing = home.listing
+        if not listing.models and self.are_several:
+            listing = Listing(tuple(filter(None, (home.model, *choice.listing_of(self.all).models))))
+        return choice.read_wish(given or "", account.closed_only, listing)
 
     def suits(self, wish: Wish, model: Model) -> bool:
         return wish.model in ("", self.name_of(model)) and model.version.startswith(wish.version)
@@ -60,10 +64,12 @@ class Fleets:
 
     def check_model(self, wish: Wish, model: Model, is_job: bool) -> None:
         """The last word, whatever has led the request here. A job can go nowhere else."""
+        if wish.is_unlisted:
+            raise errors.model_not_found("No such model is served: see /v1/models.")
         if wish.model not in ("", self.name_of(model)):
-            if is_job and not any(each.name == self.own and each.model == wish.model for each in self.all):
+            if is_job and self._card.model != wish.model:
                 raise errors.model_not_found(
-                    f"A job runs on one model, and this one's is {self.name_of(model)}."
+                    f"A job runs in one fleet, and this one's serves {self.name_of(model)}, not {wish.model}."
                 )
             if others := [each for each in choice.for_new(wish, self.all) if each.name != self.own]:
                 raise errors.Elsewhere(others[0].serving or "", f"This fleet does not serve {wish.model}.")
@@ -78,20 +84,50 @@ class Fleets:
                 version, f"The id's version, {version}, is at another fleet, which can't take it now."
             )
 
-    @property
-    def home(self) -> Home:
-        """For a job that this front accepts now."""
-        model = next((each.model for each in self.all if each.name == self.own), "")
-        return Home(self.own, model, self._role.settings.closed)
+    def check_keeper(self, home: Home, version: str) -> None:
+        """For a job that is bound to that version."""
+        if (keeper := self.keeper(home, version)) != self.own:
+            raise errors.Elsewhere(version, f"The job waits for the fleet {keeper}.")
 
-    def keeps(self, home: Home) -> bool:
-        """Whether this fleet runs a job from there."""
-        keeper = choice.keeper_of(home, self.all)
-        return self.own in (home.fleet, keeper and keeper.name)
+    def check_stand_in(self, home: Home, wish: Wish) -> None:
+        """A job waits for its own fleet, and does not fail, where this one can't begin it in its place."""
+        if home.fleet == self.own:
+            return
+        if not choice.is_like(home, self._card, self.all):
+            raise errors.fleets_away([home.fleet])
+        if wish.version and not (self._card.serving or "").startswith(wish.version):
+            self._wait_for(each for each in self.all if (each.serving or "").startswith(wish.version))
 
-    def closes_for(self, home: Home) -> bool:
+    def check_none_larger(self, home: Home, version: str) -> None:
+        """Before a job from there is called too long for good. It may be bound to a `version`."""
+        if home.fleet != self.own:
+            larger = (each for each in self.all if each.context > self._card.context and each.has(version))
+            self._wait_for(each for each in larger if choice.is_like(home, each, self.all))
+
+    def home_for(self, wish: Wish, caller: str) -> Home:
+        """For a job that this front accepts now. The front that decided the `wish` may have known more."""
+        listing = choice.listing_of(self.all)
+        if wish.model and wish.model not in listing.models:
+            listing = listing._replace(models=(wish.model, *listing.models))
+        return Home(self.own, self._card.model, self._role.settings.closed, listing, caller)
+
+    def keeper(self, home: Home, version: str) -> str:
+        """The fleet that runs a job from there, or that it waits for."""
+        keeper = choice.keeper_of(home, version, self.all)
+        return keeper.name if keeper else home.fleet
+
+    def closes_for(self, home: Home, version: str) -> bool:
         """Whether this fleet ends an overdue job from there, which none runs."""
-        return bool(self.all) and not choice.keeper_of(home, self.all) and does_chores(self.own, self.all)
+        is_unkept = not choice.keeper_of(home, version, self.all)
+        return bool(self.all) and is_unkept and does_chores(self.own, self.all)
+
+    @property
+    def _card(self) -> Fleet:
+        return next((each for each in self.all if each.name == self.own), Fleet(self.own))
+
+    def _wait_for(self, fleets: Iterable[Fleet]) -> None:
+        if names := [each.name for each in fleets]:
+            raise errors.fleets_away(names)
 
     async def _latest(self) -> list[Fleet]:
         return await patiently(lambda: self._reads.ask(None, share=0))

@@ -226,7 +226,7 @@ class _Run:
                 self._storage.folder_wait.check_over()
             )  # The store may have gone back since the batch began.
             kind = KINDS[batch.endpoint]
-            return await self._runs.requester.run_line(batch.account, id, kind, entry.body, progress)
+            return await self._runs.requester.run_line(batch, id, kind, entry.body, progress)
 
         def give_way() -> None:
             if self._runs.waiting[batch.account] or self._gave_way:

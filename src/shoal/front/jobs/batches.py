@@ -15,6 +15,7 @@ from shoal.front.accounts.keys import Account
 from shoal.front.cache import Cache
 from shoal.front.errors import ApiError, fleets_away
 from shoal.front.fleets import choice
+from shoal.front.fleets.choice import Wish
 from shoal.front.http import json_response, read_json
 from shoal.front.ids.records import IdempotencyRecord, patiently
 from shoal.front.jobs import objects
@@ -76,11 +77,12 @@ class Batches:
         is_new = False
         if not batch:
             file = await self._input(account.name, order, deadline_s)
-            if (
-                self._router.may_forward(request)
-                and (far := await self._pass_on(request, account, order, file)) is not None
-            ):
-                return far
+            wish = self._router.decision_on(request).wish or Wish()
+            if self._router.may_forward(request):
+                first = outline_of(await first_body(self._storage, file, order.endpoint))
+                wish = await self._router.wish(request, first.model, account)
+                if (far := await self._pass_on(request, order, wish)) is not None:
+                    return far
             now_s = self._runner.clock.now()
             id = new_id("batch_", now_s)
             if request_id:
@@ -97,7 +99,7 @@ class Batches:
                 deadline_at_s=now_s + deadline_s,
                 ends_s=now_s + runs_s,
                 due=self._runner.clock.uptime_in(runs_s),
-                home=self._router.fleets.home,
+                home=self._router.home_for(request, wish),
             )
             batch = await self._runner.accept("batch", own)
             is_new = batch.name == own.name
@@ -142,16 +144,11 @@ class Batches:
         self._runner.check_room("batch", account)
         return file
 
-    async def _pass_on(
-        self, request: web.Request, account: Account, order: _Order, file: File
-    ) -> web.StreamResponse | None:
-        """A batch runs in one fleet, which its first line decides. None if that is this one."""
-        fleets, outline = (
-            self._router.fleets,
-            outline_of(await first_body(self._storage, file, order.endpoint)),
-        )
-        able = choice.for_new(await fleets.wish(outline.model, account), fleets.all)
-        far = await self._router.pass_on(request, able, msgspec.json.encode(order))
+    async def _pass_on(self, request: web.Request, order: _Order, wish: Wish) -> web.StreamResponse | None:
+        """A batch runs in one fleet, which its first line's `wish` decides. None if that is this one."""
+        fleets = self._router.fleets
+        able = choice.for_new(wish, fleets.all)
+        far = await self._router.pass_on(request, able, msgspec.json.encode(order), wish)
         if far is None and able and all(fleet.name != fleets.own for fleet in able):
             raise fleets_away(fleet.name for fleet in able)
         return far

@@ -20,15 +20,16 @@ from shoal.front.charges import Meter
 from shoal.front.engines.chat import OnPiece
 from shoal.front.errors import ApiError
 from shoal.front.jobs.attempts import FINAL_CODES, Progress, Turns
-from shoal.front.jobs.records import QueueEntry, ResponseJob
+from shoal.front.jobs.records import BatchJob, QueueEntry, ResponseJob
 from shoal.front.jobs.storage import persistently
 from shoal.front.requests.admission import Admission
 from shoal.front.requests.attempt import Attempt, Listener
 from shoal.front.requests.replies import Replies
+from shoal.front.requests.router import Router
 from shoal.front.requests.trace import Trace
 from shoal.process.role import Role
 from shoal.text.body import Kind, Request
-from shoal.text.fields import RequestError
+from shoal.text.fields import RequestError, TooLong
 from shoal.text.transcript import ChoiceAnswer, Transcript
 
 CHATS_POLL_S, KEY_POLL_S = 0.1, 0.5
@@ -82,7 +83,7 @@ def attempt_at(
 def _attempt_of(job: ResponseJob, account: Account, trace: Trace) -> Attempt:
     request = _parse(job.body, "response")
     attempt = attempt_at(account, job.request_id, request, job.body, trace, False)
-    attempt.job_minute = job.minute
+    attempt.job_minute, attempt.home = job.minute, job.home
     return attempt
 
 
@@ -95,7 +96,9 @@ class Requester:
         usage: Usage,
         admission: Admission,
         replies: Replies,
+        router: Router,
     ) -> None:
+        self.router = router
         self.account, self.admission, self.usage = accounts.named, admission, usage
         self._role, self._quotas, self._replies = role, quotas, replies
         self._spare: dict[Attempt, asyncio.Timeout] = {}
@@ -191,10 +194,11 @@ class Requester:
         attempt.is_under_way = has_started
         return await self._run(attempt, progress)
 
-    async def run_line(self, name: str, id: str, kind: Kind, body: bytes, progress: Progress) -> Reply:
+    async def run_line(self, batch: BatchJob, id: str, kind: Kind, body: bytes, progress: Progress) -> Reply:
         """Nothing of it is shown until its batch has stored it, so it needs no id that is bound for good."""
-        attempt = attempt_at(await self.account(name), None, _parse(body, kind), body, progress.trace, True)
-        attempt.line_id = id
+        account = await self.account(batch.account)
+        attempt = attempt_at(account, None, _parse(body, kind), body, progress.trace, True)
+        attempt.line_id, attempt.home = id, batch.home
         try:
             async with asyncio.timeout(None) as timeout:
                 self._spare[attempt] = timeout
@@ -232,13 +236,18 @@ class Requester:
 
     async def _run(self, attempt: Attempt, progress: Progress) -> Reply:
         progress.note, name = attempt.note, attempt.account.name
+        assert attempt.home
         try:
             async with (
                 contextlib.nullcontext() if attempt.is_under_way else self._while_key_lasts(name, progress)
             ):
-                answers = await self._replies.run(attempt, _Reporter(progress))
-        except Exception:
+                running = self._replies.run(attempt, _Reporter(progress))
+                answers = await self.router.metering(attempt.home.caller, attempt, running)
+        except Exception as error:
             progress.note = str  # The attempt has the body, which a waiting job must not hold.
+            if isinstance(error, TooLong):
+                bound_to = attempt.version if attempt.is_job else None
+                self.router.fleets.check_none_larger(attempt.home, bound_to or "")
             raise
         finally:
             progress.trace.request_id = attempt.request_id or ""

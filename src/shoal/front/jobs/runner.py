@@ -12,6 +12,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from shoal.cluster.fleets import Fleet
 from shoal.front.accounts.keys import Account
 from shoal.front.errors import ApiError, Unreadable
 from shoal.front.fleets.directory import Fleets
@@ -65,7 +66,7 @@ class Runner:
     ) -> None:
         self.roster, self.obstacle = Roster(front, secrets.randbits(52)), obstacle
         self.fleets = fleets
-        self._others: list[tuple[str, str, bool]] = []  # What decides whose jobs this fleet runs.
+        self._others: list[Fleet] = []  # What decides whose jobs this fleet runs.
         self.works: dict[Kind, Work] = {}
         self.tasks: dict[Name, asyncio.Task[None]] = {}
         self.writing = asyncio.Semaphore(WRITES_AT_ONCE)
@@ -162,12 +163,28 @@ class Runner:
                 raise _too_many()
             await asyncio.sleep(YIELD_POLL_S)
 
+    async def keeps(self, head: Job) -> bool:
+        """Whether this fleet runs it."""
+        return await self._keeper_of(head) == self.fleets.own
+
+    async def keepers_of(self, head: Job) -> list[Fleet]:
+        """The fleet that runs it, unless that is forgotten."""
+        keeper = await self._keeper_of(head)
+        return [each for each in self.fleets.all if each.name == keeper]
+
+    async def _keeper_of(self, head: Job) -> str:
+        queue_entry = self.roster.queue_entries.get(head.name)
+        if not queue_entry and self.fleets.are_several:
+            with contextlib.suppress(Unreadable):
+                queue_entry = await self._storage.queue_entry(head.name)
+        return self.fleets.keeper(head.home, queue_entry.version if queue_entry else "")
+
     async def recall(self, kind: Kind, head: J) -> J | None:
         """For a job that had not ended. Its news may be late, or a backup may lack its queue entry.
 
         Returns its head, which is read again if its queue entry is gone.
         """
-        if not self.fleets.keeps(head.home):
+        if not await self.keeps(head):
             return head
         known = self.roster.queue_entries.get(head.name)
         if known and (known.has_started or kind == "batch"):
@@ -213,9 +230,7 @@ class Runner:
 
     def tick(self) -> None:
         is_hindered, now_s = bool(self.obstacle()), time.monotonic()
-        others = [
-            (each.name, each.model, each.is_away) for each in self.fleets.all if self.fleets.are_several
-        ]
+        others = [replace(each, serial=0) for each in self.fleets.all if self.fleets.are_several]
         if others != self._others:
             self._others = others
             self.roster.doubt()
@@ -258,7 +273,8 @@ class Runner:
 
     def _is_for_this_fleet(self, job: QueueEntry) -> bool:
         is_overdue = job.ends_s < self.clock.earliest()
-        return self.fleets.keeps(job.home) or (is_overdue and self.fleets.closes_for(job.home))
+        is_kept = self.fleets.keeper(job.home, job.version) == self.fleets.own
+        return is_kept or (is_overdue and self.fleets.closes_for(job.home, job.version))
 
     def _queue_entry(self, kind: Kind, head: Job) -> QueueEntry:
         return QueueEntry(

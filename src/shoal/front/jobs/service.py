@@ -11,7 +11,6 @@ from shoal.cluster.endings.writer import Endings
 from shoal.front.accounts.keys import ANONYMOUS, Account, Accounts
 from shoal.front.engines.gossip import Gossip
 from shoal.front.errors import ApiError
-from shoal.front.fleets.choice import keeper_of
 from shoal.front.http import authorize, refuse_proxied
 from shoal.front.jobs.batch_runs import BatchRuns
 from shoal.front.jobs.batches import Batches
@@ -107,8 +106,8 @@ class Jobs:
             self._requester.count_request(account)
         await self.storage.folder_wait.check_over()
         job = await self._job_for(handler, request, account) if self._router.may_forward(request) else None
-        keeper = keeper_of(job.home, self._router.fleets.all) if job and job.is_open else None
-        far = await self._router.pass_on(request, [keeper]) if keeper else None
+        keepers = await self.runner.keepers_of(job) if job and job.is_open else []
+        far = await self._router.pass_on(request, keepers)
         return await handler(request, account) if far is None else far
 
     async def _job_for(self, handler: Handler, request: web.Request, account: Account) -> Job | None:

@@ -10,7 +10,7 @@ from shoal.front.accounts.keys import Account
 from shoal.front.charges import Meter
 from shoal.front.engines.chat import OnPiece, RemoteChat, Status
 from shoal.front.errors import ApiError
-from shoal.front.fleets.choice import Wish
+from shoal.front.fleets.choice import Home, Wish
 from shoal.front.ids.records import request_key
 from shoal.front.ids.signed import NONCE_BYTES, SignedId, new_nonce
 from shoal.front.requests.trace import Trace
@@ -70,6 +70,7 @@ class Attempt:
         self.deadline_s, self.ends_s = deadline_s, ends_s  # How long it was given, and when that is up.
         self.refusal = refusal  # Of its body, by this release. Then `request` is as earlier ones read it.
         self.wish: Wish | None = None  # Once its model's name has been looked up.
+        self.home: Home | None = None  # Of its job, once that has been accepted.
         self.heading: Heading | None = None  # Once its id is bound,
         self.weight = Weight(0, 0)  # and so is this.
         self.meter: Meter | None = None  # Once it runs.

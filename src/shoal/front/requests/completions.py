@@ -13,11 +13,13 @@ from shoal.api.adapters import ADAPTERS, Adapter
 from shoal.api.legacy import parse_as_before
 from shoal.api.request import parse_request
 from shoal.client import EARLY_HEADER
+from shoal.cluster.fleets import Fleet
 from shoal.front import errors
 from shoal.front.accounts.keys import Account, Accounts
 from shoal.front.accounts.quotas import Quotas
 from shoal.front.accounts.shares import tenant_of
 from shoal.front.engines.chat import ChatSurroundings
+from shoal.front.fleets.choice import Wish
 from shoal.front.http import as_api_error, authorize, confirm, json_response, read_body
 from shoal.front.ids.orphans import Claims, Orphan, likeness
 from shoal.front.ids.signed import new_nonce
@@ -72,7 +74,8 @@ class Completions:
         self.open: set[Exchange] = set()
         self.closing = 0  # Replies that have ended, and are still being read.
         self.draining = False
-        self.accept_job: Callable[[Exchange, Account, bytes], Awaitable[JobView]]
+        self.accept_job: Callable[[Exchange, Account, bytes, Wish], Awaitable[JobView]]
+        self.keepers_of_job: Callable[[str, str], Awaitable[list[Fleet]]]  # By account and request id.
         self._role, self._accounts, self._admission, self._replies = role, accounts, admission, replies
         self._gossip, self._traffic, self._claims = around.gossip, around.traffic, claims
         self._quotas, self._queue, self._deadlines = quotas, queue, Deadlines()
@@ -181,9 +184,12 @@ class Completions:
             self._quotas.leave(account, key)
 
     async def _route(self, exchange: Exchange, attempt: Attempt, respond: _Respond) -> web.StreamResponse:
+        wish = attempt.wish = await self._router.wish(
+            exchange.request, attempt.request.model, attempt.account
+        )
+        here = partial(respond, exchange, attempt)
         if not self._router.may_forward(exchange.request):
-            return await self._router.metering(exchange, attempt, respond(exchange, attempt))
-        wish, here = await self._admission.wish(attempt), partial(respond, exchange, attempt)
+            return await self._router.metering(self._router.sender_of(exchange.request), attempt, here())
         metered = attempt if respond == self._reply else None
         return await self._router.answer(exchange, wish, attempt.body, here, metered)
 
@@ -194,21 +200,25 @@ class Completions:
             async with self._accepting(tenant, weight := weigh_body(body)):
                 async with self._parsing(weight):
                     await confirm(exchange.request)
-                    acceptance = self.accept_job(exchange, account, job_body)
+                    acceptance = self.accept_job(exchange, account, job_body, wish)
                 view, exchange.outcome = await acceptance, "accepted"
             return view
 
-        if not self._router.is_forwarded(exchange.request):
+        if self._router.is_forwarded(exchange.request):  # A fleet that refused it may have stored it.
+            exchange.request_id = exchange.trace.request_id = self._router.decision_on(
+                exchange.request
+            ).request_id
+        else:
             self._quotas.count_request(account, time.monotonic())
         await exchange.wait_in_queue(tenant, len(body))
+        outline = outline_of(body)
+        wish = await self._router.wish(exchange.request, outline.model, account)
         if not self._router.may_forward(exchange.request):
             return await here()
-        outline = outline_of(body)
         if EARLY_HEADER in exchange.request.headers and not outline.stream:
             raise RequestError(f"{EARLY_HEADER} needs 'stream'", "stream")
-        return await self._router.answer(
-            exchange, await self._router.fleets.wish(outline.model, account), body, here
-        )
+        keepers = await self.keepers_of_job(account.name, exchange.given_id) if exchange.given_id else []
+        return await self._router.answer(exchange, wish, body, here, first=keepers)
 
     def _accepting(self, tenant: str, weight: Weight) -> contextlib.AbstractAsyncContextManager[None]:
         """A tenant has one heavy job at a time parsed and waiting for the store. That bounds memory."""
