@@ -65,6 +65,8 @@ class Bundles:
         client.writing.pop(request.bundle, None)
         if is_reply:
             client.replies_owed += 1
+            if pool.waiting_prompts:
+                pool.passed_replies += count
         if request.sent_at:
             client.trips.recent_s.append(now - request.sent_at)
         pool.recent_bundles.append(request.rows)

@@ -46,6 +46,7 @@ class Rules:
     long_prompt_units: float = 240.0
     batch_bundle_units: float = 480.0  # The same, for work that nobody waits for.
     passing_rows: int = 3  # For so many rows of shorter prompts, one of a long prompt goes along.
+    passing_replies: int = 2  # For so many replies' rows, one of a prompt goes, though no holder is free.
     most_rows_a_serve: int = 128
     most_passed_over: int = 32
     longest_queue_units: float = 4.0  # Past this, even replies wait at the dispatcher.
@@ -128,7 +129,6 @@ class Rules:
     probation_growth: int = 4
     most_pieces_after_lies: int = 4096
     most_pieces_after_drops: int = 64
-    making_up_s: float = 10.0  # A late call is taken for a drop unless its device has done that many by then.
     networks_forgiven: int = 8  # With more that lie, all newcomers must.
 
     # With fewer holders a slice, one outage can take them all. Those that are quiet so long are then pinged.

@@ -105,16 +105,34 @@ class Planner:
         self._prompts_may_go = not self.intake.is_full
         for policy, prompts, count in self._waiting_prompts():
             pool, policy.is_cut_short = policy.pool, False
-            pool.waiting_prompts = (
-                count - len(prompts) + (len(prompts) and policy.serve_prompts(prompts, now))
+            placed = (
+                len(prompts) - policy.serve_prompts(prompts, now) if self._prompts_may_go and count else 0
             )
+            pool.waiting_prompts = count - placed
+            self._keep_prompts_share(pool, prompts, placed, now)
             self.is_cut_short |= policy.is_cut_short
             self.rows_wait |= bool(pool.waiting_prompts)
+
+    def _keep_prompts_share(self, pool: Pool, prompts: Ints, placed: int, now: float) -> None:
+        """Replies alone can keep every holder from being free. Then the first prompts go as replies do."""
+        rules, rows = self._rules, self._tables.rows
+        passed = max(pool.passed_replies, -rules.passing_replies * rules.most_rows_a_serve)
+        pool.passed_replies = passed - rules.passing_replies * placed if pool.waiting_prompts else 0
+        if pool.passed_replies <= 0 or pool.ranking.unserved.any():
+            return
+        for head in dict.fromkeys(rows.head[prompts[rows.unplaced[prompts] != 0]].tolist()):
+            bundle = rows.bundle[head]
+            if now - bundle.arrived_at < rules.longest_queue_units * pool.ranking.unit_s:
+                continue
+            if pool.passed_replies < (due := rules.passing_replies * bundle.count):
+                return
+            pool.passed_replies -= due
+            rows.is_reply[head], rows.order[head : head + bundle.count] = True, now
 
     def _waiting_prompts(self) -> Waiting:
         """A serve looks at only the first few, so that a backlog costs little. But it skips stuck ones."""
         if not self._prompts_may_go:
-            return self._waiting(Wait.PROMPT_SUMS, 0)
+            return self._waiting(Wait.PROMPT_SUMS, 1)
         found = self._waiting(Wait.PROMPT_SUMS, self._rules.most_rows_a_serve + self._rules.most_passed_over)
         if any(count > len(rows) and policy.pool.ranking.lacks_holders for policy, rows, count in found):
             found = [*self._waiting(Wait.PROMPT_SUMS), *(each for each in found if not each[2])]

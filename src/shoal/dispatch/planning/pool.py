@@ -91,6 +91,7 @@ class Pool:
         self.waiting_replies = self.waiting_prompts = 0  # Rows.
         self.long_heads = OrderedDict[int, None]()  # Of long prompts' bundles, oldest first. Some have ended.
         self.passed_rows = 0  # Of shorter prompts, that have gone before the first of those.
+        self.passed_replies = 0  # Rows that have come while prompts waited, beyond the replies' share.
         self.demand = np.zeros(slices, np.int64)  # Pieces, until the market is told.
 
         # For each slice: the proofs that the last deal left, and when it was last served, and last empty.
@@ -140,7 +141,7 @@ class Pool:
 
     def remove(self, holder: Holder) -> None:
         del self._holders[holder]
-        self.ranking.holds[self.ranking.seats == holder.seat] = False
+        self.ranking.remove(holder.seat)
         self.has_changed = True
 
     def __contains__(self, holder: Holder) -> bool:

@@ -75,6 +75,10 @@ class Ranking:
         worked_at = np.where(self._ready, inf, self._table.worked_at[self.seats])
         return np.asarray(np.where(self.holds, worked_at[:, None], -inf).max(0, initial=-inf))
 
+    def remove(self, seat: int) -> None:
+        self.holds[self.seats == seat] = False
+        vars(self).pop("well_held", None)
+
     def slices_without(self, holders: Flags) -> Flags:
         return np.asarray(~self.holds.compress(holders, 0).any(0))
 

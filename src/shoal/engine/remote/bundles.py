@@ -178,7 +178,9 @@ class Bundles:
         bundle.peers += peer.alone
         pass_, version = bundle.pass_, bundle.pass_.version.id
         is_urgent = pass_.is_reply or pass_.is_owed
-        priority = REPLY if is_urgent and bundle.unchecked is None else PROMPT
+        priority = (
+            REPLY if is_urgent else PROMPT
+        )  # Also when it is sent again, since tokens wait for its check.
         rows = Rows(bundle.id, version, bundle.cell, priority, may_run_ahead, bundle.rows, 0, sent_at)
         if not is_urgent:
             rows.prompt_tokens, rows.is_batch = pass_.chat.rank_tokens, pass_.chat.request.is_batch
