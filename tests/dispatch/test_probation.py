@@ -108,26 +108,31 @@ def test_new_ids_that_answer_late_and_leave_stop_getting_work_that_chats_wait_fo
     rig.finish(*rig.replies)
 
 
-@pytest.mark.parametrize("then", ["make up for it", "do too little", "leave", "never answer"])
-def test_newcomers_that_are_all_late_bring_probation_unless_they_soon_make_up_for_it(then):
-    rig = Rig(rules=replace(RULES, most_pieces_after_drops=1 if then == "make up for it" else 1000))
+@pytest.mark.parametrize("then", ["answer", "leave", "hang up", "never answer"])
+@pytest.mark.parametrize("waves", [1, 3])
+def test_late_newcomers_bring_probation_only_if_more_leave_than_their_network_has(then, waves):
+    rig = Rig(rules=replace(RULES, most_pieces_after_drops=1000))
     rig.network = "shared"
-    late = [rig.device() for _ in range(6)]
-    rig.warm_up()
-    for device in late:
-        device.withholds = lambda wants: True
-    rig.chat()
-    rig.run(3)
-    assert all(device.withheld for device in late)
-    for device in late if then != "never answer" else ():
-        if then == "leave":
-            device.wire.listener.say(messages.Goodbye())
-        device.let_go()
-    rig.run(0 if then == "leave" else rig.rules.making_up_s)
-    rig.phones()
-    rig.warm_up()
+    for wave in range(waves):
+        late = [rig.device() for _ in range(6)]
+        rig.warm_up()
+        for device in late:
+            device.withholds = lambda wants: True
+        rig.chat([wave + 1])
+        rig.run(3)
+        assert wave or all(device.withheld for device in late)
+        for device in late if then != "never answer" else ():
+            if then == "leave":
+                device.wire.listener.say(messages.Goodbye())
+            if then != "hang up":
+                device.let_go()
+        rig.run(1)
+        for device in late if then in ("leave", "hang up") else ():
+            device.alive = False
+            device.wire.close()
+    rig.run(10)
     spells = rig.station.dispatcher._planner.probation._by_network.values()
-    assert any(spell.pieces for spell in spells) == (then != "make up for it")
+    assert any(spell.pieces for spell in spells) == (waves > 1 and then in ("leave", "hang up"))
 
 
 def test_a_liars_neighbours_keep_earning_and_a_new_one_gets_real_work():

@@ -66,6 +66,7 @@ class LeaseManager:
             earlier.connection.close()
             self.remove(earlier, now)
         self.devices[device.id], self.holders[device] = device, {}
+        self._planner.probation.on_joined(device)
         device.grant = self._remembered.pop(device.id, None)
         device.joined_at, device.right_pieces = self._worked.pop(device.id, (now, 0))
         if conduct := self._doubted.pop(device.id, None):
@@ -138,6 +139,8 @@ class LeaseManager:
             self._seat(device, pool, [] if device.leaving or device.is_moving else proven)
             self._prove(device, pool, [at for at in held if at not in proven], now)
         self._results.review_owed(device, now)
+        if device.leaving or not device.connected:
+            self._planner.probation.on_left(device, now)
         device.needs_a_visit()
 
     def probe(self, holder: Holder, slices: list[int], now: float) -> None:

@@ -38,8 +38,8 @@ class ConnectedDevice:
         self.leaving = self.rests = False
         self.is_moving = False  # It gets no more work, and will be made to dial again.
         self.need = Need(now)  # As its last renewal said.
-        self.joined_at, self.right_pieces, self.has_dropped_a_call = now, 0, False
-        self.first_missed_at = inf
+        self.joined_at, self.right_pieces = now, 0
+        self.has_missed_a_call = self.has_dropped_a_call = False
 
         self.grant: Grant | None = None
         self.grant_order: tuple[int, int] | None = None  # None until a market has confirmed the grant.

@@ -164,7 +164,6 @@ class Results:
                 self._planner.pass_on(call, now)
             elif device.state in TAKING_CALLS and self._is_missed(call, now):
                 self._on_missed(call, now)
-        self._planner.probation.review_miss(device, now)
 
     def _appraise(self, call: Call, is_newest: bool, now: float) -> None:
         """For any answer but a serving device's punctual one to real work."""
@@ -200,7 +199,7 @@ class Results:
     def _on_missed(self, call: Call, now: float) -> None:
         call.holder.device.conduct.on_missed(call.wants, self.sent_at(call), now)
         call.holder.device.grade(now)
-        call.holder.device.first_missed_at = min(call.holder.device.first_missed_at, now)
+        call.holder.device.has_missed_a_call = True
 
     def _withdraw(self, call: Call, now: float) -> None:
         is_excused = call.holder.carried and self.sent_at(call) <= self._timeouts.stalled_until

@@ -23,6 +23,7 @@ class Spell:
     def __init__(self, forgiven: int, now: float) -> None:
         self.began_at, self.pieces, self._forgiven = now, 0, forgiven
         self.has_lies = False  # Only a network's first counts against the fleet.
+        self.drops = self.most_devices = 0  # Of a network: its newcomers' drops, and its size at any of them.
 
     def on_failure(self, right_pieces: int, growth: int, most: int) -> None:
         if self._forgiven:
@@ -37,6 +38,19 @@ class Probation:
     def __init__(self, rules: Rules) -> None:
         self._rules, self._fleets = rules, Spell(0, -inf)
         self._by_network = OrderedDict[str, Spell]()  # The latest last.
+        self._devices: dict[str, set[ConnectedDevice]] = {}  # By network, until they leave.
+
+    def on_joined(self, device: ConnectedDevice) -> None:
+        self._devices.setdefault(device.domain, set()).add(device)
+
+    def on_left(self, device: ConnectedDevice, now: float) -> None:
+        """A late device that stays is judged by its health. A new id would escape that."""
+        if device.has_missed_a_call:
+            self.on_unanswered(device, now)
+        if neighbours := self._devices.get(device.domain):
+            neighbours.discard(device)
+            if not neighbours:
+                del self._devices[device.domain]
 
     def on_lie(self, device: ConnectedDevice, now: float) -> None:
         rules = self._rules
@@ -48,17 +62,15 @@ class Probation:
             spell.on_failure(device.right_pieces, rules.probation_growth, rules.most_pieces_after_lies)
 
     def on_unanswered(self, device: ConnectedDevice, now: float) -> None:
-        """Honest devices drop calls too, so only a newcomer's first counts."""
+        """Honest devices drop calls as they come and go, but only new ids drop more than one each."""
         growth, most = self._rules.probation_growth, self._rules.most_pieces_after_drops
         if device.right_pieces < most and not device.has_dropped_a_call:
             device.has_dropped_a_call = True
-            self._spell_of(device.domain, now).on_failure(device.right_pieces, growth, most)
-
-    def review_miss(self, device: ConnectedDevice, now: float) -> None:
-        """In an overloaded start all newcomers miss calls, so each has some time to make up for that."""
-        has_left = device.leaving or not device.connected
-        if device.first_missed_at <= (now if has_left else now - self._rules.making_up_s):
-            self.on_unanswered(device, now)
+            spell = self._spell_of(device.domain, now)
+            spell.drops += 1
+            spell.most_devices = max(spell.most_devices, len(self._devices.get(device.domain, ())))
+            if spell.drops > spell.most_devices:
+                spell.on_failure(device.right_pieces, growth, most)
 
     def set_aside(self, members: Members, seats: Seats, now: float) -> Flags:
         """Those that get only canaries. A slice that no other serves keeps the one that has done most."""
