@@ -35,7 +35,7 @@ class EventLog:
         self._unwritten = deque[bytes]()
         self._has_lines, self._is_closing = threading.Event(), threading.Event()
         self._writer: threading.Thread | None = None
-        self._strangers = Allowance(*STRANGERS_LINES, time.monotonic())
+        self.strangers = Allowance(*STRANGERS_LINES, time.monotonic())
 
     def add(
         self, log: logging.Logger, level: int, message: str, fields: dict[str, object], of_stranger: bool
@@ -43,9 +43,10 @@ class EventLog:
         """Text from outside belongs in `fields`. Lines that any stranger can cause are rationed."""
         if not log.isEnabledFor(level):
             return
-        is_full = len(self._unwritten) >= MAX_UNWRITTEN
-        if is_full or (of_stranger and not self._strangers.spend(1, time.monotonic())):
+        if len(self._unwritten) >= MAX_UNWRITTEN:
             self.dropped += 1
+            return
+        if of_stranger and not self.allows(self.strangers):
             return
         line = {
             "time": datetime.now(UTC).isoformat(timespec="milliseconds"),
@@ -60,6 +61,12 @@ class EventLog:
         self._unwritten.append(data + b"\n")
         if not self._has_lines.is_set():
             self._wake()
+
+    def allows(self, ration: Allowance) -> bool:
+        """Whether it has one more line. If not, that is counted as dropped."""
+        is_allowed = ration.spend(1, time.monotonic())
+        self.dropped += not is_allowed
+        return is_allowed
 
     def close(self) -> None:
         self._is_closing.set()

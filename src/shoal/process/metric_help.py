@@ -49,7 +49,7 @@ OF_CLUSTER = {
 _OF_ANY = {
     "cpu_seconds_total": "CPU time that the process has used. A rate near 1 means that its loop is full.",
     "resident_bytes": "Memory that the process holds, with the files that it has mapped and read.",
-    "dropped_log_lines_total": "Lines for requests, bars and bans that a flood or an unread log has cost.",
+    "dropped_log_lines_total": "Lines that a flood or an unread log has cost.",
 }
 _OF_FRONTS = {
     "open_requests": "Requests for a reply that this front has read, and not yet ended.",
