@@ -2,15 +2,19 @@
 
 import asyncio
 import contextlib
+import signal
 
 import pytest
 
-from shoal.dispatch.carriers import crew
+from shoal.dispatch import clock
+from shoal.dispatch.carriers import crew, pipe
 from shoal.dispatch.carriers import messages as m
 from shoal.dispatch.carriers.carrier import MOST_UNASKED_A_PING
+from shoal.dispatch.planning.ranking import ENOUGH_HOLDERS
+from shoal.wire import peers
 from tests.clusters import eventually
 from tests.dispatch.test_carriers import start as start
-from tests.dispatch.test_ticker import HERE
+from tests.dispatch.test_ticker import HERE, NAT
 
 UPGRADE = (
     b"GET / HTTP/1.1\r\nHost: x\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
@@ -79,3 +83,49 @@ async def test_a_device_that_began_to_move_is_hung_up_on_though_no_carrier_is_wa
 
     monkeypatch.setattr(served.crew, "_wanted", wanted_until_one_moves)
     await eventually(lambda: moving and not any(each.connected for each in moving))
+
+
+async def test_a_carrier_that_hangs_as_it_starts_keeps_no_device_waiting(start, monkeypatch):
+    served = await start(carriers=1)
+    served.crew._start_up_to(1)
+    [member] = served.crew.members
+    member.child.process.send_signal(signal.SIGSTOP)
+    first = asyncio.create_task(served.holder())
+    await eventually(lambda: member.arrivals._since)
+    monkeypatch.setattr(crew, "HUNG_PINGS", 3)
+    with pytest.raises(ConnectionError):
+        await first
+    await served.holder()
+    await served.ask(*await served.engine())
+    monkeypatch.setattr(crew, "HUNG_PINGS", 10**6)
+    member.child.process.send_signal(signal.SIGCONT)
+    await eventually(lambda: member.remote.pongs)
+    await served.stranger(NAT)
+    assert member.remote.sockets
+
+
+async def test_a_slice_keeps_enough_holders_while_its_others_move(start):
+    served = await start(carriers=0)
+    for _ in range(ENOUGH_HOLDERS + 1):
+        await served.holder()
+    await served.engine(holders=ENOUGH_HOLDERS + 1)
+    served.crew._move_own(clock.now())
+    assert sum(each.is_moving for each in served.dispatcher._lease_manager.devices.values()) == 1
+
+
+async def test_no_number_of_keys_is_too_much_for_a_carrier(start, monkeypatch):
+    served = await start(carriers=1)
+    holder, [member] = await served.holder(), served.crew.members
+    engine, link = await served.engine(), member.child.link
+    [policy] = served.dispatcher._planner.policies.values()
+    keys = m.Keys(policy.pool.number, 0, policy.pool.layer.stored_keys[0])
+    monkeypatch.setattr(peers, "MAX_UNSENT_BYTES", 4 * pipe.READ_BYTES)
+    member.child.process.send_signal(signal.SIGSTOP)
+    for _ in range(count := 2 * peers.MAX_UNSENT_BYTES // len(keys.stored)):
+        member.remote._send_keys(keys)
+    link._tick()
+    news, link.on_frame = [], lambda some: (news.extend(some), member.remote.hear(some))
+    member.child.process.send_signal(signal.SIGCONT)
+    await served.ask(*engine)
+    assert served.crew.members == [member] and not holder.closed.is_set()
+    assert sum(isinstance(each, m.Pong) for each in news) >= count  # So it never seems to hang.

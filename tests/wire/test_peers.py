@@ -153,3 +153,21 @@ async def test_a_message_that_cannot_be_encoded_fails_only_its_stream():
         broken = [Failed(stream, "grammar", is_engines_fault=True) for stream in (0, 1)]
         assert at_front == [*broken, Token(2, 7, b"")]
         assert Stop(1) in at_engine and not lost
+
+
+async def test_a_turns_messages_may_weigh_more_than_a_frame_and_a_single_one_may_not(
+    server, monkeypatch, caplog
+):
+    monkeypatch.setattr(peers, "MAX_FRAME_BYTES", 4000)
+    monkeypatch.setattr(peers, "LARGE_FRAME_BYTES", 1000)
+    address, heard, lost = server
+    dialer = peers.Dialer(*address, SECURITY, Drop | ExpertOutput, lambda *_: None, timeout_s=60)
+    with contextlib.closing(dialer):
+        link = await eventually(lambda: dialer.link)
+        for message in (said := [ExpertOutput(at, True, bytes(500 * at)) for at in range(8)]):
+            link.send(message)
+        await eventually(lambda: lost or heard == said)
+        assert not lost
+        link.send(ExpertOutput(8, True, bytes(4000)))
+        await eventually(lambda: lost)
+        assert "ExpertOutput could not be encoded" in caplog.text

@@ -124,8 +124,9 @@ class Session:
             self.close()
 
     def on_close(self, now: float) -> None:
+        self._parts, self.on_parts = bytearray(), None
         if not self.closed:
-            self.closed, self._parts, self.on_parts = True, bytearray(), None
+            self.closed = True
             self._on_change(self)
         if self.device:
             self._lease_manager.remove(self.device, now)

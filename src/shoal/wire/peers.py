@@ -28,6 +28,7 @@ log = logging.getLogger(__name__)
 
 TICK_S = 0.2
 MAX_FRAME_BYTES = 256 << 20
+LARGE_FRAME_BYTES = 32 << 20  # Messages that weigh more together get a frame each.
 MAX_UNSENT_BYTES = 512 << 20
 # Every chat waits this long, and up to a tick more, when a coordinator freezes or is cut off.
 DIALER_TIMEOUT_S = 0.8
@@ -66,13 +67,30 @@ OnMessage = Callable[["Link", Any], None]
 OnLink = Callable[["Link"], None]
 
 
-def _ignore(link: "Link") -> None:
+def _ignore(link: "Link", message: Any = None) -> None:
     pass
 
 
 @cache
 def _decoder(accepts: Any) -> Callable[[bytes | memoryview], list[Any]]:
     return msgspec.msgpack.Decoder(list[accepts]).decode
+
+
+def frames_of(messages: Sequence[Message]) -> bytearray:
+    """Raises one of _UNENCODABLE, also for a message that no peer would read."""
+    frame = bytearray(_LENGTH_BYTES)
+    _encode_into(messages, frame, _LENGTH_BYTES)
+    size = len(frame) - _LENGTH_BYTES
+    if size > LARGE_FRAME_BYTES:
+        if len(messages) > 1:
+            frame.clear()
+            for message in messages:
+                frame += frames_of([message])
+            return frame
+        if size > MAX_FRAME_BYTES:
+            raise OverflowError(f"a message has {size} bytes")
+    _LENGTH.pack_into(frame, 0, size)
+    return frame
 
 
 class Outgoing:
@@ -139,20 +157,17 @@ class Link(asyncio.Protocol):
 
     def flush(self) -> None:
         self._has_written = True
-        frame = bytearray(_LENGTH_BYTES)
         try:
-            _encode_into(self.outbox, frame, _LENGTH_BYTES)
+            frames = frames_of(self.outbox)
         except _UNENCODABLE:
-            sendable = [sent for message in self.outbox for sent in self._sendable(message)]
-            _encode_into(sendable, frame, _LENGTH_BYTES)
+            frames = frames_of([sent for message in self.outbox for sent in self._sendable(message)])
         self.outbox.clear()
         if not self._transport.is_closing():
-            _LENGTH.pack_into(frame, 0, len(frame) - _LENGTH_BYTES)
-            self._transport.write(frame)
+            self._transport.write(frames)
 
     def _sendable(self, message: Message) -> Sequence[Message]:
         try:
-            _encode_into(message, bytearray())
+            frames_of([message])
         except _UNENCODABLE as error:  # Its text may quote a chat.
             log.error("a %s could not be encoded: %s", type(message).__name__, type(error).__name__)
             if (instead := message.if_unsendable()) is None:
@@ -182,9 +197,13 @@ class Link(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._timer.cancel()
         self.closed.set()
+        on_close = self._on_close
+        # These lead back to whatever keeps this link, and some processes hardly ever collect cycles.
+        self._on_message = self._on_open = self._on_close = _ignore
+        self.on_frame, self._inbox = None, bytearray()
         if self.open:
             self.open = False
-            self._on_close(self)
+            on_close(self)
 
     def data_received(self, data: bytes) -> None:
         self._silent_ticks = 0

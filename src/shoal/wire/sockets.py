@@ -263,7 +263,7 @@ class Socket:
         try:
             reply, attach = self._on_head(head)
         except upgrades.Refused as refusal:
-            self.handshake.set_result(refusal)
+            self.handshake.set_result(upgrades.Refused(str(refusal)))  # Its traceback would keep this.
             self._write(_stream.RAW, refusal.reply)
             self._hang_up()
             return

@@ -71,5 +71,5 @@ def _parse(head: bytes) -> tuple[str, http.client.HTTPMessage]:
     lines = io.BytesIO(head)
     try:
         return lines.readline().decode("latin-1").strip(), http.client.parse_headers(lines)
-    except http.client.HTTPException as error:
+    except Exception as error:  # It is the parser of e-mail, and an odd Content-Type raises others too.
         raise Refused(f"its headers cannot be read: {error}") from None

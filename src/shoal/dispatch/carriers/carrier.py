@@ -180,6 +180,7 @@ class Carrier:
                 case m.Keys(pool, at, stored):
                     checker = self._checker(*key_shape(stored))
                     self._keys[pool, at] = checker, checker.load_keys(stored)
+                    self.tell(m.Pong(self.ping, time.process_time()))  # The next ping may be far behind.
                 case m.Retire(pool):
                     self._keys = {place: its for place, its in self._keys.items() if place[0] != pool}
                     for device in self._devices.values():

@@ -74,15 +74,21 @@ class Child:
         self._door.setblocking(False)
         self._loop = asyncio.get_running_loop()
 
-    def hand(self, connection: socket.socket) -> None:
-        self.unhanded.append(connection)
+    def hand(self, *connections: socket.socket) -> None:
+        """These, and any that were put in `unhanded`."""
+        self.unhanded += connections
         self._loop.add_writer(self._door.fileno(), self._hand_over)
+
+    def close_unhanded(self) -> None:
+        while self.unhanded:
+            self.unhanded.pop().close()
 
     def kill(self) -> None:
         self.process.kill()
         self._loop.remove_writer(self._door.fileno())
-        for each in self._door, *self.unhanded:
-            each.close()
+        self._door.close()
+        self.close_unhanded()
+        self.link.on_frame = None
         self.link.close()
 
     def _hand_over(self) -> None:

@@ -69,9 +69,28 @@ class Member:
             self.child = Child(
                 child.MODULE, f"{name}/carrier-{serial}", briefing, (rows.file, ring), m.FromCarrier
             )
-            self.remote = RemoteCarrier(self.child.link.send, rows, ring, on_socket, serial)
-        self.child.link.on_frame, self.arrivals = self.remote.hear, Arrivals()
+            link = self.child.link
+            self.remote = RemoteCarrier(link.send, rows, ring, on_socket, serial, link.send_large)
+        link.on_frame, self.arrivals = self._hear_first, Arrivals()
         self.idle_pings, self.counted_cpu_s = 0, 0.0
+
+    def hand(self, connection: socket.socket, now: float) -> None:
+        """It waits here until the carrier has answered, since none can be taken back from one that hangs."""
+        self.arrivals.add(now)
+        if self.remote.pongs:
+            self.child.hand(connection)
+        else:
+            self.child.unhanded.append(connection)
+
+    def _hear_first(self, news: list[m.FromCarrier]) -> None:
+        self.remote.hear(news)
+        if self.remote.pongs:
+            self.child.link.on_frame = self.remote.hear
+            self.child.hand()
+
+    @property
+    def is_slow_to_start(self) -> bool:
+        return not self.remote.pongs and self.remote.pings > HUNG_PINGS
 
     @property
     def is_late(self) -> bool:
@@ -121,13 +140,12 @@ class Crew:
         now = clock.now()
         wanted = self._wanted(now, coming=1)
         self._start_up_to(wanted)
-        if not (members := self.members[:wanted]):
+        if not (members := [each for each in self.members[:wanted] if not each.is_slow_to_start]):
             self._own_arrivals.add(now)
             return False
         member = min(members, key=lambda each: (each.is_late, each.connections(now)))
         if len(member.child.unhanded) < sockets.WAITING_CONNECTIONS // len(members):
-            member.arrivals.add(now)
-            member.child.hand(connection)
+            member.hand(connection, now)
         else:
             connection.close()
         return True
@@ -188,6 +206,7 @@ class Crew:
                 return
             member.remote.send(self._secrets)
             member.remote.send(m.Map(self._map))
+            member.remote.ping()
             self.members.append(member)
             self._watchers.add(watcher := asyncio.create_task(self._watch(member)))
             watcher.add_done_callback(self._watchers.discard)
@@ -215,6 +234,8 @@ class Crew:
         else:
             remote.keep_only(self._dispatcher.pool_numbers())
             remote.ping()
+            if member.is_slow_to_start:
+                member.child.close_unhanded()  # Their devices dial again.
 
     def _end(self, member: Member, fault: str) -> None:
         if member in self.members:

@@ -31,6 +31,14 @@ class CarriedSocket(Carried):
         self.carrier_number, self.largest_call_bytes = carrier.number, 0
         self.holders: dict[int, Holder] = {}  # By pool: the one that the carrier was last told of.
         self._carrier, self._number, self._send = carrier, number, carrier.send
+        self._has_ended = False
+
+    def end(self) -> None:
+        """Its listener, meter and holders all keep it, and a dispatcher hardly ever collects cycles."""
+        listener, self._has_ended = self.listener, True
+        del self.listener, self.meter
+        self.holders.clear()
+        listener.on_close()
 
     def report_to(self, meter: Meter) -> None:
         self.meter = meter
@@ -60,6 +68,8 @@ class CarriedSocket(Carried):
     ) -> None:
         pool = holder.pool
         if self.holders.get(pool.number) is not holder:
+            if self._has_ended:
+                return
             self.holders[pool.number] = holder
             self._carrier.introduce(self._number, holder)
         if (size_bytes := len(items) // ITEM_BYTES * pool.layer.row_bytes) > self.largest_call_bytes:
@@ -97,7 +107,9 @@ class RemoteCarrier:
         ring_file: int,
         on_socket: OnSocket,
         serial: int = 0,
+        send_large: Callable[[m.Keys], None] | None = None,
     ) -> None:
+        self._send_keys = send_large or send
         self.send, self.number = send, 1 + serial % (CARRIER_NUMBERS - 1)
         self.sockets: dict[int, CarriedSocket] = {}
         self.pings = self.pongs = self.opened = 0
@@ -123,7 +135,7 @@ class RemoteCarrier:
         pool, layer, slices = holder.pool.number, holder.pool.layer, holder.ordered_slices
         has_keys = self._has_keys.setdefault(pool, set())
         for at in holder.slices - has_keys:
-            self.send(m.Keys(pool, at, layer.stored_keys[at]))
+            self._send_keys(m.Keys(pool, at, layer.stored_keys[at]))
         has_keys |= holder.slices
         layout = self._rows.region_of(layer.row_bytes), layer.row_bytes, layer.input_bytes, layer.floor
         self.send(m.Hold(number, pool, holder.device.id, holder.packed_ids, slices, holder.hashes, *layout))
@@ -139,7 +151,7 @@ class RemoteCarrier:
         """Its process is dead or dying, and all its connections with it."""
         self.ring.end()
         while self.sockets:
-            self.sockets.popitem()[1].listener.on_close()
+            self.sockets.popitem()[1].end()
 
     def hear(self, news: list[m.FromCarrier]) -> None:
         if news:
@@ -178,4 +190,4 @@ class RemoteCarrier:
             case m.Chatter() if carried and not carried.meter.pay_for_frame():
                 carried.close()
             case m.Closed(number) if carried:
-                self.sockets.pop(number).listener.on_close()
+                self.sockets.pop(number).end()

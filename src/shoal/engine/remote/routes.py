@@ -14,7 +14,8 @@ class Peer:
     """A dispatcher, for as long as its link lasts."""
 
     def __init__(self, send: Callable[[Message], None]) -> None:
-        self.send, self.alone = send, (self,)
+        self.send = send
+        self.alone: tuple[Peer, ...] = (self,)
         self.held: list[Message] = []  # What only saves it work goes with the next bundle, or the next tick.
         self.cells: dict[int, CellHealth] = {}
         self.quiet_ticks = self.unreported_ticks = self.starvation = 0
@@ -65,6 +66,7 @@ class Routes:
         self.changed()
 
     def remove(self, peer: Peer) -> None:
+        peer.alone = ()  # A cycle would keep its link.
         self.peers = {name: other for name, other in self.peers.items() if other is not peer}
         self.changed()
 
