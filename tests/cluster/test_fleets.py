@@ -9,6 +9,8 @@ from openai import AsyncOpenAI
 
 from shoal.deploy.local import SHOAL, ProcessGroup
 from shoal.model.toy import make_toy
+from shoal.wire import messages
+from shoal.wire.credentials import Credentials, site_of
 from tests.cluster.sites import shoal
 from tests.clusters import TIMEOUT_S, Cluster, chat, chat_body, eventually, reference_reply, status_when
 
@@ -84,6 +86,25 @@ async def test_the_status_shows_each_fleet_and_a_publish_must_say_which_it_is_fo
     assert "is serving" in await asyncio.to_thread(shoal, *publish, "--fleet", "model-2")
     fleets = (await status_when(cluster.url))["fleets"]
     assert len({each["serving"] for each in fleets}) == 2
+
+
+async def test_a_device_that_dials_one_fleets_dispatcher_for_another_is_refused(cluster):
+    async with aiohttp.ClientSession() as session:
+        [url, *_] = (await (await session.get(f"{cluster.urls[1]}/v1/directory")).json())["dispatchers"]
+        # The first fleet's map names it so, if that coordinator has come from there.
+        for dialled, expected in (site_of(url), messages.Refusal), (url, messages.Welcome):
+            device = Credentials("1" * 64)
+            async with session.ws_connect(dialled) as socket:
+                await socket.send_bytes(messages.encode(device.hello(0, messages.Holdings([]))))
+                challenge = messages.decode_to_device(await socket.receive_bytes())
+                await socket.send_bytes(messages.encode(device.sign(dialled, challenge)))
+                assert isinstance(messages.decode_to_device(await socket.receive_bytes()), expected)
+
+
+def test_several_models_cannot_share_one_front_url(cluster, tmp_path):
+    models = [word for folder in cluster.model_dirs for word in ("--model", folder)]
+    said = shoal("up", "--dir", tmp_path, *models, "--set", "front_url=http://127.0.0.1:1", check=False)
+    assert "can't share one `front_url`" in said
 
 
 async def test_a_closed_fleet_takes_only_invited_devices_and_its_invitation_is_no_key_for_chats(up, tmp_path):

@@ -179,7 +179,7 @@ async def test_a_worker_lends_to_the_trial_of_a_restore(cluster, tmp_path):
     trial.start()
     try:
         await status_when(trial.url)
-        await run(*SHOAL, "model", "publish", cluster.model_dir, "--url", trial.url, check=True)
+        await run(*SHOAL, "model", "publish", cluster.model_dir, "--url", trial.url, "--trial", check=True)
         with worker(trial.url, tmp_path / "new"):
             status = await status_when(trial.url, lambda now: now["devices"] or now.get("turned_away"))
         assert not status.get("turned_away")

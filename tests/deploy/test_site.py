@@ -159,3 +159,18 @@ def test_a_sites_secret_from_a_backup_replaces_no_later_one(tmp_path):
         rotate(tmp_path, Secrets.with_new_admin_key)
     rotate(tmp_path, Secrets.rotated)
     assert in_use.derive("content") in read_secrets(tmp_path / "c0" / "secret").derive_all("content")
+
+
+def test_a_new_host_takes_what_its_fleet_and_its_cluster_must_share(tmp_path):
+    of_fleet = {"fleet": "members", "closed": True, "served_model_name": "ours", "device_share": 2.0}
+    of_cluster = {"private": True}
+    add_coordinators(tmp_path, ["a.example"], of_fleet | of_cluster | {"cores": 2})
+    [second] = add_coordinators(tmp_path, ["b.example"], {})
+    [other] = add_coordinators(tmp_path, ["c.example"], {"fleet": "asia"})
+    [third] = add_coordinators(tmp_path, ["d.example"], {"fleet": "members"})
+    for each in second, third:
+        assert {key: getattr(each, key) for key in of_fleet | of_cluster} == of_fleet | of_cluster
+    assert (other.closed, other.served_model_name, other.private) == (False, None, True)
+    for overrides, said in ({}, "which fleet"), ({"fleet": "members", "closed": False}, "is closed"):
+        with pytest.raises(BadInput, match=said):
+            add_coordinators(tmp_path, ["e.example"], overrides)

@@ -74,3 +74,11 @@ def test_a_staged_version_does_not_replace_one_that_is_lost():
     world.run(1)
     assert world.planner.step(world.state, world.beats, "v2", ROUND_S, is_staged=True).map.serving == "v1"
     assert world.planner.step(world.state, world.beats, "v2", ROUND_S).map.serving == "v2"
+
+
+async def test_a_fleet_that_serves_nothing_first_wants_the_version_beside_the_staged_one(store):
+    await publish(store, "b", True)
+    assert [await read_choice(store, is_serving) for is_serving in (True, False)] == [
+        ("b", True),
+        ("a", False),
+    ]

@@ -217,7 +217,7 @@ class LoopbackCluster:
         if count > 1 and "first_port" in self._wishes.settings:
             raise BadInput("several coordinators can't share one `first_port`: leave it out")
         common = self._wishes.settings
-        if len(self._models) > 1 and (own := common.keys() & {"fleet", "served_model_name"}):
+        if len(self._models) > 1 and (own := common.keys() & {"fleet", "served_model_name", "front_url"}):
             raise BadInput(f"several models can't share one `{min(own)}`: leave it out")
         overrides = [
             self._defaults(index) | common

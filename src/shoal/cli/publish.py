@@ -10,6 +10,7 @@ from tqdm import tqdm
 
 from shoal.cli.paths import GivenPath
 from shoal.cli.remote import admin_key_option, ca_option, check_one_login, url_of_fleet, url_option
+from shoal.cluster import trials
 from shoal.market.forecast import forecast
 from shoal.model.format import Manifest, Model
 from shoal.origin.publishing import Status, publish
@@ -29,6 +30,7 @@ LINE_EVERY_S = 10.0  # Where there is no terminal for a bar.
     multiple=True,
     help="Where there are several.  [default: all that serve a model of its name]",
 )
+@click.option("--trial", is_flag=True, help="This is for the trial of a restore, not the live cluster.")
 @click.option("--no-wait", is_flag=True, help="Return once the coordinators have it, before it serves.")
 @click.option(
     "--stage", is_flag=True, help="Only get the fleet ready. To switch, publish it again without this."
@@ -45,6 +47,7 @@ def command(
     admin_key: str | None,
     ca: Path | None,
     fleets: tuple[str, ...],
+    trial: bool,
     **options: bool,
 ) -> None:
     """Roll the model in DIR out. If this is stopped, run it again: it resumes.
@@ -56,15 +59,24 @@ def command(
     statuses: list[Status] = []
     asyncio.run(publish(folder, url, ca=ca, dry_run=True, on_status=statuses.append, proxy_for=proxy_for))
     status = statuses[-1]
-    for name in fleets or _fleets_for(manifest, status):
+    if status.is_trial not in (None, trial):
+        raise click.ClickException(
+            f"the live cluster answers at {url}, and no trial" if trial else trials.NOT_LIVE
+        )
+    names = fleets or _fleets_for(manifest, status)
+    for name in set(names) - {status.fleet}:
+        url_of_fleet(status.fleets, name)  # Before any fleet is changed.
+    for name in names:
         if len(status.fleets) > 1:
             click.echo(f"The fleet {name}:")
         _publish(
             folder,
             manifest,
-            url if name == status.fleet else url_of_fleet(status.fleets, name),
+            url,
             admin_key,
             ca,
+            name,
+            trial,
             **options,
         )
 
@@ -86,6 +98,8 @@ def _publish(
     url: str,
     admin_key: str | None,
     ca: Path | None,
+    fleet: str,
+    is_trial: bool,
     no_wait: bool,
     stage: bool,
     dry_run: bool,
@@ -117,6 +131,8 @@ def _publish(
                 url,
                 admin_key,
                 ca=ca,
+                fleet=fleet,
+                is_trial=is_trial,
                 until_serving=not no_wait,
                 stage=stage,
                 dry_run=dry_run,
@@ -128,7 +144,7 @@ def _publish(
         )
     if latest and not dry_run:
         click.echo(f"Version {version} is {_outcome(latest, no_wait)}.")
-    if latest and latest.is_trial:
+    if is_trial:
         click.echo("That URL is the trial of a restore. The live cluster is unchanged.")
 
 

@@ -10,6 +10,7 @@ from shoal.store.base import Record, Store
 PUBLICATIONS_PREFIX = "cluster/publication/"  # Then the version. It is written before that is wanted.
 WANTED_KEY = "cluster/wanted"  # The version that is to serve. Every release acts on it.
 STAGED_KEY = "cluster/staged"  # A `Staging`, or empty.
+FLEET_HEADER = "X-Shoal-Fleet"  # That a publish is for. The origins of any other refuse it.
 
 
 class Publication(msgspec.Struct, frozen=True):
@@ -27,12 +28,15 @@ async def read_publication(store: Store, version: str) -> Publication:
     return msgspec.msgpack.decode(record.value, type=Publication) if record else Publication()
 
 
-async def read_choice(store: Store) -> tuple[str | None, bool]:
-    """The version that was published last, and whether `STAGED_KEY` names it."""
+async def read_choice(store: Store, is_serving: bool = True) -> tuple[str | None, bool]:
+    """The version that was published last, and whether `STAGED_KEY` names it.
+
+    A fleet that serves nothing, as one that was forgotten, first needs the version that it was staged beside.
+    """
     staged = await store.get(STAGED_KEY)  # It is written last.
     wanted = record.value.decode() if (record := await store.get(WANTED_KEY)) else None
     staging = msgspec.msgpack.decode(staged.value, type=Staging) if staged and staged.value else None
-    return (staging.version, True) if staging and staging.beside == wanted else (wanted, False)
+    return (staging.version, True) if is_serving and staging and staging.beside == wanted else (wanted, False)
 
 
 def choice_records(version: str, staged_beside: str | None) -> dict[str, bytes]:

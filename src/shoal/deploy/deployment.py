@@ -2,7 +2,7 @@
 
 import itertools
 import tomllib
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -14,11 +14,18 @@ from shoal.config.settings import STORE_MEMBERS, Address, Settings, load_setting
 from shoal.deploy import copies
 from shoal.deploy.certificates import is_key_of, make_authority, make_certificate
 from shoal.errors import BadInput
+from shoal.store.fleets import MAIN
 from shoal.system.addresses import parse_host
 from shoal.system.durable import write_private, write_whole
 from shoal.system.texts import read_text
 
 DATA_DIR = "/var/lib/shoal"
+# What a new host takes from the others, and what from those of its own fleet.
+OF_CLUSTER = "api_keys", "private", "allowed_origins", "cells_per_layer"
+OF_FLEET = (
+    *("device_share", "served_model_name", "default_max_tokens", "shared_prompts", "old_version_s"),
+    *("cells_per_layer", "lease_s", "away_s", "compact_proofs", "slice_store"),
+)
 UNFINISHED = "put both back from a backup, or run `shoal rotate certificates --new-authority` to its end"
 
 
@@ -34,7 +41,7 @@ def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, An
     listed = existing[0].store_members if existing else {}
     numbered = (f"c{index}" for index in itertools.count())
     names = (name for name in numbered if name not in listed and not (folder / name).exists())
-    shared = {"tls": existing[0].uses_tls, "cells_per_layer": existing[0].cells_per_layer} if existing else {}
+    shared = _inherited(homes, overrides) if existing else {}
     drafts = [_draft(name, host) | shared | overrides for host, name in zip(hosts, names, strict=False)]
     vacant = {
         name: member
@@ -67,6 +74,31 @@ def add_coordinators(folder: Path, hosts: Sequence[str], overrides: dict[str, An
         for config in folder.glob("*/shoal.toml"):
             write_private(config, tomli_w.dumps(tomllib.loads(read_text(config)) | store))
     return [_write_coordinator(folder, values | store) for values in drafts]
+
+
+def _inherited(homes: dict[Path, Settings], overrides: dict[str, Any]) -> dict[str, Any]:
+    """One that differed from its fleet could take the lead, and then open or rename all of it."""
+
+    def written(home: Path, keys: Collection[str]) -> dict[str, Any]:
+        return {
+            key: value for key, value in tomllib.loads(read_text(home / "shoal.toml")).items() if key in keys
+        }
+
+    first, fleets = next(iter(homes)), sorted({each.fleet for each in homes.values()})
+    if "fleet" not in overrides and len(fleets) > 1 and MAIN not in fleets:
+        raise BadInput(f"say with `--set fleet=NAME` which fleet these hosts join: {', '.join(fleets)}")
+    fleet = overrides.get("fleet", MAIN if MAIN in fleets else fleets[0])
+    values = {"tls": homes[first].uses_tls} | written(first, OF_CLUSTER)
+    if own := [home for home, each in homes.items() if each.fleet == fleet]:
+        values = {key: value for key, value in values.items() if key not in OF_FLEET}
+        values |= written(own[0], ("fleet", *OF_FLEET))
+    if closed := [home for home in own if homes[home].closed]:
+        if not overrides.get("closed", True):
+            raise BadInput(
+                f"the fleet {fleet} is closed, as {closed[0] / 'shoal.toml'} says: change that first"
+            )
+        values["closed"] = True
+    return values
 
 
 def _draft(name: str, hosts: str) -> dict[str, Any]:

@@ -12,7 +12,7 @@ from aiohttp.typedefs import Handler, Middleware
 
 from shoal.cluster import trials
 from shoal.cluster.admin_keys import REPLACED, is_replaced
-from shoal.cluster.publication import Commit, Publication
+from shoal.cluster.publication import FLEET_HEADER, Commit, Publication
 from shoal.cluster.state import STATE_KEY, State
 from shoal.config.secrets import admin_key
 from shoal.errors import BadInput
@@ -61,6 +61,8 @@ class Uploads:
             raise web.HTTPUnauthorized(text=REPLACED)
         if (trials.PATH in request.path) != await trials.is_trial(self._settings.dir, self._store):
             raise BadInput(trials.MISDIRECTED)
+        if (meant := request.headers.get(FLEET_HEADER, own := self._settings.fleet)) != own:
+            raise Interrupted(f"this coordinator is of the fleet {own}, and the publish is for {meant}")
 
     async def _chunks(self, request: web.Request) -> AsyncIterator[bytes]:
         """A file has one transfer at a time, which an ended key must not keep."""

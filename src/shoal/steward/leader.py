@@ -231,7 +231,7 @@ class Leader:
 
     async def _read_choice(self, state: State) -> tuple[str | None, bool]:
         with sound.passing_damage():
-            return await read_choice(self._store)
+            return await read_choice(self._store, state.map.serving is not None)
         return state.wanted, state.is_staged
 
     async def _read_publications(self, state: State, wanted: str | None) -> bool:

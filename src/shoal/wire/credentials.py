@@ -42,7 +42,7 @@ class Credentials:
     def sign(self, url: str, challenge: Challenge, relay: str = "") -> Signature:
         """It covers what was dialled, so a cluster that passes on another's challenge gains nothing."""
         signed = self._key.sign(_statement(url, relay, challenge)).hex()
-        return Signature(signed, relay, _admission(self.cluster_key, signed) if self.cluster_key else None)
+        return Signature(signed, relay, admission(self.cluster_key, signed) if self.cluster_key else None)
 
     def ask_for_key(self, url: str, device: str, nonce: str) -> KeyRequest:
         """`url` must be the volunteer's own choice. Send it there alone: whoever has it can get the key."""
@@ -67,7 +67,7 @@ def is_signed(public_key: str, url: str, challenge: Challenge, signature: Signat
 
 
 def has_cluster_key(cluster_key: str, signature: Signature) -> bool:
-    return hmac.compare_digest(signature.admission or "", _admission(cluster_key, signature.ed25519))
+    return hmac.compare_digest(signature.admission or "", admission(cluster_key, signature.ed25519))
 
 
 def site_of(url: str) -> str:
@@ -90,8 +90,8 @@ def seal_attestation(cluster_secret: bytes, device: str, public_key: str) -> Att
     )
 
 
-def _admission(cluster_key: str, signed: str) -> str:
-    """It is good for one signature, and so for one device on one connection."""
+def admission(cluster_key: str, signed: str) -> str:
+    """Of a signature, it is good for one device on one connection. Of a device's id, it admits nobody."""
     return hmac.digest(cluster_key.encode(), signed.encode(), "sha256").hex()
 
 

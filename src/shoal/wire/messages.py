@@ -158,9 +158,10 @@ class Directory(msgspec.Struct, omit_defaults=True):
     cluster: str = ""  # Its first name, which no rotation changes.
     renamed: str = ""  # Its name in welcomes, if a rotation has changed that.
     fleet: str = ""  # That these belong to, if the cluster has several.
-    offered: list[
-        list[str]
-    ] = []  # If a `device` or a `fleet` was named: the fronts of each that it may join.
+    # If a `device` or a `fleet` was named: the fronts of each that it may join, and their names.
+    offered: list[list[str]] = []
+    offered_names: list[str] = []
+    elsewhere: list[str] = []  # At an open fleet, the other open ones' fronts. It may be lost.
 
 
 class KeyRequest(msgspec.Struct):

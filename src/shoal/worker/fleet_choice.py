@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 import random
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
 from shoal.wire.messages import Directory
@@ -33,15 +34,22 @@ def choose(timed: list[Timed], current: str) -> Timed:
     return next(each for each in timed if each.round_trip_s <= AS_NEAR_TIMES * best_s + AS_NEAR_S)
 
 
+def _is_of(directory: Directory, name: str | None) -> bool:
+    """A cluster's only fleet gives no name."""
+    return directory.trial_dispatchers is None and (not name or directory.fleet in ("", name))
+
+
 class FleetChoice:
     def __init__(self, read: Callable[[str], Awaitable[Directory]]) -> None:
         self._read = read
         self._joined = Directory([], [])
         self._missed_at = math.inf  # Since when that fleet has not answered.
 
-    async def nearest(self, offered: list[list[str]]) -> Timed:
-        """Each fleet is given by its fronts' URLs. Raises OSError if it must wait for one."""
-        answers = await asyncio.gather(*map(self._time_fleet, offered))
+    async def nearest(self, offered: list[list[str]], names: Sequence[str] = ()) -> Timed:
+        """Each fleet is given by its fronts' URLs, and its name. Raises OSError if it must wait for one."""
+        answers = await asyncio.gather(
+            *itertools.starmap(self._time_fleet, itertools.zip_longest(offered, names))
+        )
         silent = {url for urls, answer in zip(offered, answers, strict=True) if not answer for url in urls}
         is_missed = not silent.isdisjoint(self._joined.coordinators)
         self._missed_at = min(self._missed_at, time.monotonic()) if is_missed else math.inf
@@ -51,12 +59,13 @@ class FleetChoice:
         self._joined = chosen.directory
         return chosen
 
-    async def _time_fleet(self, urls: list[str]) -> Timed | None:
+    async def _time_fleet(self, urls: list[str], name: str | None) -> Timed | None:
+        """At its URL, a trial or another fleet may answer. That counts as silence."""
         for url in random.sample(urls, min(URLS_TRIED, len(urls))):
             with contextlib.suppress(OSError):
-                return min(
-                    [await self._time_once(url) for _ in range(TRIPS)], key=lambda each: each.round_trip_s
-                )
+                trips = [await self._time_once(url) for _ in range(TRIPS)]
+                if own := [each for each in trips if _is_of(each.directory, name)]:
+                    return min(own, key=lambda each: each.round_trip_s)
         return None
 
     async def _time_once(self, url: str) -> Timed:

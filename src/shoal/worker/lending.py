@@ -108,8 +108,9 @@ class Lending:
         )
         self._machine.device, self._machine.wished_fleet = identity.id, terms.fleet or ""
         if not set(memory.urls) & set(terms.urls):  # It may be another cluster.
-            memory.fronts = []
+            memory.fronts, memory.elsewhere = [], []
         memory.urls, self._machine.earlier_fronts = terms.urls, memory.fronts
+        self._machine.elsewhere = memory.elsewhere
         self._machine.cluster = memory.cluster if memory.fronts else ""
         self.receipts, self.receipts_are_kept = Receipts(), False
         self._receipt_store = ReceiptStore(terms.folder, identity.id, self.receipts)
@@ -296,10 +297,10 @@ class Lending:
 
     async def _on_answer(self, url: str) -> None:
         self._memory.fronts = self._machine.fronts or self._memory.fronts
-        self._memory.cluster = self._machine.cluster
+        self._memory.cluster, self._memory.elsewhere = self._machine.cluster, self._machine.elsewhere
         await self._enrol(url)
 
-    async def _find_cluster_key(self) -> None:
+    async def _find_cluster_key(self) -> str | None:
         """It asks each time, since the key may have been replaced. Only proofs of it leave this process."""
         urls = [
             local_key.by_address(url) + end for end in (local_key.INVITATION, "") for url in self._terms.urls
@@ -307,6 +308,7 @@ class Lending:
         found = [await local_key.ask_for(url) for url in urls]
         known = [*found, self._credentials.cluster_key, self._terms.cluster_key]
         self._credentials.cluster_key = next(filter(None, known), None)
+        return self._credentials.cluster_key
 
     async def _enrol(self, url: str) -> None:
         """It asks each time, since the cluster may be a new one. Without the store, it keeps the last."""

@@ -19,6 +19,7 @@ from shoal.model.experts.expert import Slice
 from shoal.model.experts.work import HEADER
 from shoal.system.proxies import is_on_loopback, proxy_for
 from shoal.wire.connection import Connection, Listener
+from shoal.wire.credentials import admission
 from shoal.wire.frames import CLAIM, MAX_FRAME_BYTES, PART
 from shoal.wire.messages import Directory, Offer
 from shoal.worker.backend import Compute
@@ -153,7 +154,7 @@ class Machine:
         downlink: Downlink | None = None,
         enrol: Callable[[str], Awaitable[None]] | None = None,
         most_cores: float | None = None,
-        find_key: Callable[[], Awaitable[None]] | None = None,
+        find_key: Callable[[], Awaitable[str | None]] | None = None,
     ) -> None:
         """`downlink` paces the slice cache.
 
@@ -169,7 +170,8 @@ class Machine:
         self.slice_cache = slice_cache
         self.fronts: list[str] = []  # As the cluster names them.
         self.earlier_fronts: list[str] = []  # From the last run. They are asked if no given URL answers.
-        self._urls = urls
+        self.elsewhere: list[str] = []  # Other fleets' fronts. They are asked while its own fail.
+        self._urls, self._is_lost = urls, False
         self._session, self._compute, self._uplink = session, compute, uplink
         self._thread = ThreadPoolExecutor(1)
         self._calls_in_thread = 0
@@ -179,36 +181,36 @@ class Machine:
         await asyncio.sleep(seconds)
 
     async def find_dispatchers(self) -> list[str]:
-        url = self._lookups.next_of(self._coordinators())
+        url = self._lookups.next_of(sorted({*self._coordinators(), *self.elsewhere * self._is_lost}))
         try:
             directory = await self._read_directory(url)
             if directory.trial_dispatchers is not None and await self._knows_live_cluster():
                 raise OSError(f"{url} runs the trial of a restore, where work earns nothing")
+            key = await self._find_key() if self._find_key else None
             if directory.fleet or (self.wished_fleet and directory.trial_dispatchers is None):
-                url, directory = await self._choose_fleet(url, directory.cluster)
+                url, directory = await self._choose_fleet(url, directory.cluster, key)
         except OSError:
-            self.fronts = self.fronts or self.earlier_fronts
+            self.fronts, self._is_lost = self.fronts or self.earlier_fronts, True
             raise
-        if self._find_key:
-            await self._find_key()
         if directory.trial_dispatchers is not None:
             return directory.trial_dispatchers
         if not directory.cluster and any(map(is_on_loopback, directory.dispatchers + directory.coordinators)):
             raise ConnectionError(f"{url} lists addresses on loopback, but names no cluster. Upgrade it")
         self.cluster, self.name_in_welcomes = directory.cluster, directory.renamed or directory.cluster
-        self.fleet = directory.fleet
+        self.fleet, self.elsewhere, self._is_lost = directory.fleet, directory.elsewhere, False
         self.fronts = directory.coordinators or self.fronts  # A restored map begins with none.
         if self._enrol:
             await self._enrol(url)
         return directory.dispatchers
 
-    async def _choose_fleet(self, url: str, cluster: str) -> tuple[str, Directory]:
-        query = urlencode({"device": self.device, "fleet": self.wished_fleet})
-        offered = (await self._read_directory(url, f"?{query}")).offered
-        if self.wished_fleet and not offered:
+    async def _choose_fleet(self, url: str, cluster: str, key: str | None) -> tuple[str, Directory]:
+        proof = admission(key, self.device) if key else ""
+        query = urlencode({"device": self.device, "fleet": self.wished_fleet, "admission": proof})
+        offer = await self._read_directory(url, f"?{query}")
+        if self.wished_fleet and not offer.offered:
             raise ConnectionError(f"{url} knows no fleet {self.wished_fleet}: see `shoal status`")
         self.cluster = cluster
-        _, url, directory = await self._fleet_choice.nearest(offered or [[url]])
+        _, url, directory = await self._fleet_choice.nearest(offer.offered or [[url]], offer.offered_names)
         return url, directory
 
     async def _read_directory(self, url: str, query: str = "") -> Directory:

@@ -27,6 +27,7 @@ class Memory(msgspec.Struct):
     device: str = ""  # Whose the name and the owner are.
     urls: list[str] = []  # As they were last given.
     fronts: list[str] = []  # The coordinators that those named.
+    elsewhere: list[str] = []  # Those of the other open fleets.
     cluster: str = ""  # And their cluster's name.
     other_days: dict[datetime.date, int] = {}  # Their traffic. It is replaced, and never changed in place.
 

@@ -1,6 +1,9 @@
 """Which fleet a device joins."""
 
+import contextlib
+import itertools
 from collections import Counter
+from unittest.mock import AsyncMock
 
 import aiohttp
 import pytest
@@ -85,3 +88,37 @@ async def test_a_device_waits_for_its_fleet_through_a_restart_but_not_for_ever(m
         await choice.nearest(offered)
     monkeypatch.setattr(fleet_choice, "AWAITED_S", 0)
     assert (await choice.nearest(offered)).url == "far"
+
+
+@pytest.mark.parametrize("stranger", [Directory([], [], ["ws://trial"]), Directory([], [], fleet="other")])
+async def test_a_trial_or_another_fleet_at_a_fleets_address_counts_as_silence(stranger):
+    own = Directory([], [], fleet="own")
+    with pytest.raises(OSError):
+        await FleetChoice(AsyncMock(return_value=stranger)).nearest([["url"]], ["own"])
+    behind_a_proxy = FleetChoice(AsyncMock(side_effect=itertools.cycle([stranger, own])))
+    assert (await behind_a_proxy.nearest([["url"]], ["own"])).directory == own
+
+
+async def test_a_device_that_was_given_only_its_lost_fleets_url_finds_another(rig):
+    async with aiohttp.ClientSession() as session:
+        machine = Machine([rig.urls[1]], session, None, None, None)
+        machine.device = next(
+            d for d in DEVICES if for_device(d, "far", rig.roles[0].fleets)[0].name == "far"
+        )
+        await machine.find_dispatchers()
+        rig.roles[1].map, rig.roles[0].fleets = None, rig.roles[0].fleets[:1]
+        for _ in range(3):
+            with contextlib.suppress(OSError):
+                await machine.find_dispatchers()
+        assert machine.fronts == [rig.urls[0]]
+
+
+@pytest.mark.parametrize("key, fleet", [(None, "main"), ("the cluster's", "main"), ("an invitation", "far")])
+async def test_a_closed_fleet_sends_a_worker_without_an_invitation_to_the_open_ones(rig, key, fleet):
+    await rig.arrange(("near", 0), ("far", 1), closed=[1])
+    rig.roles[1].cluster_key = "the cluster's"
+    async with aiohttp.ClientSession() as session:
+        machine = Machine([rig.urls[1]], session, None, None, None, find_key=AsyncMock(return_value=key))
+        machine.device = DEVICES[0]
+        await machine.find_dispatchers()
+        assert machine.fleet == fleet and not machine.elsewhere

@@ -112,13 +112,13 @@ def ways(
     return [way for *_, some in sorted(ranked, key=lambda each: each[:2]) for way in some]
 
 
-def for_device(device: str, own: str, fleets: Sequence[Fleet]) -> list[Fleet]:
+def for_device(device: str, own: str, fleets: Sequence[Fleet], may_be_invited: bool = True) -> list[Fleet]:
     """Those of one model, the preferred first. A change of shares moves no more devices than it must.
 
-    One that calls at a closed fleet has been invited there. An outage moves none to another model.
+    A closed fleet keeps a caller that `may_be_invited`. An outage moves none to another model.
     """
     open_to_all = [each for each in fleets if each.model and each.device_share and not each.is_closed]
-    if not open_to_all or any(each.name == own and each.is_closed for each in fleets):
+    if not open_to_all or (may_be_invited and any(each.name == own and each.is_closed for each in fleets)):
         return [each for each in fleets if each.name == own]
 
     def rank(fleet: Fleet) -> float:
